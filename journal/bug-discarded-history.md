@@ -1,6 +1,6 @@
 # What a forced recovery or an unmarked rollback leaves behind
 
-These limits were recorded in [disk-recovery.md](disk-recovery.md) and [rollback-identifiers.md](rollback-identifiers.md).
+[histories.md](histories.md) and [recovery-limits.md](recovery-limits.md) continue this file. These limits were recorded in [disk-recovery.md](disk-recovery.md) and [rollback-identifiers.md](rollback-identifiers.md).
 
 | Limit | State | Test |
 | --- | --- | --- |

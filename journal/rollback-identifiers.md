@@ -1,5 +1,7 @@
 # Identifiers after a rollback that nobody detects
 
+From feature version 5, [serial ranges](serial-ranges.md) replace the skip in each term.
+
 ## Problem
 
 Server 3 is behind, server 1 is down, and the block device of server 2 is rolled back. Servers 2 and 3 elect a leader whose log

@@ -15,7 +15,8 @@ struct ErrorRow {
 };
 
 constexpr auto kErrorTable = std::to_array<ErrorRow>({
-    {Error::kIncompatible, EPROTO, "key refused, or another file system id or protocol version"},
+    {Error::kIncompatible, EPROTO,
+     "key refused, or another file system id, history or protocol version"},
     {Error::kNotFound, ENOENT, "no such file or directory"},
     {Error::kStale, ESTALE, "stale handle"},
     {Error::kExists, EEXIST, "name exists"},

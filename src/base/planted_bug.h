@@ -47,6 +47,11 @@ enum class PlantedBug : std::uint8_t {
   kKernelCachesDirectories,
   kLeaseCountedFromReply,
   kCertificatePassesRecall,
+  kNoAncestryCheck,
+  kNoHistorySpan,
+  kNoDivergedRebuild,
+  kNoSerialRange,
+  kForeignRollbackReport,
 };
 
 #ifdef TETHERFS_PLANTED_BUGS

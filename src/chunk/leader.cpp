@@ -9,7 +9,7 @@
 #include "chunk/distribution.h"
 #include "chunk/fencing.h"
 #include "protocol/cluster_map.h"
-#include "protocol/recovery_epoch.h"
+#include "protocol/history.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::chunk {
@@ -19,6 +19,9 @@ namespace {
 constexpr runtime::Duration kWatermarkDelay = std::chrono::milliseconds(200);
 constexpr runtime::Duration kOwnerCheckTimeout = std::chrono::seconds(1);
 constexpr runtime::Duration kMinCollectionInterval = std::chrono::milliseconds(10);
+// A leader whose memory was restored repeats its term and its counter. A step that depends on the
+// chunk keeps it from giving a lost chunk's id to other bytes. A term has room for 2^40 chunks.
+constexpr std::uint64_t kMaxCounterStep = std::uint64_t{1} << 24;
 
 }  // namespace
 
@@ -53,7 +56,9 @@ Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest
     co_return Error::kOverloaded;
   }
 
-  const ChunkKey key = std::exchange(next_key_, next_key_.get_successor());
+  const ChunkKey key{next_key_.term,
+                     next_key_.counter + (write.checksum() ^ write.owner()) % kMaxCounterStep};
+  next_key_ = key.get_successor();
   proto::ChunkReference reference;
   *reference.mutable_id() = make_chunk_id(replica_.get_group(), key);
   reference.set_length(write.data().size());

@@ -15,6 +15,7 @@
 #include "cli/options.h"
 #include "control/replica_planner.h"
 #include "protocol/cluster_map.h"
+#include "protocol/history.h"
 #include "protocol/map_consistency.h"
 #include "runtime/when_all.h"
 
@@ -29,6 +30,11 @@ constexpr auto kProgressInterval = 1s;
 constexpr auto kElectionWaitTime = 2s;
 
 struct MapSearch {
+  [[nodiscard]] std::pair<bool, std::uint64_t> get_rank(const proto::ClusterMap& map) const {
+    return {get_history_name(map, map.history()) == history_name, map.version()};
+  }
+
+  std::string history_name;
   rpc::SharedClusterMap newest_map;
   std::set<ServerId> incompatible_servers;
   std::vector<client::SeedServer> answering_seeds;
@@ -43,15 +49,17 @@ Task<void> query_map(AdminConnection& connection, const client::SeedServer& seed
       {seed.id, 0}, request, connection.loop.get_monotonic_time() + kRequestTimeout);
   if (response.has_error(Error::kIncompatible)) search.incompatible_servers.insert(seed.id);
   if (response) search.answering_seeds.push_back(seed);
-  if (response && response->cluster_map().version() > search.newest_map->version() &&
+  if (response && search.get_rank(response->cluster_map()) > search.get_rank(*search.newest_map) &&
       protocol::is_map_consistent(response->cluster_map())) {
     search.newest_map =
         std::make_shared<const proto::ClusterMap>(std::move(*response->mutable_cluster_map()));
   }
 }
 
-Task<ClusterHealth> query_cluster(AdminConnection& connection, const client::ClientConfig& config) {
-  MapSearch search{.newest_map = rpc::make_seed_map(config.servers)};
+Task<ClusterHealth> query_cluster(AdminConnection& connection, const client::ClientConfig& config,
+                                  std::string history_name) {
+  MapSearch search{.history_name = std::move(history_name),
+                   .newest_map = rpc::make_seed_map(config.servers)};
   std::vector<Task<void>> queries;
   queries.reserve(config.servers.size());
   for (const client::SeedServer& seed : config.servers)
@@ -72,6 +80,7 @@ Task<ClusterHealth> query_cluster(AdminConnection& connection, const client::Cli
       connection.loop, connection.pool, rpc::make_seed_map(search.answering_seeds),
       connection.loop.get_monotonic_time() + kRequestTimeout);
   health.removed_servers = std::move(removed.servers);
+  control::exclude_other_histories(health.map->history(), health.removed_servers);
   co_return health;
 }
 
@@ -133,9 +142,14 @@ std::string describe_groups(std::span<const std::string> names) {
 
 }  // namespace
 
-ClusterHealth collect_cluster_health(const client::ClientConfig& config) {
+ClusterHealth collect_cluster_health(const client::ClientConfig& config,
+                                     const std::string& history_name) {
   AdminConnection connection(config);
-  return connection.run_task(query_cluster(connection, config));
+  return connection.run_task(query_cluster(connection, config, history_name));
+}
+
+std::string get_history_name(const proto::ClusterMap& map, const proto::History& history) {
+  return protocol::format_history_id(map.parameters(), protocol::get_history_id(history));
 }
 
 ClusterHealth confirm_cluster_health(const client::ClientConfig& config) {
@@ -156,6 +170,12 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
     if (server.status.is_recovering()) {
       problems.push_back(fmt::format("server {} is recovering from an empty, old or damaged disk",
                                      server.info.id()));
+    }
+    if (server.follows_other_history) {
+      problems.push_back(fmt::format(
+          "server {} follows history {} instead of {}; if that persists, run force-recovery",
+          server.info.id(), get_history_name(*health.map, server.status.history()),
+          get_history_name(*health.map, health.map->history())));
     }
     if (server.status.has_store_damage()) {
       problems.push_back(
@@ -227,13 +247,14 @@ std::size_t count_moves(const ClusterHealth& health) {
 }
 
 ClusterHealth wait_for_cluster(const client::ClientConfig& config, double timeout_seconds,
-                               const ProgressFunction& describe_progress) {
+                               const ProgressFunction& describe_progress,
+                               const std::string& history_name) {
   using Clock = std::chrono::steady_clock;
   const Clock::time_point start_time = Clock::now();
   Clock::time_point print_time = start_time;
   std::string printed_progress;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
-    ClusterHealth health = collect_cluster_health(config);
+    ClusterHealth health = collect_cluster_health(config, history_name);
     const std::string progress = describe_progress(health);
     if (progress.empty()) return health;
     const Clock::time_point now = Clock::now();

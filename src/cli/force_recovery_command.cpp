@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <chrono>
 #include <memory>
+#include <random>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,7 +19,7 @@
 #include "control/membership_change.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
-#include "protocol/recovery_epoch.h"
+#include "protocol/history.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::cli {
@@ -38,11 +39,12 @@ constexpr const char* kWarning =
     or directory is gone moves to a new directory /lost+found-N.
   - Every file lock in these partitions is released.
   - With the control group: changes of servers, and key revocations, that no running server has stored.
-Handles of lost objects become stale, and never match a new object.
+Handles of lost objects become stale.
 )";
 
 struct Arguments : MembershipArguments {
   std::set<std::uint32_t> lost_servers;
+  std::string history_name;
   bool is_confirmed = false;
 };
 
@@ -57,49 +59,101 @@ void validate_lost_servers(const ClusterHealth& health, const Arguments& argumen
   }
 }
 
-// Returns "" unless a restored server keeps its map, because the newest one would delete a group.
-std::string describe_map_conflict(const ClusterHealth& health) {
+// An earlier release would ignore the history of a request.
+void validate_releases(const ClusterHealth& health) {
   for (const auto* servers : {&health.servers, &health.removed_servers}) {
     for (const ServerHealth& server : *servers) {
-      if (!server.status.is_recovering() || server.status.map_version() >= health.map->version())
-        continue;
-      for (const proto::ReplicaStatus& replica : server.status.replicas()) {
-        if (protocol::find_group(*health.map, GroupId{replica.group()}) != nullptr) continue;
-        return fmt::format(
-            "server {0} was restored with {1}, which the newest cluster map lacks. To resume from "
-            "that backup, stop every server; on each that was not restored, empty its data "
-            "directory and copy server.backup from server {0}. Otherwise restart server {0} with "
-            "an empty data directory and the server.backup of a server that was not restored",
-            server.info.id(), control::describe_group(replica.group()));
-      }
+      if (server.error || server.status.has_history()) continue;
+      throw SetupError(fmt::format(
+          "server {} runs an earlier release; restart it with this one, and run the command again",
+          server.info.id()));
     }
   }
-  return "";
 }
 
-// The control group resumes with the map of its survivor, so that must be the newest.
-ClusterHealth wait_until_plannable(const client::ClientConfig& config, double timeout_seconds) {
-  return wait_for_cluster(config, timeout_seconds, [](const ClusterHealth& health) {
-    if (health.groups.empty()) throw UnavailableError("no server supplied the cluster map");
-    if (std::string conflict = describe_map_conflict(health); !conflict.empty()) return conflict;
-    std::uint64_t version = 0;
-    for (const ServerHealth& server : health.servers) {
-      version = std::max(version, server.status.map_version());
+std::string list_followers(const ClusterHealth& health, const proto::History& history) {
+  std::vector<std::uint32_t> ids;
+  for (const auto* servers : {&health.servers, &health.removed_servers}) {
+    for (const ServerHealth& server : *servers) {
+      if (server.error ||
+          protocol::get_history_id(server.status.history()) != protocol::get_history_id(history)) {
+        continue;
+      }
+      ids.push_back(server.info.id());
     }
-    const int undecided_count = control::plan_forced_recovery(health, {}, 0).undecided_group_count;
-    return undecided_count == 0
-               ? describe_map_distribution(health, version)
-               : fmt::format("waiting until the replicas of {} groups have compared their logs",
-                             undecided_count);
-  });
+  }
+  return fmt::format("server {}", fmt::join(ids, ", "));
+}
+
+// Throws unless the operator has chosen the history of `health.map` over that of `server`.
+void require_choice(const ClusterHealth& health, const ServerHealth& server,
+                    const std::string& chosen_name) {
+  const std::string name = get_history_name(*health.map, health.map->history());
+  const std::string other_name = get_history_name(*health.map, server.status.history());
+  if (name == chosen_name) return;
+  // Only a forced recovery without a history id leaves such maps.
+  if (name == other_name) {
+    throw SetupError(fmt::format(
+        "server {0} was restored with groups that the newest cluster map lacks. To resume from "
+        "that backup, stop every server; on each that was not restored, empty its data directory "
+        "and copy server.backup from server {0}. To discard it, pass --history {1}",
+        server.info.id(), name));
+  }
+  throw SetupError(fmt::format(
+      "history {0} ({1}) and history {2} ({3}) cannot be combined; pass --history {0} or --history "
+      "{2} to resume that history and discard the other",
+      name, list_followers(health, health.map->history()), other_name,
+      list_followers(health, server.status.history())));
+}
+
+void validate_history_name(const ClusterHealth& health, const std::string& name) {
+  const proto::ClusterMap& map = *health.map;
+  const auto has_name = [&](protocol::HistoryId id) {
+    return protocol::format_history_id(map.parameters(), id) == name;
+  };
+  // An interrupted run may have started a child of that history.
+  if (name.empty() || has_name(protocol::kFirstHistoryId) ||
+      std::ranges::any_of(map.history().chain(), has_name)) {
+    return;
+  }
+  throw SetupError(fmt::format("--history: no server of the config file follows history {}", name));
+}
+
+// The new history starts from `health.map`, so that must be the newest of its parent.
+std::string describe_planning_delay(const ClusterHealth& health, const std::string& history_name) {
+  if (health.groups.empty()) throw UnavailableError("no server supplied the cluster map");
+  validate_history_name(health, history_name);
+  if (const ServerHealth* server = control::find_conflicting_server(health)) {
+    if (control::is_conflict_transient(health, *server)) {
+      return fmt::format("waiting until server {} follows the cluster's history",
+                         server->info.id());
+    }
+    require_choice(health, *server, history_name);
+    return "";
+  }
+  std::uint64_t version = 0;
+  for (const ServerHealth& server : health.servers) {
+    version = std::max(version, server.status.map_version());
+  }
+  const int undecided_count = control::plan_forced_recovery(health, {}).undecided_group_count;
+  return undecided_count == 0
+             ? describe_map_distribution(health, version)
+             : fmt::format("waiting until the replicas of {} groups have compared their logs",
+                           undecided_count);
+}
+
+ClusterHealth wait_until_plannable(const client::ClientConfig& config, double timeout_seconds,
+                                   const std::string& history_name = "") {
+  return wait_for_cluster(
+      config, timeout_seconds,
+      [&](const ClusterHealth& health) { return describe_planning_delay(health, history_name); },
+      history_name);
 }
 
 std::vector<ForcedRecovery> plan_recoveries(const ClusterHealth& health,
                                             const Arguments& arguments) {
   validate_lost_servers(health, arguments);
-  control::ForcedRecoveryPlan plan = control::plan_forced_recovery(
-      health, arguments.lost_servers,
-      protocol::get_recovery_epoch(health.map->parameters(), std::chrono::system_clock::now()));
+  control::ForcedRecoveryPlan plan = control::plan_forced_recovery(health, arguments.lost_servers);
   if (!plan.awaited_servers.empty()) {
     throw SetupError(fmt::format(
         "server {} does not answer and may have newer data; start it, or pass --lost-server {} if "
@@ -115,7 +169,8 @@ std::vector<ForcedRecovery> plan_recoveries(const ClusterHealth& health,
   }
   if (!plan.groups_without_replica.empty()) {
     throw SetupError(
-        fmt::format("every server of {} is lost; start one of them with an empty data directory",
+        fmt::format("every server of {} is lost or of another history; start one of them with an "
+                    "empty data directory and the server.backup of a server that is not",
                     control::describe_group(to_underlying(plan.groups_without_replica.front()))));
   }
   if (plan.needs_upgrade) {
@@ -124,33 +179,39 @@ std::vector<ForcedRecovery> plan_recoveries(const ClusterHealth& health,
         "upgrade every running server, and delete feature_version from its config",
         to_underlying(protocol::Feature::kRetainedSurvivor)));
   }
-  if (plan.are_serials_exhausted) {
-    throw SetupError(
-        "a server.backup records that a partition has used 7/8 of its object ids, so a recovery "
-        "would exhaust or reuse them");
-  }
   return std::move(plan.recoveries);
 }
 
-void print_plan(const std::vector<ForcedRecovery>& recoveries, bool is_json) {
+void print_plan(const ClusterHealth& health, const std::vector<ForcedRecovery>& recoveries,
+                bool is_json) {
   nlohmann::ordered_json groups = nlohmann::ordered_json::array();
+  std::vector<std::uint32_t> discarded_servers;
   std::string text;
+  for (const ServerHealth& server : health.servers) {
+    if (!server.follows_other_history) continue;
+    discarded_servers.push_back(server.info.id());
+    text += fmt::format("server {}: discards all its logs, which are of history {}\n",
+                        server.info.id(), get_history_name(*health.map, server.status.history()));
+  }
   for (const ForcedRecovery& recovery : recoveries) {
     const proto::ReplicaStatus& status = recovery.survivor_status;
-    groups.push_back({{"group", status.group()},
+    groups.push_back({{"group", to_underlying(recovery.group)},
                       {"server", to_underlying(recovery.survivor)},
                       {"last_index", status.last_index()},
                       {"last_term", status.last_term()},
                       {"is_log_intact", !status.is_recovering()}});
     const char* log_kind = status.is_recovering() ? "restored" : "intact";
     text += fmt::format("{}: resumes from the {} log of server {}, at index {} of term {}\n",
-                        control::describe_group(status.group()),
+                        control::describe_group(to_underlying(recovery.group)),
                         status.last_index() == 0 ? "EMPTY" : log_kind,
                         to_underlying(recovery.survivor), status.last_index(), status.last_term());
   }
   if (is_json) {
-    fmt::print("{}\n", nlohmann::ordered_json{{"groups", groups}}.dump(2));
-  } else if (recoveries.empty()) {
+    fmt::print(
+        "{}\n",
+        nlohmann::ordered_json{{"groups", groups}, {"discarded_servers", discarded_servers}}.dump(
+            2));
+  } else if (text.empty()) {
     fmt::print("No group needs a forced recovery.\n");
   } else {
     fmt::print("{}\n{}", text, kWarning);
@@ -174,13 +235,12 @@ Task<Result<proto::Response>> call_survivor(AdminConnection& connection, rpc::En
 
 // Returns the message of the first failure, or "".
 Task<std::string> send_requests(AdminConnection& connection, const ClusterHealth& health,
-                                const std::vector<ForcedRecovery>& recoveries) {
+                                const std::vector<ForcedRecovery>& recoveries,
+                                const proto::ClusterMap& map) {
   for (const ForcedRecovery& recovery : recoveries) {
     const ServerHealth& server = *health.find_server(recovery.survivor);
     connection.pool.set_address(recovery.survivor, server.info.address());
-    proto::Request request;
-    request.set_group(to_underlying(recovery.group));
-    *request.mutable_force_recovery() = recovery.request;
+    proto::Request request = control::make_recovery_request(recovery, map);
     const Result<proto::Response> response = co_await call_survivor(
         connection, {recovery.survivor, get_shard(recovery.group, server.status.shard_count())},
         request);
@@ -196,12 +256,12 @@ Task<std::string> send_requests(AdminConnection& connection, const ClusterHealth
 
 // A survivor that restarts before its server has left recovery needs another forced recovery.
 std::string describe_progress(const ClusterHealth& health,
-                              const std::vector<ForcedRecovery>& recoveries) {
+                              const std::vector<ForcedRecovery>& recoveries,
+                              protocol::HistoryId history_id) {
   const auto pending_count = std::ranges::count_if(recoveries, [&](const ForcedRecovery& recovery) {
     const proto::GroupPlacement* placement = protocol::find_group(*health.map, recovery.group);
     const ServerHealth* survivor = health.find_server(recovery.survivor);
-    return placement == nullptr ||
-           placement->recovery_term() < recovery.request.membership().recovery_term() ||
+    return placement == nullptr || placement->recovery_term() < history_id ||
            (survivor != nullptr && survivor->status.is_recovering());
   });
   return pending_count == 0 ? ""
@@ -209,11 +269,48 @@ std::string describe_progress(const ClusterHealth& health,
                                           recoveries.size());
 }
 
+// `map` is of the new history.
 void start_recoveries(const client::ClientConfig& config, const ClusterHealth& health,
-                      const std::vector<ForcedRecovery>& recoveries) {
+                      const std::vector<ForcedRecovery>& recoveries, const proto::ClusterMap& map) {
   AdminConnection connection(config);
-  const std::string failure = connection.run_task(send_requests(connection, health, recoveries));
+  const std::string failure =
+      connection.run_task(send_requests(connection, health, recoveries, map));
   if (!failure.empty()) throw SetupError(failure);
+}
+
+// Phase 1 of control/forced_recovery.h. Returns the recoveries that it has started.
+std::vector<ForcedRecovery> start_history(const client::ClientConfig& config,
+                                          const ClusterHealth& health,
+                                          std::vector<ForcedRecovery> recoveries,
+                                          const proto::ClusterMap& first_map,
+                                          double timeout_seconds) {
+  std::erase_if(recoveries,
+                [](const ForcedRecovery& recovery) { return recovery.group != kControlGroup; });
+  if (recoveries.empty()) {
+    proto::MembershipRequest request;
+    *request.mutable_start_history() = first_map.history();
+    // A server of another history would direct the request to its own control group.
+    client::ClientConfig followers = config;
+    std::erase_if(followers.servers, [&](const client::SeedServer& seed) {
+      const ServerHealth* server = health.find_server(seed.id);
+      return server == nullptr || server->follows_other_history;
+    });
+    change_membership(followers, request, "start a history", timeout_seconds);
+  } else {
+    start_recoveries(config, health, recoveries, first_map);
+  }
+  const protocol::HistoryId id = protocol::get_history_id(first_map.history());
+  wait_for_cluster(config, timeout_seconds, [&](const ClusterHealth& current) {
+    for (const ServerHealth& server : health.servers) {
+      const ServerHealth* polled = current.find_server(ServerId{server.info.id()});
+      if (server.error || polled == nullptr ||
+          protocol::get_history_id(polled->status.history()) == id)
+        continue;
+      return fmt::format("waiting until server {} follows the new history", server.info.id());
+    }
+    return std::string();
+  });
+  return recoveries;
 }
 
 std::vector<proto::ServerInfo> list_removed_survivors(
@@ -231,8 +328,6 @@ std::vector<proto::ServerInfo> list_removed_survivors(
 // moved.
 void readmit_survivors(const client::ClientConfig& config, const ClusterHealth& health,
                        const std::vector<ForcedRecovery>& recoveries, double timeout_seconds) {
-  const auto control = std::ranges::find(recoveries, kControlGroup, &ForcedRecovery::group);
-  if (control != recoveries.end()) start_recoveries(config, health, {*control});
   for (const proto::ServerInfo& server : list_removed_survivors(health, recoveries)) {
     proto::MembershipRequest request;
     *request.mutable_readmit_server() = server;
@@ -247,24 +342,29 @@ void readmit_survivors(const client::ClientConfig& config, const ClusterHealth& 
 // Returns the health of the recovered cluster.
 ClusterHealth recover_groups(const client::ClientConfig& config, const Arguments& arguments,
                              ClusterHealth health, std::vector<ForcedRecovery> recoveries) {
-  if (!list_removed_survivors(health, recoveries).empty()) {
-    readmit_survivors(config, health, recoveries, arguments.timeout_seconds);
-    health = wait_until_plannable(config, arguments.timeout_seconds);
-    // Without that server, the new plan would lose more than the confirmed one.
-    for (const ForcedRecovery& recovery : recoveries) {
-      const ServerHealth* survivor = health.find_server(recovery.survivor);
-      if (survivor != nullptr && !survivor->error) continue;
-      throw SetupError(fmt::format(
-          "server {} does not answer this host or the other servers; check its network and key, "
-          "and run the command again",
-          to_underlying(recovery.survivor)));
-    }
-    recoveries = plan_recoveries(health, arguments);
+  std::random_device device;
+  const proto::ClusterMap first_map =
+      control::make_child_map(health, std::uniform_int_distribution<std::uint64_t>()(device));
+  std::vector<ForcedRecovery> started =
+      start_history(config, health, recoveries, first_map, arguments.timeout_seconds);
+  readmit_survivors(config, health, recoveries, arguments.timeout_seconds);
+  health = wait_until_plannable(config, arguments.timeout_seconds);
+  // Without that server, the new plan would lose more than the confirmed one.
+  for (const ForcedRecovery& recovery : recoveries) {
+    const ServerHealth* survivor = health.find_server(recovery.survivor);
+    if (survivor != nullptr && !survivor->error) continue;
+    throw SetupError(fmt::format(
+        "server {} does not answer this host or the other servers; check its network and key, "
+        "and run the command again",
+        to_underlying(recovery.survivor)));
   }
-  start_recoveries(config, health, recoveries);
+  recoveries = plan_recoveries(health, arguments);
+  start_recoveries(config, health, recoveries, first_map);
+  started.insert(started.end(), recoveries.begin(), recoveries.end());
   return wait_for_cluster(config, arguments.timeout_seconds, [&](const ClusterHealth& current) {
     if (current.groups.empty()) return std::string("no server supplies the cluster map");
-    const std::string progress = describe_progress(current, recoveries);
+    const std::string progress =
+        describe_progress(current, started, protocol::get_history_id(first_map.history()));
     return progress.empty() ? describe_map_distribution(current, current.map->recovery_version())
                             : progress;
   });
@@ -276,20 +376,24 @@ int force_recovery(const Arguments& arguments) {
   if (arguments.is_confirmed && client::load_key(config)->get_principal().squashes_root) {
     throw SetupError(kAdminKeyRequired);
   }
-  ClusterHealth health = wait_until_plannable(config, arguments.timeout_seconds);
+  ClusterHealth health =
+      wait_until_plannable(config, arguments.timeout_seconds, arguments.history_name);
   const std::vector<ForcedRecovery> recoveries = plan_recoveries(health, arguments);
-  print_plan(recoveries, arguments.is_json);
+  const bool needs_recovery =
+      !recoveries.empty() || control::find_conflicting_server(health) != nullptr;
+  if (needs_recovery) validate_releases(health);
+  print_plan(health, recoveries, arguments.is_json);
   if (!arguments.is_confirmed) {
-    if (recoveries.empty()) return kExitSuccess;
+    if (!needs_recovery) return kExitSuccess;
     throw SetupError("nothing was changed; add --accept-data-loss to run this recovery");
   }
 
   // An interrupted run may have recovered every group, and left the repair.
-  health = recover_groups(config, arguments, std::move(health), recoveries);
-  fmt::print(arguments.is_json ? stderr : stdout, "{}",
-             repair_tree(config, health.map, arguments.timeout_seconds));
-  if (arguments.is_json || recoveries.empty()) return kExitSuccess;
-  fmt::print("\nRecovered {} groups. Run fsck.\n", recoveries.size());
+  if (needs_recovery) health = recover_groups(config, arguments, std::move(health), recoveries);
+  repair_tree(config, health.map, arguments.timeout_seconds, arguments.is_json ? stderr : stdout);
+  if (arguments.is_json || !needs_recovery) return kExitSuccess;
+  fmt::print("\nRecovered {} groups. The new history is {}. Run fsck.\n", recoveries.size(),
+             get_history_name(*health.map, health.map->history()));
   for (const std::uint32_t server : arguments.lost_servers) {
     fmt::print(
         "Never start server {} on its old data. Replace it with add-server and remove-server.\n",
@@ -308,6 +412,10 @@ void add_force_recovery_command(CLI::App& app) {
   add_membership_options(command, *arguments);
   command.add_option("--lost-server", arguments->lost_servers,
                      "Id of a stopped server whose data never returns; may be repeated");
+  command
+      .add_option("--history", arguments->history_name,
+                  "The history to resume, if the servers follow different ones")
+      ->type_name("ID");
   command.add_flag("--accept-data-loss", arguments->is_confirmed,
                    "Run the recovery; without this, only show what may be lost");
   set_examples(command, {"tetherfs force-recovery --config admin.toml",

@@ -54,6 +54,11 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"kernel-caches-directories", PlantedBug::kKernelCachesDirectories},
       {"lease-counted-from-reply", PlantedBug::kLeaseCountedFromReply},
       {"certificate-passes-recall", PlantedBug::kCertificatePassesRecall},
+      {"no-ancestry-check", PlantedBug::kNoAncestryCheck},
+      {"no-history-span", PlantedBug::kNoHistorySpan},
+      {"no-diverged-rebuild", PlantedBug::kNoDivergedRebuild},
+      {"no-serial-range", PlantedBug::kNoSerialRange},
+      {"foreign-rollback-report", PlantedBug::kForeignRollbackReport},
   };
   return app.add_option("--planted-bug", name, "Enable a bug that the checks must detect")
       ->envname("TETHERFS_PLANTED_BUG")

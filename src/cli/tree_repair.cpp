@@ -4,21 +4,42 @@
 
 #include <fmt/format.h>
 
+#include "base/escape.h"
 #include "cli/admin_connection.h"
 #include "cli/options.h"
 #include "protocol/features.h"
 #include "verify/fsck/tree_repair.h"
 
 namespace tetherfs::cli {
+namespace {
 
-std::string repair_tree(const client::ClientConfig& config, const rpc::SharedClusterMap& map,
-                        double timeout_seconds) {
+void print_changes(const verify::RepairReport& report, std::FILE* output) {
+  for (const std::string& path : report.removed_paths) {
+    fmt::print(output, "Undid the rename, link or creation of {}\n", escape_name(path));
+  }
+  if (!report.removed_paths.empty()) {
+    fmt::print(output, "These names are absent now. A file that such a rename replaced is lost.\n");
+  }
+  if (report.removed_entry_count + report.restored_entry_count + report.relocated_count == 0)
+    return;
+  fmt::print(output, "Repaired the tree: removed {} entries, and restored {}.{}\n",
+             report.removed_entry_count, report.restored_entry_count,
+             report.relocated_count == 0 ? ""
+                                         : fmt::format(" Moved {} to /{}.", report.relocated_count,
+                                                       report.lost_and_found_name));
+}
+
+}  // namespace
+
+void repair_tree(const client::ClientConfig& config, const rpc::SharedClusterMap& map,
+                 double timeout_seconds, std::FILE* output) {
   AdminConnection connection(config);
   rpc::Router router(connection.loop, connection.pool, map);
   const verify::FsckOptions options{.request_timeout = std::chrono::ceil<runtime::Duration>(
                                         std::chrono::duration<double>(timeout_seconds))};
   const verify::RepairReport report =
       connection.run_task(verify::repair_tree(connection.loop, router, *map, options));
+  print_changes(report, output);
   if (report.status.has_error(Error::kUnsupported)) {
     throw SetupError(fmt::format(
         "the groups serve, but the repair of half-applied operations needs feature version {}; "
@@ -37,15 +58,6 @@ std::string repair_tree(const client::ClientConfig& config, const rpc::SharedClu
         "the groups serve, but clients keep renaming directories that appear to form a cycle; "
         "pause the clients, and run the command again");
   }
-  if (report.removed_entry_count + report.restored_entry_count + report.relocated_count == 0) {
-    return "";
-  }
-  return fmt::format(
-      "Repaired the tree: removed {} entries, and restored {}.{}\n", report.removed_entry_count,
-      report.restored_entry_count,
-      report.relocated_count == 0
-          ? ""
-          : fmt::format(" Moved {} to /{}.", report.relocated_count, report.lost_and_found_name));
 }
 
 }  // namespace tetherfs::cli

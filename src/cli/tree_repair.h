@@ -1,15 +1,15 @@
 #pragma once
 
-#include <string>
+#include <cstdio>
 
 #include "client/config.h"
 #include "rpc/router.h"
 
 namespace tetherfs::cli {
 
-// Runs verify::repair_tree, and returns a line about its changes, or "" if it made none. Throws
-// SetupError or UnavailableError if the repair is incomplete.
-std::string repair_tree(const client::ClientConfig& config, const rpc::SharedClusterMap& map,
-                        double timeout_seconds);
+// Runs verify::repair_tree, and describes its changes on `output`. Throws SetupError or
+// UnavailableError if the repair is incomplete.
+void repair_tree(const client::ClientConfig& config, const rpc::SharedClusterMap& map,
+                 double timeout_seconds, std::FILE* output);
 
 }  // namespace tetherfs::cli

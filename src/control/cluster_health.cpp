@@ -12,6 +12,7 @@
 #include "control/topology.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
+#include "protocol/history.h"
 #include "raft/membership.h"
 #include "runtime/when_all.h"
 
@@ -22,8 +23,6 @@ void merge_status(const proto::ShardStatus& shard, proto::ShardStatus& total) {
   total.set_map_version(std::min(shard.map_version(), total.map_version()));
   total.set_is_recovering(shard.is_recovering() || total.is_recovering());
   if (shard.is_disk_stalled()) total.set_is_disk_stalled(true);
-  total.set_serial_lead(std::max(shard.serial_lead(), total.serial_lead()));
-  total.set_highest_epoch(std::max(shard.highest_epoch(), total.highest_epoch()));
   total.mutable_replicas()->MergeFrom(shard.replicas());
   for (const auto& [name, value] : shard.counters()) (*total.mutable_counters())[name] += value;
 }
@@ -195,6 +194,14 @@ const ServerHealth* ClusterHealth::find_server(ServerId id) const {
   return found == servers.end() ? nullptr : &*found;
 }
 
+void exclude_other_histories(const proto::History& history, std::vector<ServerHealth>& servers) {
+  for (ServerHealth& server : servers) {
+    server.follows_other_history =
+        !protocol::descends_from(history, protocol::get_history_id(server.status.history()));
+    if (server.follows_other_history) server.status.clear_replicas();
+  }
+}
+
 Task<ClusterHealth> query_cluster_health(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
                                          rpc::SharedClusterMap map, runtime::MonotonicTime deadline,
                                          Counters counters) {
@@ -203,7 +210,9 @@ Task<ClusterHealth> query_cluster_health(runtime::EventLoop& loop, rpc::Connecti
     queries.push_back(query_server({loop, pool, deadline, counters}, server));
   ClusterHealth health{.map = std::move(map)};
   health.servers = co_await runtime::when_all(loop, std::move(queries));
-  if (health.map->version() != 0) health.groups = evaluate_groups(*health.map, health.servers);
+  if (health.map->version() == 0) co_return health;
+  exclude_other_histories(health.map->history(), health.servers);
+  health.groups = evaluate_groups(*health.map, health.servers);
   co_return health;
 }
 

@@ -24,6 +24,9 @@ struct ServerHealth {
   std::uint32_t leader_count = 0;
   std::uint64_t missing_chunk_count = 0;
   std::uint64_t lost_chunk_count = 0;
+  // The server's map is not of the polled map's history or of an ancestor. `status` then has no
+  // replicas.
+  bool follows_other_history = false;
 
   // True if the server's disk may have no room for another chunk.
   [[nodiscard]] bool is_disk_full() const {
@@ -88,6 +91,9 @@ struct ClusterHealth {
     const proto::ReplicaStatus& replica) {
   return replica.has_unapplied_membership() ? replica.unapplied_membership() : replica.membership();
 }
+
+// Sets ServerHealth::follows_other_history by `history`.
+void exclude_other_histories(const proto::History& history, std::vector<ServerHealth>& servers);
 
 enum class Counters : std::uint8_t { kInclude, kOmit };
 

@@ -19,7 +19,7 @@ const ClusterObservation& ClusterMonitor::record_poll(const ClusterHealth& healt
 void ClusterMonitor::record_server(const ServerHealth& health, runtime::Duration elapsed) {
   const auto [entry, is_new] = observation_.servers.try_emplace(health.info.id());
   ServerObservation& server = entry->second;
-  const bool is_reachable = !health.error;
+  const bool is_reachable = !health.error && !health.follows_other_history;
   const bool is_unchanged = !is_new && server.is_reachable == is_reachable;
   server.duration = is_unchanged ? server.duration + elapsed : runtime::Duration::zero();
   server.is_reachable = is_reachable;

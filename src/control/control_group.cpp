@@ -1,5 +1,6 @@
 #include "control/control_group.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -8,8 +9,8 @@
 #include "base/error_table.h"
 #include "control/map_validation.h"
 #include "control/trust_policy.h"
+#include "protocol/history.h"
 #include "protocol/map_update.h"
-#include "protocol/recovery_epoch.h"
 #include "storage/record.h"
 
 namespace tetherfs::control {
@@ -26,7 +27,7 @@ Result<proto::ClusterMap> compute_next_map(const proto::ControlCommand& command,
     const std::uint64_t epoch = command.recovered_map().recovery_epoch();
     if (!map || map->version() < command.recovered_map().version()) map = command.recovered_map();
     map->set_recovery_epoch(epoch);
-    map->set_version(protocol::skip_lost_values(map->version(), epoch));
+    map->set_version(std::max(map->version() + protocol::kMinEpochSkip, epoch));
   } else if (map && command.has_update_map()) {
     status = protocol::apply_map_update(command.update_map(), *map);
   } else if (map && command.has_add_trust_policy()) {
@@ -89,11 +90,10 @@ Task<Result<void>> ControlGroup::propose_command(proto::ControlCommand command) 
   co_return std::any_cast<Result<void>>(*applied);
 }
 
-// The server may have stored maps that its log lacks, and other servers have acted on those.
-std::vector<std::string> ControlGroup::make_recovery_commands(std::uint64_t epoch) const {
+std::vector<std::string> ControlGroup::make_recovery_commands(
+    const proto::ForceRecoveryRequest& request) const {
   proto::ControlCommand command;
-  *command.mutable_recovered_map() = seed_map_;
-  command.mutable_recovered_map()->set_recovery_epoch(epoch);
+  *command.mutable_recovered_map() = request.cluster_map();
   command.DiscardUnknownFields();
   return {command.SerializeAsString()};
 }

@@ -45,7 +45,8 @@ class ControlGroup final : public replication::StateMachine {
   std::any apply(LogIndex index, std::string_view command) override;
   void on_leadership_gained(Term /*term*/) override { controller_.emplace(shard_, *this); }
   void on_leadership_lost() override;
-  [[nodiscard]] std::vector<std::string> make_recovery_commands(std::uint64_t epoch) const override;
+  [[nodiscard]] std::vector<std::string> make_recovery_commands(
+      const proto::ForceRecoveryRequest& request) const override;
 
  private:
   Task<proto::Response> change_membership(const proto::MembershipRequest& request);

@@ -10,46 +10,53 @@
 #include "control/membership_change.h"
 #include "control/planner.h"
 #include "protocol/cluster_map.h"
+#include "protocol/conversions.h"
 #include "protocol/features.h"
-#include "protocol/map_update.h"
-#include "protocol/recovery_epoch.h"
+#include "protocol/history.h"
 
 namespace tetherfs::control {
 namespace {
 
 constexpr std::size_t kMaxQueuedRequests = 64;
-// The servers that a forced recovery dropped may skip versions from kRecoveryMargin below the
-// recovered map. That map therefore advances at this lag, about 6 days, even without a change.
-constexpr std::uint64_t kMaxRecoveredVersionLag = protocol::kRecoveryMargin / 2;
 
-// Returns the map's recovery_epoch plus the seconds since that recovery, or since the format.
-std::uint64_t compute_clock_version(const proto::ClusterMap& map, Timestamp now) {
-  const std::uint64_t epoch = map.recovery_epoch();
-  if (epoch == 0) {
-    const Timestamp format_time = protocol::decode_time(map.parameters().format_time());
-    return protocol::get_age_milliseconds(format_time, now) / 1000;
-  }
-  // This inverts compute_group_epoch. An earlier release used the clock's epoch alone.
-  const std::uint64_t offset = protocol::kEpochOffset + map.control_group().recovery_term();
-  const std::uint64_t start_epoch =
-      epoch < protocol::kEpochOffset ? epoch : epoch - std::min(epoch, offset);
-  const std::uint64_t clock_epoch = protocol::get_recovery_epoch(map.parameters(), now);
-  return epoch + (clock_epoch - std::min(clock_epoch, start_epoch)) / 1000;
+// Returns the lowest version that a change of the map may get in its history.
+std::uint64_t get_first_version(const proto::ClusterMap& map) {
+  const protocol::HistoryId id = protocol::get_history_id(map.history());
+  return id == protocol::kFirstHistoryId ? 0 : id + protocol::kMinEpochSkip;
 }
 
-// An unreachable host of the control group may have stored versions that the group has lost to a
-// rolled-back disk. The next version then follows from the time. It counts seconds, so that servers
-// that a forced recovery dropped cannot overtake the recovered map, which counts milliseconds.
-std::uint64_t count_versions_to_skip(const proto::ClusterMap& map,
-                                     const ClusterObservation& observation, Timestamp now) {
+// True if `map` has been through a forced recovery of a release without history ids.
+bool has_unnamed_recovery(const proto::ClusterMap& map) {
+  return map.history().chain().empty() &&
+         (map.recovery_epoch() != 0 || protocol::get_last_recovery_term(map) != 0);
+}
+
+// An unreachable host of the control group may have stored versions that the group has lost to an
+// undetected rollback. The next version then follows from the time, unless that could overtake
+// the map of a later recovery without a history id.
+std::uint64_t compute_base_version(const proto::ClusterMap& map,
+                                   const ClusterObservation& observation, Timestamp now) {
   const auto is_reachable = [&](std::uint32_t id) {
     return observation.get_server(id).is_reachable;
   };
-  if (!protocol::is_feature_active(map, protocol::Feature::kIdentifierSkip)) return 0;
-  const std::uint64_t version = compute_clock_version(map, now);
-  const std::uint64_t lag = version - std::min(version, map.version());
-  const bool is_overdue = map.recovery_epoch() != 0 && lag > kMaxRecoveredVersionLag;
-  return is_overdue || !std::ranges::all_of(map.control_group().servers(), is_reachable) ? lag : 0;
+  if (!protocol::is_feature_active(map, protocol::Feature::kIdentifierSkip) ||
+      has_unnamed_recovery(map) ||
+      std::ranges::all_of(map.control_group().servers(), is_reachable)) {
+    return map.version();
+  }
+  const std::chrono::milliseconds age =
+      protocol::get_file_system_age(protocol::decode_time(map.parameters().format_time()), now);
+  return std::max(map.version(), get_first_version(map) + age / std::chrono::seconds(1));
+}
+
+// The servers that such a recovery has dropped can then never overtake `map`.
+void name_earlier_recoveries(proto::ClusterMap& map, runtime::EventLoop& loop) {
+  if (!protocol::is_feature_active(map, protocol::Feature::kHistoryIds) ||
+      !has_unnamed_recovery(map)) {
+    return;
+  }
+  map.mutable_history()->add_chain(protocol::make_history_id(
+      std::max(map.version(), protocol::get_last_recovery_term(map)), loop.generate_random()));
 }
 
 }  // namespace
@@ -105,8 +112,7 @@ Task<Result<bool>> Controller::run_round() {
       monitor_.record_poll(health, shard_.loop.get_monotonic_time());
 
   proto::ClusterMap base = *map;
-  base.set_version(map->version() +
-                   count_versions_to_skip(*map, observation, shard_.loop.get_wall_time()));
+  base.set_version(compute_base_version(*map, observation, shard_.loop.get_wall_time()));
   proto::ClusterMap next = plan_next_map(base, observation, shard_.options);
   for (PendingRequest& pending : round_requests_) {
     if (std::optional<Refusal> refusal =
@@ -115,19 +121,18 @@ Task<Result<bool>> Controller::run_round() {
       pending.reply.set_is_refusal_transient(refusal->is_transient);
     }
   }
+  name_earlier_recoveries(next, shard_.loop);
   std::optional<proto::MapUpdate> update = make_map_update(base, std::move(next));
-  if (!update && map->recovery_epoch() != 0 &&
-      base.version() - map->version() > kMaxRecoveredVersionLag) {
-    next = base;
-    next.set_version(base.version() + 1);
-    update = protocol::compute_map_update(base, std::move(next));
-  }
   if (!update) {
     co_return protocol::is_feature_version_pending(*map) ||
         std::ranges::any_of(protocol::list_groups(*map), &proto::GroupPlacement::has_move);
   }
 
-  update->set_skipped_version_count(base.version() - map->version());
+  proto::ClusterMap& header = *update->mutable_header();
+  if (protocol::is_feature_active(*map, protocol::Feature::kIdentifierSkip)) {
+    header.set_version(std::max(header.version(), get_first_version(header)));
+  }
+  update->set_skipped_version_count(header.version() - map->version() - 1);
   proto::ControlCommand command;
   *command.mutable_update_map() = *update;
   if (const Result<void> status = co_await group_.propose_command(std::move(command)); !status)

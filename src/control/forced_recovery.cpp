@@ -8,7 +8,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
 #include "protocol/group_placement.h"
-#include "protocol/recovery_epoch.h"
+#include "protocol/history.h"
 #include "raft/membership.h"
 
 namespace tetherfs::control {
@@ -16,11 +16,26 @@ namespace {
 
 using Replicas = std::map<ServerId, const proto::ReplicaStatus*>;
 
+// Stands for a replica that phase 1 erases.
+const proto::ReplicaStatus& get_erased_replica() {
+  static const proto::ReplicaStatus replica = [] {
+    proto::ReplicaStatus status;
+    status.set_is_recovering(true);
+    status.mutable_membership()->add_voters(to_underlying(ServerId{}));
+    return status;
+  }();
+  return replica;
+}
+
 // Returns the replicas of `placement` whose servers answered.
 Replicas list_replicas(const ClusterHealth& health, const proto::GroupPlacement& placement) {
   Replicas replicas;
   for (const proto::ReplicaIdentity& identity : placement.replicas()) {
     const ServerId server{identity.server()};
+    if (health.find_server(server)->follows_other_history &&
+        GroupId{placement.group()} != kControlGroup) {
+      replicas[server] = &get_erased_replica();
+    }
     for (const proto::ReplicaStatus& status : health.find_server(server)->status.replicas()) {
       if (status.group() == placement.group() && status.replica_id() == identity.replica_id()) {
         replicas[server] = &status;
@@ -48,8 +63,9 @@ void add_retained_replicas(const std::vector<ServerHealth>& servers,
   }
 }
 
-// Terms do not order the logs on both sides of a forced recovery. A log without a membership entry
-// may be from either side, and loses only to one of two voters, which has every committed entry.
+// Terms do not order the logs on both sides of a forced recovery without a history id. A log
+// without a membership entry may be from either side, and loses only to one of two voters, which
+// has every committed entry.
 bool supersedes_restored_log(ServerId intact_server, const proto::ReplicaStatus& intact,
                              const proto::ReplicaStatus& restored) {
   const proto::Membership& membership = get_newest_membership(intact);
@@ -107,55 +123,28 @@ proto::Membership make_forced_membership(const proto::GroupPlacement& placement,
   return membership;
 }
 
-// Includes the recoveries that a restore has erased from the map.
-Term find_last_recovery_term(const ClusterHealth& health) {
-  Term term = protocol::get_last_recovery_term(*health.map);
-  for (const ServerHealth& server : health.servers) {
-    term = std::max(term, server.status.last_recovery_term());
-  }
-  return std::min(term, protocol::kMaxRecoveryEpoch);
-}
-
-// Returns an epoch above every counter that a server has recorded. It depends on no clock.
-std::uint64_t compute_min_epoch(const ClusterHealth& health) {
-  std::uint64_t epoch = 0;
-  for (const auto* servers : {&health.servers, &health.removed_servers}) {
-    for (const ServerHealth& server : *servers) {
-      epoch = std::max(epoch, server.status.highest_epoch());
-    }
-  }
-  return std::min(epoch, protocol::kMaxRecoveryEpoch) + protocol::kRecoveryMargin;
-}
-
-// Estimates the counters that no server has recorded. `min_term` exceeds that of each earlier
-// recovery by kRecoveryMargin, and with right clocks a history advances its counters no faster than
-// `clock_epoch`. Their sum therefore exceeds the counters of every history, whichever backup it
-// started from. Serials keep the lead that a wrong clock has given them.
-std::uint64_t compute_group_epoch(const ClusterHealth& health, GroupId group, Term min_term,
-                                  std::uint64_t clock_epoch) {
-  std::uint64_t lead = min_term;
-  if (group != kControlGroup) {
-    for (const ServerHealth& server : health.servers) {
-      lead = protocol::skip_lost_values(
-          std::min(server.status.serial_lead(), protocol::kMaxClockEpoch), lead);
-    }
-  }
-  return std::min(protocol::kEpochOffset + lead + clock_epoch, protocol::kMaxClockEpoch);
-}
-
 ForcedRecovery make_recovery(const proto::GroupPlacement& placement, const Replicas& replicas,
-                             std::uint64_t map_version, Term min_term, std::uint64_t epoch) {
+                             std::uint64_t map_version) {
   const ServerId survivor = choose_survivor(replicas);
-  Term term = placement.recovery_term();
-  for (const auto& [server, status] : replicas) term = std::max(term, status->term());
-
-  proto::ForceRecoveryRequest request;
-  request.set_epoch(epoch);
-  proto::Membership& membership = *request.mutable_membership();
-  membership = make_forced_membership(placement, replicas, survivor);
+  proto::Membership membership = make_forced_membership(placement, replicas, survivor);
   membership.set_move_version(map_version);
-  membership.set_recovery_term(protocol::skip_lost_values(term, min_term));
-  return {GroupId{placement.group()}, survivor, *replicas.at(survivor), std::move(request)};
+  return {GroupId{placement.group()}, survivor, *replicas.at(survivor), std::move(membership)};
+}
+
+// Includes the histories that a restore has erased from the server's map.
+void add_history_ids(const proto::ShardStatus& status, std::set<protocol::HistoryId>& ids) {
+  for (const auto* list : {&status.history().chain(), &status.history().discarded_ids(),
+                           &status.backup_history_ids()}) {
+    ids.insert(list->begin(), list->end());
+  }
+}
+
+std::uint64_t find_max_counter(const proto::ShardStatus& status) {
+  std::uint64_t counter = std::max(status.map_version(), status.last_recovery_term());
+  for (const proto::ReplicaStatus& replica : status.replicas()) {
+    counter = std::max(counter, replica.term());
+  }
+  return counter;
 }
 
 std::set<std::uint32_t> list_unqueried_removed_servers(const ClusterHealth& health) {
@@ -167,16 +156,41 @@ std::set<std::uint32_t> list_unqueried_removed_servers(const ClusterHealth& heal
   for (const ServerHealth& server : health.removed_servers) {
     if (!server.error) ids.erase(server.info.id());
   }
+  // Only another history has removed these.
+  for (const ServerHealth& server : health.servers) ids.erase(server.info.id());
   return ids;
 }
 
 }  // namespace
 
+const ServerHealth* find_conflicting_server(const ClusterHealth& health) {
+  const ServerHealth* conflicting = nullptr;
+  for (const auto* servers : {&health.servers, &health.removed_servers}) {
+    for (const ServerHealth& server : *servers) {
+      const bool refuses_map = server.status.awaits_map_confirmation() &&
+                               server.status.map_version() < health.map->version();
+      if (!server.follows_other_history && !refuses_map) continue;
+      if (!is_conflict_transient(health, server)) return &server;
+      conflicting = &server;
+    }
+  }
+  return conflicting;
+}
+
+bool is_conflict_transient(const ClusterHealth& health, const ServerHealth& server) {
+  if (!server.status.is_recovering()) {
+    return protocol::has_discarded(health.map->history(),
+                                   protocol::get_history_id(server.status.history()));
+  }
+  return std::ranges::any_of(health.groups, [](const GroupHealth& group) {
+    return GroupId{group.placement.group()} == kControlGroup && group.is_available();
+  });
+}
+
 ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
-                                        const std::set<std::uint32_t>& lost_servers,
-                                        std::uint64_t clock_epoch) {
-  const Term min_term = protocol::skip_lost_values(find_last_recovery_term(health), clock_epoch);
-  const std::uint64_t min_epoch = compute_min_epoch(health);
+                                        const std::set<std::uint32_t>& lost_servers) {
+  // A conflicting server compares no logs, and may keep the others from doing so.
+  const bool has_conflict = find_conflicting_server(health) != nullptr;
   ForcedRecoveryPlan plan{.unqueried_removed_servers = list_unqueried_removed_servers(health)};
   for (const GroupHealth& group : health.groups) {
     if (group.is_available()) continue;
@@ -193,7 +207,7 @@ ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
     if (has_awaited_host) continue;
 
     Replicas replicas = list_replicas(health, group.placement);
-    if (!has_lost_host && !group.has_lost_majority) {
+    if (!has_lost_host && !has_conflict && !group.has_lost_majority) {
       if (!group.awaited_servers.empty() ||
           std::ssize(replicas) < group.placement.replicas_size()) {
         ++plan.undecided_group_count;
@@ -210,15 +224,43 @@ ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
     } else if (!has_intact_majority(replicas, *replicas.at(choose_survivor(replicas)))) {
       plan.needs_upgrade |= !protocol::has_replica_on(group.placement, choose_survivor(replicas)) &&
                             !std::ranges::all_of(health.servers, supports_retained_survivor);
-      plan.are_serials_exhausted = min_epoch > protocol::kMaxRecoveryEpoch;
-      const std::uint64_t epoch = std::max(
-          min_epoch,
-          compute_group_epoch(health, GroupId{group.placement.group()}, min_term, clock_epoch));
-      plan.recoveries.push_back(
-          make_recovery(group.placement, replicas, health.map->version(), min_term, epoch));
+      plan.recoveries.push_back(make_recovery(group.placement, replicas, health.map->version()));
     }
   }
   return plan;
+}
+
+proto::ClusterMap make_child_map(const ClusterHealth& health, std::uint64_t random_value) {
+  proto::ClusterMap map = *health.map;
+  proto::History& history = *map.mutable_history();
+  std::set<protocol::HistoryId> ids(history.discarded_ids().begin(), history.discarded_ids().end());
+  ids.insert(protocol::get_history_id(history));
+  std::uint64_t max_counter = std::max(map.version(), protocol::get_last_recovery_term(map));
+  for (const auto* servers : {&health.servers, &health.removed_servers}) {
+    for (const ServerHealth& server : *servers) {
+      add_history_ids(server.status, ids);
+      max_counter = std::max(max_counter, find_max_counter(server.status));
+    }
+  }
+  const protocol::HistoryId id =
+      protocol::make_history_id(std::max(max_counter, *ids.rbegin()), random_value);
+  std::erase_if(ids, [&](std::uint64_t other) { return protocol::descends_from(history, other); });
+  history.mutable_discarded_ids()->Assign(ids.begin(), ids.end());
+  history.add_chain(id);
+  map.set_version(id);
+  map.set_recovery_version(id);
+  map.set_recovery_epoch(protocol::advance_recovery_epoch(map.recovery_epoch(), id));
+  return map;
+}
+
+proto::Request make_recovery_request(const ForcedRecovery& recovery, const proto::ClusterMap& map) {
+  proto::Request request;
+  request.set_group(to_underlying(recovery.group));
+  proto::ForceRecoveryRequest& body = *request.mutable_force_recovery();
+  *body.mutable_membership() = recovery.membership;
+  body.mutable_membership()->set_recovery_term(protocol::get_history_id(map.history()));
+  if (recovery.group == kControlGroup) *body.mutable_cluster_map() = map;
+  return request;
 }
 
 }  // namespace tetherfs::control

@@ -1,4 +1,12 @@
 // Decides which groups need a forced recovery, and from which replica each of them resumes.
+//
+// A forced recovery has two phases, and may be interrupted and repeated at any point:
+//
+// 1. The control group commits the first map of a new history: by its own forced recovery if it
+//    needs one, and otherwise by MembershipRequest.start_history. Servers of the siblings that the
+//    history discards then restart without their logs.
+// 2. Once every running server has stored that map, the other groups are planned again and resume
+//    in the term that equals its history id. No log has an id that the maps lack.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +16,7 @@
 #include "base/ids.h"
 #include "control/cluster_health.h"
 #include "protocol/cluster.pb.h"
+#include "protocol/rpc.pb.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::control {
@@ -16,7 +25,7 @@ struct ForcedRecovery {
   GroupId group;
   ServerId survivor;  // If it was removed, readmit it and plan again.
   proto::ReplicaStatus survivor_status;
-  proto::ForceRecoveryRequest request;  // For `survivor`.
+  proto::Membership membership;  // Without its recovery_term.
 };
 
 struct ForcedRecoveryPlan {
@@ -32,14 +41,26 @@ struct ForcedRecoveryPlan {
   int undecided_group_count = 0;
   // Some server lacks protocol::Feature::kRetainedSurvivor, which one of `recoveries` requires.
   bool needs_upgrade = false;
-  // The epochs of `recoveries` exceed protocol::kMaxRecoveryEpoch, so no survivor accepts them.
-  bool are_serials_exhausted = false;
 };
 
+// Returns a server that does not adopt `health.map` because it has a conflicting one, or null.
+[[nodiscard]] const ServerHealth* find_conflicting_server(const ClusterHealth& health);
+
+// True if that `server` will adopt `health.map` without a choice by the operator.
+[[nodiscard]] bool is_conflict_transient(const ClusterHealth& health, const ServerHealth& server);
+
 // Plans a recovery for each group that cannot resume by itself, given that `lost_servers` never
-// return. `clock_epoch` is a result of protocol::get_recovery_epoch.
+// return, and that the logs of other histories than that of `health.map` are discarded.
 [[nodiscard]] ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
-                                                      const std::set<std::uint32_t>& lost_servers,
-                                                      std::uint64_t clock_epoch);
+                                                      const std::set<std::uint32_t>& lost_servers);
+
+// Returns `health.map` as the first map of a child history, which discards every other history that
+// a server knows.
+[[nodiscard]] proto::ClusterMap make_child_map(const ClusterHealth& health,
+                                               std::uint64_t random_value);
+
+// Returns the request for `recovery.survivor`. `map` is of the new history.
+[[nodiscard]] proto::Request make_recovery_request(const ForcedRecovery& recovery,
+                                                   const proto::ClusterMap& map);
 
 }  // namespace tetherfs::control

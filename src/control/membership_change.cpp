@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -15,6 +16,7 @@
 #include "control/topology.h"
 #include "protocol/cluster_map.h"
 #include "protocol/group_placement.h"
+#include "protocol/history.h"
 #include "runtime/tcp_address.h"
 
 namespace tetherfs::control {
@@ -260,6 +262,18 @@ Outcome raise_replica_count(proto::PlacementPolicy& policy, std::uint32_t replic
   return std::nullopt;
 }
 
+Outcome start_history(proto::ClusterMap& map, const proto::History& history) {
+  if (protocol::descends_from(map.history(), protocol::get_history_id(history)))
+    return std::nullopt;
+  const auto& chain = history.chain();
+  if (!protocol::is_history_valid(history) ||
+      !std::ranges::equal(std::span(chain.data(), chain.size() - 1), map.history().chain())) {
+    return Refusal{"the history is no child of the current one; another recovery may be running"};
+  }
+  *map.mutable_history() = history;
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
@@ -291,6 +305,8 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
       }
       map.mutable_policy()->set_lost_server_seconds(request.lost_server_seconds());
       return std::nullopt;
+    case proto::MembershipRequest::kStartHistory:
+      return start_history(map, request.start_history());
     case proto::MembershipRequest::kReplicaCount:
       return raise_replica_count(*map.mutable_policy(), request.replica_count());
     case proto::MembershipRequest::kAreLeasesDisabled:

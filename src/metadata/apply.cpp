@@ -75,7 +75,7 @@ class Applier {
 
   void skip_lost_identifiers(std::uint64_t epoch) {
     state_.header.update(
-        [&](proto::PartitionHeader& header) { skip_identifiers_after_recovery(header, epoch); });
+        [&](proto::PartitionHeader& header) { skip_identifiers_to_epoch(header, epoch); });
   }
 
   PartitionState& state_;
@@ -98,8 +98,8 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
   }
   if (command.has_identifier_skip()) {
     state.header.update([&](proto::PartitionHeader& header) {
-      skip_identifiers_by_time(header, state.parameters, protocol::decode_time(command.time()),
-                               command.identifier_skip());
+      apply_identifier_skip(state.store, header, state.parameters,
+                            protocol::decode_time(command.time()), command.identifier_skip());
     });
   }
   if (command.has_settlement()) transactions.apply_settlement(command.settlement());

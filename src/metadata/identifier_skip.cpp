@@ -4,14 +4,18 @@
 #include <chrono>
 
 #include "base/ids.h"
+#include "base/planted_bug.h"
+#include "metadata/state/serial_ranges.h"
 #include "protocol/conversions.h"
-#include "protocol/recovery_epoch.h"
+#include "protocol/history.h"
 
 namespace tetherfs::metadata {
 namespace {
 
-using protocol::kMaxSerialsPerMillisecond;
-
+// An upper bound on the average rate of one partition since its last skip.
+constexpr std::uint64_t kMaxSerialsPerMillisecond = 128;
+// 64 bits last for 30 million terms.
+constexpr std::uint64_t kMaxRandomLeaseCount = std::uint64_t{1} << 40;
 // One skip consumes less than the remaining serials divided by this, however wrong the clock is.
 // Initially that is two years' worth.
 constexpr std::uint64_t kMaxSkipDivisor = 32;
@@ -41,14 +45,11 @@ runtime::Duration advance_skip_times(proto::PartitionHeader& header, Timestamp f
   return std::max(std::chrono::abs(now - previous_time), latest_time - previous_latest_time);
 }
 
-}  // namespace
-
-void skip_identifiers_after_recovery(proto::PartitionHeader& header, std::uint64_t epoch) {
-  header.set_last_serial(
-      std::min(kMaxSerial,
-               protocol::skip_lost_values(header.last_serial(), epoch, kMaxSerialsPerMillisecond)));
-  header.set_lease_offset(std::max(header.lease_offset(), header.last_serial()));
-  if (header.skip_time() != 0) header.set_skip_serial(header.last_serial());
+// A narrow number space is used in order, so that its first pass recycles no number.
+std::uint64_t round_skip(std::uint64_t serial_count,
+                         const proto::FileSystemParameters& parameters) {
+  if (parameters.object_number_bits() > kMaxOrderedNumberBits) return serial_count;
+  return serial_count - serial_count % (std::uint64_t{1} << parameters.object_number_bits());
 }
 
 // The skip is relative to the previous one, so it also works while the serial is ahead of the
@@ -71,13 +72,42 @@ void skip_identifiers_by_time(proto::PartitionHeader& header,
   header.set_skip_serial(std::max(serial - std::min(serial, kMaxRandomSerialCount),
                                   header.skip_serial() + distance % distance_limit));
   const std::uint64_t target = header.skip_serial() + skip.random_value() % kMaxRandomSerialCount;
-  std::uint64_t skipped_count = std::clamp(target, serial, kMaxSerial) - serial;
-  // A narrow number space is used in order, so that its first pass recycles no number.
-  if (parameters.object_number_bits() <= kMaxOrderedNumberBits) {
-    skipped_count -= skipped_count % (std::uint64_t{1} << parameters.object_number_bits());
-  }
+  const std::uint64_t max_serial = std::max(serial, get_range_last_serial(header));
+  const std::uint64_t skipped_count =
+      round_skip(std::clamp(target, serial, max_serial) - serial, parameters);
   header.set_skipped_serial_count(header.skipped_serial_count() + skipped_count);
   header.set_last_serial(serial + skipped_count);
+}
+
+}  // namespace
+
+void skip_identifiers_to_epoch(proto::PartitionHeader& header, std::uint64_t epoch) {
+  if (epoch == 0 || header.range_seed() != 0) return;
+  const std::uint64_t min_serial =
+      header.last_serial() + protocol::kMinEpochSkip * protocol::kSerialsPerEpoch;
+  header.set_last_serial(
+      std::min(kMaxSerial, std::max(min_serial, epoch * protocol::kSerialsPerEpoch)));
+  header.set_lease_offset(std::max(header.lease_offset(), header.last_serial()));
+  if (header.skip_time() != 0) header.set_skip_serial(header.last_serial());
+}
+
+void apply_identifier_skip(storage::RowStore& store, proto::PartitionHeader& header,
+                           const proto::FileSystemParameters& parameters, Timestamp now,
+                           const proto::IdentifierSkip& skip) {
+  const std::uint64_t seed = skip.range_seed();
+  if (seed == 0 || seed == header.range_seed() || is_planted(PlantedBug::kNoSerialRange)) {
+    return skip_identifiers_by_time(header, parameters, now, skip);
+  }
+  advance_skip_times(header, protocol::decode_time(parameters.format_time()), now,
+                     protocol::decode_time(skip.latest_time()));
+  header.set_lease_offset(header.lease_offset() + seed % kMaxRandomLeaseCount);
+  header.set_range_seed(seed);
+  const std::uint64_t distance = round_skip(seed >> (64 - kSerialBits), parameters);
+  start_serial_range(store, header, (header.last_serial() + 1 + distance) & kMaxSerial);
+}
+
+void IdentifierSkipPolicy::enable_serial_range(runtime::EventLoop& loop) {
+  while (range_seed_ == 0) range_seed_ = loop.generate_random();
 }
 
 void IdentifierSkipPolicy::observe_remote_time(Timestamp time, Timestamp now) {
@@ -87,7 +117,7 @@ void IdentifierSkipPolicy::observe_remote_time(Timestamp time, Timestamp now) {
 }
 
 void IdentifierSkipPolicy::add_skip_if_needed(proto::PartitionCommand& command,
-                                              std::int64_t applied_skip_time,
+                                              const proto::PartitionHeader& header,
                                               runtime::EventLoop& loop) {
   if (!command.has_mutate() && !command.has_prepare()) return;
   const Timestamp now = protocol::decode_time(command.time());
@@ -95,12 +125,14 @@ void IdentifierSkipPolicy::add_skip_if_needed(proto::PartitionCommand& command,
   const Timestamp latest_time = std::max(now, remote_time_);
   if (std::chrono::abs(now - previous_command_time_) > kClockTolerance ||
       latest_time - previous_latest_time_ > kClockTolerance) {
-    outdated_skip_time_ = applied_skip_time;
+    outdated_skip_time_ = header.skip_time();
     random_value_ = static_cast<std::uint32_t>(loop.generate_random());
   }
   previous_command_time_ = now;
   previous_latest_time_ = latest_time;
-  if (applied_skip_time != outdated_skip_time_) return;
+  const bool needs_range = range_seed_ != 0 && range_seed_ != header.range_seed();
+  if (!needs_range && header.skip_time() != outdated_skip_time_) return;
+  if (needs_range) command.mutable_identifier_skip()->set_range_seed(range_seed_);
   command.mutable_identifier_skip()->set_latest_time(protocol::encode_time(latest_time));
   command.mutable_identifier_skip()->set_random_value(random_value_);
 }

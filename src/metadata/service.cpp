@@ -13,6 +13,7 @@
 #include "metadata/row_preloader.h"
 #include "metadata/state/cell_validation.h"
 #include "protocol/features.h"
+#include "protocol/history.h"
 #include "storage/effects.h"
 #include "storage/wire_record.h"
 
@@ -47,10 +48,7 @@ class PartitionReplica final : public Partition {
 
   ~PartitionReplica() override { stop_leader(); }
 
-  void load() override {
-    state_.load();
-    report_serial_skip();
-  }
+  void load() override { state_.load(); }
 
   void announce_commands(LogIndex first_index,
                          std::span<const std::string_view> commands) override {
@@ -74,7 +72,6 @@ class PartitionReplica final : public Partition {
       shard_.counters.numbers_recycled += recycled_count;
     }
     record_truncation(command, applied);
-    report_serial_skip();
     if (leader_) leader_->on_command_applied(applied);
     commands_.get_parser(index).forget_command();
     return std::move(applied.outcome);
@@ -104,7 +101,6 @@ class PartitionReplica final : public Partition {
       state_.writers.observe_effect(effect);
     }
     if (has_header_changed) state_.header.load();
-    report_serial_skip();
   }
 
   void on_leadership_gained(Term term) override {
@@ -122,23 +118,19 @@ class PartitionReplica final : public Partition {
 
   bool hands_over_leases() const override { return leader_ && leader_->hands_over_leases(); }
 
-  std::vector<std::string> make_recovery_commands(std::uint64_t epoch) const override {
+  std::vector<std::string> make_recovery_commands(
+      const proto::ForceRecoveryRequest& request) const override {
     proto::PartitionCommand command;
     command.mutable_recover()->set_format_version(kPartitionFormatVersion);
-    command.mutable_recover()->set_recovery_epoch(epoch);
     command.mutable_recover()->set_defers_lock_erasure(
         protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kBoundedLockExpiry));
-    if (!protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kIdentifierSkip)) {
-      return {command.SerializeAsString()};
+    // Otherwise the first mutation of the new term selects a serial range.
+    if (!protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kHistoryIds)) {
+      command.mutable_recover()->set_recovery_epoch(protocol::advance_recovery_epoch(
+          state_.header->last_serial() / protocol::kSerialsPerEpoch,
+          request.membership().recovery_term()));
     }
-    // The next skip would otherwise add the age of the backup to `epoch`, and a later restore of a
-    // newer backup would start below the resulting serials.
-    command.set_time(protocol::encode_time(shard_.clock.get_time()));
-    command.mutable_identifier_skip()->set_latest_time(command.time());
-    // After an empty log, the root must get the first serial before that skip.
-    proto::PartitionCommand initialization;
-    initialization.mutable_initialize()->set_format_version(kPartitionFormatVersion);
-    return {initialization.SerializeAsString(), command.SerializeAsString()};
+    return {command.SerializeAsString()};
   }
 
   Task<proto::Response> handle_request(const proto::Request& request) override {
@@ -185,12 +177,6 @@ class PartitionReplica final : public Partition {
     }
   }
 
-  void report_serial_skip() {
-    const std::uint64_t serial = state_.header->skip_serial();
-    if (std::exchange(reported_serial_, serial) != serial)
-      shard_.options.on_serials_skipped(serial);
-  }
-
   void stop_leader() {
     if (leader_) std::exchange(leader_, nullptr)->stop();
     state_.extents.get_snapshots() = {};
@@ -203,7 +189,6 @@ class PartitionReplica final : public Partition {
   RecentTruncations truncations_{shard_.loop};
   std::shared_ptr<Leader> leader_;
   Term last_led_term_ = 0;
-  std::uint64_t reported_serial_ = 0;
   std::uint64_t previous_undo_count_ = 0;  // Before the last command.
 };
 

@@ -61,8 +61,6 @@ struct ServiceOptions {
   EntryHistoryOptions entry_history;
   // While this returns true, the partition refuses mutations that would make it grow.
   std::function<bool(GroupId)> is_out_of_space = [](GroupId) { return false; };
-  // Called on each replica with the serial that a skip or a forced recovery has reached.
-  std::function<void(std::uint64_t)> on_serials_skipped = [](std::uint64_t) {};
 };
 
 // The metadata service of one shard. It must outlive its partitions.

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "protocol/cluster_map.h"
+#include "protocol/history.h"
 
 namespace tetherfs::protocol {
 namespace {
@@ -34,8 +35,8 @@ bool is_map_consistent(const proto::ClusterMap& map) {
     if (server.id() == 0 || server.id() > map.last_server_id()) return false;
     if (!servers.insert(server.id()).second) return false;
   }
-  return map.last_server_id() <= kMaxServerId && !map.partitions().empty() &&
-         !map.chunk_groups().empty() && !map.ring().empty() &&
+  return map.last_server_id() <= kMaxServerId && is_history_valid(map.history()) &&
+         !map.partitions().empty() && !map.chunk_groups().empty() && !map.ring().empty() &&
          std::ranges::all_of(map.ring(), [&](std::uint32_t id) { return servers.contains(id); }) &&
          std::ranges::all_of(list_groups(map), [&](const proto::GroupPlacement* group) {
            return is_placement_valid(*group, map, servers);

@@ -7,6 +7,7 @@
 #include "base/planted_bug.h"
 #include "base/probe.h"
 #include "protocol/group_placement.h"
+#include "protocol/history.h"
 #include "raft/node.h"
 #include "raft/validation.h"
 
@@ -149,12 +150,16 @@ bool Node::has_intact_member_in_every_quorum(const proto::Membership& membership
   return absl::c_count_if(list_witnesses(membership), is_lost) < get_min_quorum_size(membership);
 }
 
-// A log without a membership entry does not show on which side of a forced recovery it was written,
-// and a discarded group with the same id may have reached any term. The intact members adopt that
-// term from the comparison, and their next leader appends an entry in a later one.
+// A log without a membership entry does not show on which side of a forced recovery it was written.
+// If that recovery had no history id, a discarded group with the same id may have reached any term.
+// The intact members adopt that term from the comparison, and their next leader appends an entry in
+// a later one.
 bool Node::may_be_discarded_log(const proto::RecoveryResponse& log) const {
   const proto::Membership& membership = log.memberships(0);
-  if (membership.version() != 0 || get_recovery_term() == 0) return false;
+  if (membership.version() != 0 || get_recovery_term() == 0 ||
+      get_recovery_term() >= protocol::kHistorySpan) {
+    return false;
+  }
   return absl::c_none_of(comparison_->responses, [&](const auto& response) {
     return is_intact(membership, response.first) &&
            response.second.recovery_response().last_term() >= log.last_term();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/planted_bug.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::replication {
@@ -42,10 +43,18 @@ DiskVersions::DiskVersions(DiskStateOwner& owner, const storage::WriteAheadLog& 
   }
 }
 
+void DiskVersions::set_history_id(std::uint64_t id) {
+  if (std::exchange(history_id_, id).value_or(id) == id || !owner_.get_boot_state().is_old())
+    return;
+  for (auto& [server, peer] : peers_) peer.version.Clear();
+}
+
 bool DiskVersions::accept_batch(ServerId sender, const proto::PeerBatch& batch) {
   Peer& peer = peers_[sender];
   if (is_rolled_back_) return false;
-  if (batch.has_receiver_version()) {
+  // A batch does not show whether another history is a descendant, but an exchange does.
+  if (batch.has_receiver_version() && (batch.history_id() == history_id_.value_or(0) ||
+                                       is_planted(PlantedBug::kForeignRollbackReport))) {
     is_rolled_back_ = is_rolled_back(own_version_, batch.receiver_version());
     if (is_rolled_back_) {
       owner_.handle_rollback(sender, batch.receiver_version());

@@ -1,10 +1,15 @@
 // How servers detect that the disk of one of them was rolled back. Each batch carries the version
 // of its sender's disk, and each server remembers the newest version that it has seen of each peer.
+//
+// A restored disk may remember boots of a discarded history. A report therefore counts only if its
+// sender follows the receiver's history or a descendant, and an old disk forgets its peers'
+// versions when its history changes.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "base/ids.h"
 #include "protocol/raft.pb.h"
@@ -43,6 +48,8 @@ class DiskVersions {
   // The references must outlive this object.
   DiskVersions(DiskStateOwner& owner, const storage::WriteAheadLog& log);
 
+  // Call at the start and after each change of the stored map.
+  void set_history_id(std::uint64_t id);
   // Returns false if the disk of `sender` or that of this server is known to be rolled back.
   [[nodiscard]] bool accept_batch(ServerId sender, const proto::PeerBatch& batch);
   void stamp_batch(ServerId receiver, bool includes_receiver_version,
@@ -64,6 +71,7 @@ class DiskVersions {
   const storage::WriteAheadLog& log_;
   const proto::DiskVersion& own_version_;
   std::map<ServerId, Peer> peers_;
+  std::optional<std::uint64_t> history_id_;
   bool is_rolled_back_ = false;
   bool is_provisional_ = owner_.get_boot_state().is_old();
   std::uint32_t tick_count_ = 0;

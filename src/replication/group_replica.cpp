@@ -12,7 +12,7 @@
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "protocol/group_placement.h"
-#include "protocol/recovery_epoch.h"
+#include "protocol/history.h"
 #include "replication/stored_log.h"
 #include "storage/effects.h"
 
@@ -63,7 +63,7 @@ GroupReplica::GroupReplica(ShardContext& shard, ReplicaPlacement placement,
         state_machine_->load();
       }) {
   report_committed_membership();
-  if (shard.is_disk_old) {
+  if (shard.is_disk_old || placement_.is_erased) {
     node_.start_recovery(shard.loop.generate_random());
     node_.set_replica_id(replica_id_);  // The stored id may be that of a predecessor.
   }
@@ -135,8 +135,9 @@ void GroupReplica::update_election_priority() {
 
 void GroupReplica::update_term_floor() {
   if (placement_.format_time == Timestamp()) return;
-  node_.set_term_floor(
-      protocol::get_age_milliseconds(placement_.format_time, shard_.loop.get_wall_time()));
+  const std::chrono::milliseconds age =
+      protocol::get_file_system_age(placement_.format_time, shard_.loop.get_wall_time());
+  node_.set_term_floor(node_.get_log().get_membership().recovery_term() + age.count());
 }
 
 proto::Membership GroupReplica::get_applied_membership() const {
@@ -167,12 +168,9 @@ Task<Result<LogIndex>> GroupReplica::request_scrub() {
 }
 
 Result<void> GroupReplica::force_recovery(const proto::ForceRecoveryRequest& request) {
-  if (request.epoch() == 0 || request.epoch() > protocol::kMaxRecoveryEpoch) {
-    return Error::kInvalidArgument;
-  }
   if (snapshot_receiver_.is_installing()) return Error::kConflict;
-  const Result<void> status = node_.force_recovery(
-      request.membership(), state_machine_->make_recovery_commands(request.epoch()));
+  const Result<void> status =
+      node_.force_recovery(request.membership(), state_machine_->make_recovery_commands(request));
   if (!status) return status;
   lease_.assume_new_leases();
   spdlog::warn(

@@ -73,6 +73,7 @@ class GroupReplica final : public Replica {
   [[nodiscard]] StateMachine& get_state_machine() { return *state_machine_; }
   [[nodiscard]] bool is_recovering() const { return node_.is_recovering(); }
   [[nodiscard]] bool is_comparing_logs() const { return node_.is_comparing_logs(); }
+  [[nodiscard]] bool has_diverged() const { return node_.has_diverged(); }
   // Sets the fields that do not depend on the state machine.
   [[nodiscard]] proto::ReplicaStatus get_status() const;
 

@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "protocol/features.h"
+#include "protocol/history.h"
 
 namespace tetherfs::replication {
 
@@ -77,6 +78,11 @@ bool PeerLinks::is_disk_slow(ServerId server, GroupId group) const {
 bool PeerLinks::is_catching_up(ServerId server, GroupId group) const {
   const std::optional<rpc::Endpoint> endpoint = find_endpoint(server, group);
   return endpoint && peers_.at(server).links.at(endpoint->shard).is_catching_up;
+}
+
+void PeerLinks::set_history(const proto::History& history) {
+  history_ = history;
+  disk_versions_.set_history_id(protocol::get_history_id(history));
 }
 
 bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch,
@@ -259,6 +265,7 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
     link.batch.set_feature_version(feature_version_);
     link.batch.mutable_versioned_messages()->Swap(link.batch.mutable_messages());
   }
+  link.batch.set_history_id(protocol::get_history_id(history_));
   link.batch.SerializeToString(&buffer_);
   transport_.send_batch(endpoint, buffer_);
   link.batch.Clear();

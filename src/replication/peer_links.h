@@ -11,6 +11,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include "base/ids.h"
+#include "protocol/cluster.pb.h"
 #include "protocol/raft.pb.h"
 #include "replication/counters.h"
 #include "replication/disk_versions.h"
@@ -66,6 +67,9 @@ class PeerLinks {
   // The active feature version of the server's stored map.
   void set_feature_version(std::uint32_t version) { feature_version_ = version; }
   [[nodiscard]] std::uint32_t get_feature_version() const { return feature_version_; }
+  // The history of that map.
+  void set_history(const proto::History& history);
+  [[nodiscard]] const proto::History& get_history() const { return history_; }
 
   // Records the liveness information of `batch`. Returns false if there is no link to `sender`, or
   // if the disk of either server is rolled back.
@@ -141,6 +145,7 @@ class PeerLinks {
   bool is_disk_slow_ = false;
   bool is_catching_up_ = false;
   std::uint32_t feature_version_ = 0;
+  proto::History history_;
 };
 
 }  // namespace tetherfs::replication

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "protocol/cluster.pb.h"
 #include "protocol/raft.pb.h"
 #include "raft/progress.h"
 #include "runtime/event_loop.h"
@@ -67,10 +68,9 @@ class StateMachine {
   // After end_leases: whether the transfer starts at once, and the successor waits for that time.
   [[nodiscard]] virtual bool hands_over_leases() const { return false; }
 
-  // Returns the commands that a forced recovery appends to the surviving log. They
-  // must keep the identifiers of lost entries from being issued again: see recovery_epoch.h.
+  // Returns the commands that a forced recovery appends to the surviving log.
   [[nodiscard]] virtual std::vector<std::string> make_recovery_commands(
-      std::uint64_t /*epoch*/) const {
+      const proto::ForceRecoveryRequest& /*request*/) const {
     return {};
   }
 

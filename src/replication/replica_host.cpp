@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "protocol/history.h"
 #include "raft/validation.h"
 
 namespace tetherfs::replication {
@@ -88,6 +89,9 @@ bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) 
   if (shard_.is_suspended || shard_.links.is_starting()) return true;
   // Only the stored map keeps an earlier release from starting on a log with newer commands.
   if (inbound_batch_.feature_version() > shard_.links.get_feature_version()) return true;
+  // The sender's logs may be those of a sibling history.
+  if (!protocol::descends_from(shard_.links.get_history(), inbound_batch_.history_id()))
+    return true;
   if (inbound_batch_.requests_polling()) shard_.commits.start_polling();
   for (proto::RaftMessage& message : *inbound_batch_.mutable_messages()) {
     const GroupId group{message.group()};

@@ -10,6 +10,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/damage.h"
+#include "base/planted_bug.h"
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
@@ -37,9 +38,11 @@ ReplicaManager::ReplicaManager(ReplicaHost& host, ReplicaOwner& owner,
     groups_[group].stored_id = id;
   }
   follow_cluster_map();
+  if (host_.get_context().is_disk_old) divergence_checks_.spawn(erase_diverged_replicas());
 }
 
 void ReplicaManager::follow_cluster_map() {
+  host_.get_context().links.set_history(cluster_map_.history());
   host_.get_context().links.set_feature_version(cluster_map_.feature_version());
   // A forced recovery of the control group can lose groups, and later groups get their numbers.
   std::vector<GroupId> lost_groups;
@@ -75,6 +78,7 @@ Task<void> ReplicaManager::finish_recovery() {
   while (has_recovering_replica()) {
     co_await runtime::sleep_for(shard.loop, shard.options.tick_interval);
   }
+  divergence_checks_.cancel_all();
   const storage::LogBatch empty_batch;
   co_await write_log_batch(empty_batch);
 }
@@ -82,8 +86,26 @@ Task<void> ReplicaManager::finish_recovery() {
 bool ReplicaManager::has_recovering_replica() {
   return std::ranges::any_of(groups_, [&](const auto& group) {
     const GroupReplica* replica = host_.find_replica(group.first);
-    return replica != nullptr && replica->is_recovering();
+    return group.second.is_erased || (replica != nullptr && replica->is_recovering());
   });
+}
+
+// The disk stays marked as old until each erased replica has recovered, so a crash loses no vote.
+Task<void> ReplicaManager::erase_diverged_replicas() {
+  ShardContext& shard = host_.get_context();
+  while (!is_planted(PlantedBug::kNoDivergedRebuild)) {
+    co_await runtime::sleep_for(shard.loop, shard.options.tick_interval);
+    for (auto& [group, state] : groups_) {
+      const GroupReplica* replica = host_.find_replica(group);
+      if (replica == nullptr || !replica->is_recovering() || !replica->has_diverged()) continue;
+      hit_probe<"recovery.diverged_replica_erased">();
+      spdlog::warn(
+          "erasing the replica of group {}: it has committed entries of a discarded history",
+          to_underlying(group));
+      state.is_erased = true;
+      changes_.spawn(replace_replica(group, state.stored_id));
+    }
+  }
 }
 
 // Completes when `batch` and all earlier batches are durable.
@@ -107,6 +129,7 @@ void ReplicaManager::follow_placement(GroupId group) {
     changes_.spawn(replace_replica(group, placed_id));
   } else if (placed_id) {
     host_.place_replica(make_placement(group));
+    state.is_erased = false;
   } else {
     groups_.erase(group);
   }
@@ -134,7 +157,8 @@ ReplicaPlacement ReplicaManager::make_placement(GroupId group) const {
       .group = *protocol::find_group(cluster_map_, group),
       .map_version = cluster_map_.version(),
       .format_time = protocol::decode_time(cluster_map_.parameters().format_time()),
-      .are_leases_enabled = protocol::are_leases_enabled(cluster_map_)};
+      .are_leases_enabled = protocol::are_leases_enabled(cluster_map_),
+      .is_erased = groups_.at(group).is_erased};
   if (!find_placed_id(group)) {
     placement.is_retained = true;
     proto::ReplicaIdentity& replica = *placement.group.add_replicas();
@@ -176,7 +200,7 @@ Task<void> ReplicaManager::replace_replica(GroupId group, std::optional<ReplicaI
     ++shard.counters.replicas_deleted;
     spdlog::info("deleted the replica of group {}", to_underlying(group));
   }
-  state = {.stored_id = successor};
+  state = {.stored_id = successor, .is_erased = state.is_erased};
   follow_placement(group);
 }
 

@@ -42,6 +42,9 @@ class ReplicaOwner {
 // An old disk *retains* the replicas that the map no longer lists. If all their successors have
 // lost their disks, a forced recovery resumes from one of them. A successor on the same server
 // inherits the data instead, and recovers from there.
+//
+// A recovering replica whose committed entries a leader contradicts has the log of a discarded
+// history. It takes steps 2 to 4 with itself as the successor, and recovers as on an empty disk.
 class ReplicaManager {
  public:
   // Opens the replicas that `cluster_map`, the server's stored one, places on the shard of `host`.
@@ -65,6 +68,7 @@ class ReplicaManager {
   struct GroupState {
     std::optional<ReplicaId> stored_id;  // Of the replica that may have data on disk.
     bool is_changing = false;
+    bool is_erased = false;  // For ReplicaPlacement, until the replica is open.
   };
 
   void follow_placement(GroupId group);
@@ -73,6 +77,7 @@ class ReplicaManager {
   [[nodiscard]] std::optional<ReplicaId> find_placed_id(GroupId group) const;
   [[nodiscard]] ReplicaPlacement make_placement(GroupId group) const;
   [[nodiscard]] bool has_recovering_replica();
+  Task<void> erase_diverged_replicas();
   Task<void> write_log_batch(const storage::LogBatch& batch);
   Task<void> reset_log(GroupId group, std::optional<ReplicaId> id);
   Task<void> replace_replica(GroupId group, std::optional<ReplicaId> successor);
@@ -83,6 +88,7 @@ class ReplicaManager {
   bool retains_replicas_ = host_.get_context().is_disk_old;
   std::map<GroupId, GroupState> groups_;
   runtime::TaskScope changes_;
+  runtime::TaskScope divergence_checks_;  // Until the recovery has finished.
 };
 
 }  // namespace tetherfs::replication

@@ -22,6 +22,8 @@ struct ReplicaPlacement {
   bool are_leases_enabled = false;
   // The map does not list this replica, although `group` does. See ReplicaManager.
   bool is_retained = false;
+  // The data of this replica was erased, so it opens in recovery.
+  bool is_erased = false;
 };
 
 }  // namespace tetherfs::replication

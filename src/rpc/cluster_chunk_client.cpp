@@ -11,6 +11,7 @@
 #include "base/error_table.h"
 #include "protocol/chunk_checksum.h"
 #include "protocol/cluster_map.h"
+#include "protocol/history.h"
 #include "rpc/backoff.h"
 #include "runtime/timer.h"
 
@@ -259,11 +260,16 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
   deadline = std::min(deadline, loop_.get_monotonic_time() + kAttemptTimeout);
   const GroupId group{request.group()};
   const Endpoint endpoint = get_transfer_endpoint(server, group);
+  request.set_history_id(protocol::get_history_id(router_.get_cluster_map()->history()));
   Result<proto::Response> response = co_await pool_.call(endpoint, request, deadline);
   // The handshake may have shown that the group is on another shard.
   if (const Endpoint current = get_transfer_endpoint(server, group);
       current != endpoint && response && response->error() != 0) {
     response = co_await pool_.call(current, request, deadline);
+  }
+  // The server follows another history, or lacks the newest map.
+  if (response && response->error() == to_underlying(Error::kIncompatible)) {
+    response->set_error(to_underlying(Error::kUnavailable));
   }
   if (response && response->error() != to_underlying(Error::kUnavailable)) {
     first_failure_times_.erase(server);

@@ -20,6 +20,9 @@ struct Router::Route {
   struct Round {
     absl::InlinedVector<Endpoint, 8> tried;
     std::size_t refusal_count = 0;
+    // The servers that refused Request.history_id, and those of them that have an older map.
+    std::size_t history_refusal_count = 0;
+    std::size_t older_history_count = 0;
     bool is_local_handler_tried = false;
     bool has_response = false;
     bool has_failed_link = false;

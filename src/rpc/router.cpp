@@ -8,6 +8,7 @@
 #include "base/error_table.h"
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
+#include "protocol/history.h"
 #include "protocol/request_cost.h"
 #include "rpc/backoff.h"
 #include "rpc/route.h"
@@ -45,6 +46,16 @@ bool restamp_refused_mutation(proto::Request& request, const proto::Response& re
 // response, and a refusal by the connection, have no map version.
 bool predates_recovery(const proto::Response& response, const proto::ClusterMap& map) {
   return response.map_version() != 0 && response.map_version() < map.recovery_version();
+}
+
+// A server of any history may supply its own map.
+bool depends_on_history(const proto::Request& request) {
+  return !request.has_get_cluster_map() || request.get_cluster_map().from_control_group();
+}
+
+bool is_history_refusal(const proto::Request& request, const proto::Response& response) {
+  return request.history_id() != protocol::kFirstHistoryId &&
+         response.error() == to_underlying(Error::kIncompatible);
 }
 
 // The frame keeps `request` alive for `handler_task`.
@@ -120,10 +131,17 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
       request->set_sender_time(std::max(request->sender_time(), time.time_since_epoch().count()));
     }
     if (route.may_bypass_link) request->set_no_forward(!route.round.has_failed_link);
+    if (depends_on_history(*request)) {
+      request->set_history_id(protocol::get_history_id(cluster_map_->history()));
+    }
     std::optional<Attempt> attempt = start_attempt(route, request, deadline);
     if (attempt) {
       Result<proto::Response> result = co_await attempt->task;
-      if (result && predates_recovery(*result, *cluster_map_)) result = Error::kInterrupted;
+      if (result && attempt->server && is_history_refusal(*request, *result)) {
+        record_history_refusal(route, *attempt->server, *result);
+      } else if (result && predates_recovery(*result, *cluster_map_)) {
+        result = Error::kInterrupted;
+      }
       if (result) {
         observe_time(Timestamp(runtime::Duration(result->time())),
                      loop_.get_monotonic_time() - now);
@@ -148,7 +166,8 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
     // A revocation is permanent and cluster-wide, so an unreachable server would refuse too.
     const bool have_all_refused =
         !route.is_hot && route.round.refusal_count == route.round.tried.size();
-    if (route.round.refusal_count > 0 && (have_all_refused || pool_.is_key_revoked())) {
+    if ((route.round.refusal_count > 0 && (have_all_refused || pool_.is_key_revoked())) ||
+        is_history_refused(route)) {
       failure = Error::kIncompatible;
       break;
     }

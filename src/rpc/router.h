@@ -60,7 +60,7 @@ struct RouterOptions {
 
 // Chooses the server for each request, and retries. Every call follows the contract of
 // Caller::call, and gives Error::kIncompatible once every candidate server has refused the
-// handshake.
+// handshake, or if the servers persistently follow another history than the Router's map.
 //
 // A server that forwards a request with call must answer Error::kInterrupted in place of
 // Error::kOutcomeUnknown, so that the client retries.
@@ -175,6 +175,10 @@ class Router final : public Caller {
   // router_map_updates.cpp
   [[nodiscard]] proto::Request make_map_request() const;
   Result<void> adopt_cluster_map(proto::Response& response);
+  Task<Result<void>> fetch_cluster_map(ServerId server, proto::Request request);
+  [[nodiscard]] bool admit_history(const proto::ClusterMap& map);
+  void record_history_refusal(Route& route, ServerId server, proto::Response& response);
+  [[nodiscard]] bool is_history_refused(const Route& route);
   Task<void> refresh_while_requested();
   Task<void> refresh_from_seeds();
   Task<void> poll_cluster_map();
@@ -205,6 +209,10 @@ class Router final : public Caller {
 
   MapHandler map_handler_;
   std::optional<MapSource> newer_map_;
+  std::optional<ServerId> other_history_server_;  // Its map is to be fetched, whatever its version.
+  // Since the last change of the map.
+  bool has_seen_sibling_history_ = false;
+  bool has_logged_older_history_ = false;
   bool is_map_refresh_requested_ = false;
   runtime::TaskScope map_refresh_;
   runtime::TaskScope map_poll_;

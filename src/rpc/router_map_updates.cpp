@@ -6,8 +6,10 @@
 
 #include "base/logger.h"
 #include "protocol/cluster_map.h"
+#include "protocol/history.h"
 #include "protocol/map_consistency.h"
 #include "protocol/map_update.h"
+#include "rpc/route.h"
 #include "rpc/router.h"
 #include "runtime/timer.h"
 
@@ -44,6 +46,7 @@ SharedClusterMap make_seed_map(std::span<const SeedServer> seeds) {
 
 void Router::set_cluster_map(SharedClusterMap cluster_map) {
   cluster_map_ = std::move(cluster_map);
+  has_seen_sibling_history_ = has_logged_older_history_ = false;
   map_checksum_ = protocol::compute_map_checksum(*cluster_map_);
   // Spreads the clients that started from the same seed server.
   any_server_index_ = static_cast<std::uint32_t>(loop_.generate_random());
@@ -73,7 +76,7 @@ Result<void> Router::adopt_cluster_map(proto::Response& response) {
   const proto::ClusterMap& map = response.cluster_map();
   const bool has_groups = !cluster_map_->partitions().empty();
   if (has_groups && !response.has_cluster_map()) return {};
-  if (has_groups && map.version() <= cluster_map_->version()) return {};
+  if (has_groups && (!admit_history(map) || map.version() <= cluster_map_->version())) return {};
   if (!(options_.is_map_valid ? options_.is_map_valid(map) : protocol::is_map_consistent(map))) {
     get_logger().error("a server returned an inconsistent cluster map, version {}", map.version());
     return Error::kIncompatible;
@@ -83,6 +86,53 @@ Result<void> Router::adopt_cluster_map(proto::Response& response) {
   if (map_handler_) map_handler_(cluster_map_);
   if (options_.load_seeds && !has_groups) map_poll_.spawn(poll_cluster_map());
   return {};
+}
+
+// Returns false if the version of `map` says nothing about its age relative to the current map.
+bool Router::admit_history(const proto::ClusterMap& map) {
+  const proto::History& history = cluster_map_->history();
+  const protocol::HistoryId own_id = protocol::get_history_id(history);
+  const protocol::HistoryId other_id = protocol::get_history_id(map.history());
+  if (!protocol::are_siblings(history, map.history()) ||
+      protocol::has_discarded(map.history(), own_id)) {
+    return true;
+  }
+  if (!protocol::has_discarded(history, other_id) &&
+      !std::exchange(has_seen_sibling_history_, true)) {
+    get_logger().error(
+        "a server follows history {}, a sibling of history {} of this process; remount if the "
+        "cluster was restored",
+        protocol::format_history_id(map.parameters(), other_id),
+        protocol::format_history_id(map.parameters(), own_id));
+  }
+  return false;
+}
+
+// The server may lack the newest map only briefly, or may have discarded this Router's history.
+void Router::record_history_refusal(Route& route, ServerId server, proto::Response& response) {
+  response.set_error(to_underlying(Error::kUnavailable));
+  ++route.round.history_refusal_count;
+  if (response.map_version() < cluster_map_->version()) ++route.round.older_history_count;
+  other_history_server_ = server;
+  if (map_refresh_.get_task_count() == 0) map_refresh_.spawn(refresh_while_requested());
+}
+
+// Call at the end of a round.
+bool Router::is_history_refused(const Route& route) {
+  if (route.round.history_refusal_count == 0 || !route.escalation_time ||
+      loop_.get_monotonic_time() < *route.escalation_time) {
+    return false;
+  }
+  if (has_seen_sibling_history_) return true;
+  if (route.round.older_history_count < route.round.tried.size()) return false;
+  if (!std::exchange(has_logged_older_history_, true)) {
+    get_logger().error(
+        "the servers lack the forced recovery that started history {} of this process; remount if "
+        "the cluster was rolled back",
+        protocol::format_history_id(cluster_map_->parameters(),
+                                    protocol::get_history_id(cluster_map_->history())));
+  }
+  return true;
 }
 
 Task<Result<void>> Router::refresh_cluster_map(MonotonicTime deadline) {
@@ -98,6 +148,11 @@ Task<Result<void>> Router::fetch_cluster_map(ServerId server, runtime::Duration 
   proto::Request request = make_map_request();
   request.mutable_get_cluster_map()->set_wait_milliseconds(wait_time /
                                                            std::chrono::milliseconds(1));
+  co_return co_await fetch_cluster_map(server, std::move(request));
+}
+
+Task<Result<void>> Router::fetch_cluster_map(ServerId server, proto::Request request) {
+  const std::chrono::milliseconds wait_time(request.get_cluster_map().wait_milliseconds());
   Result<proto::Response> response = co_await pool_.call(
       {.server = server}, request, loop_.get_monotonic_time() + wait_time + kFetchTimeout);
   if (!response || response->error() != 0) co_return Error::kUnavailable;
@@ -143,12 +198,17 @@ void Router::request_map_refresh() {
 }
 
 Task<void> Router::refresh_while_requested() {
-  while (newer_map_ || is_map_refresh_requested_) {
+  while (newer_map_ || other_history_server_ || is_map_refresh_requested_) {
     co_await runtime::sleep_for(
         loop_, runtime::Duration(loop_.generate_random() % kRefreshJitter.count()));
     const std::optional<MapSource> source = std::exchange(newer_map_, std::nullopt);
     if (source && source->version > cluster_map_->version()) {
       std::ignore = co_await fetch_cluster_map(source->server);
+    }
+    if (const std::optional<ServerId> server = std::exchange(other_history_server_, std::nullopt)) {
+      proto::Request request;
+      request.mutable_get_cluster_map();
+      std::ignore = co_await fetch_cluster_map(*server, std::move(request));
     }
     if (std::exchange(is_map_refresh_requested_, false)) {
       ++any_server_index_;  // The previous server may have an old map.

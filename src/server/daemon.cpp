@@ -142,14 +142,6 @@ void update_backup(const ServerConfig& config, const proto::ClusterMap& cluster_
   }
 }
 
-void store_serial_lead(const ServerConfig& config, std::uint64_t lead, std::uint64_t epoch) {
-  try {
-    raise_serial_lead(get_backup_path(config.path), config.file_system, lead, epoch);
-  } catch (const std::system_error& error) {
-    spdlog::warn("cannot store the serial lead {} in the backup file: {}", lead, error.what());
-  }
-}
-
 bool has_chunk_files(const std::filesystem::path& data_directory) {
   const std::filesystem::path chunk_directory = data_directory / kChunkDirectoryName;
   return std::filesystem::exists(chunk_directory) &&
@@ -315,7 +307,7 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
   runtime.is_store_verifiable = true;
   runtime.remove_quarantine = [&config] { remove_quarantined_storage(config.data_directory); };
   runtime.on_map_stored = std::bind_front(update_backup, std::cref(config));
-  runtime.store_serial_lead = std::bind_front(store_serial_lead, std::cref(config));
+  runtime.discard_storage = [&config] { request_quarantine(config.data_directory); };
   const Server server(std::move(runtime), config.server, directory.get_cluster_map(), options);
   const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };
   directory.record_start(*disk);

@@ -56,7 +56,7 @@ proto::TrustPolicy merge_trust_policies(const proto::ServerBackup& backup, proto
 }
 
 // Returns a backup without a map if the file is missing, damaged or of another file system. Its
-// trust_policy, last_server_id, last_recovery_term and highest_epoch include those of its map.
+// trust_policy, last_server_id, last_recovery_term and history_ids include those of its map.
 proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_system) {
   proto::ServerBackup backup;
   const bool is_usable =
@@ -70,7 +70,7 @@ proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_s
       std::max(backup.last_server_id(), backup.cluster_map().last_server_id()));
   backup.set_last_recovery_term(std::max(backup.last_recovery_term(),
                                          protocol::get_last_recovery_term(backup.cluster_map())));
-  backup.set_highest_epoch(std::max(backup.highest_epoch(), backup.cluster_map().version()));
+  record_history_ids(backup.cluster_map().history(), backup);
   return backup;
 }
 
@@ -138,6 +138,13 @@ fs::path get_backup_path(fs::path config_path) {
   return fs::absolute(config_path.replace_extension(".backup"));
 }
 
+void record_history_ids(const proto::History& history, proto::ServerBackup& backup) {
+  std::set<std::uint64_t> ids(backup.history_ids().begin(), backup.history_ids().end());
+  ids.insert(history.chain().begin(), history.chain().end());
+  ids.insert(history.discarded_ids().begin(), history.discarded_ids().end());
+  backup.mutable_history_ids()->Assign(ids.begin(), ids.end());
+}
+
 void write_server_backup(const fs::path& backup_path, const proto::ClusterMap& cluster_map,
                          bool has_started, ServerId server) {
   proto::ServerBackup backup =
@@ -145,16 +152,6 @@ void write_server_backup(const fs::path& backup_path, const proto::ClusterMap& c
   *backup.mutable_cluster_map() = cluster_map;
   backup.set_has_started(has_started);
   backup.set_server(to_underlying(server));
-  store_server_backup(backup_path, backup);
-}
-
-void raise_serial_lead(const fs::path& backup_path, FileSystemId file_system, std::uint64_t lead,
-                       std::uint64_t epoch) {
-  proto::ServerBackup backup = read_server_backup(backup_path, file_system);
-  if (!backup.has_cluster_map()) return;
-  if (backup.serial_lead() >= lead && backup.highest_epoch() >= epoch) return;
-  backup.set_serial_lead(std::max(backup.serial_lead(), lead));
-  backup.set_highest_epoch(std::max(backup.highest_epoch(), epoch));
   store_server_backup(backup_path, backup);
 }
 
@@ -239,7 +236,7 @@ void DataDirectory::discard_unusable_storage() {
   const bool is_damaged = is_quarantine_requested(path_);
   if (has_storage() && !is_damaged) return;
   if (is_damaged) {
-    evidence_ = "the write-ahead log or the store is damaged";
+    evidence_ = "the write-ahead log or the store is damaged or of a discarded history";
   } else if (evidence_.empty()) {
     evidence_ =
         list_log_files().empty() ? "the write-ahead log is missing" : "the store is missing";

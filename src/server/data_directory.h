@@ -35,15 +35,13 @@ void mark_data_directory_old(const std::filesystem::path& path);
 
 // Returns the path of the proto::ServerBackup of the server that `config_path` configures.
 [[nodiscard]] std::filesystem::path get_backup_path(std::filesystem::path config_path);
-// Keeps the trust policy and the last server id of the map that it replaces. If `server` is
-// set, an older map in its data directory becomes evidence.
+// Adds the ids that `history` names to `backup.history_ids`.
+void record_history_ids(const proto::History& history, proto::ServerBackup& backup);
+// Keeps the trust policy, the last server id and the history ids of the map that it replaces. If
+// `server` is set, an older map in its data directory becomes evidence.
 void write_server_backup(const std::filesystem::path& backup_path,
                          const proto::ClusterMap& cluster_map, bool has_started,
                          ServerId server = {});
-// Raises ServerBackup::serial_lead to `lead`, and highest_epoch to `epoch`. Does nothing if
-// `backup_path` is missing or damaged.
-void raise_serial_lead(const std::filesystem::path& backup_path, FileSystemId file_system,
-                       std::uint64_t lead, std::uint64_t epoch);
 
 // A data directory, locked against other processes until destruction.
 class DataDirectory {

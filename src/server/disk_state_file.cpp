@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/history.h"
 #include "server/message_file.h"
 #include "server/server.h"
 
@@ -58,6 +59,15 @@ void DiskStateFile::record_shard_recovered() {
   });
 }
 
+void DiskStateFile::forget_peer_versions() {
+  {
+    const std::scoped_lock lock(mutex_);
+    peer_versions_.clear();
+  }
+  state_.clear_peer_versions();
+  write_state();
+}
+
 proto::ServerState DiskStateFile::describe_versions(ServerId receiver) const {
   proto::ServerState state;
   // An old disk may be an empty mount point, whose version would make the real disk look rolled
@@ -74,9 +84,11 @@ proto::ServerState DiskStateFile::describe_versions(ServerId receiver) const {
   return state;
 }
 
-void DiskStateFile::compare_versions(const proto::ServerState& peer_state) {
+void DiskStateFile::compare_versions(const proto::ServerState& peer_state,
+                                     const proto::History& history) {
   const ServerId peer{peer_state.server().id()};
   record_peer_version(peer, peer_state.sender_version());
+  if (!protocol::descends_from(peer_state.history(), protocol::get_history_id(history))) return;
   const proto::DiskVersion& seen = peer_state.receiver_version();
   // A snapshot that includes the memory continues its boot.
   const bool is_memory_restored = seen.boot_id() == boot_state_.version().boot_id() &&

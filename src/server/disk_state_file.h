@@ -39,10 +39,14 @@ class DiskStateFile final : public replication::DiskStateOwner {
   // Each shard of a server whose disk is old calls this once its recovery is durable.
   void record_shard_recovered();
 
+  // Durable on return. Call on the log's executor.
+  void forget_peer_versions();
+
   // The next four are for the StateExchange. This one sets only the disk versions.
   [[nodiscard]] proto::ServerState describe_versions(ServerId receiver) const;
-  // Records the peer's version, and handles a rollback that it reports.
-  void compare_versions(const proto::ServerState& peer_state);
+  // Records the peer's version, and handles a rollback that it reports. `history` is that of the
+  // stored map.
+  void compare_versions(const proto::ServerState& peer_state, const proto::History& history);
   // The other servers have had time to report a rollback, and their newest map has `map_version`.
   void record_start_verified(std::uint64_t map_version) { verified_map_version_ = map_version; }
   [[nodiscard]] bool is_start_verified(std::uint64_t stored_map_version) const {

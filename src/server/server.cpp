@@ -5,7 +5,9 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "protocol/features.h"
+#include "protocol/history.h"
 #include "server/message_file.h"
 #include "server/shard.h"
 
@@ -42,6 +44,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       snapshot_limiters_(options.replication),
       chunk_limiters_(options.chunk),
       stored_map_rank_(get_map_rank(cluster_map)),
+      stored_history_(cluster_map.history()),
       feature_version_(options.feature_version) {
   validate_feature_version(cluster_map, feature_version_);
   disk_state_.begin_boot(log_);
@@ -107,17 +110,44 @@ void Server::send_notifications(ShardIndex shard, proto::NotifyClientsRequest ba
 void Server::adopt_cluster_map(rpc::SharedClusterMap cluster_map) {
   // The log's executor is the only other user of this directory.
   runtime_.log_executor.post([this, map = std::move(cluster_map)] {
+    if (protocol::are_siblings(stored_history_, map->history())) {
+      return switch_to_sibling_history(*map);
+    }
     if (get_map_rank(*map) <= stored_map_rank_) return;
-    stored_map_rank_ = get_map_rank(*map);
-    spdlog::info("adopting version {} of the cluster map", map->version());
-    write_message_file(runtime_.disk, kClusterMapFileName, *map);
-    runtime_.on_map_stored(*map);
+    if (disk_state_.get_boot_state().is_old() &&
+        protocol::get_history_id(map->history()) != protocol::get_history_id(stored_history_)) {
+      disk_state_.forget_peer_versions();
+    }
+    store_cluster_map(*map);
     validate_feature_version(*map, feature_version_);
     for (ShardIndex index = 0; index < shards_.size(); ++index) {
       runtime_.shards[index].loop.post(
           [&shard = *shards_[index], map] { shard.set_cluster_map(map); });
     }
   });
+}
+
+void Server::store_cluster_map(const proto::ClusterMap& map) {
+  stored_map_rank_ = get_map_rank(map);
+  stored_history_ = map.history();
+  spdlog::info("adopting version {} of the cluster map", map.version());
+  write_message_file(runtime_.disk, kClusterMapFileName, map);
+  runtime_.on_map_stored(map);
+}
+
+// The request to discard the logs is durable first, so no start opens them with `map`.
+void Server::switch_to_sibling_history(const proto::ClusterMap& map) {
+  const protocol::HistoryId new_id = protocol::get_history_id(map.history());
+  if (protocol::has_discarded(stored_history_, new_id)) return;
+  hit_probe<"recovery.sibling_history_discarded">();
+  spdlog::warn(
+      "the cluster follows history {}, so the logs of history {} are discarded",
+      protocol::format_history_id(map.parameters(), new_id),
+      protocol::format_history_id(map.parameters(), protocol::get_history_id(stored_history_)));
+  runtime_.discard_storage();
+  disk_state_.forget_peer_versions();
+  store_cluster_map(map);
+  runtime_.restart_server();
 }
 
 }  // namespace tetherfs::server

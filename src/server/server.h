@@ -65,8 +65,8 @@ struct ServerRuntime {
   std::function<void(std::uint64_t)> on_log_position_durable;  // See storage::WriteAheadLog.
   // What the server had stored outside `disk` before this start. It may be empty.
   proto::ServerBackup backup;
-  // Called on `log_executor` after a peer has reported a rollback. Ends the server as a crash does,
-  // and starts it again.
+  // Called on `log_executor` after a peer has reported a rollback, and after discard_storage. Ends
+  // the server as a crash does, and starts it again.
   std::function<void()> restart_server = [] { abort_process("the server must restart"); };
   // True if `store` verifies its files, and so can call report_latent_damage.
   bool is_store_verifiable = false;
@@ -74,8 +74,9 @@ struct ServerRuntime {
   std::function<void()> remove_quarantine;
   // Called on `log_executor` with each map that the server has stored.
   std::function<void(const proto::ClusterMap&)> on_map_stored = [](const proto::ClusterMap&) {};
-  // Durably raises a ServerBackup's serial_lead and highest_epoch, on `log_executor`. May be null.
-  std::function<void(std::uint64_t, std::uint64_t)> store_serial_lead;
+  // Called on `log_executor` before restart_server, if the logs are of a discarded history. Durably
+  // makes the next start set the log and the store aside, and treat the disk as old.
+  std::function<void()> discard_storage = [] { abort_process("the storage must be discarded"); };
 };
 
 // A whole server. It serves as soon as its event loops run. Construct and destroy it while none of
@@ -107,6 +108,8 @@ class Server {
  private:
   void send_notifications(ShardIndex shard, proto::NotifyClientsRequest batch);
   void adopt_cluster_map(std::shared_ptr<const proto::ClusterMap> cluster_map);
+  void store_cluster_map(const proto::ClusterMap& map);
+  void switch_to_sibling_history(const proto::ClusterMap& map);
 
   ServerRuntime runtime_;
   DiskStateFile disk_state_{runtime_};
@@ -122,7 +125,9 @@ class Server {
   replication::SnapshotLimiters snapshot_limiters_;
   chunk::RateLimiters chunk_limiters_;
   CertificateCache certificates_;
-  std::pair<std::uint64_t, bool> stored_map_rank_;  // Used only on the log's executor.
+  // These two are used only on the log's executor.
+  std::pair<std::uint64_t, bool> stored_map_rank_;
+  proto::History stored_history_;
   std::uint32_t feature_version_;
   std::vector<std::unique_ptr<Shard>> shards_;
 };

@@ -14,7 +14,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "protocol/features.h"
-#include "protocol/recovery_epoch.h"
+#include "protocol/history.h"
 #include "runtime/timer.h"
 #include "server/clock_correction.h"
 #include "server/damage_restart.h"
@@ -113,11 +113,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                             std::bind_front(&Dispatcher::handle_if_leader, &dispatcher_));
   pool_.set_close_handler(
       std::bind_front(&replication::ReplicaHost::on_connection_closed, &replicas_));
-  // A map that would delete restored groups may be from the server.backup of a discarded history.
-  // recover_shard stores it once the control group has confirmed it.
   router_.set_map_handler([this](rpc::SharedClusterMap map) {
-    if (shared_.disk_state.is_old() && protocol::lacks_groups_of(*map, cluster_map_)) return;
-    shared_.adopt_cluster_map(std::move(map));
+    if (!needs_confirmation(*map)) shared_.adopt_cluster_map(std::move(map));
   });
   tasks_.spawn(correct_clock_periodically(loop_, router_, identity.endpoint.server,
                                           options.metadata.max_clock_skew / 4, *metadata_));
@@ -221,6 +218,26 @@ Task<Result<proto::Response>> Shard::send_chunk_copy(ServerId server,
   co_return co_await chunk_client_.call_replica(server, *request, runtime::kNoDeadline);
 }
 
+// A map that would delete restored logs may be from the history that the operator is replacing.
+// recover_shard stores it once the control group has confirmed it.
+bool Shard::needs_confirmation(const proto::ClusterMap& map) const {
+  return shared_.disk_state.is_old() &&
+         (protocol::lacks_groups_of(map, cluster_map_) ||
+          protocol::are_siblings(map.history(), cluster_map_.history()));
+}
+
+Result<void> Shard::force_recovery(GroupId group, const proto::ForceRecoveryRequest& request) {
+  replication::GroupReplica* replica = replicas_.find_replica(group);
+  if (replica == nullptr) return Error::kNotFound;
+  const proto::ClusterMap& map = group == kControlGroup ? request.cluster_map() : cluster_map_;
+  if (!control::is_map_valid(map, cluster_map_.parameters()) ||
+      !protocol::descends_from(map.history(), protocol::get_history_id(cluster_map_.history())) ||
+      request.membership().recovery_term() != protocol::get_history_id(map.history())) {
+    return Error::kInvalidArgument;
+  }
+  return replica->force_recovery(request);
+}
+
 // Goes through the loop, because a replica also loads a map while the server is being constructed.
 void Shard::offer_applied_map(const proto::ClusterMap& cluster_map) {
   if (cluster_map.version() <= cluster_map_.version()) return;
@@ -230,6 +247,11 @@ void Shard::offer_applied_map(const proto::ClusterMap& cluster_map) {
 }
 
 Task<proto::Response> Shard::handle_request(proto::Request& request) {
+  if (!protocol::descends_from(cluster_map_.history(), request.history_id())) {
+    // A forced recovery may yet give a restored server a history that the sender can follow.
+    return answer_with_status(shared_.disk_state.is_old() ? Error::kUnavailable
+                                                          : Error::kIncompatible);
+  }
   if (!request.lease_extensions().empty()) return handle_with_lease_extensions(request);
   if (protocol::is_feature_version_pending(cluster_map_) && depends_on_feature_version(request)) {
     return answer_with_status(Error::kNotLeader);
@@ -262,11 +284,8 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
       if (replicas_.find_replica(group) == nullptr) return answer_with_status(Error::kNotLeader);
       return dispatcher_.track_request(group, start_scrub(group));
     }
-    case proto::Request::kForceRecovery: {
-      replication::GroupReplica* replica = replicas_.find_replica(GroupId{request.group()});
-      if (replica == nullptr) return answer_with_status(Error::kNotFound);
-      return answer_with_status(replica->force_recovery(request.force_recovery()));
-    }
+    case proto::Request::kForceRecovery:
+      return answer_with_status(force_recovery(GroupId{request.group()}, request.force_recovery()));
     case proto::Request::kReadChunk:
       // The sender tries another replica at once.
       if (replicas_.get_disk_monitor().is_stalled(replication::DiskRole::kChunkReader)) {
@@ -333,37 +352,7 @@ Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
 
 metadata::ServiceOptions Shard::add_callbacks(metadata::ServiceOptions options) {
   options.is_out_of_space = std::bind_front(&SpaceTracker::has_full_replica, &space_tracker_);
-  if (runtime_.store_serial_lead) {
-    // The constructor applies entries while the server's start still writes the backup.
-    options.on_serials_skipped = [this](std::uint64_t serial) {
-      loop_.post([this, serial] { record_serial_lead(serial); });
-    };
-  }
   return options;
-}
-
-void Shard::record_serial_lead(std::uint64_t serial) {
-  // A lead over this server's clock alone would be too low if that clock is ahead. The map may not
-  // have `recovery_term` yet.
-  Term recovery_term = 0;
-  for (const auto& [group, partition] : partitions_) {
-    const auto* replica = replicas_.find_replica(group);
-    if (replica == nullptr) continue;
-    const proto::ReplicaStatus status = replica->get_status();
-    recovery_term = std::max({recovery_term, status.membership().recovery_term(),
-                              status.unapplied_membership().recovery_term()});
-  }
-  const std::uint64_t clock_epoch =
-      protocol::get_recovery_epoch(cluster_map_.parameters(), loop_.get_wall_time());
-  const std::uint64_t lead =
-      protocol::get_serial_lead(serial, std::min(recovery_term, clock_epoch));
-  const std::uint64_t epoch = serial / protocol::kMaxSerialsPerMillisecond;
-  // The margin of a recovery covers a smaller rise.
-  constexpr std::uint64_t kMinRise = protocol::kRecoveryMargin / 2;
-  if (lead <= recorded_serial_lead_ + kMinRise && epoch <= recorded_epoch_ + kMinRise) return;
-  recorded_serial_lead_ = std::max(recorded_serial_lead_, lead);
-  recorded_epoch_ = std::max(recorded_epoch_, epoch);
-  runtime_.log_executor.post([this, lead, epoch] { runtime_.store_serial_lead(lead, epoch); });
 }
 
 bool Shard::handle_peer_batch(rpc::Endpoint sender, std::string_view payload) {
@@ -392,8 +381,9 @@ proto::ShardStatus Shard::get_status() const {
   status.set_is_recovering(shared_.disk_state.is_old());
   *status.mutable_disk_space() = runtime_.get_disk_space();
   status.set_last_recovery_term(runtime_.backup.last_recovery_term());
-  status.set_serial_lead(recorded_serial_lead_);
-  status.set_highest_epoch(recorded_epoch_);
+  *status.mutable_backup_history_ids() = runtime_.backup.history_ids();
+  *status.mutable_history() = cluster_map_.history();
+  status.set_awaits_map_confirmation(needs_confirmation(*router_.get_cluster_map()));
   status.set_map_version(cluster_map_.version());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
   status.set_has_store_damage(has_latent_damage());

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -11,7 +10,6 @@
 #include "chunk/retired_groups.h"
 #include "control/controller.h"
 #include "metadata/service.h"
-#include "protocol/recovery_epoch.h"
 #include "protocol/rpc.pb.h"
 #include "replication/pool_transport.h"
 #include "replication/replica_host.h"
@@ -85,7 +83,9 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
       replication::Replica& replica);
   [[nodiscard]] rpc::Caller& get_metadata_caller();
   [[nodiscard]] metadata::ServiceOptions add_callbacks(metadata::ServiceOptions options);
-  void record_serial_lead(std::uint64_t serial);
+  [[nodiscard]] bool needs_confirmation(const proto::ClusterMap& map) const;
+  [[nodiscard]] Result<void> force_recovery(GroupId group,
+                                            const proto::ForceRecoveryRequest& request);
   Task<void> release_state_machine(GroupId group) override;
   void release_files(GroupId group) override;
   void resume_file_removals();
@@ -106,9 +106,6 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   std::uint64_t request_count_ = 0;
   std::uint64_t start_id_ = loop_.generate_random();
   std::uint32_t feature_version_;
-  std::uint64_t recorded_serial_lead_ = runtime_.backup.serial_lead();
-  // Every recovery exceeds kEpochOffset, so a lower serial needs no record.
-  std::uint64_t recorded_epoch_ = std::max(runtime_.backup.highest_epoch(), protocol::kEpochOffset);
 
   rpc::ConnectionPool pool_;
   rpc::Router router_;

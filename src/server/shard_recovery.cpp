@@ -8,8 +8,10 @@
 #include <utility>
 
 #include "control/cluster_health.h"
+#include "control/map_validation.h"
 #include "control/trust_policy.h"
 #include "protocol/cluster_map.h"
+#include "protocol/history.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::server {
@@ -48,6 +50,25 @@ Task<bool> confirm_map(runtime::EventLoop& loop, rpc::Router& router,
   co_return response && !response->change_membership().refusal().empty();
 }
 
+// Returns the map that the control group of `server` confirms, if that is of a sibling history.
+// The Router would follow such a map only if it has discarded the history of `stored_map`.
+Task<rpc::SharedClusterMap> fetch_sibling_map(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
+                                              ServerId server,
+                                              const proto::ClusterMap& stored_map) {
+  proto::Request request;
+  request.set_group(to_underlying(kControlGroup));
+  request.mutable_get_cluster_map()->set_from_control_group(true);
+  const Result<proto::Response> response =
+      co_await pool.call(pool.get_endpoint(server, kControlGroup), request,
+                         loop.get_monotonic_time() + kRequestTimeout);
+  if (!response ||
+      !protocol::are_siblings(response->cluster_map().history(), stored_map.history()) ||
+      !control::is_map_valid(response->cluster_map(), stored_map.parameters())) {
+    co_return nullptr;
+  }
+  co_return std::make_shared<const proto::ClusterMap>(response->cluster_map());
+}
+
 // True if each group that has a retained replica in `replicas` needs no forced recovery, and the
 // map reflects its last one.
 Task<bool> can_delete_retained_replicas(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
@@ -73,9 +94,15 @@ Task<void> recover_shard(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rp
                          const proto::ClusterMap& stored_map, const proto::ServerBackup& backup,
                          replication::ReplicaManager& replicas, DiskStateFile& disk_state,
                          rpc::Router::MapHandler store_map) {
-  do {
+  co_await runtime::sleep_for(loop, kPollInterval);
+  for (int attempt_count = 0; !co_await confirm_map(loop, router, backup); ++attempt_count) {
     co_await runtime::sleep_for(loop, kPollInterval);
-  } while (!co_await confirm_map(loop, router, backup));
+    // The first history has no siblings.
+    if (stored_map.history().chain().empty()) continue;
+    const ServerId server{stored_map.servers(attempt_count % stored_map.servers_size()).id()};
+    if (auto map = co_await fetch_sibling_map(loop, pool, server, stored_map))
+      store_map(std::move(map));
+  }
   store_map(router.get_cluster_map());
   const std::uint64_t current_version = router.get_cluster_map()->version();
   while (stored_map.version() < current_version) co_await runtime::sleep_for(loop, kPollInterval);

@@ -15,7 +15,8 @@ namespace tetherfs::server {
 // that `replicas` follows.
 //
 // If the control group was restored too, it first gets the revocations and server ids of `backup`.
-// It passes the map that the control group has confirmed to `store_map`.
+// It passes the map that the control group has confirmed to `store_map`, also if that is of a
+// sibling history.
 Task<void> recover_shard(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
                          const proto::ClusterMap& stored_map, const proto::ServerBackup& backup,
                          replication::ReplicaManager& replicas, DiskStateFile& disk_state,

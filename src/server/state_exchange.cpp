@@ -34,18 +34,23 @@ StateExchange::StateExchange(runtime::EventLoop& loop, rpc::Endpoint endpoint,
                              DiskStateFile& disk_state, replication::ReplicaHost& replicas,
                              const proto::ClusterMap& stored_map,
                              const proto::ClusterMap& backup_map)
-    : loop_(loop), server_(endpoint.server), pool_(pool), router_(router), disk_state_(disk_state) {
+    : loop_(loop),
+      server_(endpoint.server),
+      pool_(pool),
+      router_(router),
+      disk_state_(disk_state),
+      stored_map_(stored_map) {
   pool_.set_connect_handler(
       [this](rpc::Endpoint peer) { tasks_.spawn(exchange_after_connect(peer.server)); });
   replicas.suspend_replicas();
-  tasks_.spawn(resume_replicas_when_verified(replicas, stored_map));
+  tasks_.spawn(resume_replicas_when_verified(replicas));
   if (endpoint.shard != 0) return;
   tasks_.spawn(verify_start(backup_map));
   tasks_.spawn(exchange_periodically());
 }
 
 Task<proto::Response> StateExchange::handle_request(const proto::ServerState& peer_state) {
-  disk_state_.compare_versions(peer_state);
+  disk_state_.compare_versions(peer_state, stored_map_.history());
   std::ignore = co_await fetch_newer_map(peer_state.server(), peer_state.map_version());
   proto::Response response;
   *response.mutable_server_state() = describe_state(ServerId{peer_state.server().id()});
@@ -92,11 +97,10 @@ Task<void> StateExchange::exchange_after_connect(ServerId peer) {
   std::ignore = co_await exchange_state(*info);
 }
 
-Task<void> StateExchange::resume_replicas_when_verified(replication::ReplicaHost& replicas,
-                                                        const proto::ClusterMap& stored_map) {
+Task<void> StateExchange::resume_replicas_when_verified(replication::ReplicaHost& replicas) {
   do {
     co_await runtime::sleep_for(loop_, kPollInterval);
-  } while (!disk_state_.is_start_verified(stored_map.version()));
+  } while (!disk_state_.is_start_verified(stored_map_.version()));
   replicas.resume_replicas();
 }
 
@@ -115,7 +119,7 @@ Task<bool> StateExchange::exchange_state(proto::ServerInfo peer) {
     std::ignore = co_await fetch_newer_map(peer, kUnknownMapVersion);
     co_return false;
   }
-  disk_state_.compare_versions(response->server_state());
+  disk_state_.compare_versions(response->server_state(), stored_map_.history());
   co_return co_await fetch_newer_map(peer, response->map_version());
 }
 
@@ -152,6 +156,7 @@ proto::ServerState StateExchange::describe_state(ServerId receiver) const {
   }
   state.mutable_server()->set_id(to_underlying(server_));
   state.set_map_version(map.version());
+  *state.mutable_history() = stored_map_.history();
   return state;
 }
 

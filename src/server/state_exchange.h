@@ -39,8 +39,7 @@ class StateExchange {
   Task<void> exchange_until(proto::ServerInfo peer, runtime::MonotonicTime deadline);
   Task<void> exchange_periodically();
   Task<void> exchange_after_connect(ServerId peer);
-  Task<void> resume_replicas_when_verified(replication::ReplicaHost& replicas,
-                                           const proto::ClusterMap& stored_map);
+  Task<void> resume_replicas_when_verified(replication::ReplicaHost& replicas);
   // These two return true if they completed, so the Router's map is as new as that of `peer`.
   Task<bool> exchange_state(proto::ServerInfo peer);
   Task<bool> fetch_newer_map(const proto::ServerInfo& peer, std::uint64_t peer_map_version);
@@ -52,6 +51,7 @@ class StateExchange {
   rpc::ConnectionPool& pool_;
   rpc::Router& router_;
   DiskStateFile& disk_state_;
+  const proto::ClusterMap& stored_map_;
   std::multiset<ServerId> called_peers_;  // Of the unfinished calls to exchange_state.
   std::uint32_t fetch_count_ = 0;         // Of the unfinished calls to fetch_newer_map.
   bool is_fetching_ = false;

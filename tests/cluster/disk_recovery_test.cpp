@@ -14,6 +14,7 @@
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
 #include "cluster/membership_fixture.h"
+#include "cluster/restore_fixture.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -288,7 +289,7 @@ TEST_F(DiskRecoveryTest, DamagedMajorityResumesOnlyAfterConfirmationAndReusesNoI
   cluster_.wait_until_replicated();
   cluster_.kill_server(3);
   const auto client = create_client(cluster_);
-  EXPECT_GT(get_value(client->create_file(directory, "new")).attributes.id, lost_file);
+  expect_distant_ids(get_value(client->create_file(directory, "new")).attributes.id, lost_file);
   EXPECT_EQ(describe_result(client->get_attributes(lost_file)), get_message(Error::kStale));
   expect_files();
   EXPECT_THAT(run_admin_command(cluster_, {"fsck"}), has_exit_status(0));
@@ -354,7 +355,7 @@ TEST_F(DiskRecoveryTest, BackupThatIsRestoredTwiceIssuesDistinctIds) {
     expect_files();
     const ObjectId file =
         get_value(create_client(cluster_)->create_file(kRootId, "new")).attributes.id;
-    EXPECT_GT(file, std::exchange(previous_file, file));
+    expect_distant_ids(file, std::exchange(previous_file, file));
   }
   cluster_.wait_until_replicated();
 }

@@ -14,6 +14,7 @@
 #include "cluster/command_matchers.h"
 #include "cluster/membership_fixture.h"
 #include "cluster/mount_fixture.h"
+#include "cluster/restore_fixture.h"
 #include "protocol/features.h"
 #include "runtime/key_authority.h"
 #include "runtime/posix_disk.h"
@@ -76,14 +77,14 @@ void expect_saved_state(const TestCluster& cluster, const TestMount& mount) {
 // The parameter is the name of an archive in fixtures/.
 class ReleasedDataTest : public testing::TestWithParam<const char*> {};
 
-TEST_P(ReleasedDataTest, KilledClusterOpensWhole) {
+TEST_P(ReleasedDataTest, KilledClusterOpensWholeAndSurvivesAForcedRecovery) {
   if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
   const fs::path archive = fs::path(kFixturesDirectory) / GetParam();
   // The servers' loopback addresses are part of their data, so concurrent runs take turns.
   const auto lock = runtime::open_path("/tmp/tetherfs-released-data.lock", O_RDONLY | O_CREAT);
   ASSERT_EQ(flock(lock.get(), LOCK_EX), 0);
 
-  const TestCluster cluster(kServerCount, {}, std::bind_front(extract_fixture, archive));
+  RestorableCluster cluster(kServerCount, {}, std::bind_front(extract_fixture, archive));
   ASSERT_TRUE(wait_until(
       [&] { return get_status(cluster)["feature_version"] == protocol::kMaxFeatureVersion; }));
   const SavedFiles new_files(cluster);
@@ -98,14 +99,23 @@ TEST_P(ReleasedDataTest, KilledClusterOpensWhole) {
     EXPECT_THAT(read_text_file(cluster.get_server_directory(server) / "server.log"),
                 testing::Not(testing::HasSubstr("recover")));
   }
+
+  cluster.stop();
+  for (const int id : {1, 2, 3}) server::mark_data_directory_old(cluster.get_data_path(id));
+  cluster.start_servers({1, 2, 3});
+  cluster.expect_success({"force-recovery", "--accept-data-loss"});
+  cluster.wait_until_settled();
+  expect_saved_state(cluster, mount);
+  new_files.expect_intact();
   fs::remove_all(mount.get_path() / "files");
   EXPECT_THAT(run_admin_command(cluster, {"fsck"}), has_exit_status(0));
 }
 
-// Written by commits 1e70493, 41a3df7 and 42d504e.
+// Written by commits 1e70493, 41a3df7 and 42d504e, the last also with --recover.
 INSTANTIATE_TEST_SUITE_P(, ReleasedDataTest,
                          testing::Values("release-0.1.0.tar.xz", "feature-version-3.tar.xz",
-                                         "feature-version-4.tar.xz"));
+                                         "feature-version-4.tar.xz",
+                                         "feature-version-4-recovered.tar.xz"));
 
 }  // namespace
 }  // namespace tetherfs::cluster_test

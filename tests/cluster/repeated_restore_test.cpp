@@ -1,4 +1,5 @@
-// Each restore continues above the serials and map versions of every discarded history.
+// No restore repeats an id of a discarded history or blocks a running client, whatever the clocks
+// show.
 #include <chrono>
 #include <cstdlib>
 #include <filesystem>
@@ -11,12 +12,9 @@
 #include "cluster/build_paths.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
-#include "cluster/known_issue.h"
 #include "cluster/membership_fixture.h"
+#include "cluster/mount_fixture.h"
 #include "cluster/restore_fixture.h"
-#include "protocol/features.h"
-#include "protocol/recovery_epoch.h"
-#include "server/data_directory.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -24,7 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kSerialsPerSecond = 128'000;
+const Arguments kWholeDirectory = {"data", "server.backup"};
 
 // The server and the commands share a clock, which advance_clock sets forward.
 class RepeatedRestoreTest : public testing::Test {
@@ -69,16 +67,22 @@ class RepeatedRestoreTest : public testing::Test {
     return get_value(create_client(cluster_)->create_file(kRootId, name)).attributes.id;
   }
 
-  // Restores `backup` while a client that knows the current map and a new file keeps running.
-  void expect_restore_above_discarded_history(const fs::path& backup) {
-    const ObjectId discarded = create_file("discarded");
-    const auto client = create_client(cluster_, kAnyServer, 2s);
-    ASSERT_TRUE(wait_until([&] { return client->get_attributes(discarded).has_value(); }));
-    const std::uint64_t discarded_version = read_stored_map(cluster_, 1).version();
-    restore_backup(backup);
-    EXPECT_GT(create_file("new"), discarded);
-    ASSERT_GT(read_stored_map(cluster_, 1).version(), discarded_version);
-    EXPECT_TRUE(wait_until([&] { return client->lookup(kRootId, "new").has_value(); }));
+  // The partition's next serial must also be far from that of `discarded`.
+  void expect_stale_id(ObjectId discarded) {
+    expect_distant_ids(create_file("new"), discarded);
+    EXPECT_EQ(describe_result(create_client(cluster_)->get_attributes(discarded)),
+              get_message(Error::kStale));
+  }
+
+  // A client whose clock is a month ahead advances the serials.
+  ObjectId create_file_after_fast_client() {
+    const fs::path skew_path = cluster_.get_scratch_directory() / "client-clock-skew";
+    set_clock_skew(skew_path, std::chrono::days(30));
+    create_file("previous");
+    EXPECT_THAT(run_command({"env", "CLOCK_SKEW_FILE=" + skew_path.string(), kTetherfsBinary, "fs",
+                             "mkdir", "/directory", "--config", cluster_.get_client_config()}),
+                has_exit_status(0));
+    return create_file("discarded");
   }
 
   RestorableCluster cluster_;
@@ -91,23 +95,22 @@ class RepeatedRestoreTest : public testing::Test {
   int backup_count_ = 0;
 };
 
-TEST_F(RepeatedRestoreTest, Version2BackupThatFollowsARecoveryContinuesAboveDiscardedSerials) {
-  cluster_.reformat_cluster({1}, {"--partitions=1"});
-  cluster_.set_feature_version({1}, 2);
-  create_file("initial");
-  restore_backup(create_backup());
-  const fs::path backup = create_backup();
-  advance_clock(10min);
-  restore_backup(backup);
-  cluster_.set_feature_version({1}, protocol::kMaxFeatureVersion);
-  const ObjectId discarded = create_file("discarded");
-
-  advance_clock(20min);
-  restore_backup(backup, {"data", "server.backup"});
-  EXPECT_GT(create_file("new"), discarded);
+TEST_F(RepeatedRestoreTest, BackupOfAPinnedFeatureVersionRepeatsNoId) {
+  for (const std::uint32_t feature_version : {2, 4}) {
+    cluster_.reformat_cluster({1}, {"--partitions=1"});
+    cluster_.set_feature_version({1}, feature_version);
+    create_file("initial");
+    restore_backup(create_backup());
+    const fs::path backup = create_backup();
+    restore_backup(backup);
+    const ObjectId discarded = create_file("discarded");
+    restore_backup(backup, kWholeDirectory);
+    expect_stale_id(discarded);
+    EXPECT_EQ(read_stored_map(cluster_, 1).feature_version(), feature_version);
+  }
 }
 
-TEST_F(RepeatedRestoreTest, NewerBackupContinuesAboveTheSerialsOfARestoredOlderOne) {
+TEST_F(RepeatedRestoreTest, NewerBackupRepeatsNoIdOfARestoredOlderOne) {
   create_file("initial");
   const fs::path older_backup = create_backup();
   advance_clock(40min);
@@ -117,163 +120,62 @@ TEST_F(RepeatedRestoreTest, NewerBackupContinuesAboveTheSerialsOfARestoredOlderO
   restore_backup(older_backup);
   const ObjectId discarded = create_file("discarded");
 
-  restore_backup(newer_backup, {"data", "server.backup"});
-  EXPECT_GT(create_file("new"), discarded);
+  restore_backup(newer_backup, kWholeDirectory);
+  expect_stale_id(discarded);
 }
 
-TEST_F(RepeatedRestoreTest, FirstRecoveryLeadsTheSerialsOfAnUnmarkedRollbackByYears) {
-  const std::uint64_t serial = to_underlying(create_file("initial"));
-  restore_backup(create_backup());
-  EXPECT_GT(to_underlying(create_file("new")),
-            serial + kSerialsPerSecond * (std::chrono::years(8) / 1s));
-}
-
-TEST_F(RepeatedRestoreTest, RestoreContinuesAboveTheSerialsOfACorrectedServerClock) {
-  create_file("initial");
+TEST_F(RepeatedRestoreTest, RunningClientFollowsEachRestoreWhateverTheClockShowed) {
   const fs::path backup = create_backup();
-  restore_backup(backup);
-  for (const std::chrono::seconds skew : {2h, 720h}) {
-    advance_clock(skew);
-    const ObjectId discarded = create_file("discarded");
-    cluster_.stop();
-    add_clock_skew(-skew);
-    restore_backup(backup);
-    EXPECT_GT(create_file("new"), discarded) << skew.count();
-  }
-}
-
-TEST_F(RepeatedRestoreTest, RunningClientFollowsARestoreAfterALeaderClockWeeksAhead) {
-  constexpr std::chrono::days kSkew(30);
-  const fs::path backup = create_backup();
-  restore_backup(backup);
-  const std::uint64_t version = read_stored_map(cluster_, 1).version();
-  advance_clock(kSkew);
-  ASSERT_TRUE(wait_until([&] {
-    return read_stored_map(cluster_, 1).version() > version + protocol::kRecoveryMargin;
-  }));
-  advance_clock(-kSkew);
-  expect_restore_above_discarded_history(backup);
-}
-
-TEST_F(RepeatedRestoreTest, RunningClientFollowsARestoreAfterARecoveryWithAClockAhead) {
-  const fs::path backup = create_backup();
-  for (const std::chrono::seconds skew : {2h, 40 * 365 * 24h}) {
+  for (const std::chrono::seconds skew : {0h, 2h, 720h, 57 * 365 * 24h}) {
     cluster_.stop();
     add_clock_skew(skew);
     restore_backup(backup);
     advance_clock(-skew);
-    ASSERT_NO_FATAL_FAILURE(expect_restore_above_discarded_history(backup)) << skew.count();
+    const ObjectId discarded = create_file("discarded");
+    const auto client = create_client(cluster_, kAnyServer, 2s);
+    ASSERT_TRUE(wait_until([&] { return client->get_attributes(discarded).has_value(); }));
+    restore_backup(backup);
+    expect_stale_id(discarded);
+    ASSERT_TRUE(wait_until([&] { return client->lookup(kRootId, "new").has_value(); }))
+        << skew.count();
+    EXPECT_TRUE(
+        wait_until([&] { return client->get_attributes(discarded).has_error(Error::kStale); }));
   }
 }
 
-TEST_F(RepeatedRestoreTest, CountersIncreaseDecadesAfterTheFormatTime) {
-  advance_clock(std::chrono::years(57));
-  create_file("initial");
+TEST_F(RepeatedRestoreTest, RestoreOfEveryServerBackupRepeatsNoIdOfAFastClient) {
   const fs::path backup = create_backup();
-  cluster_.start_servers({1});
   for (int restore_count = 1; restore_count <= 3; ++restore_count) {
-    ASSERT_NO_FATAL_FAILURE(expect_restore_above_discarded_history(backup)) << restore_count;
-  }
-}
-
-TEST_F(RepeatedRestoreTest, RecoveryIsRefusedIfTheRecordedSerialsAreNearlyExhausted) {
-  cluster_.stop();
-  const FileSystemId file_system{read_stored_map(cluster_, 1).parameters().file_system_id()};
-  server::raise_serial_lead(server_directory_ / "server.backup", file_system, /*lead=*/0,
-                            protocol::kMaxRecoveryEpoch);
-  server::mark_data_directory_old(cluster_.get_data_path(1));
-  cluster_.start_servers({1});
-  EXPECT_THAT(run_admin_command(cluster_, {"force-recovery", "--accept-data-loss"}),
-              has_failure(1, "would exhaust or reuse them"));
-}
-
-// A client whose clock is a month ahead advances the serials after each backup.
-class FastClientRestoreTest : public RepeatedRestoreTest {
- protected:
-  using RepeatedRestoreTest::RepeatedRestoreTest;
-
-  ObjectId create_file_after_fast_client() {
-    const fs::path skew_path = cluster_.get_scratch_directory() / "client-clock-skew";
-    set_clock_skew(skew_path, std::chrono::days(30));
-    const ObjectId previous_file = create_file("previous");
-    EXPECT_THAT(run_command({"env", "CLOCK_SKEW_FILE=" + skew_path.string(), kTetherfsBinary, "fs",
-                             "mkdir", "/directory", "--config", cluster_.get_client_config()}),
-                has_exit_status(0));
-    const ObjectId file = create_file("discarded");
-    EXPECT_GT(to_underlying(file) - to_underlying(previous_file),
-              kSerialsPerSecond * (std::chrono::days(29) / 1s));
-    return file;
-  }
-};
-
-TEST_F(FastClientRestoreTest, EachRestoreContinuesAboveTheDiscardedSerials) {
-  const fs::path backup = create_backup();
-  cluster_.start_servers({1});
-  for (int restore_count = 1; restore_count <= 3; ++restore_count) {
+    restore_backup(backup, kWholeDirectory);
     const ObjectId discarded = create_file_after_fast_client();
-    restore_backup(backup);
-    EXPECT_GT(create_file("new"), discarded) << restore_count;
-    // A partition that is added later starts at this serial.
-    EXPECT_GT(read_stored_map(cluster_, 1).recovery_epoch() * protocol::kMaxSerialsPerMillisecond,
-              to_underlying(discarded));
+    restore_backup(backup, kWholeDirectory);
+    expect_stale_id(discarded);
   }
 }
 
-TEST_F(FastClientRestoreTest, SerialsIncreaseAfterARecoveryWithAClockYearsAhead) {
-  constexpr std::chrono::years kSkew(6);
-  create_file("initial");
-  const fs::path backup = create_backup();
-  add_clock_skew(kSkew);
-  restore_backup(backup);
-  advance_clock(-kSkew);
-  for (int restore_count = 1; restore_count <= 4; ++restore_count) {
-    const std::uint64_t discarded = to_underlying(create_file_after_fast_client());
-    restore_backup(backup);
-    const std::uint64_t serial = to_underlying(create_file("new"));
-    EXPECT_GT(serial, discarded) << restore_count;
-    EXPECT_LT(serial, discarded + kSerialsPerSecond * (24h / 1s)) << restore_count;
-  }
-}
-
-using KnownIssueFastClientRestoreTest = FastClientRestoreTest;
-
-TEST_F(KnownIssueFastClientRestoreTest, SerialsDecreaseIfEveryServerBackupIsRestored) {
+TEST_F(RepeatedRestoreTest, RunningMountFollowsARecordedSiblingAndFailsForAnUnrecordedOne) {
+  if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
   const fs::path backup = create_backup();
   restore_backup(backup);
-  const ObjectId discarded = create_file_after_fast_client();
-  restore_backup(backup, {"data", "server.backup"});
-  expect_known_issue(create_file("new") < discarded, "the serial is below a discarded one");
+  const TestMount mount(cluster_, "mount");
+  write_text_file(mount.get_path() / "discarded", "discarded");
+  restore_backup(backup);
+  write_text_file(mount.get_path() / "current", "current");
+  EXPECT_THAT(run_command({"ls", mount.get_path()}, 60s), has_output("current\n"));
+
+  restore_backup(backup, kWholeDirectory);
+  EXPECT_THAT(run_command({"mkdir", mount.get_path() / "new"}, 60s),
+              has_failure(1, "Protocol error"));
+  EXPECT_EQ(describe_result(create_client(cluster_)->lookup(kRootId, "new")),
+            get_message(Error::kNotFound));
 }
 
-class RunningSurvivorTest : public FastClientRestoreTest {
+class LaggingSurvivorTest : public RepeatedRestoreTest {
  protected:
-  RunningSurvivorTest() : FastClientRestoreTest(3) {}
+  LaggingSurvivorTest() : RepeatedRestoreTest(3) {}
 };
 
-TEST_F(RunningSurvivorTest, RecoveryExceedsTheSerialsRecordedSinceItsStart) {
-  cluster_.stop();
-  cluster_.back_up_data({1, 2, 3});
-  cluster_.restore_data({1, 2, 3});
-  cluster_.start_servers({1, 2, 3});
-  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
-  cluster_.wait_until_settled();
-
-  const ObjectId last_file = create_file_after_fast_client();
-  cluster_.wait_until_settled();
-  for (const int server : {1, 2}) cluster_.kill_server(server);
-  cluster_.expect_success(
-      {"force-recovery", "--accept-data-loss", "--lost-server=1", "--lost-server=2"});
-  // A partition that is added later starts at this serial.
-  EXPECT_GT(read_stored_map(cluster_, 3).recovery_epoch() * protocol::kMaxSerialsPerMillisecond,
-            to_underlying(last_file));
-}
-
-class KnownIssueLaggingSurvivorTest : public FastClientRestoreTest {
- protected:
-  KnownIssueLaggingSurvivorTest() : FastClientRestoreTest(3) {}
-};
-
-TEST_F(KnownIssueLaggingSurvivorTest, SerialsDecreaseIfNoSurvivorSawTheFastClock) {
+TEST_F(LaggingSurvivorTest, RecoveryRepeatsNoIdOfAFastClientThatTheSurvivorHasMissed) {
   cluster_.stop();
   cluster_.back_up_data({1, 2, 3});
   cluster_.restore_data({1, 2, 3});
@@ -287,7 +189,7 @@ TEST_F(KnownIssueLaggingSurvivorTest, SerialsDecreaseIfNoSurvivorSawTheFastClock
   cluster_.start_servers({3});
   cluster_.expect_success(
       {"force-recovery", "--accept-data-loss", "--lost-server=1", "--lost-server=2"});
-  expect_known_issue(create_file("new") < discarded, "the serial is below a discarded one");
+  expect_stale_id(discarded);
 }
 
 TEST_F(RepeatedRestoreTest, DocumentedCommandsRestoreALinkedDataDirectory) {
@@ -315,145 +217,12 @@ TEST_F(RepeatedRestoreTest, DocumentedCommandsRestoreALinkedDataDirectory) {
   EXPECT_EQ(describe_result(create_client(cluster_)->lookup(kRootId, "file")), "success");
 }
 
-TEST(DiscardedMapTest, EmptyServerDoesNotDeleteTheGroupsOfARestoredNewerBackup) {
-  RestorableCluster cluster(3, {"--partitions", "3"});
-  const Arguments recovery = {"force-recovery", "--accept-data-loss"};
-  const auto get_newer_path = [&](int server) { return cluster.get_copy_path(10 + server); };
-  cluster.stop();
-  cluster.back_up_data({1, 2, 3});
-  cluster.start({"--servers", "4"});
-  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster, 1).partitions_size() == 4; }));
-  cluster.wait_until_settled();
-  const SavedFiles files(cluster);
-  const ObjectId directory = create_top_directory(*create_client(cluster), "added", 3);
-  ASSERT_EQ(get_partition(directory), GroupId{3});
-  cluster.stop();
-  for (const int server : {1, 2, 3, 4})
-    fs::rename(cluster.get_data_path(server), get_newer_path(server));
-  cluster.restore_data({1, 2, 3});
-  cluster.start_servers({1, 2, 3});
-  cluster.expect_success(recovery);
-
-  cluster.stop();
-  for (const int server : {1, 2, 4}) {
-    fs::remove_all(cluster.get_copy_path(server));
-    fs::rename(get_newer_path(server), cluster.get_copy_path(server));
-  }
-  cluster.restore_data({1, 2, 4});
-  fs::remove_all(cluster.get_data_path(3));
-  cluster.start_servers({1, 2, 3, 4});
-  ASSERT_THAT(
-      run_admin_command(cluster, {"force-recovery", "--accept-data-loss", "--timeout-seconds=5"}),
-      has_failure(4, "which the newest cluster map lacks"));
-
-  cluster.stop();
-  fs::remove_all(cluster.get_data_path(3));
-  fs::copy_file(cluster.get_server_directory(1) / "server.backup",
-                cluster.get_server_directory(3) / "server.backup",
-                fs::copy_options::overwrite_existing);
-  cluster.start_servers({1, 2, 3, 4});
-  cluster.expect_success(recovery);
-  cluster.wait_until_settled();
-  cluster.expect_success({"fsck"});
-  files.expect_intact();
-  EXPECT_EQ(describe_result(create_client(cluster)->get_attributes(directory)), "success");
-}
-
-TEST(KnownIssueDiscardedMapTest, OneOfTwoControlReplicasNeverAdoptsAMapWithFewerGroups) {
-  RestorableCluster cluster(2, {"--partitions", "2"});
-  cluster.stop();
-  cluster.back_up_data({1, 2});
-  cluster.start({"--servers", "3"});
-  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster, 1).partitions_size() == 3; }));
-  cluster.wait_until_settled();
-  cluster.stop();
-  const fs::path discarded_path = cluster.get_copy_path(10);
-  fs::rename(cluster.get_data_path(1), discarded_path);
-  cluster.restore_data({1, 2});
-  cluster.start_servers({1, 2});
-  cluster.expect_success({"force-recovery", "--accept-data-loss"});
-  cluster.wait_until_settled();
-
-  cluster.stop();
-  fs::remove_all(cluster.get_copy_path(1));
-  fs::rename(discarded_path, cluster.get_copy_path(1));
-  cluster.restore_data({1});
-  cluster.start_servers({1, 2});
-  const CommandResult status =
-      run_admin_command(cluster, {"status", "--wait", "--timeout-seconds=8"});
-  expect_known_issue(status.exit_status == 4 && read_stored_map(cluster, 1).partitions_size() == 3,
-                     "the restored server keeps the discarded map");
-}
-
-TEST(KnownIssueDivergedLearnerTest, LearnerOfAForcedRecoveryIsNotRebuilt) {
-  RestorableCluster cluster(3, {"--partitions", "1"});
-  const auto restore_servers = [&](const std::vector<int>& servers) {
-    cluster.restore_data(servers);
-    cluster.start_servers({1, 2, 3});
-    cluster.expect_success({"force-recovery", "--accept-data-loss"});
-  };
-  cluster.stop();
-  cluster.back_up_data({1, 2, 3});
-  cluster.start_servers({1, 2, 3});
-  cluster.wait_until_settled();
-  const SavedFiles discarded_files(cluster);
-  cluster.expect_success({"scrub"});  // Flushes the stores.
-  cluster.stop();
-  for (const int id : {1, 2}) fs::rename(cluster.get_data_path(id), cluster.get_copy_path(10 + id));
-  restore_servers({1, 2, 3});
-  cluster.wait_until_settled();
-
-  cluster.stop();
-  for (const int id : {1, 2}) {
-    fs::remove_all(cluster.get_copy_path(id));
-    fs::rename(cluster.get_copy_path(10 + id), cluster.get_copy_path(id));
-  }
-  restore_servers({1, 2});
-  const CommandResult wait =
-      run_admin_command(cluster, {"status", "--wait", "--timeout-seconds=5"});
-  const std::string status = run_admin_command(cluster, {"status"}).output;
-  expect_known_race(wait.exit_status != 0 && status.find("has diverged") != std::string::npos,
-                    "a diverged learner is not rebuilt");
-}
-
-TEST(KnownIssueDivergedVoterTest, OneOfTwoReplicasStopsItsGroups) {
-  RestorableCluster cluster(2, {"--partitions", "1"});
-  const Arguments recovery = {"force-recovery", "--accept-data-loss"};
-  cluster.stop();
-  cluster.back_up_data({1, 2});
-  cluster.start_servers({1, 2});
-  cluster.wait_until_settled();
-  const SavedFiles discarded_files(cluster);
-  cluster.expect_success({"scrub"});  // Flushes the stores.
-  cluster.stop();
-  const fs::path discarded_path = cluster.get_copy_path(10);
-  fs::rename(cluster.get_data_path(2), discarded_path);
-  cluster.restore_data({1, 2});
-  cluster.start_servers({1, 2});
-  cluster.expect_success(recovery);
-  cluster.wait_until_settled();
-  get_value(create_client(cluster)->create_file(kRootId, "current"));
-
-  cluster.stop();
-  fs::remove_all(cluster.get_copy_path(2));
-  fs::rename(discarded_path, cluster.get_copy_path(2));
-  cluster.restore_data({2});
-  cluster.start_servers({1, 2});
-  run_admin_command(cluster, {"status", "--wait", "--timeout-seconds=5"});
-  const CommandResult result =
-      run_admin_command(cluster, {"force-recovery", "--accept-data-loss", "--timeout-seconds=5"});
-  const bool is_unavailable = !create_client(cluster, kAnyServer, 2s)->lookup(kRootId, "current");
-  expect_known_race(
-      is_unavailable && result.output.find("No group needs a forced recovery") != std::string::npos,
-      "force-recovery ignores the unavailable groups");
-}
-
-class KnownIssueDiscardedTermTest : public RepeatedRestoreTest {
+class DiscardedTermTest : public RepeatedRestoreTest {
  protected:
-  KnownIssueDiscardedTermTest() : RepeatedRestoreTest(2) {}
+  DiscardedTermTest() : RepeatedRestoreTest(2) {}
 };
 
-TEST_F(KnownIssueDiscardedTermTest, OneOfTwoReplicasWithALaterTermNeedsAForcedRecovery) {
+TEST_F(DiscardedTermTest, OneOfTwoReplicasWhoseClockWasAheadFollowsTheOther) {
   const Arguments recovery = {"force-recovery", "--accept-data-loss"};
   cluster_.stop();
   cluster_.back_up_data({1, 2});
@@ -476,103 +245,8 @@ TEST_F(KnownIssueDiscardedTermTest, OneOfTwoReplicasWithALaterTermNeedsAForcedRe
   fs::rename(discarded_path, cluster_.get_copy_path(1));
   cluster_.restore_data({1});
   cluster_.start_servers({1, 2});
-  const CommandResult status =
-      run_admin_command(cluster_, {"status", "--wait", "--timeout-seconds=5"});
-  cluster_.expect_success(recovery);
   cluster_.wait_until_settled();
   EXPECT_EQ(describe_result(create_client(cluster_)->lookup(kRootId, "current")), "success");
-  expect_known_issue(status.exit_status == 4, "the groups wait for a forced recovery");
-}
-
-// The parameter is true if the discarded history has a forced recovery of its own.
-class RecreatedGroupTest : public testing::TestWithParam<bool> {
- protected:
-  void restore_cluster(const std::vector<int>& servers) {
-    cluster_.restore_data(servers);
-    cluster_.start_servers(servers);
-    cluster_.expect_success({"force-recovery", "--accept-data-loss"});
-    cluster_.wait_until_settled();
-  }
-
-  void wait_for_added_partition() {
-    ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster_, 1).partitions_size() == 4; }));
-    cluster_.wait_until_settled();
-  }
-
-  RestorableCluster cluster_{3, {"--partitions", "3"}};
-};
-
-TEST_P(RecreatedGroupTest, DiskOfTheDiscardedGroupFollowsTheIntactReplicas) {
-  cluster_.stop();
-  cluster_.back_up_data({1, 2, 3});
-  cluster_.start({"--servers", "4"});
-  ASSERT_NO_FATAL_FAILURE(wait_for_added_partition());
-  cluster_.stop();
-  if (GetParam()) {
-    for (const int id : {1, 2, 3, 4}) server::mark_data_directory_old(cluster_.get_data_path(id));
-    cluster_.start_servers({1, 2, 3, 4});
-    cluster_.expect_success({"force-recovery", "--accept-data-loss"});
-    cluster_.wait_until_settled();
-    cluster_.stop();
-  }
-  const auto restored_server =
-      static_cast<int>(std::ranges::min(read_stored_map(cluster_, 1).partitions(3).servers()));
-  const fs::path discarded_path = cluster_.get_copy_path(10);
-  fs::rename(cluster_.get_data_path(restored_server), discarded_path);
-  restore_cluster({1, 2, 3});
-  cluster_.expect_success({"add-server", "--address", get_address(cluster_, 4), "--cores=1",
-                           cluster_.get_server_directory(5)});
-  cluster_.start_servers({5});
-  ASSERT_NO_FATAL_FAILURE(wait_for_added_partition());
-  const ObjectId directory = create_top_directory(*create_client(cluster_), "added", 3);
-
-  cluster_.kill_server(restored_server);
-  fs::remove_all(cluster_.get_copy_path(restored_server));
-  fs::rename(discarded_path, cluster_.get_copy_path(restored_server));
-  cluster_.restore_data({restored_server});
-  cluster_.start_servers({restored_server});
-  ASSERT_NO_FATAL_FAILURE(cluster_.wait_until_settled());
-  cluster_.expect_success({"drain", "5"});
-  cluster_.expect_success({"scrub", "--timeout-seconds=30"});
-  EXPECT_EQ(describe_result(create_client(cluster_)->get_attributes(directory)), "success");
-}
-
-INSTANTIATE_TEST_SUITE_P(Histories, RecreatedGroupTest, testing::Bool(), [](const auto& parameter) {
-  return parameter.param ? "Recovered" : "Original";
-});
-
-// Two recoveries in direct succession leave the counters ahead of the clock.
-class ThirdRestoreTest : public RepeatedRestoreTest {
- protected:
-  void SetUp() override {
-    restore_backup(backup_);
-    restore_backup(create_backup());
-    discarded_ = create_file("discarded");
-    client_ = create_client(cluster_, kAnyServer, 2s);
-    ASSERT_TRUE(wait_until([&] { return client_->get_attributes(discarded_).has_value(); }));
-  }
-
-  fs::path backup_ = create_backup();
-  ObjectId discarded_{};
-  std::unique_ptr<BlockingClient> client_;
-};
-
-TEST_F(ThirdRestoreTest, RunningClientFollowsTheRestoredCluster) {
-  restore_backup(backup_);
-  EXPECT_GT(create_file("new"), discarded_);
-  ASSERT_TRUE(wait_until([&] { return client_->lookup(kRootId, "new").has_value(); }));
-  EXPECT_TRUE(
-      wait_until([&] { return client_->get_attributes(discarded_).has_error(Error::kStale); }));
-}
-
-using KnownIssueThirdRestoreTest = ThirdRestoreTest;
-
-TEST_F(KnownIssueThirdRestoreTest, CountersDecreaseIfEveryServerBackupIsRestored) {
-  restore_backup(backup_, {"data", "server.backup"});
-  const ObjectId file = create_file("new");
-  expect_known_issue(
-      file < discarded_ && client_->lookup(kRootId, "new").has_error(Error::kUnavailable),
-      "the serial is below a discarded one, and the running client discards every response");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cluster/restore_fixture.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <absl/strings/str_replace.h>
@@ -13,6 +14,11 @@
 namespace tetherfs::cluster_test {
 
 namespace fs = std::filesystem;
+
+void expect_distant_ids(ObjectId first, ObjectId second) {
+  const auto [low, high] = std::minmax(first, second);
+  EXPECT_GT(to_underlying(high) - to_underlying(low), 100'000);
+}
 
 fs::path RestorableCluster::get_data_path(int server) const {
   return get_server_directory(server) / "data";

@@ -7,8 +7,12 @@
 #include <vector>
 
 #include "cluster/test_cluster.h"
+#include "tetherfs/types.h"
 
 namespace tetherfs::cluster_test {
+
+// Fails the test if a partition at either id would reach the other within 100,000 objects.
+void expect_distant_ids(ObjectId first, ObjectId second);
 
 // A TestCluster with the steps of the backup and restore procedures in docs/operations.md.
 class RestorableCluster : public TestCluster {

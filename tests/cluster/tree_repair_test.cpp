@@ -14,7 +14,6 @@
 #include "base/ids.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
-#include "cluster/known_issue.h"
 #include "cluster/membership_fixture.h"
 #include "cluster/restore_fixture.h"
 
@@ -34,11 +33,15 @@ class TreeRepairTest : public testing::Test {
     cluster_.start_servers({restored_server_});
   }
 
-  void restore_partition() {
+  // Returns the output of force-recovery.
+  std::string restore_partition() {
     cluster_.wait_for_settlement();
     restart_from_backup();
-    cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+    const CommandResult result =
+        run_admin_command(cluster_, {"force-recovery", "--accept-data-loss"});
+    EXPECT_THAT(result, has_exit_status(0));
     cluster_.expect_success({"fsck"});
+    return result.output;
   }
 
   ObjectId create_file(ObjectId directory, const std::string& name) {
@@ -233,16 +236,15 @@ TEST_F(TreeRepairTest, ConsistentTreeUnderLoadIsNotChanged) {
   cluster_.expect_success({"fsck"});
 }
 
-class KnownIssueTreeRepairTest : public TreeRepairTest {};
-
-TEST_F(KnownIssueTreeRepairTest, UndoneRenameLeavesTheReplacedNameAbsent) {
+TEST_F(TreeRepairTest, TargetOfAnUndoneReplacingRenameIsReported) {
   create_file(intact_, "output");
   const ObjectId new_version = create_file(restored_, "temporary");
   cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(restored_, "temporary", intact_, "output"));
-  restore_partition();
-  expect_path(new_version, "/restored/temporary|/intact/output");
-  expect_known_issue(!has_entry(intact_, "output"), "the target name is absent");
+  EXPECT_THAT(restore_partition(),
+              testing::HasSubstr("Undid the rename, link or creation of /intact/output\n"));
+  expect_path(new_version, "/restored/temporary");
+  EXPECT_FALSE(has_entry(intact_, "output"));
 }
 
 }  // namespace

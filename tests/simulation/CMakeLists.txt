@@ -17,7 +17,7 @@ gtest_discover_tests(simulated_runtime_test DISCOVERY_MODE PRE_TEST PROPERTIES L
 add_library(tetherfs_conflict_workload STATIC tree_hints.cpp workload.cpp workload_files.cpp)
 target_link_libraries(tetherfs_conflict_workload PUBLIC tetherfs_server)
 
-file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp mounts/*.cpp)
+file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp mounts/*.cpp restores/*.cpp)
 list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload|workload_files)[.]cpp$")
 add_executable(tetherfs_simulator ${simulator_sources})
 target_link_libraries(tetherfs_simulator PRIVATE tetherfs_conflict_workload
@@ -42,6 +42,8 @@ else()
                       chunk.unreferenced_chunk_collected metadata.lease_expired
                       metadata.window_compacted metadata.write_of_collected_chunk
                       replication.replica_deleted)
+  add_simulation_test(restores tetherfs_simulator --workload restores --seeds 100 --require-coverage
+                      --coverage-prefix recovery.sibling recovery.diverged)
   add_simulation_test(missed_probe_fails_the_run ${CMAKE_COMMAND}
                       -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
                       -P ${CMAKE_CURRENT_SOURCE_DIR}/expect_missed_probe.cmake)
@@ -58,6 +60,12 @@ if(TETHERFS_PLANTED_BUGS)
               lock-expires-without-conflict)
     add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 400
                         --expect-violations 3)
+    set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
+  endforeach()
+  foreach(bug no-ancestry-check no-history-span no-diverged-rebuild no-serial-range
+              foreign-rollback-report)
+    add_simulation_test(detects_${bug} tetherfs_simulator --workload restores --planted-bug ${bug}
+                        --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
 endif()

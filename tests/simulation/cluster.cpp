@@ -44,6 +44,15 @@ void Cluster::check_digests() {
     throw SeedFailure(Outcome::kViolation,
                       "a scrub reported a diverged replica: " + group->ShortDebugString());
   }
+  compare_digests();
+}
+
+void Cluster::check_current_digests() {
+  digests_.clear();
+  compare_digests();
+}
+
+void Cluster::compare_digests() {
   for (const auto& [group, replicas] : list_replicas()) {
     for (const auto& [node, status] : replicas) {
       const std::uint64_t digest = node->get_server().compute_store_digest(group);

@@ -30,6 +30,8 @@ class Cluster {
   // Throws SeedFailure if a running replica's digest differs from any digest that a call has seen
   // for the same group and applied index, or if a scrub has reported such a difference.
   void check_digests();
+  // Compares only the running replicas, because a forced recovery gives indexes other entries.
+  void check_current_digests();
   // Returns whether, in each group, all running replicas have applied the whole of the same log,
   // and none knows of a chunk that it has yet to fetch or repair.
   [[nodiscard]] bool is_converged();
@@ -50,6 +52,7 @@ class Cluster {
     proto::ReplicaStatus status;
   };
 
+  void compare_digests();
   [[nodiscard]] std::map<GroupId, std::vector<RunningReplica>> list_replicas();
 
   Simulation& simulation_;

@@ -25,7 +25,7 @@ bool is_permanent(GroupId group, storage::RowKey row, std::string_view column) {
       group == kRootPartition && column == metadata::kRecordColumn &&
       row == storage::RowKey{metadata::kObjectTable, to_underlying(kRootId)};
   return is_root_record || row == metadata::kFenceRow || row == metadata::kFencedTermRow ||
-         row.table == metadata::kSessionTable;
+         row == metadata::kSerialRangeRow || row.table == metadata::kSessionTable;
 }
 
 std::string find_leaked_cells(ServerNode& node, GroupId group) {

@@ -11,6 +11,8 @@
 
 #include "base/probe.h"
 #include "cli/planted_bug_option.h"
+#include "simulation/restores/restore_seed.h"
+#include "simulation/run_seed.h"
 #include "simulation/seed_pool.h"
 
 namespace tetherfs::simulation {
@@ -22,6 +24,7 @@ struct Arguments {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   unsigned job_count = std::max(std::thread::hardware_concurrency(), 1U);
+  std::string workload;
   bool is_verbose = false;
   bool is_coverage_required = false;
   std::vector<std::string> coverage_prefixes = {""};
@@ -61,6 +64,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->excludes(seed);
   app.add_option("--jobs", arguments.job_count, "Seeds that run at once (default: one per core)")
       ->check(CLI::PositiveNumber);
+  app.add_option("--workload", arguments.workload, "Run this workload instead of the default one")
+      ->check(CLI::IsMember({"restores"}));
   app.add_flag("--verbose", arguments.is_verbose, "Print the whole log and history of each seed");
   CLI::Option* coverage = app.add_flag("--require-coverage", arguments.is_coverage_required,
                                        "Fail unless the seeds together hit each probe");
@@ -87,8 +92,9 @@ void report_seed(const Arguments& arguments, const FinishedSeed& finished, Total
 
   fmt::print("{}", finished.output);
   if (result.outcome == Outcome::kPassed) return;
-  fmt::print("seed {}: {}. Replay: {} --seed {} --verbose{}\n\n", finished.seed,
+  fmt::print("seed {}: {}. Replay: {} --seed {} --verbose{}{}\n\n", finished.seed,
              get_name(result.outcome), arguments.program, finished.seed,
+             arguments.workload.empty() ? "" : " --workload " + arguments.workload,
              arguments.planted_bug.empty() ? "" : " --planted-bug " + arguments.planted_bug);
 }
 
@@ -121,7 +127,10 @@ bool run_seeds(const Arguments& arguments) {
     return arguments.expected_violation_count > 0 &&
            totals.seed_counts[Outcome::kViolation] >= arguments.expected_violation_count;
   };
-  SeedPool pool(arguments.is_verbose);
+  SeedPool pool([&](std::uint64_t seed) {
+    if (arguments.workload == "restores") return run_restore_seed(seed, arguments.is_verbose);
+    return run_seed(seed, arguments.is_verbose);
+  });
   std::uint64_t started_count = 0;
   do {
     while (started_count < arguments.seed_count && pool.get_running_count() < arguments.job_count) {

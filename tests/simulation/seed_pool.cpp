@@ -11,7 +11,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
-#include "simulation/run_seed.h"
 
 namespace tetherfs::simulation {
 
@@ -68,7 +67,7 @@ void SeedPool::run_child(const Child& child) const {
   dup2(fileno(child.output.get()), STDERR_FILENO);
   std::setvbuf(stdout, nullptr, _IONBF, 0);
   // An exception must end the child here, not unwind into the parent's code.
-  const auto result = [&]() noexcept { return run_seed(child.seed, is_verbose_); }();
+  const auto result = [&]() noexcept { return run_seed_(child.seed); }();
   fmt::print(child.result.get(), "{}", nlohmann::json(result).dump());
   std::exit(EXIT_SUCCESS);
 }

@@ -4,9 +4,11 @@
 
 #include <cstdint>
 #include <cstdio>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "simulation/outcome.h"
 
@@ -21,7 +23,9 @@ struct FinishedSeed {
 // Runs each seed in a child process, so that an abort fails only that seed.
 class SeedPool {
  public:
-  explicit SeedPool(bool is_verbose) : is_verbose_(is_verbose) {}
+  using SeedFunction = std::function<SeedResult(std::uint64_t seed)>;
+
+  explicit SeedPool(SeedFunction run_seed) : run_seed_(std::move(run_seed)) {}
   // Kills the children that are still running.
   ~SeedPool();
 
@@ -41,7 +45,7 @@ class SeedPool {
 
   [[noreturn]] void run_child(const Child& child) const;
 
-  bool is_verbose_;
+  SeedFunction run_seed_;
   std::map<pid_t, Child> children_;
 };
 

@@ -5,6 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "protocol/history.h"
+#include "server/data_directory.h"
 #include "server/message_file.h"
 
 namespace tetherfs::simulation {
@@ -22,14 +24,16 @@ ServerNode::ServerNode(Simulation& simulation, const Configuration& configuratio
       elections_(elections),
       id_(id),
       address_(format_server_address(to_underlying(id))),
-      backup_map_(std::move(cluster_map)),
-      disk_(simulation.get_random()) {}
+      disk_(simulation.get_random()) {
+  *backup_file_.mutable_cluster_map() = std::move(cluster_map);
+}
 
 ServerNode::~ServerNode() { crash(CrashKind::kKill); }
 
 void ServerNode::ensure_running() {
   if (is_running() || is_disabled_) return;
   if (server_) destroy_server();
+  if (std::exchange(is_storage_discarded_, false)) erase_storage();
 
   Random& random = simulation_.get_random();
   ProcessOptions options = configuration_.process;
@@ -52,16 +56,15 @@ void ServerNode::ensure_running() {
       .chunk_executors = {.writers = {executors_[3], executors_[4]}, .readers = {executors_[5]}},
       .old_disk_evidence = old_disk_evidence_,
       .restart_server = [this] { restart_after_rollback(); },
-      .on_map_stored =
-          [this](const proto::ClusterMap& map) {
-            if (is_running() && map.version() > backup_map_.version()) backup_map_ = map;
-          }};
+      .on_map_stored = [this](const proto::ClusterMap& map) { update_backup_file(map); },
+      .discard_storage = [this] { is_storage_discarded_ = true; }};
+  *runtime.backup.mutable_history_ids() = backup_file_.history_ids();
   for (ShardIndex shard = 0; shard < options.loop_count; ++shard) {
     runtime.shards.push_back({process.get_loop(shard), process.get_network(shard),
                               &process.get_transfer_loop(shard),
                               &process.get_transfer_network(shard)});
   }
-  proto::ClusterMap cluster_map = backup_map_;
+  proto::ClusterMap cluster_map = get_backup_map();
   if (disk_.has_file(server::kClusterMapFileName)) {
     server::read_message_file(disk_, server::kClusterMapFileName, cluster_map);
   }
@@ -85,7 +88,7 @@ void ServerNode::enable() {
 
 void ServerNode::restart_on_image(const Image& image, std::string evidence) {
   crash(CrashKind::kPowerLoss);
-  destroy_server();
+  if (server_) destroy_server();
   disk_.restore_image(image.files);
   store_.restore_contents(image.store_contents);
   old_disk_evidence_ = std::move(evidence);
@@ -115,7 +118,7 @@ void ServerNode::resume() {
 
 void ServerNode::set_wall_offset(Duration offset) {
   wall_offset_ = offset;
-  process_->get_clock().set_wall_offset(offset);
+  if (process_) process_->get_clock().set_wall_offset(offset);
 }
 
 void ServerNode::set_executor_latency(DurationRange latency) {
@@ -128,6 +131,24 @@ void ServerNode::add_counters(Counters& counters) const {
   counters["disk.torn_writes"] += disk_.get_torn_write_count();
   counters["store.reads"] += store_.get_read_count();
   counters["store.syncs"] += store_.get_sync_count();
+}
+
+void ServerNode::update_backup_file(const proto::ClusterMap& map) {
+  if (!is_running()) return;
+  if (map.version() > get_backup_map().version() ||
+      protocol::are_siblings(map.history(), get_backup_map().history())) {
+    *backup_file_.mutable_cluster_map() = map;
+  }
+  server::record_history_ids(map.history(), backup_file_);
+}
+
+// As a quarantine does, this keeps the map and the chunks.
+void ServerNode::erase_storage() {
+  SimulatedDisk::Image files = disk_.capture_image();
+  std::erase_if(files, [](const auto& file) { return file.first.starts_with("wal-"); });
+  disk_.restore_image(files);
+  store_.restore_contents({});
+  old_disk_evidence_ = "the logs are of a discarded history";
 }
 
 void ServerNode::restart_after_rollback() {

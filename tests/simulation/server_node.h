@@ -31,8 +31,13 @@ class ServerNode {
 
   [[nodiscard]] ServerId get_id() const { return id_; }
   [[nodiscard]] const std::string& get_address() const { return address_; }
-  // Returns the last map that the server has stored. Like server.backup, it outlives the disk.
-  [[nodiscard]] const proto::ClusterMap& get_backup_map() const { return backup_map_; }
+  // Stands for server.backup, and outlives the disk. Its map is the last that the server has
+  // stored.
+  [[nodiscard]] const proto::ServerBackup& get_backup_file() const { return backup_file_; }
+  void set_backup_file(const proto::ServerBackup& backup) { backup_file_ = backup; }
+  [[nodiscard]] const proto::ClusterMap& get_backup_map() const {
+    return backup_file_.cluster_map();
+  }
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
   // Includes temporary files.
   [[nodiscard]] std::vector<std::string> list_chunk_files() const {
@@ -71,6 +76,8 @@ class ServerNode {
   void add_counters(Counters& counters) const;
 
  private:
+  void update_backup_file(const proto::ClusterMap& map);
+  void erase_storage();
   void restart_after_rollback();
   void destroy_server();
   void add_current_counters(Counters& counters) const;
@@ -80,13 +87,14 @@ class ServerNode {
   ElectionChecker& elections_;
   ServerId id_;
   std::string address_;
-  proto::ClusterMap backup_map_;
+  proto::ServerBackup backup_file_;
   std::string old_disk_evidence_;
   SimulatedDisk disk_;
   SimulatedKeyValueStore store_;
   Duration wall_offset_{};
   bool has_lost_power_ = false;
   bool is_disabled_ = false;
+  bool is_storage_discarded_ = false;
   Counters previous_counters_;
   std::optional<Process> process_;
   std::vector<SimulatedExecutor*> executors_;

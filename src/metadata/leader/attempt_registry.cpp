@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "protocol/recovery_epoch.h"
+#include "protocol/history.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 

@@ -128,7 +128,10 @@ class LeaderTerm {
     if (!protocol::is_feature_active(shard.cluster_map, protocol::Feature::kIdentifierSkip)) return;
     const Timestamp now = protocol::decode_time(command.time());
     skip_policy.observe_remote_time(shard.clock.get_latest_peer_time(), now);
-    skip_policy.add_skip_if_needed(command, state.header->skip_time(), shard.loop);
+    if (protocol::is_feature_active(shard.cluster_map, protocol::Feature::kHistoryIds)) {
+      skip_policy.enable_serial_range(shard.loop);
+    }
+    skip_policy.add_skip_if_needed(command, *state.header, shard.loop);
   }
 
   replication::Replica& replica_;

@@ -46,6 +46,8 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
       return has_numbers(column, 2) && has_numbers(value, 1);
     case kFencedTermRow.id:
       return has_numbers(column, 1) && has_numbers(value, 1);
+    case kSerialRangeRow.id:
+      return has_numbers(column, 1) && is_record<proto::SerialRangeRecord>(value);
     case kUndoRow.id:
       return is_record<proto::EntryUndoRecord>(value);
     default:

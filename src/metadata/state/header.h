@@ -21,6 +21,8 @@ class Header {
 
   [[nodiscard]] const proto::PartitionHeader* operator->() const { return &record_; }
 
+  [[nodiscard]] const proto::PartitionHeader& operator*() const { return record_; }
+
   // Depends only on the log, so applying a command may use it.
   [[nodiscard]] bool has_feature(protocol::Feature feature) const {
     return record_.feature_version() >= static_cast<std::uint32_t>(feature);

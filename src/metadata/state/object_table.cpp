@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "base/planted_bug.h"
+#include "metadata/state/serial_ranges.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -76,14 +77,21 @@ void ObjectTable::mark_metadata_changed(Attributes& attributes, Timestamp time) 
 
 Result<ObjectId> ObjectTable::allocate() {
   const std::uint64_t number_count = std::uint64_t{1} << number_bits_;
+  if (header_->object_count() >= number_count) return Error::kNoSpace;
+  if (header_->range_seed() != 0 && header_->last_serial() == header_->range_last_serial()) {
+    header_.update([&](proto::PartitionHeader& header) {
+      start_serial_range(store_, header, header.last_serial() + 1);
+    });
+  }
   std::uint64_t serial = header_->last_serial();
-  if (header_->object_count() >= number_count || serial == kMaxSerial) return Error::kNoSpace;
+  const std::uint64_t max_serial = get_range_last_serial(*header_);
+  if (serial >= max_serial) return Error::kNoSpace;
 
-  const std::uint64_t last_candidate = std::min(kMaxSerial, serial + kMaxProbesPerCommand);
+  const std::uint64_t last_candidate = std::min(max_serial, serial + kMaxProbesPerCommand);
   bool is_free = false;
   while (!is_free && serial < last_candidate) is_free = is_number_free(++serial);
   if (!is_free && header_->skip_time() != 0 && number_bits_ >= kDefaultObjectNumberBits) {
-    serial = std::min(kMaxSerial, serial + kOccupiedRunStride);
+    serial = std::min(max_serial, serial + kOccupiedRunStride);
   }
   header_.update([&](proto::PartitionHeader& header) {
     header.set_last_serial(serial);
@@ -98,11 +106,14 @@ Result<ObjectId> ObjectTable::allocate() {
   return id;
 }
 
-// Serials only increase, so a number that was free stays free until its serial is reached.
+// Serials increase within a range, so a number that was free stays free until its serial is
+// reached.
 bool ObjectTable::is_number_free(std::uint64_t serial) {
   const std::uint64_t number_count = std::uint64_t{1} << number_bits_;
-  // Generation 0 issues each number for the first time.
-  if (serial < std::max(number_count, free_run_end_)) return true;
+  const std::pair range(header_->range_seed(), header_->range_first_serial());
+  if (std::exchange(free_run_range_, range) != range) forget_free_numbers();
+  // In the first range, generation 0 issues each number for the first time.
+  if (serial < free_run_end_ || (header_->range_seed() == 0 && serial < number_count)) return true;
 
   const storage::RowKey row = get_row(ObjectId{serial});
   free_probe_count_ = store_.get(row, kRecordColumn) ? 0 : free_probe_count_ + 1;

@@ -60,8 +60,11 @@ class ObjectTable {
   GroupId partition_;
   unsigned number_bits_;
   std::uint64_t recycled_count_ = 0;
-  std::uint64_t free_run_end_ = 0;  // The unissued serials below it have free numbers.
-  int free_probe_count_ = 0;        // Consecutive reads that found a free number.
+  // In the range with this seed and first serial, the unissued serials below the end have free
+  // numbers.
+  std::pair<std::uint64_t, std::uint64_t> free_run_range_;
+  std::uint64_t free_run_end_ = 0;
+  int free_probe_count_ = 0;  // Consecutive reads that found a free number.
 };
 
 }  // namespace tetherfs::metadata

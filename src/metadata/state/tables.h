@@ -40,6 +40,7 @@ inline constexpr storage::RowKey kReceiptRow{kPartitionTable, 8};  // By log ind
 inline constexpr storage::RowKey kFencedTermRow{kPartitionTable, 9};    // By home partition.
 inline constexpr storage::RowKey kUndoRow{kPartitionTable, 10};         // By slot.
 inline constexpr storage::RowKey kWriterIndexRow{kPartitionTable, 20};  // By object id.
+inline constexpr storage::RowKey kSerialRangeRow{kPartitionTable, 30};  // By last serial.
 
 // Columns of an object's row. The record sorts first.
 inline constexpr std::string_view kRecordColumn;

@@ -68,6 +68,7 @@ class TreeRepairer {
     const std::vector<ObjectName> cycles = co_await find_cycles();
     if (!cycles.empty()) co_await create_lost_and_found();
     co_await repair_all(cycles, &TreeRepairer::break_cycle);
+    co_await list_removed_paths();
     if (reader_.has_failed()) record_failure(Error::kUnavailable);
     co_return report_;
   }
@@ -147,6 +148,35 @@ class TreeRepairer {
   Task<void> remove_entry(const ObjectName& name) {
     const auto result = co_await send_mutation(name.entry.directory, make_entry_removal(name));
     if (!result.has_error(Error::kStale)) record_result(result, report_.removed_entry_count);
+    if (result || result.has_error(Error::kOutcomeUnknown)) removed_names_.insert(name.entry);
+  }
+
+  // Also runs after a failure, because a repeated repair would not find these names.
+  Task<void> list_removed_paths() {
+    std::map<ObjectId, std::string> directory_paths;
+    for (const EntryName& name : removed_names_) {
+      const auto [entry, is_new] = directory_paths.try_emplace(name.directory);
+      if (is_new) entry->second = co_await resolve_directory_path(name.directory);
+      report_.removed_paths.push_back(entry->second + "/" + name.name);
+    }
+    std::ranges::sort(report_.removed_paths);
+  }
+
+  Task<std::string> resolve_directory_path(ObjectId directory) {
+    if (directory == kRootId) co_return "";
+    proto::Request request;
+    request.set_group(to_underlying(get_partition(directory)));
+    request.mutable_resolve_paths()->add_objects(to_underlying(directory));
+    Result<proto::Response> response = Error::kUnavailable;
+    if (!has_failed()) {
+      response = co_await caller_.call(std::move(request),
+                                       loop_.get_monotonic_time() + options_.request_timeout);
+    }
+    if (response && response->resolve_paths().items_size() == 1 &&
+        response->resolve_paths().items(0).error() == 0) {
+      co_return response->resolve_paths().items(0).path();
+    }
+    co_return fmt::format("object {}", to_underlying(directory));
   }
 
   Task<void> restore_entry(const ObjectName& link) {
@@ -156,6 +186,7 @@ class TreeRepairer {
       displaced_links_.push_back(link);
     } else {
       record_result(result, report_.restored_entry_count);
+      if (result) removed_names_.erase(link.entry);
     }
   }
 
@@ -234,6 +265,7 @@ class TreeRepairer {
   std::vector<ObjectName> stale_entries_;
   std::vector<ObjectName> missing_entries_;
   std::vector<ObjectName> displaced_links_;
+  std::set<EntryName> removed_names_;
   std::vector<ObjectId> detached_directories_;
   ObjectId lost_and_found_{};
   std::uint64_t last_entry_number_ = 0;

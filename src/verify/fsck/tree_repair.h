@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "protocol/cluster.pb.h"
 #include "rpc/caller.h"
@@ -15,6 +16,9 @@ struct RepairReport {
   std::uint64_t removed_entry_count = 0;
   std::uint64_t restored_entry_count = 0;
   std::uint64_t relocated_count = 0;
+  // The names that lost their entry and got no other. Each may have been the target of a replacing
+  // rename. A path starts with an object id if its directory has none.
+  std::vector<std::string> removed_paths;
   std::string lost_and_found_name;  // The new directory in the root, if one was needed.
   // Directories appear to form a cycle, but clients keep renaming them, so it is not repaired.
   bool has_unconfirmed_cycle = false;

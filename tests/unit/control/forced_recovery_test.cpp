@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/group_placement.h"
+#include "protocol/history.h"
 
 namespace tetherfs::control {
 namespace {
@@ -42,7 +43,7 @@ class ForcedRecoveryPlanTest : public testing::Test {
 
   ForcedRecoveryPlan plan_without(const std::set<std::uint32_t>& lost_servers) {
     stop_servers(lost_servers);
-    return plan_forced_recovery(health_, lost_servers, /*clock_epoch=*/1);
+    return plan_forced_recovery(health_, lost_servers);
   }
 
   ClusterHealth health_{.map = std::make_shared<const proto::ClusterMap>()};
@@ -59,10 +60,13 @@ TEST_F(ForcedRecoveryPlanTest, MostRecentLogSurvivesAndTheOthersBecomeLearners) 
   get_replica(3).set_term(5'000'000);
   const ForcedRecoveryPlan plan = plan_without({4, 5});
   ASSERT_EQ(plan.recoveries.size(), 1);
-  const proto::Membership& membership = plan.recoveries.front().request.membership();
+  const proto::Membership& membership = plan.recoveries.front().membership;
   EXPECT_THAT(membership.voters(), ElementsAre(2));
   EXPECT_THAT(membership.learners(), ElementsAre(1, 3));
-  EXPECT_GT(membership.recovery_term(), 5'000'000);
+  const proto::Request request =
+      make_recovery_request(plan.recoveries.front(), make_child_map(health_, 0));
+  EXPECT_EQ(request.force_recovery().membership().recovery_term(),
+            5'000'000 + protocol::kHistorySpan);
 }
 
 TEST_F(ForcedRecoveryPlanTest, RestoredLogThatLacksTheRecoveryOfAnIntactOneLoses) {
@@ -77,17 +81,36 @@ TEST_F(ForcedRecoveryPlanTest, RestoredLogThatLacksTheRecoveryOfAnIntactOneLoses
   EXPECT_EQ(plan_without({4, 5}).recoveries.at(0).survivor, ServerId{2});
 }
 
-using KnownIssueForcedRecoveryPlanTest = ForcedRecoveryPlanTest;
-
 // Without a membership entry, each log reports the initial_recovery_term of the current map.
-TEST_F(KnownIssueForcedRecoveryPlanTest, DiscardedLogOfARecreatedGroupWinsByItsTerm) {
+TEST_F(ForcedRecoveryPlanTest, DiscardedLogOfARecreatedGroupLosesWhateverItsClockShowed) {
+  const protocol::HistoryId id = protocol::make_history_id(0, 0);
   for (const std::uint32_t server : {1, 2, 3}) {
-    get_replica(server).set_last_term(1000);
-    get_replica(server).mutable_membership()->set_recovery_term(1000);
+    get_replica(server).set_last_term(id);
+    get_replica(server).mutable_membership()->set_recovery_term(id);
   }
-  get_replica(1).set_last_term(5000);
+  get_replica(1).set_last_term(protocol::get_file_system_age({}, Timestamp::max()).count());
   get_replica(1).set_is_recovering(true);
-  EXPECT_EQ(plan_without({4, 5}).recoveries.at(0).survivor, ServerId{1});
+  EXPECT_EQ(plan_without({4, 5}).recoveries.at(0).survivor, ServerId{2});
+}
+
+TEST_F(ForcedRecoveryPlanTest, LogOfASiblingLosesAndTheChildDiscardsEveryKnownSibling) {
+  constexpr protocol::HistoryId kOwnId = protocol::kHistorySpan;
+  constexpr protocol::HistoryId kSiblingId = 2 * kOwnId;
+  constexpr protocol::HistoryId kErasedId = 3 * kOwnId;
+  proto::ClusterMap map;
+  map.mutable_history()->add_chain(kOwnId);
+  health_.map = std::make_shared<const proto::ClusterMap>(map);
+  for (const int index : {0, 1, 2, 3}) {
+    health_.servers[index].status.mutable_history()->add_chain(kSiblingId);
+    get_replica(index + 1).set_last_term(kSiblingId);
+  }
+  health_.servers[4].status.add_backup_history_ids(kErasedId);
+  exclude_other_histories(map.history(), health_.servers);
+  ASSERT_EQ(find_conflicting_server(health_), health_.servers.data());
+  EXPECT_EQ(plan_without({}).recoveries.at(0).survivor, ServerId{5});
+  const proto::History child = make_child_map(health_, 7).history();
+  EXPECT_THAT(child.chain(), ElementsAre(kOwnId, kErasedId + protocol::kHistorySpan + 7));
+  EXPECT_THAT(child.discarded_ids(), ElementsAre(kSiblingId, kErasedId));
 }
 
 TEST_F(ForcedRecoveryPlanTest, IntactVoterOfTwoOutranksADiscardedLogWithALaterTerm) {

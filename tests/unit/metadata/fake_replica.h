@@ -102,13 +102,15 @@ class FakeReplica final : public replication::Replica {
   void step_down() { state_machine_->on_leadership_lost(); }
 
   // Loses every entry after `image`.
-  void force_recovery(const Image& image, std::uint64_t epoch) {
+  void force_recovery(const Image& image, std::uint64_t history_id) {
+    proto::ForceRecoveryRequest request;
+    request.mutable_membership()->set_recovery_term(history_id);
     ++term_;
     state_machine_->on_leadership_lost();
     store_ = image.store;
     applied_index_ = image.applied_index;
     state_machine_->load();
-    for (const std::string& command : state_machine_->make_recovery_commands(epoch)) {
+    for (const std::string& command : state_machine_->make_recovery_commands(request)) {
       state_machine_->apply(++applied_index_, command);
     }
     start(*state_machine_);

@@ -1,5 +1,7 @@
 // A partition that has lost the end of its log, and the other partitions that have not.
-#include "protocol/recovery_epoch.h"
+#include <set>
+
+#include "protocol/history.h"
 #include "unit/metadata/partition_fixture.h"
 
 namespace tetherfs::metadata {
@@ -7,14 +9,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kEpoch = 2 * protocol::kRecoveryMargin;
-
 class ForcedRecoveryTest : public PartitionTest {
  protected:
   // Partition 1 returns to its state at the start of the test.
-  void lose_entries(std::uint64_t epoch = kEpoch) {
+  void lose_entries() {
     run_for(1s);
-    replicas_[1].force_recovery(image_, epoch);
+    replicas_[1].force_recovery(
+        image_, protocol::make_history_id(0, process_.get_loop().generate_random()));
   }
 
   void report_lost_write(ObjectId file) {
@@ -32,23 +33,18 @@ class ForcedRecoveryTest : public PartitionTest {
 };
 
 TEST_F(ForcedRecoveryTest, NoIdOfAnyLostHistoryIsIssuedAgain) {
-  ObjectId lost_file = create(make_create(directory_, "file"));
-  for (const std::uint64_t epoch : {kEpoch, kEpoch + 1000}) {
-    lose_entries(epoch);
+  std::set<ObjectId> files;
+  for (int round = 0; round < 100; ++round) {
     const ObjectId file = create(make_create(directory_, "file"));
-    EXPECT_GT(file, lost_file);
-    EXPECT_TRUE(get_attributes(lost_file).has_error(Error::kStale));
-    lost_file = file;
+    EXPECT_TRUE(files.insert(file).second);
+    lose_entries();
+    EXPECT_TRUE(get_attributes(file).has_error(Error::kStale));
   }
 }
 
-TEST_F(ForcedRecoveryTest, SerialsAdvanceAlsoIfTheClockIsBehind) {
-  const ObjectId lost_file = create(make_create(directory_, "file"));
-  lose_entries(1);
-  EXPECT_GT(create(make_create(directory_, "file")), lost_file);
-}
-
-TEST_F(ForcedRecoveryTest, NewPartitionSkipsTheIdsOfALostMap) {
+TEST_F(ForcedRecoveryTest, NewPartitionSkipsTheIdsOfALostMapAtFeatureVersion4) {
+  constexpr std::uint64_t kEpoch = 2 * protocol::kMinEpochSkip;
+  cluster_map_.set_feature_version(4);
   cluster_map_.set_recovery_epoch(kEpoch);
   replicas_[2].get_store() = {};
   replicas_[2].fail_over();

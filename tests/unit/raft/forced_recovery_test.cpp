@@ -5,6 +5,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/history.h"
 #include "test_group.h"
 
 namespace tetherfs::raft {
@@ -82,11 +83,11 @@ void run_tick(ServerId sender_id, Node& sender, Node& receiver) {
   }
 }
 
-// An expected failure, for a known issue in README.md. The group was added in term 1000. Server 1
-// won the next election, and server 2 crashed before it stored the first entry of that term.
-TEST(KnownIssueUncommittedTermTest, RestoredLeaderOfTwoNeverEndsItsComparison) {
+// The group was added after a forced recovery. Server 1 won the next election, and server 2
+// crashed before it stored the first entry of that term.
+TEST(UncommittedTermTest, RestoredLeaderOfTwoEndsItsComparison) {
   const std::vector<ServerId> voters = {ServerId{1}, ServerId{2}};
-  constexpr Term kInitialTerm = 1000;
+  constexpr Term kInitialTerm = protocol::kHistorySpan;
   constexpr Term kLeaderTerm = kInitialTerm + 1;
   constexpr std::uint64_t kNonce = 7;
   const auto is_comparison_blocked = [&](Term recovery_term) {
@@ -114,8 +115,7 @@ TEST(KnownIssueUncommittedTermTest, RestoredLeaderOfTwoNeverEndsItsComparison) {
     return node.is_comparing_logs();
   };
   EXPECT_FALSE(is_comparison_blocked(0));
-  EXPECT_TRUE(is_comparison_blocked(kInitialTerm))
-      << "the known issue is gone: replace this test and its README entry";
+  EXPECT_FALSE(is_comparison_blocked(kInitialTerm));
 }
 
 }  // namespace

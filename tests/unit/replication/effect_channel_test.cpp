@@ -79,7 +79,6 @@ TEST_F(EffectChannelTest, EffectsOfLostEntriesAreIgnoredAfterAForcedRecovery) {
   run_for(5s);
 
   proto::ForceRecoveryRequest request;
-  request.set_epoch(1);
   *request.mutable_membership() = raft::make_membership({&kServer3, 1});
   request.mutable_membership()->set_recovery_term(get_follower().get_status().term() + 100);
   ASSERT_TRUE(get_follower().force_recovery(request));

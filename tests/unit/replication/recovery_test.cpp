@@ -17,7 +17,6 @@ proto::ForceRecoveryRequest make_recovery_request(ServerId survivor,
                                                   const std::vector<ServerId>& learners,
                                                   Term term = kRecoveryTerm) {
   proto::ForceRecoveryRequest request;
-  request.set_epoch(1);
   *request.mutable_membership() = raft::make_membership({&survivor, 1}, learners);
   request.mutable_membership()->set_recovery_term(term);
   return request;

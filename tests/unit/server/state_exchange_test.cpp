@@ -91,14 +91,17 @@ std::size_t force_recovery(SimulatedCluster& cluster, const std::set<std::uint32
   const control::ClusterHealth health = simulation.run_task(control::query_cluster_health(
       admin.get_loop(), pool, std::make_shared<const proto::ClusterMap>(cluster.get_map()),
       runtime::kNoDeadline));
-  const control::ForcedRecoveryPlan plan = control::plan_forced_recovery(health, lost_servers, 1);
+  control::ForcedRecoveryPlan plan = control::plan_forced_recovery(health, lost_servers);
+  const proto::ClusterMap map =
+      control::make_child_map(health, simulation.get_random().generate_bits());
+  std::ranges::partition(plan.recoveries,
+                         [](const auto& recovery) { return recovery.group == kControlGroup; });
   for (const control::ForcedRecovery& recovery : plan.recoveries) {
-    proto::Request request;
-    request.set_group(to_underlying(recovery.group));
-    *request.mutable_force_recovery() = recovery.request;
+    proto::Request request = control::make_recovery_request(recovery, map);
     const rpc::Endpoint survivor = pool.get_endpoint(recovery.survivor, recovery.group);
     EXPECT_EQ(
         simulation.run_task(pool.call(survivor, request, runtime::kNoDeadline)).value().error(), 0);
+    if (recovery.group == kControlGroup) simulation.run_for(2s);
   }
   admin.crash();
   simulation.run_for(20s);
@@ -181,16 +184,19 @@ TEST_P(StateExchangeTest, UnmarkedRollbackOfARecoveredClusterReusesNoMapVersion)
   EXPECT_GT(change_map(), lost_version);
 }
 
-TEST_P(StateExchangeTest, IdleRecoveredMapAdvancesAsFastAsThatOfDroppedServers) {
-  SimulatedCluster cluster(GetParam());
-  ASSERT_NO_FATAL_FAILURE(restore_all_servers(cluster));
-  const std::uint64_t recovered_version = cluster.get_map().version();
-  for (const std::uint32_t server : {1, 2, 3}) cluster.step_wall_clock(server, 7 * 24h);
-  cluster.get_simulation().run_for(5s);
-  const std::uint64_t version = cluster.get_map().version();
-  EXPECT_GT(version, recovered_version + 7 * 24h / 1s);
-  cluster.get_simulation().run_for(5s);
-  EXPECT_EQ(cluster.get_map().version(), version);
+TEST_P(StateExchangeTest, MapOfDroppedServersNeverOvertakesTheRecoveredOne) {
+  SimulatedCluster recovered(GetParam());
+  ASSERT_NO_FATAL_FAILURE(restore_all_servers(recovered));
+
+  SimulatedCluster dropped(GetParam());
+  dropped.get_simulation().run_for(5s);
+  dropped.stop_server(3);
+  for (const std::uint32_t server : {1, 2})
+    dropped.step_wall_clock(server, std::chrono::years(100));
+  dropped.get_simulation().run_for(5s);
+  dropped.add_server();
+  EXPECT_GT(dropped.get_map().version(), std::chrono::years(30) / 1s);
+  EXPECT_LT(dropped.get_map().version(), recovered.get_map().version());
 }
 
 // A server whose memory was restored gets such a report.

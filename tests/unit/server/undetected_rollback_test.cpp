@@ -1,4 +1,5 @@
 // A rolled-back disk that no reachable server can detect loses entries, but reuses no identifier.
+#include <algorithm>
 #include <chrono>
 #include <string>
 #include <utility>
@@ -15,6 +16,13 @@ namespace tetherfs::server {
 namespace {
 
 using namespace std::chrono_literals;
+
+// True if a counter at either value would have to issue a million more to reach the other.
+template <typename Id>
+bool are_distant(Id first, Id second) {
+  const auto [low, high] = std::minmax(first, second);
+  return static_cast<std::uint64_t>(high) - static_cast<std::uint64_t>(low) > 1'000'000;
+}
 
 // Server 3 is down, so servers 1 and 2 alone acknowledge what a test does before roll_back.
 class UndetectedRollbackTest : public testing::Test {
@@ -87,7 +95,7 @@ class UndetectedRollbackTest : public testing::Test {
 TEST_F(UndetectedRollbackTest, HandleOfALostFileStaysStale) {
   const ObjectId lost_file = create_file("lost");
   roll_back();
-  EXPECT_GT(create_file("new"), lost_file);
+  EXPECT_TRUE(are_distant(create_file("new"), lost_file));
   EXPECT_TRUE(is_stale(lost_file));
 }
 
@@ -99,7 +107,7 @@ TEST_F(UndetectedRollbackTest, RepeatedRollbackOfEveryServerReusesNoObjectId) {
     for (const auto& [server, image] : images_) cluster_.restart_server(server);
     run_for(5s);
     const ObjectId file = create_file(name);
-    EXPECT_GT(file, lost_file);
+    EXPECT_TRUE(are_distant(file, lost_file));
     EXPECT_TRUE(is_stale(lost_file));
     lost_file = file;
   }
@@ -108,15 +116,15 @@ TEST_F(UndetectedRollbackTest, RepeatedRollbackOfEveryServerReusesNoObjectId) {
 // The rollback takes 5 s, so the clocks then show a time before that of the lost file.
 constexpr auto kClockRollback = -8s;
 
-TEST_F(UndetectedRollbackTest, ClockOfAClientReplacesThoseOfTheServers) {
+TEST_F(UndetectedRollbackTest, ServerClocksThatAreRolledBackRepeatNoId) {
   const ObjectId lost_file = create_file("lost");
   for (const std::uint32_t server : {2, 3}) cluster_.set_wall_offset(server, kClockRollback);
   roll_back();
   client_ = cluster_.create_client();
-  EXPECT_GT(create_file("new"), lost_file);
+  EXPECT_TRUE(are_distant(create_file("new"), lost_file));
 }
 
-TEST_F(UndetectedRollbackTest, ClockOfAnyServerReplacesThoseOfTheLeaderAndTheClient) {
+TEST_F(UndetectedRollbackTest, LeaderAndClientClocksThatAreRolledBackRepeatNoId) {
   ObjectId lost_file = create_file("lost");
   runtime::Duration offset{};
   for (const std::uint32_t server : {2, 3}) {
@@ -129,14 +137,14 @@ TEST_F(UndetectedRollbackTest, ClockOfAnyServerReplacesThoseOfTheLeaderAndTheCli
     roll_back();
     client_ = cluster_.create_client();
     const ObjectId file = create_file("new");
-    EXPECT_GT(file, std::exchange(lost_file, file));
+    EXPECT_TRUE(are_distant(file, std::exchange(lost_file, file)));
   }
 }
 
 TEST_F(UndetectedRollbackTest, LeaseNumberIsNotReused) {
   const std::uint64_t lost_lease = lock_file();
   roll_back();
-  EXPECT_GT(lock_file(), lost_lease);
+  EXPECT_TRUE(are_distant(lock_file(), lost_lease));
 }
 
 // A partition may have fenced the lost chunk, and then refuses every lower id.

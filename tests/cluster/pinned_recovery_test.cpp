@@ -7,10 +7,10 @@
 
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
-#include "cluster/known_issue.h"
 #include "cluster/membership_fixture.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/restore_fixture.h"
+#include "protocol/features.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -74,18 +74,17 @@ TEST_F(PinnedRecoveryTest, HalfMovedDirectoryWithARemovedParentIsListed) {
               has_output("file\n"));
 }
 
-using KnownIssuePinnedRecoveryTest = PinnedRecoveryTest;
-
-TEST_F(KnownIssuePinnedRecoveryTest, HalfAppliedRenameIsNotRepairedAtFeatureVersion3) {
+TEST_F(PinnedRecoveryTest, HalfAppliedRenameIsReportedAndRepairedAfterTheUpgrade) {
   const ObjectId directory = create_top_directory(*client_, "restored", 1);
   const ObjectId file = get_value(client_->create_file(kRootId, "file")).attributes.id;
   cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(kRootId, "file", directory, "file"));
   restore_partition();
   ASSERT_EQ(get_value(client_->get_attributes(file)).link_count, 1);
-  expect_known_issue(client_->lookup_entry(kRootId, "file").has_error(Error::kNotFound) &&
-                         client_->lookup_entry(directory, "file").has_error(Error::kNotFound),
-                     "the renamed file has neither its old nor its new name");
+  cluster_.set_feature_version({1, 2}, protocol::kMaxFeatureVersion);
+  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+  EXPECT_EQ(get_value(client_->lookup(directory, "file")).id, file);
+  cluster_.expect_success({"fsck"});
 }
 
 }  // namespace
