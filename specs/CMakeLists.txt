@@ -30,6 +30,7 @@ add_model_test(lease expiry correct CALL_COUNT=1 TERM_COUNT=1 MAX_WRITES=2)
 add_model_test(lease transfer correct NO_EXPIRY)
 set(relay RELAY CALL_COUNT=1 TERM_COUNT=1)
 add_model_test(lease relay correct ${relay})
+add_model_test(writers two_faults correct)
 
 add_model_test(transaction large_two_participants correct LARGE MAX_FAULTS=3)
 add_model_test(transaction large_four_faults correct LARGE PARTICIPANT_COUNT=1 MAX_FAULTS=4)
@@ -41,6 +42,7 @@ add_model_test(rename large_any_two_moves correct LARGE SCENARIO=ANY_MOVES RENAM
 add_model_test(rename large_any_three_moves correct LARGE SCENARIO=ANY_MOVES DIRECTORY_COUNT=2
                MAX_FAULTS=0)
 add_model_test(lease large_relay_leader_change correct LARGE RELAY ${leader_change})
+add_model_test(writers large_two_writes correct LARGE MAX_WRITES=2 MAX_FAULTS=1)
 
 # Each weakened variant omits one rule of the protocol, and must violate `property`.
 function(add_weakened_test model variant property)
@@ -82,3 +84,19 @@ foreach(variant CERTIFICATE_PASSES_RECALL CERTIFICATE_NOT_RECORDED CERTIFICATE_C
   add_weakened_test(lease ${variant} no_stale_hit ${relay})
 endforeach()
 add_weakened_test(lease CERTIFICATE_OF_OTHER_SESSION no_stale_hit LARGE RELAY ${leader_change})
+foreach(variant WRITE_BEFORE_REGISTRATION REVOKED_WRITER_COMMITS)
+  add_weakened_test(writers ${variant} only_registered_writers MAX_FAULTS=1)
+endforeach()
+foreach(variant NO_TRUNCATION_BARRIER REPLACEMENT_RENEWS_INDEX)
+  add_weakened_test(writers ${variant} barrier_order MAX_FAULTS=0)
+endforeach()
+add_weakened_test(writers EARLIER_CALLBACK_ENDS_BARRIER barrier_order MAX_WRITES=2 MAX_FAULTS=0)
+add_weakened_test(writers ACKNOWLEDGEMENT_IGNORES_TERM barrier_order MAX_WRITES=2 MAX_FAULTS=1)
+foreach(variant NO_ABANDONED_MARK ACKNOWLEDGEMENT_BEFORE_LOSS_REPORT RELEASE_AFTER_LOSS
+                LOSS_NEEDS_TRUNCATION_VERSION)
+  add_weakened_test(writers ${variant} complete_publication MAX_FAULTS=1)
+endforeach()
+add_weakened_test(writers LATE_LOSS_BLOCKS_RERUN publishable_rerun MAX_FAULTS=1)
+foreach(variant TRUNCATION_WAITS_FOR_PAGES ONE_ROUND_PER_FILE)
+  add_weakened_test(writers ${variant} no_deadlock MAX_FAULTS=0)
+endforeach()

@@ -89,8 +89,7 @@ void add_host_command(CLI::App& app) {
       "declare-dead", "Let every host rename and link the files that a crashed host was writing");
   add_config_option(declare, arguments->config_path, "Admin config file");
   add_timeout_option(declare, arguments->timeout_seconds);
-  declare
-      .add_option("HOST", arguments->host, "Its name in `fs incomplete list`, or its machine id")
+  declare.add_option("HOST", arguments->host, "Its `host` or `host_id` in `fs incomplete list`")
       ->required();
   set_action(declare, [arguments] { return declare_dead(*arguments); });
 }

@@ -33,6 +33,7 @@ struct Row {
   std::string path;
   std::string state;
   std::string host;
+  std::string host_id;
 
   auto operator<=>(const Row&) const = default;
 };
@@ -57,7 +58,7 @@ Task<Result<void>> add_rows(PartitionCaller& caller, proto::ListWritersReply pag
     for (const Writer& writer : page.files(index).writers()) {
       if (writer.state() == Writer::REGISTERED) continue;
       rows.push_back({escape_name(paths[index].path()), get_state_name(writer.state()),
-                      escape_name(writer.host().name())});
+                      escape_name(writer.host().name()), escape_name(writer.host().id())});
     }
   }
   co_return {};
@@ -96,7 +97,8 @@ int list_files(const IncompleteArguments& arguments) {
   auto json = nlohmann::ordered_json::array();
   for (const Row& row : *rows) {
     if (arguments.is_json) {
-      json.push_back({{"path", row.path}, {"state", row.state}, {"host", row.host}});
+      json.push_back(
+          {{"path", row.path}, {"state", row.state}, {"host", row.host}, {"host_id", row.host_id}});
     } else {
       fmt::print("{}\t{}\t{}\n", row.state, row.host.empty() ? "-" : row.host, row.path);
     }

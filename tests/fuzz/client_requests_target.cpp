@@ -25,6 +25,7 @@ using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 
 constexpr runtime::Duration kResponseTimeout = 1min;
+constexpr runtime::Duration kSilenceTimeout = 11s;  // The next barrier then revokes every writer.
 constexpr int kMaxRequestCount = 40;
 
 server::ServerOptions make_server_options() {
@@ -74,6 +75,9 @@ class RequestDriver {
     }
     if (response.has_write_chunk()) chunks_.push_back(response.write_chunk());
     if (consume_one_in(input_, 16)) cluster_.get_simulation().run_for(500ms);
+    if (response.error() == to_underlying(Error::kOverloaded) && input_.ConsumeBool()) {
+      cluster_.get_simulation().run_for(kSilenceTimeout);
+    }
   }
 
   // A write may reference any chunk, which must damage no file but its own.
@@ -122,8 +126,9 @@ class RequestDriver {
   }
 
   void add_object(std::uint64_t id) {
-    for (const char* field : {"directory", "source_directory", "target_directory", "object",
-                              "objects", "expected_source", "expected_target", "owner"}) {
+    for (const char* field :
+         {"directory", "source_directory", "target_directory", "object", "objects",
+          "expected_source", "expected_target", "owner", "file", "first_file"}) {
       std::vector<std::uint64_t>& ids = values_[field];
       if (std::ranges::find(ids, id) == ids.end()) ids.push_back(id);
     }
@@ -133,7 +138,7 @@ class RequestDriver {
 
   proto::Request consume_request() {
     proto::Request request;
-    const int choice = input_.ConsumeIntegralInRange(0, 16);
+    const int choice = input_.ConsumeIntegralInRange(0, 17);
     if (choice < 7) {
       fill_message(input_, values_, *request.mutable_mutation());
     } else if (choice == 7) {
@@ -146,6 +151,8 @@ class RequestDriver {
       fill_message(input_, values_, *request.mutable_write_chunk());
     } else if (choice == 13) {
       fill_directory_move(*request.mutable_mutation()->mutable_rename());
+    } else if (choice == 14) {
+      fill_writer_request(request);
     } else {
       fill_message(input_, values_, request);
     }
@@ -158,6 +165,25 @@ class RequestDriver {
     rename.set_source_name(input_.ConsumeBool() ? "a" : "c");
     rename.set_target_directory(consume_element(input_, directories_));
     rename.set_target_name("c");
+  }
+
+  void fill_writer_request(proto::Request& request) {
+    const ObjectId file{consume_element(input_, values_["file"])};
+    request.set_group(to_underlying(get_partition(file)));
+    const int choice = input_.ConsumeIntegralInRange(0, 5);
+    if (choice == 0) {
+      fill_message(input_, values_, *request.mutable_poll_writer_callbacks());
+    } else if (choice == 1) {
+      fill_message(input_, values_, *request.mutable_flush_writers());
+      request.mutable_flush_writers()->set_file(to_underlying(file));
+    } else if (choice == 2) {
+      fill_message(input_, values_, *request.mutable_list_writers());
+    } else {
+      // The arbitrary conditions of a write almost always fail it.
+      proto::WriteRequest& write = *request.mutable_mutation()->mutable_write();
+      write.set_object(to_underlying(file));
+      fill_message(input_, values_, *write.mutable_writer());
+    }
   }
 
   // Makes the fields agree that validation compares, so that the request gets past it.
@@ -189,7 +215,26 @@ class RequestDriver {
         mutation.create().type() != to_underlying(ObjectType::kSymlink)) {
       mutation.mutable_create()->clear_content();
     }
+    if (mutation.has_create() &&
+        (mutation.create().type() != to_underlying(ObjectType::kFile) ||
+         mutation.create().writer().action() != proto::WriterUpdate::REGISTER)) {
+      mutation.mutable_create()->clear_writer();
+    }
+    if (mutation.has_set_attributes() &&
+        (!mutation.set_attributes().has_size() || input_.ConsumeBool())) {
+      mutation.mutable_set_attributes()->clear_writer();
+    }
     if (!mutation.has_write()) return;
+    if (mutation.write().writer().action() == proto::WriterUpdate::REPORT_LOSS) {
+      mutation.mutable_write()->clear_extents();
+      mutation.mutable_write()->clear_attribute_changes();
+    } else if (!mutation.write().extents().empty() && mutation.write().has_writer() &&
+               input_.ConsumeBool()) {
+      mutation.mutable_write()->clear_writer();
+    }
+    if (mutation.write().has_attribute_changes()) {
+      mutation.mutable_write()->mutable_attribute_changes()->clear_writer();
+    }
     for (proto::Extent& extent : *mutation.mutable_write()->mutable_extents()) {
       if (extent.has_data()) extent.set_length(extent.data().size());
       if (extent.has_slice() && !chunks_.empty()) {
@@ -247,6 +292,8 @@ class RequestDriver {
       {"mode", {0, 0, 1, 2, 0777, 07777}},
       {"uid", {0, 0, 0, 1}},
       {"client", {1, 2}},
+      {"session", {1, 2}},
+      {"registration", {1, 1, 2}},
       {"lease", {0, 0}}};
   std::vector<std::uint64_t> directories_;  // Those of the initial tree.
   std::vector<proto::ChunkReference> chunks_;

@@ -17,3 +17,30 @@ endforeach()
 target_link_libraries(chunk_test PRIVATE tetherfs_server)
 # Membership changes are tested with the client library, which must follow them.
 target_link_libraries(server_test PRIVATE tetherfs_client)
+
+# Presets without planted bugs define this target so that clang-tidy finds its compile commands.
+add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
+               metadata/partition_fixture.cpp metadata/writer_barrier_test.cpp
+               metadata/writer_mark_test.cpp)
+target_link_libraries(writer_detection_test PRIVATE tetherfs_metadata tetherfs_simulated_runtime
+                      GTest::gmock)
+
+# `test` must fail with `bug`.
+function(add_writer_detection_test bug test)
+  add_test(NAME writers.detects_${bug}
+           COMMAND writer_detection_test --planted-bug ${bug} --gtest_filter=*.${test})
+  set_tests_properties(writers.detects_${bug} PROPERTIES LABELS planted TIMEOUT 60
+                       PASS_REGULAR_EXPRESSION "_test.cpp:[0-9]+: Failure")
+endfunction()
+
+if(TETHERFS_PLANTED_BUGS)
+  add_writer_detection_test(no-local-writer-barrier ReleaseEndsTheWait)
+  add_writer_detection_test(no-remote-writer-barrier BarrierOfAnotherPartitionHoldsNoIntent)
+  add_writer_detection_test(no-open-barrier OpenCallsBackOnlyIfAnotherSessionIsRegistered)
+  add_writer_detection_test(no-truncation-barrier TruncationWaitsForBuffersAndNotForARoundWithPages)
+  add_writer_detection_test(earlier-callback-ends-barrier CallbackFromBeforeABarrierDoesNotEndIt)
+  add_writer_detection_test(revoked-writer-commits SilentWriterIsRevokedOnlyOnConflict)
+  add_writer_detection_test(no-abandoned-mark OnlyTheSilentOneOfTwoWritersIsRevoked)
+  add_writer_detection_test(loss-report-ignored LossThatIsReportedDuringTheBarrierFailsIt)
+  add_writer_detection_test(late-loss-blocks-rerun LateLossReportDoesNotBlockARerun)
+endif()

@@ -7,6 +7,7 @@ using namespace std::chrono_literals;
 using WriterBarrierTest = WriterTest;
 
 TEST_F(WriterBarrierTest, CommonPublicationTakesThreeEntriesAndThreeRequests) {
+  run_for(3s);  // The settlements of the fixture's transactions take entries too.
   const LogIndex first_index = replicas_[1].get_applied_index();
   delivered_requests_.clear();
   proto::Request creation = make_create(a_, "output");
@@ -16,10 +17,9 @@ TEST_F(WriterBarrierTest, CommonPublicationTakesThreeEntriesAndThreeRequests) {
   file_ = ObjectId{created.id()};
   EXPECT_FALSE(send_update(Update::RELEASE, "data")->mutation().attributes().has_writers());
   ASSERT_TRUE(send(add_host(make_rename(a_, "output", a_, "published"))));
-  EXPECT_EQ(std::ranges::count_if(delivered_requests_, &proto::Request::has_mutation), 3);
-  EXPECT_EQ(std::ranges::count_if(delivered_requests_, &proto::Request::has_flush_writers), 0);
+  EXPECT_EQ(delivered_requests_.size(), 3);
   run_for(1s);
-  EXPECT_LE(replicas_[1].get_applied_index() - first_index, 4);  // One forgets the mkdir's commit.
+  EXPECT_EQ(replicas_[1].get_applied_index() - first_index, 3);
   EXPECT_EQ(get_counter("writer_callbacks"), 0);
   EXPECT_EQ(get_store().count_cells(kWriterIndexRow), 0);
 }
@@ -132,7 +132,9 @@ TEST_F(WriterBarrierTest, TruncationWaitsForBuffersAndNotForARoundWithPages) {
   proto::Request poll = make_poll();
   *poll.mutable_poll_writer_callbacks()->add_running_callbacks() = receive_callback();
   const Call& truncation = start(make_truncation());
-  const proto::WriterCallback callback = send(poll)->poll_writer_callbacks().callbacks(0);
+  const auto callbacks = send(poll)->poll_writer_callbacks().callbacks();
+  ASSERT_EQ(callbacks.size(), 1);
+  const proto::WriterCallback& callback = callbacks[0];
   EXPECT_FALSE(callback.includes_pages());
   ASSERT_TRUE(send_update(Update::KEEP, "data"));
   finish_callback(callback);
@@ -157,8 +159,8 @@ TEST_F(WriterBarrierTest, SilentWriterIsRevokedOnlyOnConflict) {
   const Call& open = start(make_open());
   EXPECT_TRUE(is_waiting(open, 10s));
   EXPECT_FALSE(is_waiting(open, 1s));
-  EXPECT_EQ(send_update(Update::KEEP, "more").error(), Error::kWriterRevoked);
-  EXPECT_EQ(send_update(Update::RELEASE, "more").error(), Error::kWriterRevoked);
+  EXPECT_TRUE(send_update(Update::KEEP, "more").has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(send_update(Update::RELEASE, "more").has_error(Error::kWriterRevoked));
   EXPECT_EQ(get_attributes(file_)->size, 4);
   EXPECT_FALSE(get_attributes(file_)->has_writers);
 }
@@ -194,7 +196,7 @@ TEST_F(WriterBarrierTest, OnlyTheSilentOneOfTwoWritersIsRevoked) {
   ASSERT_TRUE(send_update(Update::REGISTER, "", kOtherSession));
   const Call& rename = start(make_publication());
   finish_callback(receive_callback(kOtherSession), kOtherSession);
-  EXPECT_EQ(wait_for(rename).error(), Error::kFileAbandoned);
+  EXPECT_TRUE(wait_for(rename).has_error(Error::kFileAbandoned));
   EXPECT_TRUE(send_update(Update::KEEP, "data", kOtherSession));
 }
 

@@ -99,7 +99,7 @@ TEST_F(WriterMarkTest, LossThatIsReportedDuringTheBarrierFailsIt) {
   const Call& link = start(add_host(make_link(file_, b_, "link")));
   ASSERT_TRUE(is_waiting(link));
   ASSERT_TRUE(send_update(Update::REPORT_LOSS));
-  EXPECT_EQ(wait_for(link).error(), Error::kWriteLost);
+  EXPECT_TRUE(wait_for(link).has_error(Error::kWriteLost));
 }
 
 TEST_F(WriterMarkTest, LateLossReportDoesNotBlockARerun) {
