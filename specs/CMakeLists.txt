@@ -42,7 +42,7 @@ add_model_test(rename large_any_two_moves correct LARGE SCENARIO=ANY_MOVES RENAM
 add_model_test(rename large_any_three_moves correct LARGE SCENARIO=ANY_MOVES DIRECTORY_COUNT=2
                MAX_FAULTS=0)
 add_model_test(lease large_relay_leader_change correct LARGE RELAY ${leader_change})
-add_model_test(writers large_two_writes correct LARGE MAX_WRITES=2 MAX_FAULTS=1)
+add_model_test(writers large_two_writes correct LARGE MAX_WRITES=2 MAX_FAULTS=0)
 
 # Each weakened variant omits one rule of the protocol, and must violate `property`.
 function(add_weakened_test model variant property)

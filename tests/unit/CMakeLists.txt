@@ -21,7 +21,7 @@ target_link_libraries(server_test PRIVATE tetherfs_client)
 # Presets without planted bugs define this target so that clang-tidy finds its compile commands.
 add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                metadata/partition_fixture.cpp metadata/writer_barrier_test.cpp
-               metadata/writer_mark_test.cpp)
+               metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp)
 target_link_libraries(writer_detection_test PRIVATE tetherfs_metadata tetherfs_simulated_runtime
                       GTest::gmock)
 
@@ -43,4 +43,7 @@ if(TETHERFS_PLANTED_BUGS)
   add_writer_detection_test(no-abandoned-mark OnlyTheSilentOneOfTwoWritersIsRevoked)
   add_writer_detection_test(loss-report-ignored LossThatIsReportedDuringTheBarrierFailsIt)
   add_writer_detection_test(late-loss-blocks-rerun LateLossReportDoesNotBlockARerun)
+  add_writer_detection_test(no-directory-barrier RenameWaitsForAWriterBelowTheDirectory)
+  add_writer_detection_test(subtree-ignores-intents FileWhoseMoveIsNotYetResolvedIsFound)
+  add_writer_detection_test(subtree-is-not-confirmed FileThatMovesBetweenTwoReadsOfTheWalkIsFound)
 endif()

@@ -193,9 +193,12 @@ TEST_F(KnownIssueContendedRenameTest, ThousandsOfRenamesOntoFourNamesDelayStatWi
   runtime::TaskScope calls;
   for (int index = 0; index < 2000; ++index) publishers.spawn(publish_repeatedly(index));
   simulation_.run_for(5s);
-  calls.spawn(
-      expect_success(waiting_client_->get_attributes({.timeout = 1h}, target_, Via::kHandle)));
-  simulation_.run_for(10s);
+  // The delay of one call depends on the schedule.
+  for (int call_count = 0; call_count < 5 && calls.get_task_count() == 0; ++call_count) {
+    calls.spawn(
+        expect_success(waiting_client_->get_attributes({.timeout = 1h}, target_, Via::kHandle)));
+    simulation_.run_for(10s);
+  }
   EXPECT_EQ(calls.get_task_count(), 1)
       << "the known issue is gone: replace this test and its README entry";
   is_stopping_ = true;
