@@ -59,9 +59,9 @@ class ExtendedClient : public Client {
   virtual Task<void> wait_for_cancelled_mutations() = 0;
 
   [[nodiscard]] virtual LockFence& get_lock_fence() = 0;
-  // Does nothing unless every owner of a lock on `file` has requested its unlock. Then each
-  // client's test_lock without a timeout waits for those unlocks, for about 5 s at most.
-  virtual Task<void> announce_unlock(ObjectId file) = 0;
+  // Runs while `owner` has locks on `file`, whose unlock it must have requested. Meanwhile each
+  // client's test_lock without a timeout waits for that unlock.
+  virtual Task<void> announce_unlock(ObjectId file, LockOwner owner) = 0;
 
   // Client::get_parent, but also for a directory that was removed with
   // Feature::kRemovedDirectoryParent.

@@ -243,7 +243,9 @@ class ClusterClient final : public ExtendedClient {
                                                    LockRange range) override {
     return locks_.test_lock(start_call(context), file, owner, range);
   }
-  Task<void> announce_unlock(ObjectId file) override { return locks_.announce_unlock(file); }
+  Task<void> announce_unlock(ObjectId file, LockOwner owner) override {
+    return locks_.announce_unlock(file, owner);
+  }
   Task<Result<void>> release_all_locks(Context context) override {
     return locks_.release_all_locks(start_call(context));
   }

@@ -339,6 +339,31 @@ TEST_F(FullDiskTest, WalIndexThatLostAStoreGrantsNoLockUntilItIsClosed) {
   EXPECT_EQ(lock_byte(open_file(a / "database-shm", O_RDWR), F_WRLCK, kUserByte), 0);
 }
 
+TEST_F(FullDiskTest, OpenTransactionFailsAfterItsWalIndexHasLostAStore) {
+  write_text_file(a / "database", "page");
+  const FileDescriptor database = open_file(a / "database", O_RDWR | O_CLOEXEC);
+  const FileDescriptor log = open_file(a / "database-wal", O_RDWR | O_CREAT | O_CLOEXEC);
+  write_text_file(a / "database-shm", std::string(kMebibyte, 'o'));
+  const FileDescriptor index = open_file(a / "database-shm", O_RDWR | O_CLOEXEC);
+  ASSERT_EQ(lock_byte(index, F_RDLCK, kUserByte), 0);
+  ASSERT_EQ(lock_byte(index, F_RDLCK, kReaderByte), 0);
+  ASSERT_EQ(lock_byte(index, F_WRLCK, kWriterByte), 0);
+  const SharedMapping mapping(index, kMebibyte);
+  const SharedMapping database_mapping(database, 4);
+  ASSERT_EQ(database_mapping.get_bytes(), "page");
+  ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
+  mapping.store(std::string(kMebibyte, 'n'));
+  ASSERT_EQ(lock_byte(index, F_UNLCK, kReaderByte), 0);
+  fs::remove(disk_ / "filler");
+  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == 0; }));
+  ASSERT_EQ(mapping.get_bytes().back(), 'o');
+  EXPECT_EQ(try_write(log, "commit"), EIO);
+  char byte = 0;
+  EXPECT_EQ(get_errno(pread(database.get(), &byte, 1, 0)), EIO);
+  // An access by this process would raise SIGBUS.
+  EXPECT_EQ(get_errno(access(database_mapping.get_address(), F_OK)), EFAULT);
+}
+
 TEST_F(FullDiskTest, SqliteReaderInWalModeGetsAnErrorInsteadOfSigbus) {
   ASSERT_THAT(run_command({"sqlite3", "-bail", a / "db", ".filectrl persist_wal 1",
                            "PRAGMA journal_mode=WAL; CREATE TABLE log(value);"}),
@@ -528,25 +553,6 @@ TEST_F(KnownIssueFullDiskTest, FsyncOfACompleteRerunRepeatsTheErrorOfAClose) {
   expect_known_issue(
       get_errno(fsync(file.get())) == ENOSPC && read_text_file(b / "download") == content,
       "fsync of a complete file gives ENOSPC");
-}
-
-TEST_F(KnownIssueFullDiskTest, OpenTransactionCommitsAfterItsWalIndexHasLostAStore) {
-  write_text_file(a / "database", "");
-  const FileDescriptor log = open_file(a / "database-wal", O_RDWR | O_CREAT | O_CLOEXEC);
-  write_text_file(a / "database-shm", std::string(kMebibyte, 'o'));
-  const FileDescriptor index = open_file(a / "database-shm", O_RDWR | O_CLOEXEC);
-  ASSERT_EQ(lock_byte(index, F_RDLCK, kUserByte), 0);
-  ASSERT_EQ(lock_byte(index, F_RDLCK, kReaderByte), 0);
-  ASSERT_EQ(lock_byte(index, F_WRLCK, kWriterByte), 0);
-  const SharedMapping mapping(index, kMebibyte);
-  ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
-  mapping.store(std::string(kMebibyte, 'n'));
-  ASSERT_EQ(lock_byte(index, F_UNLCK, kReaderByte), 0);
-  fs::remove(disk_ / "filler");
-  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == 0; }));
-  expect_known_race(
-      mapping.get_bytes().back() == 'o' && try_write(log, "commit") == 0 && fsync(log.get()) == 0,
-      "the log accepts a commit although its index has reverted");
 }
 
 TEST_F(KnownIssueFullDiskTest, ErrorOfAnotherWriteHidesALossFromALaterDescriptor) {

@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <future>
 
 #include <absl/cleanup/cleanup.h>
@@ -134,6 +135,35 @@ TEST_F(MountExpiredLockTest, ReadThatWaitsForAFencedCommitDoesNotDeadlock) {
     kill(mount_a->get_pid(), SIGKILL);
     FAIL() << "pread did not return within 20 s";
   }
+}
+
+TEST_F(MountExpiredLockTest, ReadAheadThatFillsTheKernelsQueueDoesNotDeadlock) {
+  constexpr off_t kQueueLength = 65535;  // Further background requests block.
+  constexpr off_t kRequestCount = 80000;
+  constexpr off_t kStride = 8192;
+  const FileDescriptor holder = open_file(a / "data", O_RDWR | O_CREAT);
+  ASSERT_EQ(get_errno(ftruncate(holder.get(), kRequestCount * kStride)), 0);
+  ASSERT_EQ(get_errno(flock(holder.get(), LOCK_EX)), 0);
+  ASSERT_EQ(get_errno(close(dup(holder.get()))), 0);  // Its RELEASE may now be pending.
+  const FileDescriptor writer = open_file(a / "data", O_WRONLY);
+  const FileDescriptor next_holder = open_file(b / "data", O_RDONLY);
+  ASSERT_EQ(write(writer.get(), "x", 1), 1);
+  kill(mount_a->get_pid(), SIGSTOP);
+  EXPECT_EQ(get_errno(flock(next_holder.get(), LOCK_EX)), 0);
+  std::atomic<off_t> request_count = 0;
+  auto error = std::async(std::launch::async, [&] {
+    for (; request_count < kRequestCount; ++request_count)
+      posix_fadvise(holder.get(), request_count * kStride, 1, POSIX_FADV_WILLNEED);
+    return get_errno(fsync(writer.get()));
+  });
+  EXPECT_TRUE(wait_until([&] { return request_count >= kQueueLength; }));
+  kill(mount_a->get_pid(), SIGCONT);
+  if (error.wait_for(std::chrono::seconds(60)) == std::future_status::timeout) {
+    kill(mount_a->get_pid(), SIGKILL);
+    FAIL() << "fsync did not return within 60 s";
+  }
+  EXPECT_EQ(error.get(), EIO);
+  EXPECT_EQ(get_errno(flock(holder.get(), LOCK_UN)), 0);
 }
 
 TEST_F(MountExpiredLockTest, MappedStoreToAnotherFileIsFenced) {

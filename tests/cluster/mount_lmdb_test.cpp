@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "cluster/known_issue.h"
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -88,6 +87,29 @@ TEST_F(MountLmdbTest, OpenerOfAnEmptyLockFileThatConflictedNeverSharesIt) {
   EXPECT_EQ(lock_first_byte(lock_file, F_RDLCK), EAGAIN);
 }
 
+TEST_F(MountLmdbTest, SharedLockNeedsAnInitializerOnItsMount) {
+  ASSERT_EQ(Environment(a, O_RDWR).get_error(), 0);
+  EXPECT_EQ(lock_first_byte(open_file(b / "lock.mdb", O_RDWR), F_RDLCK), EAGAIN);
+}
+
+TEST_F(MountLmdbTest, UserOfADeletedLockFileExcludesThoseOfItsSuccessor) {
+  std::optional<Environment> writer(std::in_place, a, O_RDWR);
+  ASSERT_EQ(writer->get_error(), 0);
+  ASSERT_TRUE(std::filesystem::remove(b / "lock.mdb"));
+  EXPECT_EQ(Environment(b, O_RDWR).get_error(), EAGAIN);
+  EXPECT_EQ(Environment(a, O_RDWR).get_error(), EAGAIN);
+  writer.reset();
+  EXPECT_TRUE(wait_until([&] { return Environment(b, O_RDWR).get_error() == 0; }));
+}
+
+TEST_F(MountLmdbTest, OpenerWhoseLockFileIsDeletedIsRefused) {
+  const FileDescriptor lock_file = open_file(b / "lock.mdb", O_CREAT | O_RDWR);
+  ASSERT_TRUE(std::filesystem::remove(a / "lock.mdb"));
+  ASSERT_EQ(lock_first_byte(lock_file, F_WRLCK), 0);
+  ASSERT_EQ(try_write(lock_file, "\xDE\xC0\xEF\xBE"), 0);
+  EXPECT_EQ(lock_first_byte(lock_file, F_RDLCK), EAGAIN);
+}
+
 // A read-only user opens the data file before the lock file.
 TEST_F(MountLmdbTest, ExclusiveLockRefreshesTheDataFile) {
   ASSERT_EQ(Environment(a, O_RDWR).get_error(), 0);
@@ -162,15 +184,12 @@ TEST_F(MountLmdbOpenerTest, OpenerOfAnEmptyLockFileSeesARemoteCommit) {
   EXPECT_EQ(read_as_first_user(lock_file, data_file), "new");
 }
 
-using KnownIssueLmdbTest = MountLmdbOpenerTest;
-
-TEST_F(KnownIssueLmdbTest, OpenerMissesARemoteCommitIfTheLockFileIsThenDeleted) {
+TEST_F(MountLmdbOpenerTest, OpenerSeesARemoteCommitIfTheLockFileIsThenDeleted) {
   const FileDescriptor data_file = open_cached_data_file();
   commit_remotely();
   ASSERT_TRUE(std::filesystem::remove(a / "lock.mdb"));
   const FileDescriptor lock_file = open_file(b / "lock.mdb", O_CREAT | O_RDWR);
-  expect_known_race(read_as_first_user(lock_file, data_file) == "old",
-                    "the first user maps old pages of the data file");
+  EXPECT_EQ(read_as_first_user(lock_file, data_file), "new");
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <atomic>
 #include <future>
 
-#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/proxied_mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -66,14 +65,29 @@ TEST_F(MountSlowUnlockTest, NonblockingRequestWaitsForTheLockOfAClosedDescriptor
   EXPECT_EQ(read_content(b / "data"), "new");
 }
 
-using KnownIssueSlowUnlockTest = MountSlowUnlockTest;
-
-TEST_F(KnownIssueSlowUnlockTest, LockOfAClosedDescriptorIsVisibleDuringALongCommit) {
+TEST_F(MountSlowUnlockTest, NonblockingRequestWaitsLongerThanOneAnnouncementLasts) {
   const FileDescriptor data = close_lock_before_commit();
-  const int error = try_lock_on_b();
+  EXPECT_TRUE(wait_until([&] { return has_announcement.load(); }));
+  auto error = std::async(std::launch::async, [&] { return try_lock_on_b(); });
+  EXPECT_EQ(error.wait_for(std::chrono::seconds(7)), std::future_status::timeout);
   is_commit_blocked = false;
-  ASSERT_EQ(try_lock_on_b(/*flags=*/0), 0);
-  expect_known_issue(error == EWOULDBLOCK, "the lock of a closed descriptor refuses a request");
+  EXPECT_EQ(error.get(), 0);
+}
+
+TEST_F(MountSlowUnlockTest, NonblockingRequestWaitsOnlyForTheOwnerThatIsClosed) {
+  const auto try_range_lock = [](const FileDescriptor& file) {
+    struct flock range{.l_type = F_WRLCK};
+    return get_errno(fcntl(file.get(), F_OFD_SETLK, &range));
+  };
+  const FileDescriptor range_holder = open_file(a / "lock", O_RDWR | O_CREAT);
+  ASSERT_EQ(try_range_lock(range_holder), 0);
+  const FileDescriptor data = close_lock_before_commit();
+  EXPECT_TRUE(wait_until([&] { return has_announcement.load(); }));
+  EXPECT_EQ(try_range_lock(open_file(b / "lock", O_RDWR)), EAGAIN);
+  auto error = std::async(std::launch::async, [&] { return try_lock_on_b(); });
+  EXPECT_EQ(error.wait_for(std::chrono::milliseconds(500)), std::future_status::timeout);
+  is_commit_blocked = false;
+  EXPECT_EQ(error.get(), 0);
 }
 
 class MountUnconfirmedUnlockTest : public MountSlowUnlockTest {

@@ -25,7 +25,8 @@ constexpr int kIntervalsPerRenewalTimeout = 3;
 constexpr int kUnlockBatchSize = 256;
 constexpr std::chrono::milliseconds kResendDelay{100};
 constexpr std::size_t kMaxUnlockingOwners = 16;
-constexpr std::chrono::seconds kAnnouncedUnlockTimeout{5};
+constexpr std::chrono::seconds kAnnouncementInterval{1};  // A leader keeps each for 5 s.
+constexpr std::chrono::seconds kAnnouncementTimeout{5};
 constexpr std::chrono::seconds kPathLookupTimeout{1};
 
 bool is_valid(const LockRange& range) {
@@ -49,13 +50,19 @@ LockRange decode_range(const proto::FileLockRange& message) {
           .pid = message.pid()};
 }
 
+proto::FileLockOwner encode_owner(const Session& session, LockOwner owner) {
+  proto::FileLockOwner message;
+  message.set_client(session.get_client_id());
+  message.set_token(owner.token);
+  message.set_is_flock(owner.kind == LockKind::kFlock);
+  return message;
+}
+
 template <typename Request>
 void encode_request(const Session& session, ObjectId file, LockOwner owner, const LockRange& range,
                     Request& request) {
   request.set_object(to_underlying(file));
-  request.mutable_owner()->set_client(session.get_client_id());
-  request.mutable_owner()->set_token(owner.token);
-  request.mutable_owner()->set_is_flock(owner.kind == LockKind::kFlock);
+  *request.mutable_owner() = encode_owner(session, owner);
   *request.mutable_range() = encode_range(range);
 }
 
@@ -108,15 +115,19 @@ Task<Result<std::optional<LockRange>>> LockManager::test_lock(Call call, ObjectI
   co_return co_await find_conflict(call, file, owner, range, /*waits=*/false);
 }
 
-Task<void> LockManager::announce_unlock(ObjectId file) {
-  const LockLeases& leases = files_.get_lock_leases();
-  if (leases.get_lease(file) == 0 || leases.get_write_lease(file) != 0) co_return;
+Task<void> LockManager::announce_unlock(ObjectId file, LockOwner owner) {
+  runtime::EventLoop& loop = session_.get_loop();
   proto::Request request;
-  request.mutable_renew_lease()->set_client(session_.get_client_id());
-  request.mutable_renew_lease()->set_unlocking_object(to_underlying(file));
-  const runtime::MonotonicTime deadline =
-      session_.get_loop().get_monotonic_time() + kAnnouncedUnlockTimeout;
-  std::ignore = co_await session_.send_request(get_partition(file), std::move(request), deadline);
+  proto::RenewLeaseRequest& renewal = *request.mutable_renew_lease();
+  renewal.set_client(session_.get_client_id());
+  renewal.set_unlocking_object(to_underlying(file));
+  *renewal.mutable_unlocking_owner() = encode_owner(session_, owner);
+  for (const LockedFile* locked = find_file(file);
+       locked != nullptr && locked->held_ranges.contains(owner); locked = find_file(file)) {
+    std::ignore = co_await session_.send_request(get_partition(file), request,
+                                                 loop.get_monotonic_time() + kAnnouncementTimeout);
+    co_await runtime::sleep_for(loop, kAnnouncementInterval);
+  }
 }
 
 Task<Result<void>> LockManager::release_all_locks(Call call) {
@@ -327,12 +338,9 @@ Task<Result<std::optional<LockRange>>> LockManager::find_conflict(const Call& ca
   encode_request(session_, file, owner, range, *query.mutable_test_file_lock());
   query.mutable_test_file_lock()->set_waits(waits);
   auto reply = co_await session_.send_query(call, get_partition(file), query);
-  const runtime::MonotonicTime deadline =
-      session_.get_loop().get_monotonic_time() + kAnnouncedUnlockTimeout;
   query.mutable_test_file_lock()->set_waits(true);
   while (!waits && call.deadline == runtime::kNoDeadline && reply &&
-         reply->test_file_lock().is_unlock_announced() &&
-         session_.get_loop().get_monotonic_time() < deadline) {
+         reply->test_file_lock().is_unlock_announced()) {
     reply = co_await session_.send_query(call, get_partition(file), query);
   }
   if (!reply) co_return reply.error();

@@ -31,7 +31,7 @@ class LockManager {
                               OnLockConflict on_conflict);
   Task<Result<std::optional<LockRange>>> test_lock(Call call, ObjectId file, LockOwner owner,
                                                    LockRange range);
-  Task<void> announce_unlock(ObjectId file);
+  Task<void> announce_unlock(ObjectId file, LockOwner owner);
   Task<Result<void>> release_all_locks(Call call);
 
  private:

@@ -72,7 +72,12 @@ Task<Result<proto::RenewLeaseReply>> FileLockMonitor::handle_renewal(
   renew_lease(request.client());
   if (request.unlocking_object() != 0 &&
       announcement_expiry_times_.size() < kMaxAnnouncementCount) {
-    announcement_expiry_times_[{request.client(), request.unlocking_object()}] =
+    const proto::FileLockOwner& owner = request.unlocking_owner();
+    const Announcement announcement{request.unlocking_object(), request.client(),
+                                    request.has_unlocking_owner()
+                                        ? std::optional(OwnerKey{owner.token(), owner.is_flock()})
+                                        : std::nullopt};
+    announcement_expiry_times_[announcement] =
         term_.shard.loop.get_monotonic_time() + kAnnouncementLifetime;
   }
   const auto status = co_await term_.wait_for_read_barrier();
@@ -89,15 +94,24 @@ Task<Result<proto::RenewLeaseReply>> FileLockMonitor::handle_renewal(
 bool FileLockMonitor::is_unlock_announced(const proto::TestFileLockRequest& request) const {
   if (announcement_expiry_times_.empty()) return false;
   const proto::TestFileLockReply held = find_conflict(request);
-  const auto entry = announcement_expiry_times_.find({held.conflict_client(), request.object()});
-  return held.has_conflict() && entry != announcement_expiry_times_.end() &&
-         term_.shard.loop.get_monotonic_time() < entry->second;
+  const auto is_announced = [&](std::optional<OwnerKey> owner) {
+    const auto entry =
+        announcement_expiry_times_.find({request.object(), held.conflict_client(), owner});
+    return entry != announcement_expiry_times_.end() &&
+           term_.shard.loop.get_monotonic_time() < entry->second;
+  };
+  return held.has_conflict() &&
+         (is_announced(OwnerKey{held.conflict_token(), request.owner().is_flock()}) ||
+          is_announced(std::nullopt));
 }
 
 void FileLockMonitor::clear_announcement(const proto::SetFileLockRequest& request) {
   // An unlock stays announced while it is being committed.
   if (request.range().mode() == proto::FileLockRange::UNLOCKED) return;
-  announcement_expiry_times_.erase({request.owner().client(), request.object()});
+  const proto::FileLockOwner& owner = request.owner();
+  announcement_expiry_times_.erase({request.object(), owner.client(), std::nullopt});
+  announcement_expiry_times_.erase(
+      {request.object(), owner.client(), OwnerKey{owner.token(), owner.is_flock()}});
 }
 
 proto::TestFileLockReply FileLockMonitor::find_conflict(
@@ -185,8 +199,8 @@ Task<void> FileLockMonitor::expire_leases_periodically() {
   while (true) {
     co_await runtime::sleep_for(term_.shard.loop, lease_period / kChecksPerLease);
     const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
-    absl::erase_if(announcement_expiry_times_,
-                   [now](const auto& entry) { return entry.second <= now; });
+    std::erase_if(announcement_expiry_times_,
+                  [now](const auto& entry) { return entry.second <= now; });
     check_leases();
   }
 }

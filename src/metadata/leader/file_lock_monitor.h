@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <tuple>
 #include <utility>
 
 #include <absl/container/flat_hash_map.h>
@@ -46,6 +48,10 @@ class FileLockMonitor {
   void notify_changed(ObjectId file);
 
  private:
+  using OwnerKey = std::pair<std::uint64_t, bool>;  // FileLockOwner.token and is_flock.
+  // The file, the client, and one of its owners or all.
+  using Announcement = std::tuple<std::uint64_t, std::uint64_t, std::optional<OwnerKey>>;
+
   struct WaitingRequest {
     const proto::TestFileLockRequest* request;
     runtime::Promise<bool> wakeup;
@@ -68,9 +74,7 @@ class FileLockMonitor {
   absl::flat_hash_map<std::uint64_t, int> missed_check_counts_;
   absl::flat_hash_set<std::uint64_t> expiring_clients_;
   runtime::Notifier expiry_applied_{term_.shard.loop};  // Also after a failure.
-  // By client and file.
-  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, runtime::MonotonicTime>
-      announcement_expiry_times_;
+  std::map<Announcement, runtime::MonotonicTime> announcement_expiry_times_;
   std::multimap<ObjectId, WaitingRequest> waiting_requests_;
   std::map<ObjectId, runtime::Timer> handoff_timers_;
   bool is_stopped_ = false;

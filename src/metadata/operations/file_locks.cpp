@@ -46,6 +46,7 @@ Result<void> test_file_lock(const proto::TestFileLockRequest& request, View& vie
   reply = view.get_state().file_locks.find_conflict(object->id, request.owner(), request.range());
   // A client's id lets any key holder release its locks and replace its stored replies.
   if (reply.conflict_client() != request.owner().client()) reply.clear_conflict_client();
+  reply.clear_conflict_token();
   return {};
 }
 

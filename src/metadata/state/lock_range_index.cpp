@@ -44,6 +44,7 @@ proto::TestFileLockReply LockRangeIndex::find_conflict(
       const bool is_own = held->client == owner.client() && held->token == owner.token();
       if (is_own || held->last_byte < range.first_byte() || !has_lease(held->client)) continue;
       reply.set_conflict_client(held->client);
+      reply.set_conflict_token(held->token);
       FileLockRange& conflict = *reply.mutable_conflict();
       conflict.set_first_byte(held->first_byte);
       conflict.set_last_byte(held->last_byte);

@@ -24,9 +24,9 @@ constexpr std::chrono::seconds kFenceCloseTimeout{2};
 Context make_context() { return {.timeout = std::nullopt}; }
 
 Task<void> announce_after_delay(runtime::EventLoop& loop, client::ExtendedClient& client,
-                                ObjectId file) {
+                                ObjectId file, LockOwner owner) {
   co_await runtime::sleep_for(loop, kAnnouncementDelay);
-  co_await client.announce_unlock(file);
+  co_await client.announce_unlock(file, owner);
 }
 
 Task<void> notify_after(Task<void> task, client::Notifier& notifier) {
@@ -240,7 +240,7 @@ Task<Result<void>> KernelLocks::try_lock(ObjectId file, LockOwner owner, LockRan
 
 Task<void> KernelLocks::unlock_after_release(ObjectId file, LockOwner owner) {
   runtime::TaskScope announcement;
-  announcement.spawn(announce_after_delay(loop_, client_, file));
+  announcement.spawn(announce_after_delay(loop_, client_, file, owner));
   std::ignore = co_await unlock(file, owner);
 }
 

@@ -9,6 +9,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/logger.h"
 #include "client/data/file_table.h"
 #include "mount/mount_paths.h"
 #include "runtime/when_all.h"
@@ -22,10 +23,14 @@ constexpr std::uint32_t kLmdbMagicNumber = 0xBEEFC0DE;  // At the start of the l
 constexpr std::chrono::seconds kReleaseTimeout{1};
 // The tokens of other flock owners are descriptors, which start at 1.
 constexpr LockOwner kMountOwner{0, LockKind::kFlock};
-// Programs call flock(2) on LMDB's files, so the mount locks their last byte instead.
-constexpr LockOwner kLmdbMountOwner{0, LockKind::kFcntl};
 constexpr int kMaxSearchAttempts = 1000;
 const Context kRootContext{.timeout = std::nullopt};
+
+// Programs call flock(2) on LMDB's files, so the mount locks their last byte instead. The users of
+// a deleted lock file and those of its successor must conflict.
+LockOwner get_lmdb_owner(ObjectId lock_file) {
+  return {to_underlying(lock_file), LockKind::kFcntl};
+}
 
 std::vector<std::string> list_sqlite_names(std::string_view index_name) {
   constexpr std::string_view kSuffix = "-shm";
@@ -69,6 +74,7 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
   if (!indexes_[file].initial_failure_count)
     indexes_[file].initial_failure_count = get_failure_count(file);
   indexes_[file].descriptors.insert(descriptor);
+  for (const ObjectId database_file : *database_files) sqlite_indexes_[database_file] = file;
   const auto status = co_await client_.set_lock(kRootContext, file, kMountOwner,
                                                 {LockMode::kExclusive}, on_conflict);
   if (!status) co_return status;
@@ -92,12 +98,23 @@ std::uint64_t WalIndexGuard::get_failure_count(ObjectId file) const {
 }
 
 bool WalIndexGuard::has_damaged_index(ObjectId file) const {
-  return std::ranges::any_of(indexes_, [&](const auto& entry) {
-    const auto& [index_file, index] = entry;
-    return (file == index_file || file == index.database_files.front()) &&
-           index.initial_failure_count &&
-           get_failure_count(index_file) > index.initial_failure_count;
-  });
+  const auto database = sqlite_indexes_.find(file);
+  const ObjectId index_file = database != sqlite_indexes_.end() ? database->second : file;
+  const auto index = indexes_.find(index_file);
+  return index != indexes_.end() && index->second.initial_failure_count &&
+         get_failure_count(index_file) > index->second.initial_failure_count;
+}
+
+Task<Result<void>> WalIndexGuard::admit_io(ObjectId file) {
+  if (!has_damaged_index(file)) co_return {};
+  if (sqlite_indexes_.contains(file)) {
+    get_logger().warn("object {} is inaccessible, because its SQLite WAL index has lost a write",
+                      to_underlying(file));
+    co_return Error::kOutcomeUnknown;
+  }
+  // A mapping of the database must not outlast the valid pages of its index.
+  co_await page_cache_.evict(indexes_.at(file).database_files.front());
+  co_return {};
 }
 
 bool WalIndexGuard::is_lmdb_user_lock(const LockRange& range) {
@@ -105,8 +122,8 @@ bool WalIndexGuard::is_lmdb_user_lock(const LockRange& range) {
 }
 
 Task<Result<void>> WalIndexGuard::admit_lmdb_user(Context context, ObjectId file,
-                                                  std::uint64_t descriptor) {
-  const auto status = co_await lock_lmdb_files(std::move(context), file, descriptor);
+                                                  std::uint64_t descriptor, LockMode mode) {
+  const auto status = co_await lock_lmdb_files(std::move(context), file, descriptor, mode);
   if (status) {
     refused_descriptors_.erase(descriptor);
   } else {
@@ -115,8 +132,34 @@ Task<Result<void>> WalIndexGuard::admit_lmdb_user(Context context, ObjectId file
   co_return status;
 }
 
+Task<Result<void>> WalIndexGuard::admit_lmdb_initializer(Context context, ObjectId file,
+                                                         std::uint64_t descriptor) {
+  if (!indexes_.contains(file)) {
+    // The file may belong to another program, so the lock that refreshes the data file is brief.
+    const auto data_files = co_await search_database_files(context, file, list_lmdb_names);
+    if (data_files && !data_files->empty()) {
+      const LockOwner owner = get_lmdb_owner(file);
+      const auto status = co_await lock_last_byte(data_files->front(), owner);
+      if (!status) {
+        refused_descriptors_.insert(descriptor);
+        co_return status;
+      }
+      if (!indexes_.contains(file)) {
+        std::ignore = co_await client_.set_lock(kRootContext, data_files->front(), owner, {},
+                                                OnLockConflict::kFail);
+      }
+    }
+  }
+  std::set<std::uint64_t>& users = lmdb_users_[file];
+  users.insert(descriptor);
+  // The concurrent attempts keep the mount's locks, even if `descriptor` is closed first.
+  if (const auto index = indexes_.find(file); index != indexes_.end())
+    users.insert(index->second.descriptors.begin(), index->second.descriptors.end());
+  co_return {};
+}
+
 Task<Result<void>> WalIndexGuard::lock_lmdb_files(Context context, ObjectId file,
-                                                  std::uint64_t descriptor) {
+                                                  std::uint64_t descriptor, LockMode mode) {
   const auto content =
       co_await client_.read(context, file, /*offset=*/0, sizeof kLmdbMagicNumber, Via::kDescriptor);
   // LMDB cannot use an unreadable lock file, and another program must still get its lock.
@@ -126,19 +169,35 @@ Task<Result<void>> WalIndexGuard::lock_lmdb_files(Context context, ObjectId file
   if (magic_number != kLmdbMagicNumber) co_return {};
   const auto database_files = co_await search_database_files(context, file, list_lmdb_names);
   if (!database_files) co_return database_files.error();
-  if (database_files->empty()) co_return {};
+  if (database_files->empty()) co_return co_await require_name(context, file);
+  // Another mount has initialized the file, and may have lost its stores to it.
+  if (mode == LockMode::kShared && !lmdb_users_.contains(file)) co_return Error::kWouldBlock;
+  const LockOwner owner = get_lmdb_owner(file);
   Index& index = indexes_[file];
   index.database_files = *database_files;
-  index.owner = kLmdbMountOwner;
+  index.owner = owner;
   index.descriptors.insert(descriptor);
-  const auto status = co_await lock_for_mount(file, LockMode::kExclusive);
-  if (!status) co_return status;
-  // This lock refreshes the data file, and fences its writes if the mount's locks expire.
-  co_return co_await lock_for_mount(database_files->front(), LockMode::kShared);
+  if (lmdb_users_.contains(file)) lmdb_users_[file].insert(descriptor);
+  for (const ObjectId locked_file : {file, database_files->front()}) {
+    const auto status = co_await lock_last_byte(locked_file, owner);
+    if (!status) co_return status;
+  }
+  co_return co_await require_name(context, file);
+}
+
+// The users of a deleted lock file's successor may have committed since it was initialized.
+Task<Result<void>> WalIndexGuard::require_name(Context context, ObjectId lock_file) {
+  const auto file = co_await client_.get_attributes(context, lock_file, Via::kDescriptor);
+  if (!file || file->link_count == 0) co_return Error::kWouldBlock;
+  co_return {};
 }
 
 Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descriptor) {
   refused_descriptors_.erase(descriptor);
+  if (const auto users = lmdb_users_.find(file); users != lmdb_users_.end()) {
+    users->second.erase(descriptor);
+    if (users->second.empty()) lmdb_users_.erase(users);
+  }
   auto index = indexes_.find(file);
   if (index == indexes_.end() || !index->second.descriptors.contains(descriptor)) co_return;
   // SQLite closes the index before the log, whose writes may still be buffered.
@@ -156,16 +215,16 @@ Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descri
                                        OnLockConflict::kFail));
   }
   indexes_.erase(index);
+  absl::erase_if(sqlite_indexes_, [file](const auto& entry) { return entry.second == file; });
   co_await runtime::when_all(loop_, std::move(unlocks));
 }
 
-Task<Result<void>> WalIndexGuard::lock_for_mount(ObjectId file, LockMode mode) {
-  const LockRange range{.mode = mode, .first_byte = kLastLockByte};
-  const auto status = co_await client_.set_lock({.timeout = kReleaseTimeout}, file, kLmdbMountOwner,
-                                                range, OnLockConflict::kWait);
+Task<Result<void>> WalIndexGuard::lock_last_byte(ObjectId file, LockOwner owner) {
+  const LockRange range{.mode = LockMode::kExclusive, .first_byte = kLastLockByte};
+  const auto status = co_await client_.set_lock({.timeout = kReleaseTimeout}, file, owner, range,
+                                                OnLockConflict::kWait);
   if (status) co_return status;
-  co_return co_await client_.set_lock(kRootContext, file, kLmdbMountOwner, range,
-                                      OnLockConflict::kFail);
+  co_return co_await client_.set_lock(kRootContext, file, owner, range, OnLockConflict::kFail);
 }
 
 Task<Result<std::vector<ObjectId>>> WalIndexGuard::search_database_files(Context context,

@@ -34,16 +34,26 @@ class WalIndexGuard {
                                 OnLockConflict on_conflict);
   // Returns whether an fcntl lock on `range` may be one with which LMDB opens a database.
   [[nodiscard]] static bool is_lmdb_user_lock(const LockRange& range);
-  // Fails with Error::kWouldBlock if `file` is an LMDB lock file which another mount uses.
-  Task<Result<void>> admit_lmdb_user(Context context, ObjectId file, std::uint64_t descriptor);
-  // Returns whether the last admit_lmdb_user for `descriptor` failed.
+  // Await it before an exclusive attempt, and after a shared grant. Fails with Error::kWouldBlock
+  // if `file` is an LMDB lock file which is deleted, or whose database has users that do not share
+  // this mount's pages of it.
+  Task<Result<void>> admit_lmdb_user(Context context, ObjectId file, std::uint64_t descriptor,
+                                     LockMode mode);
+  // Await it after an exclusive attempt has succeeded. LMDB then initializes `file` from the data
+  // file, which this refreshes. Fails as admit_lmdb_user does.
+  Task<Result<void>> admit_lmdb_initializer(Context context, ObjectId file,
+                                            std::uint64_t descriptor);
+  // Returns whether the last of those two calls for `descriptor` failed.
   [[nodiscard]] bool is_refused(std::uint64_t descriptor) const {
     return refused_descriptors_.contains(descriptor);
   }
   // Returns whether `file` is a SQLite WAL index that has lost a write while in use, or its
-  // database. The index may lack commits until its users have closed it, so they must get no
+  // database or log. The index may lack commits until its users have closed it, so they must get no
   // further lock.
   [[nodiscard]] bool has_damaged_index(ObjectId file) const;
+  // Await it before a write, and after a read. Fails for the database and the log of a damaged
+  // index, which ends the transactions that already have their locks.
+  Task<Result<void>> admit_io(ObjectId file);
   Task<void> release_descriptor(ObjectId file, std::uint64_t descriptor);
 
  private:
@@ -57,8 +67,10 @@ class WalIndexGuard {
   using NameFunction = std::vector<std::string> (*)(std::string_view index_name);
 
   [[nodiscard]] std::uint64_t get_failure_count(ObjectId file) const;
-  Task<Result<void>> lock_lmdb_files(Context context, ObjectId file, std::uint64_t descriptor);
-  Task<Result<void>> lock_for_mount(ObjectId file, LockMode mode);
+  Task<Result<void>> lock_lmdb_files(Context context, ObjectId file, std::uint64_t descriptor,
+                                     LockMode mode);
+  Task<Result<void>> require_name(Context context, ObjectId lock_file);
+  Task<Result<void>> lock_last_byte(ObjectId file, LockOwner owner);
   // Like find_database_files, which it repeats after a rename.
   Task<Result<std::vector<ObjectId>>> search_database_files(Context context, ObjectId file,
                                                             NameFunction list_names);
@@ -73,6 +85,9 @@ class WalIndexGuard {
   PageCache& page_cache_;
   NodeTable& nodes_;
   absl::flat_hash_map<ObjectId, Index> indexes_;
+  absl::flat_hash_map<ObjectId, ObjectId> sqlite_indexes_;  // By database or log.
+  // By lock file: the descriptor that has initialized it, and those that have joined it since.
+  absl::flat_hash_map<ObjectId, std::set<std::uint64_t>> lmdb_users_;
   std::set<std::uint64_t> refused_descriptors_;
 };
 

@@ -52,6 +52,8 @@ Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::
   OpenFile& open_file = get_open_file(upcall, file.fh);
   auto data = co_await open_file.read(upcall.get_thread(), offset, length, file);
   if (!data) co_return data.error();
+  const auto admitted = co_await state.wal_indexes.admit_io(state.nodes.get_object(node));
+  if (!admitted) co_return admitted.error();
   if (OpenFile::is_page_read(file) || data->empty()) co_return DataReply{std::move(*data)};
   // Calls that stop at the kernel's size must not miss bytes that read(2) has returned.
   const Attributes read_part{.id = open_file.get_id(), .size = offset + data->size()};
@@ -94,6 +96,11 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
                                                  file.flags, is_at_end);
     file.flags = flags.value_or(file.flags);
     may_be_append = !flags && is_at_end;
+  }
+  if (!file.writepage) {
+    MountState& state = upcall.get_state();
+    const auto admitted = co_await state.wal_indexes.admit_io(state.nodes.get_object(node));
+    if (!admitted) co_return admitted.error();
   }
   const std::size_t byte_count = data.size();
   const auto status = co_await get_open_file(upcall, file.fh)

@@ -60,10 +60,11 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
   if (may_be_lmdb && is_shared && state.wal_indexes.is_refused(file.fh)) {
     co_return Error::kWouldBlock;
   }
-  if (may_be_lmdb && !is_shared && on_conflict == OnLockConflict::kFail) {
+  const bool is_lmdb_attempt = may_be_lmdb && !is_shared && on_conflict == OnLockConflict::kFail;
+  if (is_lmdb_attempt) {
     // Also if the kernel's size is 0, because another mount may have initialized the file.
     const auto admitted =
-        co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh);
+        co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh, range.mode);
     if (!admitted) co_return admitted;
   }
   const auto status =
@@ -74,7 +75,10 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
     admitted = Error::kOutcomeUnknown;
   } else if (may_be_lmdb && is_shared && state.sizes.get_size(node) != 0) {
     // The grant has refreshed the size, and stored the magic number of a new lock file.
-    admitted = co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh);
+    admitted =
+        co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh, range.mode);
+  } else if (is_lmdb_attempt) {
+    admitted = co_await state.wal_indexes.admit_lmdb_initializer(upcall.get_context(), id, file.fh);
   }
   if (!admitted) {
     range.mode = LockMode::kUnlocked;
