@@ -7,10 +7,10 @@ Found by an independent tester (a model).
 **Cause.** The unlock starts after `close` has returned, and first stores every file that was written under the lock.
 The request waited 50 ms.
 
-**Fix.** A mount announces such an unlock to the partition's leader after 5 ms, if it ends all of the mount's locks on
-the file. The leader keeps that in memory for 5 s, and a refused request or `F_GETLK` waits meanwhile. Storing the files
-in each `close` would instead delay every child that has inherited the descriptor. An unlock that takes longer, or
-outlasts its leader, still refuses the request (`KnownIssueSlowUnlockTest`).
+**Fix.** A mount announces such an unlock to the partition's leader after 5 ms, and again each second. The leader keeps that in memory for 5 s, and a
+request or `F_GETLK` that conflicts with the announced owner waits meanwhile. Storing the files in each `close` would instead delay every child that has inherited
+the descriptor. The first version announced once, and only if the mount had no other lock on the file.
+A request still gives `EAGAIN` if it precedes the announcement by 50 ms, as just after an election.
 
 **Test.** `NonblockingRequestWaitsForTheLockOfAClosedDescriptor`.
 

@@ -30,10 +30,18 @@ initialize it, commit and close in between, and the opener then mapped old pages
 (edb3700), gave two orders of locking: with a crashed creator, a tester (a model) lost commits in 53 of 90 databases. Every exclusive attempt
 now reads the magic number first, whatever the cached size.
 
-**Open.** A lock file that is still empty has no magic number. So an opener misses a commit if the lock file is deleted between that commit
-and its lock (`KnownIssueLmdbTest`). By the source, the same holds if another mount creates the database
-between the daemon's read of the empty lock file and its lock request.
-Other programs with a mutex in a mapping are not detected (`TwoMountsAcquireOneMutexInAMapping`). Mounts of
+An empty lock file has no magic number, so deleting `lock.mdb` still lost commits. With LMDB 0.9.24, four processes on two mounts incremented a counter for 10 s, opening the database
+each time, while `lock.mdb` was deleted every 0.3 s. 42d504e stored 244 of 286, 266 of 305 and 126 of 179 commits. Four rules close that:
+
+- After a successful exclusive attempt on a file with LMDB's name, the mount briefly locks the data file, which refreshes it.
+- The mount's lock on the data file is exclusive, and its owner is the lock file. Users of two lock files therefore conflict.
+- A shared lock needs a descriptor of the same mount that has initialized the lock file. This also covers a creator on another mount whose stores were lost.
+- The lock file must still have a name once the mount has both locks. Checking before the locks stored 58 of 59 commits.
+
+Two runs then stored 73 of 73 and 55 of 55. Three processes on one mount completed 90 and 136 such cycles, where 42d504e completed 137 and 216 at the same time.
+That includes the cost of [the lock rules](lock-scope.md#cost). With the longer cycles, two overlapping processes on one mount kept the other mount refused for most of a run.
+
+**Open.** Other programs with a mutex in a mapping are not detected (`TwoMountsAcquireOneMutexInAMapping`). Mounts of
 earlier releases do not take the lock.
 
 **Test.** `MountLmdbTest`, `MountLmdbOpenerTest`.

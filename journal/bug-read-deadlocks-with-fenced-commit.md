@@ -9,10 +9,9 @@ A READ of buffered bytes was waiting for that commit.
 
 **Fix.** The fence waits for those READs for 2 s, and then treats the descriptor as open, which refuses the change. None of 8 runs hung.
 
-**Open.** The fence also waits, without a deadline, for the RELEASE of its barrier. A second tester (a model) made 80,000 `POSIX_FADV_WILLNEED` calls in the outage,
-and the mount deadlocked in 2 of 2 runs. By the code, that RELEASE is queued behind 65,535 READs that wait for the commit. No fix was tried.
-It has no test, because SIGKILL does not end the holder.
+The fence also waited, without a deadline, for the RELEASE of its barrier. A second tester (a model) made 80,000 `POSIX_FADV_WILLNEED` calls in the outage,
+and the mount deadlocked in 2 of 2 runs, because that RELEASE was queued behind 65,535 READs that waited for the commit. The 2 s now bound the whole wait.
 
-**Test.** `ReadThatWaitsForAFencedCommitDoesNotDeadlock`.
+**Test.** `ReadThatWaitsForAFencedCommitDoesNotDeadlock`, `ReadAheadThatFillsTheKernelsQueueDoesNotDeadlock`.
 
 **Cost.** Such a commit fails after 2 s. A process that has closed an expired lock can still get `EIO` while that descriptor's read-ahead takes over 2 s.

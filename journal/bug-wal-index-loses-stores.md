@@ -11,9 +11,10 @@ SQLite never syncs the index, and so never saw the error.
 it from the log. The database is included because the last user's checkpoint locks only that, and then deletes the log.
 Keeping the pages would avoid the error, but the kernel treats them as clean after the write-back, and may drop them at any time.
 
-**Open.** A second tester (a model) showed that a transaction that already holds its lock continues on the reverted index: 2,535 of 4,000 rows lacked updates
-after its commit (`OpenTransactionCommitsAfterItsWalIndexHasLostAStore`). Failing the log's `fsync` too was not tried. Three threads that reconnected after each error
-kept the index open, and so got errors for the whole run of 45 s.
+A second tester (a model) showed that a transaction that already holds its lock continued on the reverted index: 2,535 of 4,000 rows lacked updates
+after its commit. Reads and writes of the database and its log now fail too, and the database's pages are dropped before the index's are filled again
+(`OpenTransactionFailsAfterItsWalIndexHasLostAStore`). Failing only the log's `fsync` would miss `synchronous=NORMAL`, and readers.
+Three threads that reconnected after each error kept the index open, and so got errors for the whole run of 45 s.
 
 **Test.** `WalIndexThatLostAStoreGrantsNoLockUntilItIsClosed`. The tester's script now stops at the next writer's error. A copy that repeats that insert
 after closing the other connection kept all rows in three runs, as did three runs of the tester's load.
@@ -21,4 +22,4 @@ after closing the other connection kept all rows in three runs, as did three run
 An opener had died of `SIGBUS` if the writes that extend the index were lost. It now reports `database is locked`
 (`SqliteReaderInWalModeGetsAnErrorInsteadOfSigbus`, and four runs of the tester's script).
 
-**Cost.** Readers get the error too. Each lock request scans the mount's open indexes twice; not measured.
+**Cost.** Readers get the error too. Each lock, read and write makes two hash lookups; not measured.

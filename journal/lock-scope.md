@@ -1,0 +1,60 @@
+# What a lock fences and stores
+
+## Problem
+
+A lock usually guards something other than its own file: a journal, a directory of outputs, a mapped table. 42d504e tried to find the processes that
+held each lock, through `/proc`, and fenced or stored only their changes. Testers kept finding holders that it missed: a child under another uid,
+the receiver of a descriptor, a caller in another PID namespace, a child's own mapping. Each miss stored a write under an expired lock, or let the next
+holder read old bytes. The library fenced only the locked file.
+
+No such search can be complete, because a process may take a lock on behalf of any other and tell it through a pipe.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Find more kinds of holder | Incomplete by the argument above. The code is in 42d504e (`lock_holders`, `CallerResolver`) |
+| Fence by uid | Misses a holder's `sudo` child. Not built |
+| Fence the whole client, and expire a lock when its lease ends | Any outage of 15 s would fail every job on a mount that has one lock. Kept only below feature version 5 |
+| Fence the whole client, and expire a lock only on conflict | Chosen |
+
+The fence is now one sequence number per change, which orders it against unlock requests. A change is sent only while every lock whose unlock it
+precedes is confirmed. Pages have no known age, so a write-back takes the number of the oldest unlock in progress.
+
+A lapsed lease is soft state of the leader, so the log format is unchanged. Dead clients would keep their leases for ever, so those also end after 5,760 periods,
+beyond 4,096 per partition, or when they have no lock left.
+
+## What failed
+
+- An unlock once dropped the holder's pages of other files, which also made its next lock read current bytes. Dropping the pages of every process would
+  [corrupt unrelated direct I/O](bug-unlock-corrupts-detached-job.md), so an unlock now only writes back. A mapped counter under a separate lock file would then lose increments,
+  so a grant drops the writable pages of each file that has changed (`MappedCounterUnderASeparateLockFileLosesNoIncrement`).
+- The unlock of an expired lock first waited for all buffers, and hung behind a blocked upload. Those writes are refused anyway, so it waits only for the write-backs.
+- Exempting a refused write-back from blocking publication, if its own file's lock had expired, published a file without the store of a process that held no lock
+  (`StoreThatAReadersExpiredLockRefusesBlocksPublication`). It was undone.
+
+## Checks
+
+`tetherfs_simulator --planted-bug NAME --seeds 400 --expect-violations 3` stops at the third violation.
+
+| Planted bug | Failing seeds |
+| --- | --- |
+| `lock-expires-without-conflict` | 2, 3, 5 |
+| `unlock-skips-other-files` | 2, 3, 5 |
+| `only-locked-file-fenced` | 5, 46, 53 |
+
+## Cost
+
+A store to a mapping sends no upcall, so an unlock cannot know which mapped files are modified, and must ask the kernel about each. `syncfs` would need one call, but
+it does not wait for the write-backs. Dropping clean pages would stop the checks until the next fault, at the risk described above. Unlocking N mapped files one after
+another therefore takes quadratic time. Concurrent unlocks, as at an exit, share their passes.
+
+These are medians of 21 pairs of `flock` and unlock, in milliseconds, on a mount with clean mapped files. Both builds ran at once, twice, on 32 cores at a load average near 50.
+
+| Mapped files | 42d504e | This design |
+| --- | --- | --- |
+| 0 | 5.0, 3.8 | 5.8, 7.5 |
+| 10 | 12.0, 4.1 | 15.0, 11.2 |
+| 100 | 9.3, 7.4 | 39.0, 49.0 |
+
+A third run of this design gave 1.6, 5.4 and 16.7, so the noise exceeds the difference without mappings.
