@@ -8,7 +8,7 @@ packages=(
   clang-19 lld-19 cmake ninja-build pkgconf protobuf-compiler fuse3
   libabsl-dev libasio-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libjemalloc-dev
   libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
-  nlohmann-json3-dev
+  nlohmann-json3-dev prometheus-cpp-dev
 )
 packaging_packages=(debhelper dpkg-dev)
 case "${1:-}" in
@@ -22,7 +22,7 @@ case "${1:-}" in
       binutils clang-format-19 clang-tidy-22 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
       attr bwa gcc git librapidcheck-dev rsync samtools snakemake shellcheck spin sqlite3 xz-utils
       btrfs-progs e2fsprogs xfsprogs
-      "${packaging_packages[@]}" groff-base
+      "${packaging_packages[@]}" groff-base curl prometheus
     )
     ;;
   *)
@@ -39,8 +39,14 @@ for package in "${packages[@]}"; do
 done
 ((${#missing_packages[@]} > 0)) || exit 0
 
-apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet --yes)
-((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+as_root=()
+((EUID == 0)) || as_root=(sudo)
+apt_get=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get --quiet --yes)
 echo "Installing ${missing_packages[*]}"
 "${apt_get[@]}" update
 "${apt_get[@]}" install --no-install-recommends "${missing_packages[@]}"
+
+# The tests start their own Prometheus. The service of the new package would listen on every interface.
+if [[ " ${missing_packages[*]} " == *" prometheus "* && -d /run/systemd/system ]]; then
+  "${as_root[@]}" systemctl disable --now prometheus
+fi

@@ -25,6 +25,8 @@ void add_key_command(CLI::App& app);
 void add_scrub_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
+void add_top_command(CLI::App& app);
+void add_host_list_command(CLI::App& host_command);
 void add_import_command(CLI::App& fs_command);
 
 }  // namespace tetherfs::cli

@@ -83,7 +83,7 @@ void add_drain_command(CLI::App& app) {
       add_command(app, "drain",
                   "Move leadership off server I, and wait until it can stop without a stall",
                   drain_server),
-      {"tetherfs drain --config admin.toml 2 && ssh fs2 systemctl restart tetherfs"});
+      {"tetherfs drain --config admin.toml 2 && ssh fs2 systemctl restart tetherfs-server@2"});
   set_examples(
       add_command(app, "undrain", "Let server I lead again after a drain or an unfinished removal",
                   undrain_server),

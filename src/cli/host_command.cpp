@@ -81,9 +81,12 @@ int declare_dead(const HostArguments& arguments) {
 
 void add_host_command(CLI::App& app) {
   const auto arguments = std::make_shared<HostArguments>();
-  CLI::App& command = *app.add_subcommand("host", "Manage what client hosts have left behind");
+  CLI::App& command =
+      *app.add_subcommand("host", "List client hosts, and manage what they have left behind");
   command.require_subcommand(1);
   set_examples(command, {"tetherfs host declare-dead --config admin.toml node17"});
+
+  add_host_list_command(command);
 
   CLI::App& declare = *command.add_subcommand(
       "declare-dead", "Let every host rename and link the files that a crashed host was writing");

@@ -27,6 +27,7 @@ void add_commands(CLI::App& app) {
   add_force_recovery_command(app);
   add_mount_command(app);
   add_status_command(app);
+  add_top_command(app);
   add_drain_command(app);
   add_add_server_command(app);
   add_remove_server_command(app);

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <memory>
 #include <thread>
+#include <tuple>
 #include <vector>
 
 #include <absl/strings/str_join.h>
@@ -23,6 +24,7 @@
 #include "cli/options.h"
 #include "cli/process_credentials.h"
 #include "client/config.h"
+#include "metrics/endpoint.h"
 #include "mount/fuse.h"
 #include "mount/mountpoint.h"
 #include "runtime/file_descriptor.h"
@@ -81,6 +83,14 @@ bool is_already_mounted(const std::filesystem::path& mountpoint,
                                existing->is_read_only ? "ro" : "rw", mountpoint.string()));
 }
 
+void validate_metrics_address(const std::string& address) {
+  try {
+    std::ignore = metrics::validate_listen_address(address);
+  } catch (const SetupError& error) {
+    throw SetupError(fmt::format("--metrics-address: {}", error.what()));
+  }
+}
+
 int report_unusable_cluster(const MountArguments& arguments, Error error) {
   const std::string config_path = arguments.config_path.string();
   if (error != Error::kUnavailable) {
@@ -106,6 +116,7 @@ int run_mount(const MountArguments& arguments) {
            is_already_mounted(mountpoint, {options.source, arguments.is_read_only});
   };
   if (is_done()) return kExitSuccess;
+  if (!options.metrics_address.empty()) validate_metrics_address(options.metrics_address);
   const auto root = read_root(arguments, subdirectory);
   if (!root) return report_unusable_cluster(arguments, root.error());
   // A caller that reads an inherited pipe to its end would otherwise wait for the daemon.
@@ -131,6 +142,10 @@ void add_mount_command(CLI::App& app) {
   command
       .add_option("--subdir", arguments->subdirectory, "Mount this directory instead of the root")
       ->type_name("PATH");
+  command
+      .add_option("--metrics-address", arguments->options.metrics_address,
+                  "Serve /metrics for Prometheus; :PORT listens on loopback")
+      ->type_name("HOST:PORT");
   command.add_flag("--foreground", arguments->is_foreground,
                    "Run until unmounted, and log to standard error instead of syslog");
   command.add_flag("--readdirplus", arguments->options.uses_readdirplus,

@@ -81,6 +81,10 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& option, HelperArguments& arguments) {
        arguments.mount.subdirectory = option.value;
      }},
+    {"metrics_address=HOST:PORT", "Serve /metrics for Prometheus. :PORT listens on loopback.",
+     [](const ParsedOption& option, HelperArguments& arguments) {
+       arguments.mount.options.metrics_address = option.value;
+     }},
     {"timeout_seconds=N", "How long to wait for the cluster before mounting. The default is 10.",
      apply_timeout},
     {"suid, nosuid, dev, nodev, exec, noexec, sync, async, atime, noatime",

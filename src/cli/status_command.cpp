@@ -12,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/membership.h"
 #include "cli/options.h"
+#include "cli/remedies.h"
 #include "client/config.h"
 #include "control/membership_change.h"
 
@@ -135,7 +136,8 @@ Json encode_group(const GroupHealth& group) {
   return json;
 }
 
-void print_json(const std::string& file_system_id, const ClusterHealth& health) {
+void print_json(const std::string& file_system_id, const ClusterHealth& health,
+                const std::vector<Remedy>& remedies) {
   Json json = {{"file_system_id", file_system_id},
                {"map_version", health.map->version()},
                {"feature_version", health.map->feature_version()},
@@ -143,6 +145,7 @@ void print_json(const std::string& file_system_id, const ClusterHealth& health) 
                {"lost_server_seconds", health.map->policy().lost_server_seconds()},
                {"state", get_cluster_state_name(health)},
                {"problems", describe_problems(health)},
+               {"remedies", Json::array()},
                {"servers", Json::array()},
                {"groups", Json::array()},
                {"moves", Json::array()}};
@@ -152,10 +155,15 @@ void print_json(const std::string& file_system_id, const ClusterHealth& health) 
     json["groups"].push_back(encode_group(group));
     if (group.placement.has_move()) json["moves"].push_back(encode_move(group));
   }
-  fmt::print("{}\n", json.dump(2));
+  for (const auto& [purpose, command] : remedies) {
+    json["remedies"].push_back({{"purpose", purpose}, {"command", command}});
+  }
+  // The path of the config file need not be UTF-8.
+  fmt::print("{}\n", json.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace));
 }
 
-void print_text(const std::string& file_system_id, const ClusterHealth& health) {
+void print_text(const std::string& file_system_id, const ClusterHealth& health,
+                const std::vector<Remedy>& remedies) {
   constexpr const char* kRowFormat =
       "{:>6}  {:<21}  {:<8}  {:<10}  {:<10}  {:>8}  {:>5}  {:>8}  {:>7}\n";
   fmt::print(
@@ -180,6 +188,8 @@ void print_text(const std::string& file_system_id, const ClusterHealth& health) 
   if (const std::vector<std::string> problems = describe_problems(health); !problems.empty()) {
     fmt::print("\nProblems:\n  {}\n", fmt::join(problems, "\n  "));
   }
+  if (!remedies.empty()) fmt::print("\nWhat to do:\n");
+  for (const auto& [purpose, command] : remedies) fmt::print("  {}:\n    {}\n", purpose, command);
 }
 
 std::string describe_progress(const ClusterHealth& health) {
@@ -204,7 +214,8 @@ int print_status(const StatusArguments& arguments) {
       arguments.should_wait ? wait_for_cluster(config, arguments.timeout_seconds, describe_progress)
                             : confirm_cluster_health(config);
   const std::string file_system_id = format_config_id(to_underlying(config.file_system));
-  (arguments.is_json ? print_json : print_text)(file_system_id, health);
+  (arguments.is_json ? print_json : print_text)(file_system_id, health,
+                                                list_remedies(health, arguments.config_path));
   return health.is_fully_replicated() && !lacks_disk_space(health) ? kExitSuccess : kExitFailure;
 }
 

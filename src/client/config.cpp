@@ -1,6 +1,10 @@
 #include "client/config.h"
 
+#include <sys/utsname.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <cerrno>
 #include <limits>
 #include <utility>
 
@@ -21,6 +25,16 @@ toml::array encode_servers(std::span<const SeedServer> servers) {
   return array;
 }
 
+proto::ClientDescription describe_process() {
+  utsname system{};
+  uname(&system);
+  proto::ClientDescription description;
+  description.set_host(system.nodename);
+  description.set_process_id(getpid());
+  description.set_program(program_invocation_short_name);
+  return description;
+}
+
 }  // namespace
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
@@ -32,7 +46,8 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
       .authority_directory = root.get_path("authority_directory", "authority"),
       .cache_bytes = kMebibyte * root.get_integer<std::size_t>("cache_mib", 0, kMaxCacheMebibytes,
                                                                kDefaultCacheBytes / kMebibyte),
-      .source_path = std::filesystem::absolute(path)};
+      .source_path = std::filesystem::absolute(path),
+      .description = describe_process()};
   for (const ConfigTable& server : root.get_tables("servers", {"id", "address"})) {
     const ServerId id{
         server.get_integer<std::uint32_t>("id", 1, std::numeric_limits<std::uint32_t>::max())};

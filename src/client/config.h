@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -27,6 +28,8 @@ struct ClientConfig {
   std::size_t cache_bytes = kDefaultCacheBytes;  // See ClientOptions.
   // The loaded file, if any. A client reads it again when no server that it knows answers.
   std::filesystem::path source_path;
+  // For `tetherfs top` and `tetherfs host list`. Loading describes the calling process.
+  std::optional<proto::ClientDescription> description{};
 };
 
 // These throw a SetupError that names the file and the cause. Loading resolves relative paths

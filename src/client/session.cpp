@@ -53,13 +53,16 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
     : loop_(loop),
       file_system_(config.file_system),
       client_id_(loop.generate_random()),
-      pool_(loop, network, {.file_system_id = to_underlying(config.file_system)},
+      pool_(loop, network,
+            {.file_system_id = to_underlying(config.file_system), .client = config.description},
             rpc::kClientPoolOptions),
       router_(loop, pool_, rpc::make_seed_map(config.servers),
               make_router_options(config, options)),
       leases_(loop, pool_, router_, client_id_,
               options.cache_bytes.value_or(options.pinned_server ? 0 : config.cache_bytes)),
-      chunks_(loop, network, {.file_system_id = to_underlying(config.file_system)}, router_),
+      chunks_(loop, network,
+              {.file_system_id = to_underlying(config.file_system), .client = config.description},
+              router_),
       decorated_chunks_(decorate_chunks ? decorate_chunks(chunks_) : nullptr) {}
 
 Call Session::start_call(Context context) const {

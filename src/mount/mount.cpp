@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <string>
+#include <tuple>
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
@@ -22,6 +23,7 @@
 #include "mount/device/read_ahead.h"
 #include "mount/inode_polling.h"
 #include "mount/kernel_types.h"
+#include "mount/metrics/mount_metrics.h"
 #include "mount/mountpoint.h"
 #include "mount/operations/operations.h"
 #include "mount/root_binding.h"
@@ -108,6 +110,12 @@ void set_termination_mask(int operation) {
   pthread_sigmask(operation, &signals, nullptr);
 }
 
+// Makes `tetherfs host list` show the mount before its first upcall. The client's polls of the
+// cluster map then keep a connection open.
+Task<void> connect_to_cluster(client::ExtendedClient& client) {
+  std::ignore = co_await client.get_space_usage({});
+}
+
 Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are_writes_stored) {
   const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kShutdownTimeout;
   const std::uint64_t lost_write_count = state.client.get_lost_write_count();
@@ -147,6 +155,7 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are
 // A subdirectory keeps the node id and generation that it has on every other mount.
 Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& options)
     : path_(path),
+      metrics_address_(options.metrics_address),
       root_object_(root.id),
       root_node_(root.id == kRootId ? NodeTable::make_root_node(root.file_system)
                                     : to_underlying(root.id)),
@@ -189,7 +198,11 @@ Mount::~Mount() {
   if (is_topmost) fuse_session_unmount(mount_session_.get());
 }
 
-bool Mount::serve(const client::ClientConfig& config) {
+bool Mount::serve(client::ClientConfig config) {
+  if (config.description) {
+    config.description->set_process_id(getpid());  // The process may have forked.
+    config.description->set_mountpoint(path_.string());
+  }
   const ConnectionReaper reaper(fuse_session_fd(session_.get()), path_);
   runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
@@ -202,6 +215,13 @@ bool Mount::serve(const client::ClientConfig& config) {
   state.nodes.set_root(root_object_, root_node_);
   if (has_direct_mmap_) state.page_cache.enable_direct_mmap();
   raise_read_ahead(path_);
+  std::optional<MountMetrics> metrics;
+  try {
+    if (!metrics_address_.empty()) metrics.emplace(state, metrics_address_);
+  } catch (const SetupError& error) {
+    // The address was free before the mount, whose callers must not fail now.
+    spdlog::error("serving no metrics: {}", error.what());
+  }
   bool are_writes_stored = false;
   runtime::TaskScope shutdown;
   const auto start_shutdown = [&] {
@@ -210,6 +230,7 @@ bool Mount::serve(const client::ClientConfig& config) {
   const DeviceReader reader(loop, state, start_shutdown);
   const runtime::TerminationWatcher termination(loop, start_shutdown);
   set_termination_mask(SIG_UNBLOCK);
+  state.polls.spawn(connect_to_cluster(*client));
   state.polls.spawn(poll_owners(state));
   state.polls.spawn(poll_directory_paths(state));
   state.polls.spawn(state.bind_sources.refresh_periodically());

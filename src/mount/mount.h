@@ -25,6 +25,7 @@ struct MountOptions {
   // entry, and keep it on if that is faster. None in journal/listings.md was.
   bool uses_readdirplus = false;
   std::string source = "tetherfs";  // The first column of the mount table.
+  std::string metrics_address;      // Empty serves no metrics.
   // Options that libfuse passes to the kernel, such as "ro" and "noexec".
   std::vector<std::string> kernel_options;
 };
@@ -45,7 +46,7 @@ class Mount {
   // Answers upcalls on the calling thread until the file system is unmounted, or until SIGINT,
   // SIGTERM or SIGHUP. Then waits up to 30 s for buffered writes to be stored, and releases all
   // locks. Returns false if writes were lost meanwhile, or not stored in time. Call once.
-  [[nodiscard]] bool serve(const client::ClientConfig& config);
+  [[nodiscard]] bool serve(client::ClientConfig config);
 
  private:
   using Session = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
@@ -54,6 +55,7 @@ class Mount {
   void connect_session();
 
   std::filesystem::path path_;
+  std::string metrics_address_;
   ObjectId root_object_;
   std::uint64_t root_node_;  // The kernel's node id.
   bool has_direct_mmap_ = false;

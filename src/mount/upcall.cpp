@@ -227,6 +227,11 @@ Reply Upcall::make_mutation_reply(const Result<Attributes>& attributes) const {
 
 void Upcall::send_reply(Reply reply) const {
   MountState& state = get_state();
+  if (state.upcall_recorder != nullptr) {
+    const Error* error = std::get_if<Error>(&reply);
+    state.upcall_recorder->record_reply(header_.opcode, error == nullptr ? 0 : to_errno(*error),
+                                        state.loop.get_monotonic_time() - header_.arrival_time);
+  }
   if (auto* entry = std::get_if<fuse_entry_param>(&reply)) {
     entry->ino = state.nodes.get_kernel_node(entry->ino);
   }

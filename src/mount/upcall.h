@@ -20,6 +20,7 @@
 #include "mount/link_count_guard.h"
 #include "mount/locks/kernel_locks.h"
 #include "mount/locks/wal_index_guard.h"
+#include "mount/metrics/upcall_recorder.h"
 #include "mount/node_table.h"
 #include "mount/permission_refresher.h"
 #include "mount/prefetch/operand_prefetcher.h"
@@ -40,6 +41,7 @@ namespace tetherfs::mount {
 struct UpcallHeader {
   std::uint32_t opcode = 0;
   fuse_ino_t node = 0;
+  runtime::MonotonicTime arrival_time{};  // Set only with an UpcallRecorder.
 };
 
 // What all upcalls of one mount share.
@@ -75,7 +77,8 @@ struct MountState {
   LinkCountGuard link_counts{loop, client, nodes, syscall_threads, permissions};
   ReplyWriter replies{};
   BusyPoller poller{loop};
-  UpcallHeader current_header{};  // Of the upcall that libfuse is dispatching.
+  UpcallRecorder* upcall_recorder = nullptr;  // Null unless metrics are served.
+  UpcallHeader current_header{};              // Of the upcall that libfuse is dispatching.
   // READ then fails with ENOTCONN, so that no page is mapped again after its last write-back.
   bool is_draining = false;
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.

@@ -35,6 +35,8 @@ Privilege get_required_privilege(const Request& request) {
     // For fsck. They ignore permissions, but show nothing that root could not list.
     case Request::kScan:
     case Request::kLookupChunks:
+    // It shows the activity of all users.
+    case Request::kGetActivity:
       return Privilege::kClient;
     case Request::kChangeMembership:
     case Request::kScrub:

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "protocol/activity.pb.h"
 
 namespace tetherfs::rpc {
 
@@ -20,6 +21,7 @@ struct Endpoint {
 struct Identity {
   std::uint64_t file_system_id = 0;  // A server with another id refuses the connection.
   std::optional<Endpoint> endpoint;  // Empty for a client.
+  std::optional<proto::ClientDescription> client{};
 };
 
 // What an accepting shard compares a handshake with, and answers.

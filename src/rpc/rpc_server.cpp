@@ -39,6 +39,14 @@ std::vector<ServerId> RpcServer::list_removed_peers() const {
   return peers;
 }
 
+std::vector<SharedClientDescription> RpcServer::list_clients() const {
+  std::vector<SharedClientDescription> clients;
+  for (const auto& [id, session] : sessions_) {
+    if (session->get_client()) clients.push_back(session->get_client());
+  }
+  return clients;
+}
+
 bool RpcServer::charge_time_slice(std::uint64_t session_id, runtime::Duration duration) {
   slice_time_ += duration;
   if (slice_time_ < options_.client_time_slice) return false;

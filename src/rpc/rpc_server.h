@@ -15,6 +15,7 @@
 #include "rpc/endpoint.h"
 #include "rpc/load_monitor.h"
 #include "rpc/notification.h"
+#include "rpc/request_recorder.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 #include "runtime/task_scope.h"
@@ -95,6 +96,10 @@ class RpcServer {
 
   // Returns the peer of each connection from a removed server.
   [[nodiscard]] std::vector<ServerId> list_removed_peers() const;
+  // Returns one element per connection of a client that has described itself.
+  [[nodiscard]] std::vector<SharedClientDescription> list_clients() const;
+  // Thread-safe.
+  [[nodiscard]] RequestRecorder& get_recorder() { return recorder_; }
   [[nodiscard]] std::size_t get_connection_count() const { return sessions_.size(); }
   [[nodiscard]] std::size_t get_active_request_count() const { return requests_.get_task_count(); }
 
@@ -118,6 +123,7 @@ class RpcServer {
   InboundHandler& handler_;
   RpcServerOptions options_;
   LoadMonitor load_monitor_{loop_, options_.batching_interval};
+  RequestRecorder recorder_;
   std::string last_logged_refusal_;
   std::uint64_t last_session_id_ = 0;
   // Sums over the sessions, which maintain them. Buffers drain without notice, so the last may be

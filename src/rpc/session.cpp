@@ -61,6 +61,16 @@ bool is_permitted_after_removal(const proto::Request& request) {
          (request.has_restore_chunk() && !request.restore_chunk().allows_partial_result());
 }
 
+// Bounds the memory of a connection, and the size of a GetActivityReply.
+SharedClientDescription truncate_description(const proto::ClientDescription& client) {
+  auto copy = std::make_shared<proto::ClientDescription>();
+  copy->set_host(client.host().substr(0, kMaxNameBytes));
+  copy->set_process_id(client.process_id());
+  copy->set_program(client.program().substr(0, kMaxNameBytes));
+  copy->set_mountpoint(client.mountpoint().substr(0, kKibibyte));
+  return copy;
+}
+
 }  // namespace
 
 Session::Session(RpcServer& server, std::uint64_t id,
@@ -187,6 +197,7 @@ void Session::answer_hello(const proto::Hello& hello) {
   if (hello.sender_server() != 0) {
     sender_ = Endpoint{ServerId{hello.sender_server()}, hello.sender_shard()};
   }
+  if (!sender_ && hello.has_client()) client_ = truncate_description(hello.client());
   accepts_notifications_ = !sender_ && hello.accepts_notifications();
 }
 
@@ -218,11 +229,12 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   const std::size_t charged_bytes =
       std::max(frame_bytes, is_bulk_request(request) ? kBulkQueryBytes : 0);
   if (!has_capacity_for(request, charged_bytes)) return send_error(call_id, Error::kOverloaded);
-  server_.requests_.spawn(run_request(shared_from_this(), std::move(request), charged_bytes));
+  server_.requests_.spawn(
+      run_request(shared_from_this(), std::move(request), charged_bytes, frame_bytes));
 }
 
 Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request request,
-                                std::size_t charged_bytes) {
+                                std::size_t charged_bytes, std::size_t frame_bytes) {
   RpcServer& server = session->server_;
   // The chunks that wait for the disk have a budget of their own.
   const std::size_t shard_bytes = request.has_store_chunk() ? 0 : charged_bytes;
@@ -241,6 +253,7 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
   const std::uint64_t bulk_object = bulk_bytes > 0 ? get_bulk_object(request) : 0;
   if (bulk_bytes > 0) ++session->bulk_query_counts_[bulk_object];
   session->active_bulk_bytes_ += bulk_bytes;
+  const RequestSummary summary = server.recorder_.summarize_request(request, frame_bytes);
   proto::Response response = co_await server.handler_.handle_request(request);
   const runtime::MonotonicTime now = server.loop_.get_monotonic_time();
   if (request.has_mutation() && response.error() == 0) {
@@ -258,9 +271,12 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
   session->active_call_ids_.erase(request.call_id());
   if (session->active_call_ids_.empty()) --server.busy_session_count_;
 
-  if (!session->connection_) co_return;
-  session->send_result(request.call_id(), response, now);
-  session->update_backpressure();
+  if (session->connection_) {
+    session->send_result(request.call_id(), response, now);
+    session->update_backpressure();
+  }
+  if (!session->sender_)
+    server.recorder_.record_response(session->client_, summary, response, now - start_time);
 }
 
 void Session::send_result(std::uint64_t call_id, proto::Response& response,
@@ -284,6 +300,7 @@ void Session::send_result(std::uint64_t call_id, proto::Response& response,
 }
 
 void Session::send_error(std::uint64_t call_id, Error error) {
+  if (!sender_) server_.recorder_.record_error(to_underlying(error));
   proto::Envelope envelope;
   envelope.mutable_response()->set_call_id(call_id);
   envelope.mutable_response()->set_error(to_underlying(error));

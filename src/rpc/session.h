@@ -29,6 +29,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] std::optional<ServerId> find_removed_peer() const;
   // May destroy this object.
   void close();
+  // Null unless the peer is a client that has described itself.
+  [[nodiscard]] const SharedClientDescription& get_client() const { return client_; }
 
  private:
   enum class State : std::uint8_t { kAwaitingHello, kRefused, kEstablished };
@@ -43,7 +45,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   void answer_hello(const proto::Hello& hello);
   void admit_request(proto::Request& request, std::size_t frame_bytes);
   static Task<void> run_request(std::shared_ptr<Session> session, proto::Request request,
-                                std::size_t charged_bytes);
+                                std::size_t charged_bytes, std::size_t frame_bytes);
   void send_result(std::uint64_t call_id, proto::Response& response, runtime::MonotonicTime now);
   void send_error(std::uint64_t call_id, Error error);
   void send_pong(std::uint64_t call_id = 0);
@@ -62,6 +64,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   runtime::Principal peer_;
   State state_ = State::kAwaitingHello;
   std::optional<Endpoint> sender_;  // Empty for a client.
+  SharedClientDescription client_;
   bool accepts_notifications_ = false;
   runtime::Timer handshake_timer_;
   runtime::Timer pause_timer_;  // Pending while receipt is paused.

@@ -78,12 +78,26 @@ void load_scrub_options(const ConfigTable& table, ServerOptions& options) {
 }  // namespace
 
 ServerConfig load_server_config(const std::filesystem::path& path) {
-  const ConfigTable table = ConfigTable::load(
-      path, {"file_system_id", "server_id", "listen_address", "data_directory", "key_file", "cores",
-             "cache_mebibytes", "wal_mebibytes", "followers", "scrub_period_seconds",
-             "scrub_mebibytes_per_second", "log_level", "feature_version", "offload_busy_percent",
-             "directory_spread_depth", "commit_protocol", "batching_microseconds",
-             "commit_interval_microseconds", "test_duplicate_delay_ms"});
+  const ConfigTable table = ConfigTable::load(path, {"file_system_id",
+                                                     "server_id",
+                                                     "listen_address",
+                                                     "data_directory",
+                                                     "key_file",
+                                                     "cores",
+                                                     "cache_mebibytes",
+                                                     "wal_mebibytes",
+                                                     "followers",
+                                                     "scrub_period_seconds",
+                                                     "scrub_mebibytes_per_second",
+                                                     "log_level",
+                                                     "feature_version",
+                                                     "offload_busy_percent",
+                                                     "directory_spread_depth",
+                                                     "commit_protocol",
+                                                     "batching_microseconds",
+                                                     "commit_interval_microseconds",
+                                                     "metrics_address",
+                                                     "test_duplicate_delay_ms"});
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
   ServerConfig config{
@@ -100,6 +114,8 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
   config.options.feature_version =
       table.get_integer<std::uint32_t>("feature_version", protocol::kMinFeatureVersion,
                                        protocol::kMaxFeatureVersion, protocol::kMaxFeatureVersion);
+  if (table.has_key("metrics_address"))
+    config.metrics_address = table.get_string("metrics_address");
   if (table.has_key("test_duplicate_delay_ms")) {
     config.options.duplicate_request_delay = std::chrono::milliseconds(
         table.get_integer<int>("test_duplicate_delay_ms", 0, kMaxDuplicateDelayMilliseconds));

@@ -22,6 +22,7 @@ struct ServerConfig {
   FileSystemId file_system{};
   ServerId server{};
   std::string listen_address;
+  std::string metrics_address;  // Empty serves no metrics.
   std::filesystem::path data_directory;
   std::filesystem::path key_file;
   std::uint32_t shard_count = 1;

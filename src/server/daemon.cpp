@@ -25,6 +25,7 @@
 #include "base/check.h"
 #include "base/config_file.h"
 #include "base/damage.h"
+#include "metrics/endpoint.h"
 #include "protocol/cluster_map.h"
 #include "runtime/descriptor_limit.h"
 #include "runtime/epoll_event_loop.h"
@@ -39,6 +40,7 @@
 #include "server/descriptor_budget.h"
 #include "server/disk_reserve.h"
 #include "server/disk_state_file.h"
+#include "server/metrics/server_metrics.h"
 #include "server/quarantine.h"
 #include "server/server.h"
 
@@ -265,6 +267,19 @@ class Threads {
   ExecutorPool chunk_readers_{"chunk-read", kChunkThreadCount};
 };
 
+// Returns null if `config` has no metrics_address.
+std::unique_ptr<metrics::Endpoint> start_metrics_endpoint(const ServerConfig& config,
+                                                          const Server& server) {
+  if (config.metrics_address.empty()) return nullptr;
+  try {
+    return std::make_unique<metrics::Endpoint>(
+        config.metrics_address,
+        std::bind_front(&ServerMetrics::collect_metrics, std::make_shared<ServerMetrics>(server)));
+  } catch (const SetupError& error) {
+    throw SetupError(fmt::format("{}: metrics_address: {}", config.path.string(), error.what()));
+  }
+}
+
 // `config.data_directory` is the path of `pinned_data`.
 void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinned_data) {
   const DescriptorBudget descriptors =
@@ -310,6 +325,7 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
   runtime.discard_storage = [&config] { request_quarantine(config.data_directory); };
   const Server server(std::move(runtime), config.server, directory.get_cluster_map(), options);
   const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };
+  const std::unique_ptr<metrics::Endpoint> endpoint = start_metrics_endpoint(config, server);
   directory.record_start(*disk);
   update_backup(config, directory.get_cluster_map());
   restart_on_damage(config);

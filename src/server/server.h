@@ -93,6 +93,9 @@ class Server {
   Server& operator=(const Server&) = delete;
   ~Server();
 
+  // Use each on its own event loop.
+  [[nodiscard]] const std::vector<std::unique_ptr<Shard>>& get_shards() const { return shards_; }
+
   // The inspection methods read every shard, so no event loop may run concurrently with them.
 
   // Returns the status of each replica, ordered by shard and then by group.

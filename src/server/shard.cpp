@@ -18,6 +18,7 @@
 #include "runtime/timer.h"
 #include "server/clock_correction.h"
 #include "server/damage_restart.h"
+#include "server/metrics/activity_report.h"
 #include "server/open_report_batch.h"
 #include "server/shard_recovery.h"
 
@@ -275,6 +276,8 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
       return handle_open_report_batch(loop_, *this, request);
     case proto::Request::kResolvePaths:
       return metadata_->resolve_paths(request);
+    case proto::Request::kGetActivity:
+      return report_activity(loop_, rpc_server_, list_recorders(), request.get_activity());
     case proto::Request::kGetSpace:
       return space_tracker_.handle_request(request.get_space());
     case proto::Request::kExchangeState:
@@ -370,6 +373,12 @@ void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {
     router_.set_cluster_map(std::move(cluster_map));
   }
   replica_manager_.follow_cluster_map();
+}
+
+std::vector<rpc::RequestRecorder*> Shard::list_recorders() {
+  std::vector recorders{&rpc_server_.get_recorder()};
+  if (transfer_loop_) recorders.push_back(&transfer_loop_->get_recorder());
+  return recorders;
 }
 
 proto::ShardStatus Shard::get_status() const {

@@ -75,6 +75,11 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
 
   [[nodiscard]] rpc::ShardRelay& get_relay() { return relay_; }
   [[nodiscard]] rpc::RpcServer& get_rpc_server() { return rpc_server_; }
+  // The next two are thread-safe.
+  [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
+  [[nodiscard]] std::vector<rpc::RequestRecorder*> list_recorders();
+
+  [[nodiscard]] const proto::ClusterMap& get_cluster_map() const { return cluster_map_; }
   [[nodiscard]] proto::ShardStatus get_status() const;
   [[nodiscard]] storage::GroupStore& get_store(GroupId group);
 

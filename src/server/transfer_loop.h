@@ -28,6 +28,8 @@ class TransferLoop final : private rpc::InboundHandler {
   Task<Result<proto::Response>> call_replica(ServerId server,
                                              std::shared_ptr<proto::Request> request);
   void set_cluster_map(rpc::SharedClusterMap cluster_map);
+  // Thread-safe.
+  [[nodiscard]] rpc::RequestRecorder& get_recorder() { return rpc_server_.get_recorder(); }
 
  private:
   Task<proto::Response> handle_request(proto::Request& request) override;

@@ -12,7 +12,9 @@ set_property(SOURCE build_paths.cpp PROPERTY COMPILE_DEFINITIONS
 # Tests on real processes. Each test has its own directory and ports, so they can run in parallel.
 file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
 list(REMOVE_ITEM sources ${support_sources})
-add_executable(cluster_test ${sources})
+add_executable(cluster_test ${sources} ${PROJECT_SOURCE_DIR}/src/cli/loopback_ports.cpp)
+set_property(SOURCE metrics_test.cpp PROPERTY COMPILE_DEFINITIONS
+             MONITORING_DIRECTORY="${PROJECT_SOURCE_DIR}/packaging/monitoring")
 target_link_libraries(cluster_test PRIVATE tetherfs_bench tetherfs_server tetherfs_cluster_support
                       tetherfs_conflict_workload GTest::gmock GTest::gtest_main)
 add_dependencies(cluster_test tetherfs)

@@ -20,6 +20,7 @@ check_debian_package() {
   [[ $(dpkg-deb --field packages/tetherfs*.deb Depends) == *fuse3*libc6*librocksdb* ]]
   [[ $(readlink root/sbin/mount.tetherfs) == /usr/bin/tetherfs ]]
   grep -q '^ExecStart=/usr/bin/tetherfs server' root/lib/systemd/system/tetherfs-server@.service
+  promtool check config root/usr/share/tetherfs/monitoring/prometheus.yml
   grep -q '^u tetherfs' root/usr/lib/sysusers.d/tetherfs.conf
 }
 

@@ -61,6 +61,8 @@ void DeviceReader::read_upcalls() {
       state_.replies.record_backlog();
     }
     state_.current_header = {header.opcode, header.nodeid};
+    if (state_.upcall_recorder != nullptr)
+      state_.current_header.arrival_time = state_.loop.get_monotonic_time();
     fuse_session_process_buf(&state_.session, &buffer_);
   }
 }

@@ -53,7 +53,7 @@ TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
                   "admit_chunk", "write_chunk", "read_chunk", "get_cluster_map", "get_shard_status",
                   "update_lease", "report_open_batch", "poll_writer_callbacks", "flush_writers"));
   EXPECT_THAT(list_requests(kClient, kSquashedClient),
-              UnorderedElementsAre("scan", "lookup_chunks", "list_writers"));
+              UnorderedElementsAre("scan", "lookup_chunks", "list_writers", "get_activity"));
   EXPECT_THAT(list_requests(kAdmin, kClient),
               UnorderedElementsAre("add_trust_policy", "change_membership", "force_recovery",
                                    "scrub", "declare_host_dead"));
