@@ -22,6 +22,8 @@ struct CreateOptions {
   std::string content;  // Stored atomically with a new file. At most 32 KiB.
   // If false and the name exists, the existing object is returned unchanged.
   bool exclusive = true;
+  // Set this if a File will write the new file at once. It spares its first write a commit.
+  bool prepares_writes = false;
 };
 
 struct CreateResult {

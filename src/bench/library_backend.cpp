@@ -134,8 +134,8 @@ class LibraryBackend final : public Backend, private Library {
 
   Task<Answer<std::unique_ptr<SequentialWriter>>> open_writer(const Location& location) override {
     const ObjectId directory = co_await resolve_directory(*location.directory);
-    const auto file =
-        co_await client_->create_file(context_, directory, location.name, {.mode = kFileMode});
+    const auto file = co_await client_->create_file(context_, directory, location.name,
+                                                    {.mode = kFileMode, .prepares_writes = true});
     if (!file) co_return get_failure(file);
     co_return std::make_unique<LibraryFile>(*client_, context_, file->attributes);
   }

@@ -47,7 +47,8 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
       .cache_bytes = kMebibyte * root.get_integer<std::size_t>("cache_mib", 0, kMaxCacheMebibytes,
                                                                kDefaultCacheBytes / kMebibyte),
       .source_path = std::filesystem::absolute(path),
-      .description = describe_process()};
+      .description = describe_process(),
+      .host = read_host_identity()};
   for (const ConfigTable& server : root.get_tables("servers", {"id", "address"})) {
     const ServerId id{
         server.get_integer<std::uint32_t>("id", 1, std::numeric_limits<std::uint32_t>::max())};

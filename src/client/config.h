@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/limits.h"
+#include "client/host_identity.h"
 #include "rpc/router.h"
 #include "runtime/tls_context.h"
 #include "tetherfs/types.h"
@@ -30,6 +31,7 @@ struct ClientConfig {
   std::filesystem::path source_path;
   // For `tetherfs top` and `tetherfs host list`. Loading describes the calling process.
   std::optional<proto::ClientDescription> description{};
+  HostIdentity host{};  // Not in the file: loading it reads that of this machine.
 };
 
 // These throw a SetupError that names the file and the cause. Loading resolves relative paths

@@ -5,12 +5,12 @@
 #include <utility>
 #include <vector>
 
+#include "client/extended_file.h"
 #include "client/locks/lock_fence.h"
 #include "tetherfs/client.h"
 
 namespace tetherfs::client {
 
-class FileTable;
 class MetadataCache;
 
 // An entry that a mutation removes, replaces or moves.
@@ -32,10 +32,6 @@ struct ChunkFingerprint {
   std::uint64_t hash = 0;
 };
 
-// What another client must not have done to a file for buffered writes to be stored. Each includes
-// the one before it.
-enum class WriteCondition : std::uint8_t { kNone, kNotTruncated, kUnchangedContent };
-
 // Adds the operations that only the mount needs. They are not part of the public API.
 class ExtendedClient : public Client {
  public:
@@ -43,18 +39,20 @@ class ExtendedClient : public Client {
   [[nodiscard]] virtual MetadataCache& get_cache() = 0;
   // For how long a removed object that nobody retains is kept.
   [[nodiscard]] virtual runtime::Duration get_orphan_grace_period() const = 0;
-  [[nodiscard]] virtual FileTable& get_file_table() = 0;
   // While this is true, the times in the attributes of `object` are estimates.
   [[nodiscard]] virtual bool has_buffered_writes(ObjectId object) const = 0;
-  // For accepted bytes that the caller has dropped. Flushing and publishing `file`, which must have
-  // a File, then fail with `error`, which must not be Error::kUnavailable.
-  virtual void record_lost_write(ObjectId file, Error error) = 0;
+  // Returns how often the Files of `file` were failed by a loss or a revocation, while any is open.
+  [[nodiscard]] virtual std::uint64_t get_loss_count(ObjectId file) const = 0;
   // Returns how often accepted writes to any file were lost.
   [[nodiscard]] virtual std::uint64_t get_lost_write_count() const = 0;
 
-  // For a writer that may be run again before its writes through `file`, which is from open_file,
-  // are stored. They count as lost unless `condition` holds then.
-  virtual void abandon_writes(File& file, WriteCondition condition) = 0;
+  // Await this in a writable open, with attributes that were read during it. Returns the attributes
+  // after each other client has stored its earlier writes, or has been revoked.
+  virtual Task<Result<Attributes>> wait_for_writers(Context context, Attributes file) = 0;
+  // Client::open_file for the mount. Sends no request.
+  [[nodiscard]] virtual std::unique_ptr<ExtendedFile> open_descriptor(
+      const Attributes& file, DescriptorOptions options) = 0;
+
   // Returns when no server accepts a delayed request of an already cancelled mutation any longer.
   virtual Task<void> wait_for_cancelled_mutations() = 0;
 

@@ -5,7 +5,7 @@
 #include "client/data/buffered_file.h"
 #include "client/data/content_reader.h"
 #include "client/data/file_table.h"
-#include "client/data/write_barrier.h"
+#include "client/data/publication.h"
 #include "client/locks/lock_manager.h"
 #include "client/open_reporter.h"
 #include "client/operations/handle_batches.h"
@@ -61,25 +61,19 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<CreateResult>> create_file(Context context, ObjectId directory, std::string name,
                                          CreateOptions options) override {
-    const Call call = start_call(context);
-    co_await files_.drain_inputs(call.deadline);
-    const std::uint64_t sequence = files_.get_sequence();
-    auto result = co_await client::create_file(session_, call, directory, std::move(name),
-                                               std::move(options));
-    if (result) files_.merge_attributes(result->attributes, sequence);
-    co_return result;
+    return files_.create_file(start_call(context), directory, std::move(name), std::move(options));
   }
   Task<Result<Attributes>> create_directory(Context context, ObjectId directory, std::string name,
                                             DirectoryOptions options) override {
     const Call call = start_call(context);
-    co_await files_.drain_inputs(call.deadline);
+    co_await files_.get_inputs().drain_inputs(call.deadline);
     co_return co_await client::create_directory(session_, call, directory, std::move(name),
                                                 options);
   }
   Task<Result<Attributes>> create_symlink(Context context, ObjectId directory, std::string name,
                                           std::string target) override {
     const Call call = start_call(context);
-    co_await files_.drain_inputs(call.deadline);
+    co_await files_.get_inputs().drain_inputs(call.deadline);
     co_return co_await client::create_symlink(session_, call, directory, std::move(name),
                                               std::move(target));
   }
@@ -87,14 +81,14 @@ class ClusterClient final : public ExtendedClient {
                                                std::string name,
                                                SpecialFileOptions options) override {
     const Call call = start_call(context);
-    co_await files_.drain_inputs(call.deadline);
+    co_await files_.get_inputs().drain_inputs(call.deadline);
     co_return co_await client::create_special_file(session_, call, directory, std::move(name),
                                                    options);
   }
   Task<Result<Attributes>> create_link(Context context, ObjectId object, ObjectId directory,
                                        std::string name) override {
-    return merge_attributes(flush_and_link(session_, files_, start_call(context), object,
-                                           {directory, std::move(name)}));
+    return merge_attributes(publish_by_link(session_, files_, start_call(context), object,
+                                            {directory, std::move(name)}));
   }
   Task<Result<void>> unlink(Context context, ObjectId directory, std::string name) override {
     return client::remove_entry(session_, start_call(context), {directory, std::move(name)},
@@ -116,8 +110,8 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<void>> rename_entry(Context context, EntryOperand source, EntryOperand target,
                                   RenameMode mode) override {
-    return flush_and_rename(session_, files_, start_call(context), {std::move(source)},
-                            {std::move(target)}, mode);
+    return publish_by_rename(session_, files_, start_call(context), std::move(source),
+                             std::move(target), mode);
   }
   Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) override {
     const Call call = start_call(context);
@@ -146,7 +140,7 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<FileContent>> read_file(Context context, ObjectId directory,
                                       std::string name) override {
     const Call call = start_call(context);
-    if (!files_.get_unflushed_files().empty()) {
+    if (files_.has_running_writer()) {
       const auto entry = co_await client::lookup_entry(session_, call, directory, name);
       if (!entry) co_return entry.error();
       const auto drained = co_await files_.drain(call, entry->id);
@@ -256,28 +250,32 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<void>> drain_writes(Context context, std::optional<ObjectId> file) override {
     const Call call = start_call(context);
-    if (file) co_return co_await files_.drain(call, *file);
+    if (file) co_return co_await files_.drain(call, *file, FileWriter::Release::kAfterWrites);
     co_return co_await files_.drain_all(call);
   }
 
   [[nodiscard]] MetadataCache& get_cache() override { return session_.get_cache(); }
+  Task<Result<Attributes>> wait_for_writers(Context context, Attributes file) override {
+    return files_.wait_for_writers(start_call(context), file);
+  }
+  [[nodiscard]] std::unique_ptr<ExtendedFile> open_descriptor(const Attributes& file,
+                                                              DescriptorOptions options) override {
+    return client::open_descriptor(session_, files_, content_, file, std::move(options));
+  }
   [[nodiscard]] bool has_buffered_writes(ObjectId object) const override {
     const auto state = files_.find(object);
-    return state && !state->buffer.is_empty();
+    return state && !state->writer.get_buffer().is_empty();
   }
-  void record_lost_write(ObjectId file, Error error) override {
-    files_.record_failure(file, error);
+  [[nodiscard]] std::uint64_t get_loss_count(ObjectId file) const override {
+    const auto state = files_.find(file);
+    return state ? state->writer.get_errors().get_count() : 0;
   }
   [[nodiscard]] std::uint64_t get_lost_write_count() const override {
-    return files_.get_failure_count();
-  }
-  void abandon_writes(File& file, WriteCondition condition) override {
-    client::abandon_writes(file, condition);
+    return files_.get_lost_writes().get_loss_count();
   }
   Task<void> wait_for_cancelled_mutations() override {
     return session_.wait_for_cancelled_mutations();
   }
-  [[nodiscard]] FileTable& get_file_table() override { return files_; }
   [[nodiscard]] LockFence& get_lock_fence() override { return session_.get_lock_fence(); }
   Task<void> close_cache() override { return session_.close_cache(); }
   [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }

@@ -40,6 +40,14 @@ rpc::RouterOptions make_router_options(const ClientConfig& config, const ClientO
   return router_options;
 }
 
+proto::WriterHost encode_host(const HostIdentity& host) {
+  proto::WriterHost message;
+  message.set_name(host.name);
+  message.set_id(host.id);
+  message.set_boot_id(host.boot_id);
+  return message;
+}
+
 bool uses_lock_lease(const proto::Mutation& mutation) {
   return mutation.has_set_file_lock() || mutation.write().lease() != 0 ||
          mutation.write().attribute_changes().lease() != 0 ||
@@ -53,6 +61,7 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
     : loop_(loop),
       file_system_(config.file_system),
       client_id_(loop.generate_random()),
+      host_(encode_host(config.host)),
       pool_(loop, network,
             {.file_system_id = to_underlying(config.file_system), .client = config.description},
             rpc::kClientPoolOptions),
@@ -151,40 +160,30 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   MutationWindow::Slot slot(mutation_windows_.try_emplace(partition, loop_).first->second,
                             call.deadline);
   if (slot.is_waiting() && !co_await slot.wait_for_admission()) co_return Error::kUnavailable;
-  RetainedRequestId local_id;
-  RetainedRequestId& retained = call.retained_id != nullptr ? *call.retained_id : local_id;
-  if (!retained.reservation) {
-    retained.session_index =
-        uses_lock_lease(mutation) ? 0 : sequencer_.choose_session_index(partition);
-  }
-  const bool is_repeated = retained.reservation.has_value();
-  const std::uint64_t session_index = retained.session_index;
-  while (!retained.reservation && sequencer_.is_window_full(partition, session_index)) {
+  const std::uint64_t session_index =
+      uses_lock_lease(mutation) ? 0 : sequencer_.choose_session_index(partition);
+  while (sequencer_.is_window_full(partition, session_index)) {
     if (!co_await window_opened_.wait(call.deadline)) co_return Error::kUnavailable;
   }
-  const absl::Cleanup wake_waiters = [this, partition, session_index, &local_id] {
-    local_id.reservation.reset();
+  // Runs after the destruction of the reservation.
+  const absl::Cleanup wake_waiters = [this, partition, session_index] {
     if (window_opened_.has_waiters() && !sequencer_.is_window_full(partition, session_index)) {
       window_opened_.notify_all();
     }
   };
-  if (!retained.reservation) {
-    const auto& reservation = retained.reservation.emplace(sequencer_, partition, session_index);
-    retained.id.set_client(client_id_ + session_index);
-    retained.id.set_sequence(reservation.get_sequence());
-    retained.id.set_first_send_time(protocol::encode_time(estimate_server_time()));
-    retained.id.set_watermark(reservation.get_watermark());
-  }
-  *mutation.mutable_id() = retained.id;
+  const RequestSequencer::Reservation reservation(sequencer_, partition, session_index);
+  proto::RequestId& id = *mutation.mutable_id();
+  id.set_client(client_id_ + session_index);
+  id.set_sequence(reservation.get_sequence());
+  id.set_first_send_time(protocol::encode_time(estimate_server_time()));
+  id.set_watermark(reservation.get_watermark());
   protocol::encode(call.credentials, *mutation.mutable_credentials());
   proto::Request request;
   request.set_group(to_underlying(partition));
-  request.set_may_be_applied(is_repeated);
   *request.mutable_mutation() = std::move(mutation);
   auto response = co_await (fence_.has_dependency(call.sequence)
                                 ? send_fenced_mutation(call, std::move(request))
                                 : leases_.send_mutation(std::move(request), call.deadline));
-  retained.reservation.reset();
   if (!response) co_return response.error();
   co_return std::move(*response->mutable_mutation());
 }

@@ -28,20 +28,11 @@
 
 namespace tetherfs::client {
 
-// Keeps the request id of a cancelled mutation for the next one, which must be for the same
-// partition. The partition executes at most one of the two, and answers with the reply of that one.
-struct RetainedRequestId {
-  std::optional<RequestSequencer::Reservation> reservation;  // Empty once `id` is answered.
-  std::uint64_t session_index = 0;
-  proto::RequestId id;
-};
-
 // A Context whose timeout has started. All requests of one operation share it.
 struct Call {
   Credentials credentials;
   runtime::MonotonicTime deadline = runtime::kNoDeadline;
-  RetainedRequestId* retained_id = nullptr;  // Only for one mutation at a time.
-  std::uint64_t sequence = 0;                // See LockFence. With 0, the call depends on no lock.
+  std::uint64_t sequence = 0;  // See LockFence. With 0, the call depends on no lock.
 };
 
 // Returns a ChunkClient that a session uses instead of its own, which is the argument.
@@ -59,6 +50,7 @@ class Session {
   [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] FileSystemId get_file_system() const { return file_system_; }
   [[nodiscard]] std::uint64_t get_client_id() const { return client_id_; }
+  [[nodiscard]] const proto::WriterHost& get_host() const { return host_; }
 
   // Returns the memory in the pages that all DirectoryReaders have fetched and not yet returned.
   [[nodiscard]] std::size_t& get_listing_byte_count() { return listing_byte_count_; }
@@ -132,6 +124,7 @@ class Session {
   runtime::EventLoop& loop_;
   const FileSystemId file_system_;
   const std::uint64_t client_id_;
+  const proto::WriterHost host_;
   rpc::ConnectionPool pool_;
   rpc::Router router_;
   LeaseClient leases_;

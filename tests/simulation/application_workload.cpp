@@ -21,6 +21,8 @@ using verify::format_id;
 
 constexpr std::uint32_t kCounterBytes = 20;
 constexpr Duration kProbeInterval = 100ms;
+// The 10 s of the servers, less the interval between two polls.
+constexpr Duration kMinRevocationSilence = 6s;
 
 }  // namespace
 
@@ -45,6 +47,7 @@ bool ApplicationWorkload::is_permitted_expiry(Error error, const ContactProbe& p
       probe.get_max_gap() >= configuration_.get_lock_lease()) {
     return true;
   }
+  if (error == Error::kWriterRevoked) return probe.get_max_gap() >= kMinRevocationSilence;
   if (error == Error::kStale) return probe.get_max_gap() >= configuration_.get_orphan_grace();
   return error == Error::kOutcomeUnknown &&
          probe.get_age() + max_clock_offset_ - min_clock_offset_ >=

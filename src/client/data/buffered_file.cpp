@@ -3,32 +3,54 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "client/data/file_reader.h"
+#include "client/operations/queries.h"
 
 namespace tetherfs::client {
 namespace {
 
-class BufferedFile final : public File {
+using Release = FileWriter::Release;
+
+// Outlasts a failover.
+constexpr std::chrono::seconds kUnwrittenCloseTimeout{2};
+
+// Unchanged bytes at the end must not extend the file.
+void trim_unchanged_suffix(std::string& baseline, std::string& data) {
+  const std::size_t length =
+      data.rend() - std::mismatch(data.rbegin(), data.rend(), baseline.rbegin()).first;
+  data.resize(length);
+  baseline.resize(length);
+}
+
+class BufferedFile final : public ExtendedFile {
  public:
+  // `is_writable` is set only for a descriptor of the mount, which has waited for other writers.
   BufferedFile(Session& session, FileTable& files, ContentReader& content, const Attributes& file,
-               std::optional<ExternalCache> cache)
+               std::optional<ExternalCaches::Entry> cache, bool is_writable)
       : session_(session),
         files_(files),
         content_(content),
         id_(file.id),
-        state_(files.open(file)) {
-    writer_->abandons_overdue_writes = cache && cache->write_back;
-    if (cache) cache_registration_ = files_.add_external_cache(*state_, std::move(*cache));
-    // A failure that nobody has seen is reported even to a File that is opened later.
-    const auto& failure = state_->failure;
-    if (failure && failure->is_reported) ignored_failure_ = failure->sequence;
+        state_(files.open(file)),
+        is_writable_descriptor_(is_writable),
+        has_private_cache_(cache && cache->cache.is_writable && !cache->is_page_cache),
+        follows_other_writers_(std::exchange(state_->is_new, false) || is_writable),
+        is_writer_(is_writable || has_private_cache_) {
+    if (is_writable_descriptor_) ++state_->writable_descriptor_count;
+    if (!cache) return;
+    cache_position_ = external_caches_.add_cache(std::move(*cache));
+    writer_.handle_cache_change();
   }
   BufferedFile(const BufferedFile&) = delete;
   BufferedFile& operator=(const BufferedFile&) = delete;
   ~BufferedFile() override {
-    if (cache_registration_) files_.remove_external_cache(*state_, *cache_registration_);
+    if (cache_position_) external_caches_.remove_cache(*cache_position_);
+    if (is_writable_descriptor_) --state_->writable_descriptor_count;
+    if (is_writer_ && state_->writable_descriptor_count == 0) writer_.request_release();
+    if (is_writer_) writer_.handle_cache_change();
     session_.get_cache().get_release_policy().record_use(id_);
   }
 
@@ -36,48 +58,60 @@ class BufferedFile final : public File {
                                  std::uint32_t length) override {
     offset = std::min(offset, kMaxFileBytes);
     const Call call = start_call(context);
-    co_return co_await files_.get_lock_leases().run_fenced(id_, call.deadline,
-                                                           read_range(call, offset, length));
+    if (has_private_cache_ && !is_revoked()) {
+      auto status = co_await follow_other_writers(call);
+      if (status) status = co_await writer_.prepare_fill(call.deadline);
+      if (!status) co_return status.error();
+    }
+    auto data = co_await files_.get_lock_leases().run_fenced(id_, call.deadline,
+                                                             read_range(call, offset, length));
+    // A writer would take a rerun's bytes for its own.
+    if (is_writer_ && is_revoked()) co_return Error::kWriterRevoked;
+    co_return data;
   }
 
   Task<Result<void>> write(Context context, std::uint64_t offset, std::string data) override {
-    return buffer(std::move(context), offset, std::move(data), /*baseline=*/{},
-                  /*max_truncation_time=*/std::nullopt);
+    return buffer(std::move(context), offset, std::move(data), /*baseline=*/{});
+  }
+
+  Task<Result<void>> write_synchronously(Context context, std::uint64_t offset,
+                                         std::string data) override {
+    const auto status = co_await buffer(context, offset, std::move(data), /*baseline=*/{},
+                                        /*is_synchronous=*/true);
+    if (!status) co_return status;
+    co_return co_await commit_writes(std::move(context));
   }
 
   Task<Result<void>> write_changes(Context context, std::uint64_t offset, std::string baseline,
                                    std::string data) override {
-    return write_page_changes(std::move(context), offset, std::move(baseline), std::move(data),
-                              /*read_change_time=*/std::nullopt);
-  }
-
-  Task<Result<void>> write_page_changes(Context context, std::uint64_t offset, std::string baseline,
-                                        std::string data,
-                                        std::optional<Timestamp> read_change_time) {
     if (baseline.size() != data.size()) co_return Error::kInvalidArgument;
-    // Unchanged bytes at the end must not extend the file.
-    const std::size_t length =
-        data.rend() - std::mismatch(data.rbegin(), data.rend(), baseline.rbegin()).first;
-    data.resize(length);
-    baseline.resize(length);
-    if (length > 0) files_.record_write_back(*state_);
-    std::optional<Timestamp> max_truncation_time;
-    if (read_change_time && state_->buffer.get_reporter().is_enabled())
-      max_truncation_time = state_->outage_tracker.get_max_truncation_time(*read_change_time);
-    co_return co_await buffer(std::move(context), offset, std::move(data), std::move(baseline),
-                              max_truncation_time);
+    trim_unchanged_suffix(baseline, data);
+    co_return co_await buffer(std::move(context), offset, std::move(data), std::move(baseline));
   }
 
   Task<Result<void>> append(Context context, std::string data) override {
     const Call call = start_call(context);
-    if (const auto flushed = co_await flush(call); !flushed) co_return flushed;
+    if (const auto status = co_await prepare_mutation(call); !status) co_return status;
+    if (const auto status = get_status(); !status) co_return status;
     WriteTarget target = get_write_target();
     target.appends = true;
-    co_return co_await mutate(call, client::write(session_, call, target, 0, std::move(data)));
+    const std::uint64_t length = data.size();
+    const auto file = co_await files_.mutate(
+        call, id_, client::write(session_, call, target, 0, std::move(data)));
+    if (!file) co_return file.error();
+    files_.get_lost_writes().record_append(id_, file->size - length, length);
+    co_return {};
   }
 
   Task<Result<void>> flush(Context context) override {
-    co_return co_await flush(start_call(context));
+    const Call call = start_call(context);
+    const auto drained = co_await writer_.drain(call.deadline, Release::kAlways);
+    if (const auto status = get_status(); !status) {
+      files_.get_lost_writes().acknowledge_loss(id_);
+      co_return status;
+    }
+    if (!drained) co_return drained;
+    co_return co_await files_.get_lost_writes().take_error(call, id_);
   }
 
   Task<Result<void>> punch_hole(Context context, std::uint64_t offset,
@@ -95,16 +129,53 @@ class BufferedFile final : public File {
   Task<Result<std::optional<std::uint64_t>>> seek(Context context, std::uint64_t offset,
                                                   SeekTarget target) override {
     const Call call = start_call(context);
-    if (const auto drained = co_await files_.drain(call, id_); !drained) co_return drained.error();
+    if (const auto drained = co_await writer_.drain(call.deadline); !drained)
+      co_return drained.error();
     co_return co_await content_.seek(call, id_, offset, target);
   }
 
-  void abandon_writes(WriteCondition condition) {
-    state_->buffer.abandon_writes(*writer_, condition, state_->committed.attributes);
+  Task<Result<void>> prepare_page_fill(Context context) override {
+    if (is_writer_ && is_revoked()) co_return Error::kWriterRevoked;
+    const auto status = co_await writer_.prepare_fill(start_call(context).deadline);
+    // A reader is not affected by the revocation of another descriptor.
+    if (status.has_error(Error::kWriterRevoked) && !is_writer_) co_return {};
+    co_return status;
+  }
+
+  Task<void> write_back(Context context, std::uint64_t offset, std::string baseline,
+                        std::string data) override {
+    const Call call = start_call(context);
+    trim_unchanged_suffix(baseline, data);
+    const bool is_requested = external_caches_.is_storing();
+    std::ignore = co_await writer_.write_back(call, descriptor_, offset, data, baseline);
+    if (!is_requested && !data.empty())
+      std::ignore = co_await writer_.drain_with_later_writes(call.deadline);
+  }
+
+  Task<Result<void>> commit_writes(Context context) override {
+    const bool may_have_bytes = has_written_ || external_caches_.needs_registration();
+    if (!may_have_bytes) context.timeout = kUnwrittenCloseTimeout;
+    const auto drained =
+        co_await writer_.drain(start_call(context).deadline, Release::kAfterWrites);
+    const auto status = get_status();
+    co_return status&& may_have_bytes ? drained : status;
+  }
+
+  Task<Result<void>> prepare_truncation(Context context) override {
+    const Call call = start_call(context);
+    co_return co_await prepare_mutation(call);
   }
 
  private:
   Call start_call(Context& context) const { return session_.start_call(std::move(context)); }
+
+  [[nodiscard]] Result<void> get_status() const {
+    return writer_.get_errors().get_status(descriptor_.error_count_at_open);
+  }
+
+  [[nodiscard]] bool is_revoked() const {
+    return writer_.get_errors().is_revoked(descriptor_.error_count_at_open);
+  }
 
   [[nodiscard]] WriteTarget get_write_target() const {
     return {.file = id_, .lease = files_.get_lock_leases().get_write_lease(id_)};
@@ -112,59 +183,82 @@ class BufferedFile final : public File {
 
   Task<Result<std::string>> read_range(const Call& call, std::uint64_t offset,
                                        std::uint32_t length) {
-    const WriteBuffer& buffer = state_->buffer;
+    const WriteBuffer& buffer = writer_.get_buffer();
+    const CachedFile& cache = state_->cache;
     const std::uint64_t buffered_end_offset =
         std::clamp(buffer.get_end_offset(), offset, offset + length);
-    if (!buffer.is_empty() && buffer.has_only_writes_of(*writer_)) {
-      const std::uint64_t cache_epoch = state_->cache_epoch;
+    if (!buffer.is_empty() && buffer.has_only_writes_of(descriptor_.id)) {
+      const std::uint64_t extent_epoch = cache.get_extent_epoch();
       const std::vector<WriteBuffer::Piece> pieces = buffer.copy_range(offset, length);
-      auto data = co_await reader_.read(call, offset, length, cache_epoch);
+      auto data = co_await reader_.read(call, offset, length, extent_epoch);
       if (!data || (pieces.empty() && offset + data->size() >= buffered_end_offset)) co_return data;
       // After a commit or a truncation, `data` may be newer than `pieces`.
-      if (state_->cache_epoch == cache_epoch) {
+      if (cache.get_extent_epoch() == extent_epoch) {
         data->resize(std::max(data->size(), buffered_end_offset - offset));
         for (const auto& piece : pieces)
           data->replace(piece.offset - offset, piece.data.size(), piece.data);
-        files_.record_buffered_read(id_);
+        files_.get_inputs().record_read(id_);
         co_return data;
       }
     } else if (!buffer.has_overlap(offset, length)) {
-      auto data = co_await reader_.read(call, offset, length, state_->cache_epoch);
+      auto data = co_await reader_.read(call, offset, length, cache.get_extent_epoch());
       if (!data || offset + data->size() >= buffered_end_offset) co_return data;
     }
-    if (const auto drained = co_await files_.drain(call, id_); !drained) co_return drained.error();
-    co_return co_await reader_.read(call, offset, length, state_->cache_epoch);
+    if (const auto drained = co_await writer_.drain(call.deadline); !drained)
+      co_return drained.error();
+    co_return co_await reader_.read(call, offset, length, cache.get_extent_epoch());
   }
 
-  Result<void> report_failure() {
-    auto& failure = state_->failure;
-    if (!failure || failure->sequence == ignored_failure_) return {};
-    failure->is_reported = true;
-    return failure->error;
+  // Client::open_file sends no request, so the barrier of the open precedes the first change.
+  Task<Result<void>> follow_other_writers(const Call& call) {
+    if (follows_other_writers_) co_return {};
+    if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
+      co_return loaded;
+    if (session_.is_feature_active(protocol::Feature::kRegisteredWriters)) {
+      const std::uint64_t start_sequence = files_.get_sequence();
+      auto file = co_await get_attributes(session_, call, id_, Via::kDescriptor);
+      if (!file) co_return file.error();
+      files_.merge_attributes(*file, start_sequence);
+      if (file = co_await files_.wait_for_writers(call, *file); !file) co_return file.error();
+    }
+    follows_other_writers_ = is_writer_ = true;
+    co_return {};
   }
 
   Task<Result<void>> buffer(Context context, std::uint64_t offset, std::string data,
-                            std::string baseline, std::optional<Timestamp> max_truncation_time) {
+                            std::string baseline, bool is_synchronous = false) {
     if (!is_valid_range(offset, data.size())) co_return Error::kFileTooLarge;
-    if (const auto status = report_failure(); !status) co_return status;
+    if (data.empty()) co_return get_status();
     const Call call = start_call(context);
-    auto status =
-        co_await files_.write(call, state_, writer_, offset, data, baseline, max_truncation_time);
-    // The commit may clear these bits, and a stat after the write must show that.
-    if (status && (state_->committed.attributes.mode & (S_ISUID | S_ISGID)) != 0) {
-      status = co_await files_.drain(call, id_);
+    is_writer_ = has_written_ = true;
+    Descriptor descriptor = descriptor_;
+    descriptor.is_synchronous = is_synchronous;
+    Result<void> status;
+    if (has_private_cache_ && (!baseline.empty() || external_caches_.is_storing())) {
+      status = co_await writer_.write_back(call, descriptor_, offset, data, baseline);
+    } else {
+      if (!follows_other_writers_) status = co_await follow_other_writers(call);
+      if (status) status = co_await writer_.write(call, descriptor, offset, data, baseline);
     }
-    if (const auto reported = report_failure(); !reported) co_return reported;
+    // The commit may clear these bits, and a stat after the write must show that.
+    if (status && (state_->cache.get_attributes().mode & (S_ISUID | S_ISGID)) != 0) {
+      status = co_await writer_.drain(call.deadline);
+      if (const auto committed = get_status(); !committed) co_return committed;
+    }
     co_return status;
   }
 
-  Task<Result<void>> flush(const Call& call) {
-    const auto drained = co_await files_.drain(call, id_);
-    const auto status = report_failure();
-    co_return status ? drained : status;
+  // An unbuffered mutation names no registration, so only the client can refuse a revoked File.
+  Task<Result<void>> prepare_mutation(const Call& call) {
+    auto status = co_await follow_other_writers(call);
+    if (status) status = co_await writer_.drain(call.deadline);
+    if (status) status = co_await writer_.wait_until_confirmed(call.deadline);
+    if (is_revoked()) co_return Error::kWriterRevoked;
+    co_return status;
   }
 
-  Task<Result<void>> mutate(const Call& call, Task<Result<Attributes>> mutation) {
+  Task<Result<void>> mutate(const Call& call, Task<Result<FileChange>> mutation) {
+    if (const auto status = co_await prepare_mutation(call); !status) co_return status;
     const auto attributes = co_await files_.mutate(call, id_, std::move(mutation));
     if (!attributes) co_return attributes.error();
     co_return {};
@@ -175,10 +269,16 @@ class BufferedFile final : public File {
   ContentReader& content_;
   const ObjectId id_;
   const std::shared_ptr<FileState> state_;
-  const std::shared_ptr<Writer> writer_ = std::make_shared<Writer>();
-  std::optional<FileTable::CacheRegistration> cache_registration_;
-  std::uint64_t ignored_failure_ = 0;  // A WriteFailure::sequence.
-  FileReader reader_{content_, id_, state_->read_change_time};
+  FileWriter& writer_ = state_->writer;
+  ExternalCaches& external_caches_ = state_->cache.get_external_caches();
+  const Descriptor descriptor_ = files_.make_descriptor(*state_);
+  const bool is_writable_descriptor_;
+  const bool has_private_cache_;  // A writable one, which is filled by `read`.
+  bool follows_other_writers_;
+  bool is_writer_;
+  bool has_written_ = false;
+  std::optional<ExternalCaches::Position> cache_position_;
+  FileReader reader_{content_, id_};
 };
 
 }  // namespace
@@ -186,18 +286,20 @@ class BufferedFile final : public File {
 std::unique_ptr<File> open_buffered_file(Session& session, FileTable& files, ContentReader& content,
                                          const Attributes& file,
                                          std::optional<ExternalCache> cache) {
-  return std::make_unique<BufferedFile>(session, files, content, file, std::move(cache));
+  std::optional<ExternalCaches::Entry> entry;
+  if (cache) entry = {.cache = std::move(*cache)};
+  return std::make_unique<BufferedFile>(session, files, content, file, std::move(entry),
+                                        /*is_writable=*/false);
 }
 
-Task<Result<void>> write_page_changes(File& file, Context context, std::uint64_t offset,
-                                      std::string baseline, std::string data,
-                                      std::optional<Timestamp> read_change_time) {
-  return dynamic_cast<BufferedFile&>(file).write_page_changes(
-      std::move(context), offset, std::move(baseline), std::move(data), read_change_time);
-}
-
-void abandon_writes(File& file, WriteCondition condition) {
-  dynamic_cast<BufferedFile&>(file).abandon_writes(condition);
+std::unique_ptr<ExtendedFile> open_descriptor(Session& session, FileTable& files,
+                                              ContentReader& content, const Attributes& file,
+                                              DescriptorOptions options) {
+  ExternalCaches::Entry entry{.cache = std::move(options.cache),
+                              .is_page_cache = true,
+                              .on_change = std::move(options.on_change)};
+  return std::make_unique<BufferedFile>(session, files, content, file, std::move(entry),
+                                        options.is_writable);
 }
 
 }  // namespace tetherfs::client

@@ -15,21 +15,24 @@ constexpr std::size_t kMaxUnmergedRuns = 32;
 // After this many conflicts, the runs become extents however many there are.
 constexpr int kMaxMergeAttempts = 100;
 
-Task<Result<Attributes>> commit_block(Session& session, const Call& call, WriteTarget target,
+Task<Result<FileChange>> commit_block(Session& session, const Call& call, WriteTarget target,
                                       WriteBlock& block) {
   co_return co_await commit_blocks(session, call, target, std::array{&block});
 }
 
-Task<Result<Attributes>> commit_runs(Session& session, const Call& call, WriteTarget target,
+Task<Result<FileChange>> commit_runs(Session& session, const Call& call, WriteTarget target,
                                      const WriteBlock& block, std::string_view baseline) {
   DirtyRanges runs;
+  std::optional<FileChange> earlier_blocks;
   std::string_view data = block.data.get_view();
   for (const WriteBlock::Range& range : block.ranges) {
     for (const auto& run : find_changes(baseline, data.substr(0, range.length), range.length)) {
       if (runs.get_free_bytes() == 0) {
         WriteBlock full_block = runs.take_block();
-        const auto file = co_await commit_block(session, call, target, full_block);
-        if (!file) co_return file;
+        auto change = co_await commit_block(session, call, target, full_block);
+        if (!change) co_return change;
+        change->prepend(earlier_blocks);
+        earlier_blocks = *change;
       }
       runs.write(range.offset + run.offset, data.substr(run.offset, run.length));
     }
@@ -37,7 +40,9 @@ Task<Result<Attributes>> commit_runs(Session& session, const Call& call, WriteTa
     baseline.remove_prefix(range.length);
   }
   WriteBlock last_block = runs.take_block();
-  co_return co_await commit_block(session, call, target, last_block);
+  auto change = co_await commit_block(session, call, target, last_block);
+  if (change) change->prepend(earlier_blocks);
+  co_return change;
 }
 
 // Returns the concatenated bytes of `ranges`, with the attributes of the earliest read.
@@ -82,7 +87,7 @@ std::vector<WriteBlock::Range> find_changes(std::string_view baseline, std::stri
   return runs;
 }
 
-Task<Result<Attributes>> commit_changes(Session& session, ContentReader& content, const Call& call,
+Task<Result<FileChange>> commit_changes(Session& session, ContentReader& content, const Call& call,
                                         WriteTarget target, const WriteBlock& block,
                                         std::string_view baseline) {
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded) {

@@ -18,7 +18,7 @@ namespace tetherfs::client {
 // Stores the changes of `block`. An array of small integers has a run in every element, so many
 // runs are merged into the file's current bytes, and those are stored if the file is still
 // unchanged.
-Task<Result<Attributes>> commit_changes(Session& session, ContentReader& content, const Call& call,
+Task<Result<FileChange>> commit_changes(Session& session, ContentReader& content, const Call& call,
                                         WriteTarget target, const WriteBlock& block,
                                         std::string_view baseline);
 

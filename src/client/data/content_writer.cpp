@@ -34,7 +34,7 @@ proto::Mutation make_write(const WriteTarget& target) {
   if (target.max_truncation_time) {
     request.set_max_truncation_time(protocol::encode_time(*target.max_truncation_time));
   }
-  if (target.buffer_report != nullptr) *request.mutable_buffer_report() = *target.buffer_report;
+  if (target.writer != nullptr) *request.mutable_writer() = *target.writer;
   return mutation;
 }
 
@@ -105,7 +105,7 @@ Task<Result<void>> upload_block(Session& session, ObjectId file, WriteBlock& blo
   co_return Error::kUnavailable;
 }
 
-Task<Result<Attributes>> commit_blocks(Session& session, const Call& call, WriteTarget target,
+Task<Result<FileChange>> commit_blocks(Session& session, const Call& call, WriteTarget target,
                                        std::span<WriteBlock* const> blocks) {
   while (true) {
     std::vector<Task<Result<void>>> uploads;
@@ -117,20 +117,14 @@ Task<Result<Attributes>> commit_blocks(Session& session, const Call& call, Write
 
     proto::Mutation mutation = make_write(target);
     for (const WriteBlock* block : blocks) add_block(mutation, *block);
-    const auto reply =
-        co_await session.send_mutation(call, get_partition(target.file), std::move(mutation));
-    if (reply) {
-      if (target.follows_metadata_change != nullptr)
-        *target.follows_metadata_change = reply->follows_metadata_change();
-      co_return protocol::decode(reply->attributes());
-    }
-    if (reply.error() != Error::kChunkExpired) co_return reply.error();
+    const auto change = co_await mutate_file(session, call, target.file, std::move(mutation));
+    if (!change.has_error(Error::kChunkExpired)) co_return change;
     hit_probe<"client.collected_chunk_uploaded_again">();
     for (WriteBlock* block : blocks) block->chunk.reset();
   }
 }
 
-Task<Result<Attributes>> write(Session& session, const Call& call, WriteTarget target,
+Task<Result<FileChange>> write(Session& session, const Call& call, WriteTarget target,
                                std::uint64_t offset, std::string data) {
   if (data.size() > kMaxAtomicWriteBytes || !is_valid_range(offset, data.size())) {
     co_return Error::kFileTooLarge;
@@ -146,29 +140,31 @@ Task<Result<Attributes>> write(Session& session, const Call& call, WriteTarget t
   co_return co_await commit_blocks(session, call, target, pointers);
 }
 
-Task<Result<Attributes>> punch_hole(Session& session, const Call& call, WriteTarget target,
+Task<Result<FileChange>> punch_hole(Session& session, const Call& call, WriteTarget target,
                                     std::uint64_t offset, std::uint64_t length) {
   offset = std::min(offset, kMaxFileBytes);
   const std::uint64_t end_offset = offset + std::min(length, kMaxFileBytes - offset);
-  for (bool is_first_step = true;; is_first_step = false) {
+  for (std::optional<FileChange> earlier_steps;;) {
     const WriteBlock::Range step =
         co_await select_hole_step(session, call, target.file, offset, end_offset);
     proto::Mutation mutation = make_write(target);
     mutation.mutable_write()->set_keeps_size(true);
     add_extent(mutation, step);
-    auto attributes = co_await mutate_object(session, call, target.file, std::move(mutation));
-    if (attributes.has_error(Error::kUnavailable) && !is_first_step)
-      co_return Error::kOutcomeUnknown;
+    auto change = co_await mutate_file(session, call, target.file, std::move(mutation));
+    if (change.has_error(Error::kUnavailable) && earlier_steps) co_return Error::kOutcomeUnknown;
+    if (!change) co_return change;
+    change->prepend(earlier_steps);
     offset = step.offset + step.length;
-    if (!attributes || offset >= std::min(end_offset, attributes->size)) co_return attributes;
+    if (offset >= std::min(end_offset, change->attributes.size)) co_return change;
+    earlier_steps = *change;
   }
 }
 
-Task<Result<Attributes>> extend(Session& session, const Call& call, WriteTarget target,
+Task<Result<FileChange>> extend(Session& session, const Call& call, WriteTarget target,
                                 std::uint64_t size) {
   proto::Mutation mutation = make_write(target);
   add_extent(mutation, {size, 0});
-  return mutate_object(session, call, target.file, std::move(mutation));
+  return mutate_file(session, call, target.file, std::move(mutation));
 }
 
 }  // namespace tetherfs::client

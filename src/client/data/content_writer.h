@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "base/shared_bytes.h"
+#include "client/data/file_change.h"
 #include "client/session.h"
 
 namespace tetherfs::client {
@@ -16,14 +17,14 @@ namespace tetherfs::client {
 struct WriteTarget {
   ObjectId file{};
   Via via = Via::kDescriptor;
-  std::uint64_t lease = 0;  // See WriteRequest.
+  // The rest is as in WriteRequest.
+  std::uint64_t lease = 0;
   bool appends = false;
-  std::optional<Timestamp> expected_change_time;                   // See WriteRequest.
-  const proto::SetAttributesRequest* attribute_changes = nullptr;  // See WriteRequest.
-  std::optional<Timestamp> max_truncation_time{};                  // See WriteRequest.
-  const proto::BufferReport* buffer_report = nullptr;              // See WriteRequest.
-  std::optional<std::uint64_t> expected_size{};                    // See WriteRequest.
-  bool* follows_metadata_change = nullptr;  // Output of commit_blocks. See MutationReply.
+  std::optional<Timestamp> expected_change_time{};
+  std::optional<std::uint64_t> expected_size{};
+  const proto::SetAttributesRequest* attribute_changes = nullptr;
+  const proto::WriterUpdate* writer = nullptr;
+  std::optional<Timestamp> max_truncation_time{};  // Only before Feature::kRegisteredWriters.
 };
 
 // Ranges of one file whose bytes are stored together: inline, or as one chunk.
@@ -46,15 +47,15 @@ Task<Result<void>> upload_block(Session& session, ObjectId file, WriteBlock& blo
 
 // Uploads `blocks` and stores them in one atomic mutation, whose limits they must respect. If a
 // chunk is collected before that commits, the mutation has no effect and everything is repeated.
-Task<Result<Attributes>> commit_blocks(Session& session, const Call& call, WriteTarget target,
+Task<Result<FileChange>> commit_blocks(Session& session, const Call& call, WriteTarget target,
                                        std::span<WriteBlock* const> blocks);
 
 // Implement the methods of Client and File that have the same names, without regard to buffers.
-Task<Result<Attributes>> write(Session& session, const Call& call, WriteTarget target,
+Task<Result<FileChange>> write(Session& session, const Call& call, WriteTarget target,
                                std::uint64_t offset, std::string data);
-Task<Result<Attributes>> punch_hole(Session& session, const Call& call, WriteTarget target,
+Task<Result<FileChange>> punch_hole(Session& session, const Call& call, WriteTarget target,
                                     std::uint64_t offset, std::uint64_t length);
-Task<Result<Attributes>> extend(Session& session, const Call& call, WriteTarget target,
+Task<Result<FileChange>> extend(Session& session, const Call& call, WriteTarget target,
                                 std::uint64_t size);
 
 // Returns whether a file may contain the range.

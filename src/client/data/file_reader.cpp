@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/limits.h"
-#include "protocol/conversions.h"
 
 namespace tetherfs::client {
 namespace {
@@ -30,7 +29,6 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
     auto reply =
         co_await content_.read_page(call, file_, offset, length + kWindowsPerPage * window_bytes);
     if (!reply) co_return reply.error();
-    read_change_time_ = protocol::decode_time(reply->attributes().change_time());
     page = page_ = std::make_shared<CachedPage>(
         CachedPage{.reply = std::move(*reply), .begin_offset = offset, .cache_epoch = cache_epoch});
   }

@@ -13,9 +13,7 @@ namespace tetherfs::client {
 // its own range.
 class FileReader {
  public:
-  // Sets `read_change_time` to the change time in each reply.
-  FileReader(ContentReader& content, ObjectId file, Timestamp& read_change_time)
-      : content_(content), file_(file), read_change_time_(read_change_time) {}
+  FileReader(ContentReader& content, ObjectId file) : content_(content), file_(file) {}
 
   // Extents that were read under another `cache_epoch` are not used.
   Task<Result<std::string>> read(const Call& call, std::uint64_t offset, std::uint32_t length,
@@ -34,7 +32,6 @@ class FileReader {
 
   ContentReader& content_;
   const ObjectId file_;
-  Timestamp& read_change_time_;
   std::shared_ptr<CachedPage> page_;
   std::uint64_t next_offset_ = 0;
   std::uint64_t sequential_bytes_ = 0;

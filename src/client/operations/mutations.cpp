@@ -34,10 +34,19 @@ Task<Result<void>> mutate_directory(Session& session, const Call& call, ObjectId
 }
 
 template <typename Request>
-void set_write_barrier_time(const Session& session, Timestamp time, Request& request) {
-  if (session.is_feature_active(protocol::Feature::kBufferReports)) {
-    request.set_write_barrier_time(protocol::encode_time(time));
+void set_publisher(const Session& session, Request& request) {
+  if (session.is_feature_active(protocol::Feature::kRegisteredWriters)) {
+    *request.mutable_host() = session.get_host();
+  } else if (session.is_feature_active(protocol::Feature::kBufferReports)) {
+    request.set_write_barrier_time(protocol::encode_time(Timestamp::max()));
   }
+}
+
+Task<Result<FileChange>> mutate_metadata(Session& session, const Call& call, ObjectId object,
+                                         proto::Mutation mutation) {
+  const auto attributes = co_await mutate_object(session, call, object, std::move(mutation));
+  if (!attributes) co_return attributes.error();
+  co_return FileChange{*attributes, attributes->content_version};
 }
 
 }  // namespace
@@ -49,12 +58,21 @@ Task<Result<Attributes>> mutate_object(Session& session, const Call& call, Objec
   co_return protocol::decode(reply->attributes());
 }
 
+Task<Result<FileChange>> mutate_file(Session& session, const Call& call, ObjectId file,
+                                     proto::Mutation mutation) {
+  const auto reply = co_await session.send_mutation(call, get_partition(file), std::move(mutation));
+  if (!reply) co_return reply.error();
+  co_return FileChange::decode(*reply);
+}
+
 Task<Result<CreateResult>> create_file(Session& session, Call call, ObjectId directory,
-                                       std::string name, CreateOptions options) {
+                                       std::string name, CreateOptions options,
+                                       const proto::WriterUpdate* writer) {
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
   if (options.content.size() > kMaxInlineBytes) co_return Error::kFileTooLarge;
   proto::Mutation mutation = make_create(directory, std::move(name), ObjectType::kFile,
                                          options.mode, std::move(options.content));
+  if (writer != nullptr) *mutation.mutable_create()->mutable_writer() = *writer;
   if (options.exclusive) {
     const auto attributes = co_await mutate_object(session, call, directory, std::move(mutation));
     if (!attributes) co_return attributes.error();
@@ -111,8 +129,7 @@ Task<Result<Attributes>> create_special_file(Session& session, Call call, Object
 }
 
 Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
-                                     ObjectId directory, std::string name,
-                                     Timestamp write_barrier_time) {
+                                     ObjectId directory, std::string name) {
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
   proto::Mutation mutation;
   proto::LinkRequest& request = *mutation.mutable_link();
@@ -121,7 +138,7 @@ Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId objec
   request.set_object(to_underlying(object));
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
-  set_write_barrier_time(session, write_barrier_time, request);
+  set_publisher(session, request);
   co_return co_await mutate_object(session, call, directory, std::move(mutation));
 }
 
@@ -137,8 +154,8 @@ Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry,
   co_return co_await mutate_directory(session, call, entry.directory, std::move(mutation));
 }
 
-Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, RenamedEntry target,
-                          RenameMode mode, Timestamp write_barrier_time) {
+Task<Result<void>> rename(Session& session, Call call, EntryOperand source, EntryOperand target,
+                          RenameMode mode) {
   if (std::max(source.name.size(), target.name.size()) > kMaxNameBytes) {
     co_return Error::kNameTooLong;
   }
@@ -149,25 +166,20 @@ Task<Result<void>> rename(Session& session, Call call, RenamedEntry source, Rena
   request.set_target_directory(to_underlying(target.directory));
   request.set_target_name(std::move(target.name));
   request.set_mode(to_underlying(mode));
-  if (source.expected_object) request.set_expected_source(to_underlying(*source.expected_object));
-  if (target.expected_object) request.set_expected_target(to_underlying(*target.expected_object));
-  if (source.expected_change_time) {
-    request.set_source_change_time(protocol::encode_time(*source.expected_change_time));
-  }
   request.set_required_target(to_underlying(target.required_object.value_or(ObjectId{})));
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
-  set_write_barrier_time(session, write_barrier_time, request);
+  set_publisher(session, request);
   co_return co_await mutate_directory(session, call, source.directory, std::move(mutation));
 }
 
-Task<Result<Attributes>> clear_privilege_bits(Session& session, Call call, ObjectId object) {
+Task<Result<FileChange>> clear_privilege_bits(Session& session, Call call, ObjectId object) {
   proto::Mutation mutation;
   proto::SetAttributesRequest& request = *mutation.mutable_set_attributes();
   request.set_object(to_underlying(object));
   request.set_via_descriptor(true);
   request.set_clears_privilege_bits(true);
-  co_return co_await mutate_object(session, call, object, std::move(mutation));
+  co_return co_await mutate_metadata(session, call, object, std::move(mutation));
 }
 
 proto::SetAttributesRequest make_attribute_request(ObjectId object, const AttributeChanges& changes,
@@ -179,12 +191,15 @@ proto::SetAttributesRequest make_attribute_request(ObjectId object, const Attrib
   return request;
 }
 
-Task<Result<Attributes>> set_attributes(Session& session, Call call, ObjectId object,
-                                        AttributeChanges changes, Via via, std::uint64_t lease) {
+Task<Result<FileChange>> set_attributes(Session& session, Call call, ObjectId object,
+                                        AttributeChanges changes, Via via, std::uint64_t lease,
+                                        const proto::WriterUpdate* writer) {
   proto::Mutation mutation;
   *mutation.mutable_set_attributes() = make_attribute_request(object, changes, via);
-  if (changes.size) mutation.mutable_set_attributes()->set_lease(lease);
-  co_return co_await mutate_object(session, call, object, std::move(mutation));
+  if (!changes.size) co_return co_await mutate_metadata(session, call, object, std::move(mutation));
+  mutation.mutable_set_attributes()->set_lease(lease);
+  if (writer != nullptr) *mutation.mutable_set_attributes()->mutable_writer() = *writer;
+  co_return co_await mutate_file(session, call, object, std::move(mutation));
 }
 
 }  // namespace tetherfs::client

@@ -6,7 +6,6 @@
 #include <string>
 
 #include "mount/data/inode_sizes.h"
-#include "mount/data/writer_set.h"
 #include "mount/fuse.h"
 #include "tetherfs/client.h"
 
@@ -40,7 +39,7 @@ class OpenFile {
   }
 
   [[nodiscard]] ObjectId get_id() const { return id_; }
-  [[nodiscard]] File& get_file() const { return *file_; }
+  [[nodiscard]] client::ExtendedFile& get_file() const { return *file_; }
   [[nodiscard]] std::uint32_t get_mode_at_open() const { return mode_at_open_; }
   [[nodiscard]] runtime::MonotonicTime get_open_time() const { return open_time_; }
   // Read-ahead and write-back name no user, and no upcall has the supplementary groups.
@@ -58,9 +57,6 @@ class OpenFile {
   // Runs for the close(2) of every duplicate of the descriptor.
   Task<Result<void>> close(Context context, pid_t thread);
   Task<Result<void>> sync_file(Context context);
-  // Call if the FLUSH of a killed `thread` is cancelled. Does nothing unless its process has
-  // written.
-  void abandon_writes(pid_t thread);
 
  private:
   Task<Result<std::string>> fill_pages(pid_t thread, std::uint64_t offset, std::uint32_t length);
@@ -73,11 +69,8 @@ class OpenFile {
                                   std::string data);
   Task<Result<void>> store(Context context, std::uint64_t offset, std::string data,
                            fuse_file_info request);
-  void start_watch();
-  Task<void> watch_buffered_writes();
   void confirm_version();
 
-  runtime::EventLoop& loop_;
   client::ExtendedClient& client_;
   PageCache& page_cache_;
   InodeControl& inode_control_;
@@ -92,16 +85,11 @@ class OpenFile {
   const bool uses_direct_io_;
   bool keeps_pages_ = false;
   bool has_written_ = false;
-  // Concurrent write-backs share a commit.
-  FifoMutex commit_mutex_;
-  std::uint64_t write_back_count_ = 0;
-  std::uint64_t committed_write_back_count_ = 0;
+  std::uint64_t write_back_count_ = 0;   // Of those in progress.
   std::uint64_t single_page_count_ = 0;  // Of consecutive write-backs, each alone and of one page.
   // The file at the open, until an upcall proves that the kernel has dropped older pages.
   std::optional<Attributes> unconfirmed_version_;
-  WriterSet writers_;
-  std::unique_ptr<File> file_;
-  runtime::TaskScope watch_;
+  std::unique_ptr<client::ExtendedFile> file_;
 };
 
 }  // namespace tetherfs::mount

@@ -6,25 +6,13 @@
 
 namespace tetherfs::mount {
 
-void PageBaselines::record_read(std::uint64_t offset, std::size_t length, std::string_view data,
-                                Timestamp change_time) {
+void PageBaselines::record_read(std::uint64_t offset, std::size_t length, std::string_view data) {
   for (std::size_t position = 0; position < length; position += page_bytes_) {
     Page& page = pages_[(offset + position) / page_bytes_];
     page.bytes = data.substr(std::min(position, data.size()), page_bytes_);
     page.bytes.resize(page_bytes_);
     page.generation = generation_;
-    page.change_time = change_time;
   }
-}
-
-std::optional<Timestamp> PageBaselines::get_read_change_time(std::uint64_t offset,
-                                                             std::size_t length) const {
-  std::optional<Timestamp> change_time;
-  for (std::uint64_t index = offset / page_bytes_; index * page_bytes_ < offset + length; ++index) {
-    if (const auto page = pages_.find(index); page != pages_.end())
-      change_time = std::min(change_time.value_or(Timestamp::max()), page->second.change_time);
-  }
-  return change_time;
 }
 
 std::string PageBaselines::exchange(std::uint64_t offset, std::string_view data) {

@@ -2,13 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
 
 #include <absl/container/flat_hash_map.h>
-
-#include "tetherfs/types.h"
 
 namespace tetherfs::mount {
 
@@ -24,12 +21,7 @@ class PageBaselines {
   }
 
   // The kernel fills the pages of `length` bytes from `offset` with `data`, followed by zeros.
-  // The file has had `change_time` before that.
-  void record_read(std::uint64_t offset, std::size_t length, std::string_view data,
-                   Timestamp change_time = {});
-  // Returns the earliest such `change_time` in a range, or nothing if no page has a baseline.
-  [[nodiscard]] std::optional<Timestamp> get_read_change_time(std::uint64_t offset,
-                                                              std::size_t length) const;
+  void record_read(std::uint64_t offset, std::size_t length, std::string_view data);
   // Makes `data` the baseline from `offset` on, and returns the previous one. For a page without a
   // baseline, every byte of the result differs from `data`.
   std::string exchange(std::uint64_t offset, std::string_view data);
@@ -42,7 +34,6 @@ class PageBaselines {
   struct Page {
     std::string bytes;
     std::uint64_t generation = 0;  // At its latest read.
-    Timestamp change_time;
   };
 
   std::size_t page_bytes_;

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/limits.h"
-#include "client/data/file_table.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -81,16 +80,9 @@ void PageCache::start_read(fuse_ino_t node) { open_nodes_.at(node)->may_have_pag
 void PageCache::finish_read(fuse_ino_t node, std::uint64_t offset, std::size_t length,
                             std::string_view data) {
   OpenNode& open_node = *open_nodes_.at(node);
-  const auto state = client_.get_file_table().find(get_file(node));  // Its descriptor has a File.
-  client_.get_file_table().record_cache_fill(*state);
   if (open_node.writer_count == 0) return;
-  const Timestamp change_time =
-      std::max(state->committed.attributes.change_time, state->read_change_time);
-  const auto is_polled = [this](fuse_ino_t file_node) { return may_be_modified(file_node); };
-  if (!is_polled(node) && std::ranges::none_of(list_open_nodes(state->id), is_polled))
-    state->outage_tracker.restart_tracking(change_time, loop_.get_monotonic_time());
   baseline_bytes_ -= open_node.baselines.get_byte_count();
-  open_node.baselines.record_read(offset, length, data, change_time);
+  open_node.baselines.record_read(offset, length, data);
   baseline_bytes_ += open_node.baselines.get_byte_count();
   limit_baseline_memory();
 }

@@ -11,7 +11,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "mount/data/fifo_mutex.h"
-#include "mount/data/mapping_poller.h"
 #include "mount/data/page_baselines.h"
 #include "mount/data/page_versions.h"
 #include "mount/data/worker_pool.h"
@@ -27,12 +26,7 @@ class PageCache {
  public:
   PageCache(runtime::EventLoop& loop, client::ExtendedClient& client, fuse_session& session,
             const NodeTable& nodes, WorkerPool& workers)
-      : loop_(loop),
-        client_(client),
-        session_(session),
-        nodes_(nodes),
-        workers_(workers),
-        versions_(client) {}
+      : loop_(loop), session_(session), nodes_(nodes), workers_(workers), versions_(client) {}
 
   // With direct mmap, the kernel permits MAP_SHARED on a descriptor with direct I/O.
   void enable_direct_mmap() { has_direct_mmap_ = true; }
@@ -73,15 +67,9 @@ class PageCache {
   }
   // Call when the kernel writes pages back. Returns the bytes that `data` replaced in them.
   std::string exchange_baseline(fuse_ino_t node, std::uint64_t offset, std::string_view data);
-  // See PageBaselines::get_read_change_time.
-  [[nodiscard]] std::optional<Timestamp> get_read_change_time(fuse_ino_t node, std::uint64_t offset,
-                                                              std::size_t length) const {
-    return open_nodes_.at(node)->baselines.get_read_change_time(offset, length);
-  }
   // Call for a write(2) through the page cache.
   void record_cached_write(fuse_ino_t node, std::uint64_t offset, std::string_view data);
 
-  [[nodiscard]] MappingPoller& get_poller() { return poller_; }
   [[nodiscard]] bool may_have_modified_pages() const { return baseline_bytes_ > 0; }
   // Each is false for a node without a descriptor.
   [[nodiscard]] bool may_have_pages(fuse_ino_t node) const;
@@ -123,7 +111,6 @@ class PageCache {
   void limit_baseline_memory();
 
   runtime::EventLoop& loop_;
-  client::ExtendedClient& client_;
   fuse_session& session_;
   const NodeTable& nodes_;
   WorkerPool& workers_;
@@ -131,7 +118,6 @@ class PageCache {
   bool has_direct_mmap_ = false;
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<OpenNode>> open_nodes_;
   PageVersions versions_;
-  MappingPoller poller_{loop_, client_, *this};
   std::size_t baseline_bytes_ = 0;
   bool is_evicting_baselines_ = false;
 };

@@ -10,7 +10,6 @@
 #include <absl/strings/str_split.h>
 
 #include "base/logger.h"
-#include "client/data/file_table.h"
 #include "mount/mount_paths.h"
 #include "runtime/when_all.h"
 
@@ -93,8 +92,7 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
 }
 
 std::uint64_t WalIndexGuard::get_failure_count(ObjectId file) const {
-  const auto state = client_.get_file_table().find(file);
-  return state ? state->failure_count : 0;
+  return client_.get_loss_count(file);
 }
 
 bool WalIndexGuard::has_damaged_index(ObjectId file) const {

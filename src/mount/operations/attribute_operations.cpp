@@ -173,6 +173,9 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
   if (changes.size && descriptor) {
     keeps_size = co_await should_keep_size(upcall, node, *descriptor, *changes.size);
     if (!keeps_size) co_return keeps_size.error();
+    const OpenFile& file = state.descriptors.get_open_file(*descriptor);
+    const auto prepared = co_await file.get_file().prepare_truncation(file.get_context());
+    if (!prepared) co_return prepared.error();
   } else if (thread != 0 || changes.size) {
     state.truncation_filter.take_capability_read(node, thread);
   }

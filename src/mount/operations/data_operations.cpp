@@ -120,14 +120,10 @@ Task<Reply> close_file(Upcall upcall, ObjectId id, fuse_file_info file) {
   const absl::Cleanup record_flush = [&locks = upcall.get_state().locks, id, &file] {
     locks.record_flush(id, file.fh);
   };
-  absl::Cleanup abandon_on_cancel = [&upcall, &file, thread = upcall.get_thread()] {
-    if (!upcall.get_state().is_stopping) get_open_file(upcall, file.fh).abandon_writes(thread);
-  };
   const auto unlocked =
       co_await upcall.get_state().locks.release_process_locks(id, file.lock_owner);
   const auto closed = co_await get_open_file(upcall, file.fh)
                           .close(upcall.get_context_without_groups(), upcall.get_thread());
-  std::move(abandon_on_cancel).Cancel();
   co_return make_empty_reply(closed ? unlocked : closed);
 }
 

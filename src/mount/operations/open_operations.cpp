@@ -24,7 +24,6 @@ fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attri
                                       context.credentials);
     file->set_cache_flags(reply);
     state.sizes.get_poller().start(state.upcalls);
-    state.page_cache.get_poller().start_polling(state.upcalls);
   }
   reply.fh = state.descriptors.add(object.id, std::move(file));
   return reply;
@@ -74,6 +73,9 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
     std::ignore = state.threads.record_open(upcall.get_thread(), id, /*is_orphan=*/false);
   }
   if (object->type == ObjectType::kFile) {
+    if ((flags & O_ACCMODE) != O_RDONLY)
+      object = co_await state.client.wait_for_writers(context, *object);
+    if (!object) co_return object.error();
     // Page faults and copy_file_range(2) use the kernel's size without an upcall. If it stays too
     // large, their READs fail.
     std::ignore = co_await state.sizes.synchronize(node, *object, upcall.get_thread());
@@ -119,6 +121,8 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
   if (file.has_error(Error::kAccessDenied) && upcall.get_thread() == kUnknownThread) {
     co_return Error::kStale;
   }
+  if (file && (flags & O_ACCMODE) != O_RDONLY)
+    file = co_await upcall.get_client().wait_for_writers(context, *file);
   if (file && (flags & O_TRUNC) != 0) {
     file = co_await upcall.get_client().set_attributes(context, existing.id, {.size = 0},
                                                        Via::kDescriptor);
@@ -137,7 +141,9 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
                                                 name);
   const auto result = co_await upcall.get_client().create_file(
       context, directory, std::move(name),
-      {.mode = mode & ALLPERMS, .exclusive = (flags & O_EXCL) != 0});
+      {.mode = mode & ALLPERMS,
+       .exclusive = (flags & O_EXCL) != 0,
+       .prepares_writes = (flags & O_ACCMODE) != O_RDONLY && (flags & O_APPEND) == 0});
   if (!result) co_return to_entry_error(result.error());
   Result<Attributes> file = result->attributes;
   if (!result->created) file = co_await open_existing(upcall, *file, flags);

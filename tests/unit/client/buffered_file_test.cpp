@@ -19,6 +19,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
 using testing::SizeIs;
+using Update = proto::WriterUpdate;
 
 // The tree is /inside/nested/file, /empty and /other. Only /other is in the second partition.
 constexpr ObjectId kInside{2};
@@ -49,6 +50,7 @@ void encode_entry(const MockEntry& entry, proto::Entry& message) {
 class BufferedFileTest : public ClientTest {
  protected:
   BufferedFileTest() {
+    feature_version = protocol::kMaxFeatureVersion;
     answer = [this](const proto::Request& request) {
       if (request.has_write_chunk()) return store_chunk(request.write_chunk());
       if (request.has_read_chunk()) return read_chunk(request.read_chunk());
@@ -80,11 +82,13 @@ class BufferedFileTest : public ClientTest {
 
   proto::Response apply_mutation(const proto::Mutation& mutation) {
     const proto::WriteRequest& write = mutation.write();
-    if (const auto error = write_errors.find(ObjectId{write.object()});
-        error != write_errors.end()) {
-      return make_error(error->second);
+    if (mutation.has_write() && write.extents().empty()) {
+      writer_actions.push_back(write.writer().action());
+    } else if (write_errors.contains(ObjectId{write.object()})) {
+      return make_error(write_errors.at(ObjectId{write.object()}));
+    } else {
+      mutations.push_back(mutation);
     }
-    mutations.push_back(mutation);
     for (const proto::Extent& extent : write.extents()) {
       extents.push_back(extent);
       file_size = std::max(file_size, protocol::get_end_offset(extent));
@@ -107,7 +111,6 @@ class BufferedFileTest : public ClientTest {
     }
     if (query.has_read_directory()) reply.mutable_read_directory()->set_is_last(true);
     for (const std::uint64_t object : query.get_attributes().objects()) {
-      if (is_removed) return make_error(Error::kStale);
       *reply.mutable_get_attributes()->add_items()->mutable_attributes() =
           make_file_attributes(object);
     }
@@ -160,8 +163,8 @@ class BufferedFileTest : public ClientTest {
   }
 
   std::map<ObjectId, Error> write_errors;
-  bool is_removed = false;
-  std::vector<proto::Mutation> mutations;  // Those that succeeded.
+  std::vector<proto::Mutation> mutations;      // Those that succeeded, without the next.
+  std::vector<Update::Action> writer_actions;  // Of the writes without extents.
   std::vector<proto::Extent> extents;
   std::uint64_t file_size = 0;
   std::map<std::uint64_t, std::string> chunks;
@@ -172,8 +175,7 @@ class BufferedFileTest : public ClientTest {
 
 TEST_F(BufferedFileTest, SmallWritesCommitInlineAfterADelayWithoutAFlush) {
   for (std::uint64_t offset = 0; offset < 40; offset += 4) ASSERT_TRUE(write(*file, offset));
-  file.reset();
-  EXPECT_THAT(requests, IsEmpty());
+  EXPECT_THAT(mutations, IsEmpty());
   EXPECT_EQ(simulation.run_task(client->get_attributes({}, kFile, Via::kHandle))->size, 40);
   simulation.run_for(2s);
   ASSERT_THAT(extents, SizeIs(1));
@@ -191,6 +193,7 @@ TEST_F(BufferedFileTest, ScatteredWritesShareOneChunkAndOneCommit) {
 }
 
 TEST_F(BufferedFileTest, ChangesBecomeSeparateExtentsWithoutConditionalWrites) {
+  feature_version = 1;
   ASSERT_TRUE(write_alternating_changes(600));
   EXPECT_TRUE(flush(*file));
   ASSERT_THAT(extents, SizeIs(300));
@@ -199,7 +202,6 @@ TEST_F(BufferedFileTest, ChangesBecomeSeparateExtentsWithoutConditionalWrites) {
 }
 
 TEST_F(BufferedFileTest, ManyChangesAreMergedIntoTheCurrentBytesAndRepeatedAfterAConflict) {
-  feature_version = protocol::kMaxFeatureVersion;
   ASSERT_TRUE(write(*file, 0, 600));
   ASSERT_TRUE(flush(*file));
   ASSERT_TRUE(write_alternating_changes(600));
@@ -215,19 +217,7 @@ TEST_F(BufferedFileTest, ManyChangesAreMergedIntoTheCurrentBytesAndRepeatedAfter
   EXPECT_EQ(mutations.back().write().expected_change_time(), 1);
 }
 
-TEST_F(BufferedFileTest, AbandonedWritesStayConditionalAfterALaterWrite) {
-  feature_version = protocol::kMaxFeatureVersion;
-  ASSERT_TRUE(write(*file) && flush(*file) && write(*file));
-  mutations.clear();
-  client->abandon_writes(*file, WriteCondition::kUnchangedContent);
-  ASSERT_TRUE(write(*file) && flush(*file));
-  EXPECT_TRUE(mutations.at(0).write().has_expected_change_time());
-  ASSERT_TRUE(write(*file) && flush(*file));
-  EXPECT_FALSE(mutations.back().write().has_expected_change_time());
-}
-
 TEST_F(BufferedFileTest, ReadShowsBufferedChangesOverTheCurrentBytes) {
-  feature_version = protocol::kMaxFeatureVersion;
   ASSERT_TRUE(write(*file, 0, 600) && flush(*file));
   ASSERT_TRUE(write_alternating_changes(600));
   EXPECT_EQ(*simulation.run_task(file->read({}, 1, 4)), "xcxc");
@@ -263,7 +253,7 @@ TEST_F(BufferedFileTest, ExpiredChunkIsUploadedAgainUnderANewRequestId) {
   EXPECT_TRUE(flush(*file));
   ASSERT_THAT(extents, SizeIs(1));
   EXPECT_EQ(extents[0].slice().chunk().id().counter(), 2);
-  EXPECT_EQ(mutations[0].id().sequence(), 2);
+  EXPECT_EQ(mutations[0].id().sequence(), 3);  // The registration has the first.
 }
 
 TEST_F(BufferedFileTest, RandomReadsFetchOnlyTheirBytesAndSequentialReadsPrefetch) {
@@ -342,43 +332,8 @@ TEST_F(BufferedFileTest, ReadThatOverlapsATruncationReturnsNoZeros) {
   EXPECT_EQ(data.value().value(), "");
 }
 
-TEST_F(BufferedFileTest, SearchForALostWriteListsADirectoryAsItsOwnerIfRootIsSquashed) {
-  write_errors[kOther] = Error::kNoSpace;
-  ASSERT_TRUE(write(*open_file(kOther)));
-  answer = [serve = answer](const proto::Request& request) {
-    const proto::Query& query = request.query();
-    if (query.has_read_directory() && query.credentials().uid() != 1000)
-      return make_error(Error::kAccessDenied);
-    proto::Response response = serve(request);
-    if (query.has_get_attributes()) {
-      response.mutable_query()
-          ->mutable_get_attributes()
-          ->mutable_items(0)
-          ->mutable_attributes()
-          ->set_uid(1000);
-    }
-    return response;
-  };
-  EXPECT_TRUE(rename(kRootId, "inside"));
-  write_errors[kFile] = Error::kNoSpace;
-  ASSERT_TRUE(write(*file));
-  EXPECT_TRUE(rename(kRootId, "inside").has_error(Error::kNoSpace));
-}
-
-TEST_F(BufferedFileTest, RenameFinishesWhileItsSourceIsReplacedSteadily) {
-  ASSERT_TRUE(write(*file));
-  const auto evict = []() -> Task<void> { co_return; };
-  const auto mapped =
-      client->open_file({.id = kOther}, ExternalCache{.evict = evict, .is_writable = true});
-  answer = [serve = answer](const proto::Request& request) {
-    return request.mutation().rename().has_expected_source() ? make_error(Error::kWouldBlock)
-                                                             : serve(request);
-  };
-  EXPECT_TRUE(rename(kRootId, "other"));
-  EXPECT_THAT(list_write_flags(), ElementsAre(true, false));
-}
-
 TEST_F(BufferedFileTest, AttributesThatACommitOvertookKeepItsSize) {
+  ASSERT_TRUE(write(*file));
   bool is_query_delayed = true;
   answer = [&, serve = answer](const proto::Request& request) {
     return is_query_delayed && request.has_query() ? make_error(Error::kInterrupted)
@@ -386,7 +341,7 @@ TEST_F(BufferedFileTest, AttributesThatACommitOvertookKeepItsSize) {
   };
   std::optional<Result<Attributes>> attributes;
   scope.spawn(store_result(client->get_attributes({}, kFile, Via::kHandle), attributes));
-  ASSERT_TRUE(write(*file) && flush(*file));
+  ASSERT_TRUE(flush(*file));
   file.reset();
   mutations.clear();
   file_size = 0;
@@ -415,18 +370,16 @@ TEST_F(BufferedFileTest, RenameOfCleanFilesSendsOneRequest) {
 
 TEST_F(BufferedFileTest, RenameLinkAndAttributeChangesFollowEarlierWrites) {
   ASSERT_TRUE(write(*file) && rename(kNested, "file"));
-  ASSERT_TRUE(write(*file) && rename(kRootId, "inside"));
   ASSERT_TRUE(write(*file) && simulation.run_task(client->rename({}, kRootId, "empty", kNested,
                                                                  "file", RenameMode::kExchange)));
   ASSERT_TRUE(write(*file) && simulation.run_task(client->create_link({}, kFile, kRootId, "new")));
   ASSERT_TRUE(write(*file) &&
               simulation.run_task(client->set_attributes({}, kFile, {.mode = 0}, Via::kHandle)));
-  EXPECT_THAT(list_write_flags(),
-              ElementsAre(true, false, true, false, true, false, true, false, true, false));
+  EXPECT_THAT(list_write_flags(), ElementsAre(true, false, true, false, true, false, true));
+  EXPECT_TRUE(mutations.back().write().has_attribute_changes());
 }
 
 TEST_F(BufferedFileTest, TimedOutAttributeChangeIsAppliedOnlyIfItsOutcomeWasUnknown) {
-  feature_version = protocol::kMaxFeatureVersion;
   ASSERT_TRUE(write(*file) && flush(*file));
   for (const bool needs_upload : {true, false}) {
     ASSERT_TRUE(write(*file, 0, needs_upload ? kMaxInlineBytes + 1 : 1));
@@ -441,39 +394,58 @@ TEST_F(BufferedFileTest, TimedOutAttributeChangeIsAppliedOnlyIfItsOutcomeWasUnkn
   }
 }
 
-TEST_F(BufferedFileTest, RenameFlushesAFileThatReplacedItsSourceAfterTheLookup) {
-  ASSERT_TRUE(write(*file));
-  proto::Response& old_entry = script.emplace_back();
-  encode_entry({kNested, "file", kOther, ObjectType::kFile},
-               *old_entry.mutable_query()->mutable_lookup()->mutable_entry());
-  script.push_back(make_error(Error::kWouldBlock));
-  ASSERT_TRUE(rename(kNested, "file"));
-  EXPECT_EQ(ObjectId{requests.at(1).mutation().rename().expected_source()}, kOther);
-  ASSERT_THAT(list_write_flags(), ElementsAre(true, false));
-  EXPECT_EQ(ObjectId{mutations.back().rename().expected_source()}, kFile);
-}
-
-TEST_F(BufferedFileTest, LostWriteFailsEveryPublicationUntilTruncation) {
+TEST_F(BufferedFileTest, LostWriteIsReportedBeforeItsErrorIsRepeatedUntilTruncation) {
   write_errors[kFile] = Error::kNoSpace;
   ASSERT_TRUE(write(*file));
   EXPECT_TRUE(flush(*file).has_error(Error::kNoSpace));
+  EXPECT_THAT(writer_actions, ElementsAre(Update::REGISTER, Update::REPORT_LOSS));
   write_errors.clear();
   EXPECT_TRUE(write(*file).has_error(Error::kNoSpace));
   EXPECT_TRUE(flush(*file).has_error(Error::kNoSpace));
-  file.reset();
-  simulation.run_for(1h);
-
   EXPECT_TRUE(flush(*open_file(kFile)));
+  EXPECT_THAT(mutations, IsEmpty());
+  ASSERT_TRUE(simulation.run_task(client->set_attributes({}, kFile, {.size = 0}, Via::kHandle)));
+  EXPECT_TRUE(write(*file) && flush(*file));
+}
+
+TEST_F(BufferedFileTest, LossWhoseReportIsRefusedBlocksPublicationAndIsReportedLater) {
+  ASSERT_TRUE(write(*file));
+  const auto serve = answer;
+  answer = [&](const proto::Request& request) {
+    return request.mutation().has_write() ? make_error(Error::kNoSpace) : serve(request);
+  };
+  EXPECT_TRUE(flush(*file).has_error(Error::kNoSpace));
+  file.reset();
+  simulation.run_for(1min);
   EXPECT_TRUE(rename(kNested, "file").has_error(Error::kNoSpace));
-  EXPECT_TRUE(rename(kRootId, "inside").has_error(Error::kNoSpace));
   EXPECT_TRUE(simulation.run_task(client->create_link({}, kFile, kRootId, "new"))
                   .has_error(Error::kNoSpace));
   EXPECT_THAT(mutations, IsEmpty());
-  EXPECT_TRUE(rename(kRootId, "other"));
-  EXPECT_TRUE(rename(kRootId, "empty"));
+  answer = serve;
+  simulation.run_for(2s);
+  EXPECT_THAT(writer_actions, ElementsAre(Update::REGISTER, Update::REPORT_LOSS));
+}
 
-  ASSERT_TRUE(simulation.run_task(client->set_attributes({}, kFile, {.size = 0}, Via::kHandle)));
-  EXPECT_TRUE(rename(kRootId, "inside"));
+TEST_F(BufferedFileTest, WriteWhoseRegistrationIsRefusedCountsAsLost) {
+  answer = [serve = answer](const proto::Request& request) {
+    const bool is_register = request.mutation().write().writer().action() == Update::REGISTER;
+    return is_register ? make_error(Error::kTooManyWriters) : serve(request);
+  };
+  EXPECT_TRUE(write(*file).has_error(Error::kTooManyWriters));
+  EXPECT_THAT(writer_actions, testing::Contains(Update::REPORT_LOSS));
+}
+
+TEST_F(BufferedFileTest, WriteIsCommittedAtOnceIfServersHaveNoRegistrations) {
+  feature_version = 4;
+  ASSERT_TRUE(write(*file, 0, kMaxChunkBytes + 1));
+  EXPECT_EQ(file_size, kMaxChunkBytes + 1);
+  EXPECT_FALSE(mutations.back().write().has_writer());
+  write_errors[kFile] = Error::kNoSpace;
+  EXPECT_TRUE(write(*file).has_error(Error::kNoSpace));
+  EXPECT_EQ(requests.back().mutation().write().buffer_report().state(), proto::BufferReport::LOST);
+  EXPECT_TRUE(rename(kNested, "file").has_error(Error::kNoSpace));
+  EXPECT_TRUE(rename(kRootId, "inside").has_error(Error::kNoSpace));
+  EXPECT_TRUE(rename(kRootId, "other"));
 }
 
 TEST_F(BufferedFileTest, WriteThatWaitedForSpaceIsNotStoredBehindLostWrites) {
@@ -491,15 +463,15 @@ TEST_F(BufferedFileTest, WriteThatWaitedForSpaceIsNotStoredBehindLostWrites) {
   EXPECT_EQ(file_size, 0);
 }
 
-TEST_F(BufferedFileTest, WriteBackThatTimesOutBlocksPublication) {
+TEST_F(BufferedFileTest, WriteBackThatTimesOutIsReportedAsLost) {
   const auto evict = []() -> Task<void> { co_return; };
   file = client->open_file({.id = kFile}, ExternalCache{.evict = evict, .is_writable = true});
   write_errors[kFile] = Error::kOverloaded;
   ASSERT_TRUE(write(*file, 0, 64 * kMebibyte));
   ASSERT_FALSE(write_alternating_changes(4));
   write_errors.clear();
-  file.reset();
-  EXPECT_TRUE(rename(kNested, "file").has_error(Error::kOutcomeUnknown));
+  EXPECT_TRUE(flush(*file).has_error(Error::kOutcomeUnknown));
+  EXPECT_THAT(writer_actions, testing::Contains(Update::REPORT_LOSS));
 }
 
 TEST_F(BufferedFileTest, TruncationKeepsTheErrorOfAWriteThatIsLostMeanwhile) {
@@ -527,49 +499,21 @@ TEST_F(BufferedFileTest, LostWriteIsLoggedToStandardError) {
   EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::HasSubstr("were lost"));
 }
 
-TEST_F(BufferedFileTest, UnreportedErrorReachesTheNextFileAndIsForgottenAfterRemoval) {
-  write_errors[kFile] = Error::kLockLost;
-  ASSERT_TRUE(write(*file));
-  file.reset();
-  simulation.run_for(1min);
-  EXPECT_TRUE(flush(*open_file(kFile)).has_error(Error::kLockLost));
-  is_removed = true;
-  simulation.run_for(1min);
-  requests.clear();
-  EXPECT_TRUE(rename(kRootId, "inside"));
-  EXPECT_THAT(requests, SizeIs(1));
-}
-
-// Until the rename commits, another client can move the slow file into the directory.
-TEST_F(BufferedFileTest, DirectoryRenameFollowsASlowFlushOutsideTheDirectory) {
-  write_errors[kOther] = Error::kOverloaded;
-  ASSERT_TRUE(write(*open_file(kOther)));
-  scope.spawn(store_result(client->rename({.timeout = std::nullopt}, kRootId, "inside", kRootId,
-                                          "new", RenameMode::kReplace),
-                           background_result));
-  simulation.run_for(10s);
-  EXPECT_THAT(mutations, IsEmpty());
-  write_errors.clear();
-  simulation.run_for(10s);
-  EXPECT_TRUE(background_result && background_result->has_value());
-  EXPECT_THAT(list_write_flags(), ElementsAre(true, false));
-}
-
-TEST_F(BufferedFileTest, LeafDirectoryRenameWaitsForOtherFilesOnlyIfTheDirectoryChanges) {
-  feature_version = protocol::kMaxFeatureVersion;
-  ASSERT_TRUE(write(*open_file(kOther)));
-  ASSERT_TRUE(write(*file));
-  EXPECT_TRUE(rename(kInside, "nested"));
-  ASSERT_THAT(list_write_flags(), ElementsAre(true, false));
-  EXPECT_EQ(ObjectId{mutations[0].write().object()}, kFile);
-  EXPECT_TRUE(mutations[1].rename().has_source_change_time());
-
-  answer = [serve = answer](const proto::Request& request) {
-    const bool is_conditional = request.mutation().rename().has_source_change_time();
-    return is_conditional ? make_error(Error::kWouldBlock) : serve(request);
+TEST_F(BufferedFileTest, UnreportedErrorReachesOneLaterFlushUnlessTheBytesWereWrittenAgain) {
+  const auto lose_write = [&] {
+    write_errors[kFile] = Error::kLockLost;
+    ASSERT_TRUE(write(*open_file(kFile), 4, 8));
+    simulation.run_for(1min);
+    write_errors.clear();
+    file = open_file(kFile);
   };
-  EXPECT_TRUE(rename(kRootId, "empty"));
-  EXPECT_THAT(list_write_flags(), ElementsAre(true, false, true, false));
+  lose_write();
+  ASSERT_TRUE(write(*file, 0, 11));
+  EXPECT_TRUE(flush(*file).has_error(Error::kLockLost));
+  EXPECT_TRUE(flush(*file));
+  lose_write();
+  ASSERT_TRUE(write(*file, 8, 4) && write(*file, 4, 4));
+  EXPECT_TRUE(flush(*file));
 }
 
 TEST_F(BufferedFileTest, UnavailableFileDelaysNoRenameOfAnotherFile) {
@@ -577,18 +521,10 @@ TEST_F(BufferedFileTest, UnavailableFileDelaysNoRenameOfAnotherFile) {
   ASSERT_TRUE(write(*open_file(kOther)));
   ASSERT_TRUE(write(*file) && rename(kNested, "file"));
   EXPECT_TRUE(rename(kRootId, "other").has_error(Error::kUnavailable));
-  EXPECT_TRUE(rename(kRootId, "inside").has_error(Error::kUnavailable));
   EXPECT_THAT(list_write_flags(), ElementsAre(true, false));
   write_errors.clear();
   EXPECT_TRUE(simulation.run_task(client->drain_writes({}, std::nullopt)));
   EXPECT_THAT(mutations, SizeIs(3));
-}
-
-TEST_F(BufferedFileTest, RenameFailsIfTheLookupOfAnUnflushedSourceIsDenied) {
-  ASSERT_TRUE(write(*file));
-  script.push_back(make_error(Error::kAccessDenied));
-  EXPECT_TRUE(rename(kNested, "file").has_error(Error::kAccessDenied));
-  EXPECT_THAT(mutations, IsEmpty());
 }
 
 }  // namespace

@@ -25,8 +25,9 @@ inline proto::Response make_error(Error error) {
   return response;
 }
 
-// One server with two partitions and a chunk group. It records each request other than for the map,
-// and answers with the next element of `script`, or else with the result of `answer`.
+// One server with two partitions and a chunk group. It records each request other than for the map
+// or for callbacks, and answers with the next element of `script`, or else with the result of
+// `answer`.
 class ClientTest : public testing::Test, public rpc::InboundHandler {
  protected:
   Task<proto::Response> handle_request(proto::Request& request) override {
@@ -35,6 +36,8 @@ class ClientTest : public testing::Test, public rpc::InboundHandler {
       ++map_request_count;
       *response.mutable_cluster_map() = make_cluster_map();
       response.mutable_cluster_map()->set_feature_version(feature_version);
+    } else if (request.has_poll_writer_callbacks()) {
+      co_await runtime::sleep_for(server_process.get_loop(), std::chrono::seconds(3));
     } else {
       requests.push_back(request);
       response = script.empty() ? answer(request) : script.front();

@@ -40,6 +40,12 @@ class SlowChunkClient final : public rpc::ChunkClient {
 class SlowUploadTest : public ClientTest {
  protected:
   void create_slow_client(runtime::Duration time_per_byte) {
+    feature_version = protocol::kMaxFeatureVersion;
+    answer = [](const proto::Request& /*request*/) {
+      proto::Response response;
+      response.mutable_query()->mutable_get_attributes()->add_items()->mutable_attributes();
+      return response;
+    };
     runtime::EventLoop& loop = client_process.get_loop();
     client = create_client(loop, client_process.get_network(), config, {}, [&](rpc::ChunkClient&) {
       return std::make_unique<SlowChunkClient>(loop, time_per_byte);

@@ -17,11 +17,11 @@ class RemoteClient {
   }
 
   [[nodiscard]] simulation::Process& get_process() { return process_; }
-  Client* operator->() const { return client_.get(); }
+  client::ExtendedClient* operator->() const { return client_.get(); }
 
  private:
   simulation::Process process_;
-  std::unique_ptr<Client> client_;
+  std::unique_ptr<client::ExtendedClient> client_;
 };
 
 }  // namespace tetherfs::server

@@ -1,7 +1,6 @@
 // Renames that meet both the unstored writes of a failed job and the output of its rerun.
 #include <gtest/gtest.h>
 
-#include "client/data/buffered_file.h"
 #include "unit/server/remote_client.h"
 
 namespace tetherfs::server {
@@ -92,11 +91,10 @@ TEST_F(RerunPublicationTest, LostWriteBlocksItsClientUntilTheRerunHasPublishedTh
   change_output({.size = 0});
   write_output();
   reconnect_first_job();
+  std::ignore = simulation_.run_task(first_job_->release_all_locks({}));
   EXPECT_TRUE(rename_file(first_job_, "out", "done").has_error(Error::kLockLost));
 
   ASSERT_TRUE(rename_file(rerun_, "out", "done"));
-  std::ignore = simulation_.run_task(first_job_->release_all_locks({}));
-  simulation_.run_for(11s);
   EXPECT_TRUE(rename_file(first_job_, "done", "archived"));
   EXPECT_TRUE(simulation_.run_task(first_file_->flush({})).has_error(Error::kLockLost));
 }
@@ -138,166 +136,30 @@ TEST_F(RerunPublicationTest, RenameOfARepeatedlyReplacedSourceSucceeds) {
   EXPECT_TRUE(rename_file(publisher, "out", "done"));
 }
 
-TEST_F(RerunPublicationTest, LaterWritesDoNotDateTheFirstWriteAfterATruncation) {
-  reconnect_first_job();
-  const Attributes attributes = create_file(*rerun_, "unlocked");
-  const auto file = first_job_->open_file(attributes, std::nullopt);
-  ASSERT_TRUE(simulation_.run_task(file->write({}, 0, "first")));
-  disconnect_first_job();
-  ASSERT_TRUE(
-      simulation_.run_task(rerun_->set_attributes({}, attributes.id, {.size = 0}, Via::kHandle)));
-  simulation_.run_for(100ms);
-  ASSERT_TRUE(simulation_.run_task(file->write({}, 5, "later")));
-  client::abandon_writes(*file, client::WriteCondition::kNotTruncated);
-  reconnect_first_job();
-  EXPECT_FALSE(simulation_.run_task(file->flush({})));
-  EXPECT_EQ(simulation_.run_task(rerun_->lookup({}, kRootId, "unlocked")).value().size, 0);
-}
-
-TEST_F(RerunPublicationTest, WriteBackThatATruncationRefusesBlocksPublication) {
-  reconnect_first_job();
-  output_ = create_file(*rerun_, "unlocked");
-  const auto file = first_job_->open_file(output_, std::nullopt);
-  disconnect_first_job();
-  change_output({.size = 0});
-  change_output({.size = 5});
-  simulation_.run_for(5s);
-  ASSERT_TRUE(simulation_.run_task(file->write_changes({}, 0, std::string(5, '\0'), "store")));
-  client::abandon_writes(*file, client::WriteCondition::kNotTruncated);
-  reconnect_first_job();
-  EXPECT_FALSE(simulation_.run_task(file->flush({})));
-  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
-}
-
-// The first job is connected, and has "unlocked" open without a lock or a write.
-class UnlockedRerunTest : public RerunPublicationTest {
- protected:
-  void SetUp() override {
-    simulation_.run_for(5s);
-    output_ = create_file(*rerun_, "unlocked");
-    first_file_ = first_job_->open_file(output_, std::nullopt);
-    ASSERT_TRUE(simulation_.run_task(first_job_->lookup({}, kRootId, "unlocked")));
-  }
-
-  void refuse_write_back_before_rerun() {
-    disconnect_first_job();
-    ASSERT_TRUE(simulation_.run_task(first_file_->write_changes({}, 0, "empty", "store")));
-    client::abandon_writes(*first_file_, client::WriteCondition::kNotTruncated);
-    simulation_.run_for(5s);
-    change_output({.size = 0});
-    write_output();
-    simulation_.get_network().heal_partitions();
-    ASSERT_TRUE(simulation_.run_task(first_file_->flush({})).has_error(Error::kOutcomeUnknown));
-  }
-};
-
-TEST_F(UnlockedRerunTest, WriteBackThatPrecedesTheTruncationDoesNotBlockTheRerun) {
-  refuse_write_back_before_rerun();
-  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done"));
-}
-
-TEST_F(UnlockedRerunTest, StoresThatAreDroppedAfterARefusedWriteBackBlockPublication) {
-  refuse_write_back_before_rerun();
-  dynamic_cast<client::ExtendedClient&>(*first_job_.operator->())
-      .record_lost_write(output_.id, Error::kOutcomeUnknown);
-  ASSERT_FALSE(simulation_.run_task(first_file_->flush({})));
-  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
-}
-
-TEST_F(UnlockedRerunTest, StoresThatAreDroppedAfterARefusedWriteBlockPublication) {
-  disconnect_first_job();
-  ASSERT_TRUE(simulation_.run_task(first_file_->write({}, 0, "first")));
-  client::abandon_writes(*first_file_, client::WriteCondition::kNotTruncated);
-  simulation_.run_for(5s);
-  change_output({.size = 0});
-  reconnect_first_job();
-  change_output({.size = 0});
-  ASSERT_FALSE(simulation_.run_task(first_file_->write_changes({}, 0, "empty", "store")));
-  dynamic_cast<client::ExtendedClient&>(*first_job_.operator->())
-      .record_lost_write(output_.id, Error::kOutcomeUnknown);
-  ASSERT_FALSE(simulation_.run_task(first_file_->flush({})));
-  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
-}
-
-TEST_F(UnlockedRerunTest, ClockStepDoesNotDateAWriteBackBeforeTheTruncation) {
-  disconnect_first_job();
-  for (const std::uint32_t server : cluster_.list_running_servers())
-    cluster_.step_wall_clock(server, 30s);
-  change_output({.size = 0});
-  simulation_.run_for(1s);
-  ASSERT_TRUE(simulation_.run_task(first_file_->write_changes({}, 0, "empty", "store")));
-  client::abandon_writes(*first_file_, client::WriteCondition::kNotTruncated);
-  reconnect_first_job();
-  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
-}
-
-TEST_F(UnlockedRerunTest, ReportOfAWriteAfterTheOutageDoesNotAdmitOlderBlocks) {
-  ASSERT_TRUE(simulation_.run_task(first_file_->write({}, 0, std::string(900'000, 'x'))));
-  disconnect_first_job();
-  client::abandon_writes(*first_file_, client::WriteCondition::kNotTruncated);
-  simulation_.run_for(5s);
-  change_output({.size = 0});
-  write_output();
-  simulation_.get_network().heal_partitions();
-  // The upload of the first block is still in progress.
-  std::ignore = simulation_.run_task(first_file_->write({}, 900'000, "later"));
-  EXPECT_FALSE(simulation_.run_task(first_file_->flush({})));
-  EXPECT_EQ(simulation_.run_task(rerun_->lookup({}, kRootId, "unlocked")).value().size, 6);
-}
-
-TEST_F(UnlockedRerunTest, ValidationDuringAWriteBackLeavesNoPendingWriter) {
-  const auto expect_success = [](Task<Result<void>> call) -> Task<void> {
-    EXPECT_TRUE(co_await call);
-  };
-  // After connection resets, the query that validates the second write may be retried after its
-  // commit.
-  for (std::uint32_t round = 0; round < 60; ++round) {
-    ASSERT_TRUE(simulation_.run_task(first_file_->write({}, 0, "first")));
-    change_output({.mode = 0600});
-    runtime::TaskScope scope;
-    scope.spawn(expect_success(first_file_->write({}, 5, "later")));
-    for (int count = 0; count < 50; ++count)
-      scope.spawn(expect_success(first_file_->write_changes({}, 0, "first", "STORE")));
-    scope.spawn(expect_success(first_file_->flush({})));
-    for (std::uint32_t count = 0; count < round * 10; ++count) {
-      simulation_.get_network().reset_connections(first_job_.get_process().get_address());
-      simulation_.run_for(100us);
-    }
-    simulation_.run_for(2s);
-    ASSERT_EQ(scope.get_task_count(), 0);
-    ASSERT_TRUE(rename_file(rerun_, "unlocked", "done")) << round;
-    ASSERT_TRUE(rename_file(rerun_, "done", "unlocked"));
-  }
-}
-
-// Expected failures, for known issues in README.md.
-using KnownIssueRerunPublicationTest = RerunPublicationTest;
-
-TEST_F(KnownIssueRerunPublicationTest, ChmodByAnUnfinishedRerunEndsTheRefusalOfTheFirstJob) {
-  simulation_.run_for(20s);
+TEST_F(RerunPublicationTest, ChmodByAnUnfinishedRerunDoesNotLetTheFirstJobPublishIt) {
   change_output({.size = 0});
   write_output();
   change_output({.mode = 0600});
   reconnect_first_job();
   std::ignore = simulation_.run_task(first_job_->release_all_locks({}));
-  EXPECT_TRUE(rename_file(first_job_, "out", "done"));
+  EXPECT_TRUE(rename_file(first_job_, "out", "done").has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(rename_file(rerun_, "out", "done"));
 }
 
-TEST_F(KnownIssueRerunPublicationTest, RefusedWriteAfterTheTruncationBlocksTheRerun) {
+TEST_F(RerunPublicationTest, WritesOfTheFirstJobAroundTheTruncationDoNotBlockTheRerun) {
   reconnect_first_job();
   output_ = create_file(*rerun_, "unlocked");
   const auto file = first_job_->open_file(output_, std::nullopt);
+  ASSERT_TRUE(simulation_.run_task(file->write({}, 0, std::string(900'000, 'x'))));
   disconnect_first_job();
   ASSERT_TRUE(simulation_.run_task(file->write({}, 0, "first")));
-  simulation_.run_for(5s);
   change_output({.size = 0});
   write_output();
-  simulation_.run_for(5s);
-  ASSERT_TRUE(simulation_.run_task(file->write({}, 5, "later")));
-  client::abandon_writes(*file, client::WriteCondition::kNotTruncated);
-  reconnect_first_job();
-  ASSERT_EQ(simulation_.run_task(rerun_->lookup({}, kRootId, "unlocked")).value().size, 6);
-  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done").has_error(Error::kWriteLost));
+  EXPECT_FALSE(simulation_.run_task(file->write({}, 5, "later")));
+  simulation_.get_network().heal_partitions();
+  EXPECT_TRUE(simulation_.run_task(file->write({}, 5, "later")).has_error(Error::kWriterRevoked));
+  EXPECT_EQ(simulation_.run_task(rerun_->lookup({}, kRootId, "unlocked")).value().size, 6);
+  EXPECT_TRUE(rename_file(rerun_, "unlocked", "done"));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // What one client may do with a file to which another has buffered or lost writes.
 #include <gmock/gmock.h>
 
-#include "client/data/buffered_file.h"
 #include "unit/server/remote_client.h"
 
 namespace tetherfs::server {
@@ -38,8 +37,8 @@ class UnstoredWritesTest : public testing::Test {
   void lose_write_at_lock_expiry() {
     ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kExclusive},
                                            OnLockConflict::kFail)));
-    disconnect_writer();
     ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+    disconnect_writer();
     simulation_.run_for(20s);
     expire_lock();
   }
@@ -63,6 +62,10 @@ class UnstoredWritesTest : public testing::Test {
   }
   Result<Attributes> truncate_file() {
     return run_task(other_->set_attributes({}, attributes_.id, {.size = 0}, Via::kHandle));
+  }
+  void write_rerun() {
+    const auto file = other_->open_file(attributes_, std::nullopt);
+    ASSERT_TRUE(run_task(file->write({}, 0, "rerun")) && run_task(file->flush({})));
   }
   FileContent read_stored_file(ObjectId file) {
     return run_task(other_->read({}, file, 0, 100, Via::kHandle)).value();
@@ -123,9 +126,10 @@ TEST_F(UnstoredWritesTest, LostWriteBlocksPublicationByEveryClientUntilTruncatio
 TEST_F(UnstoredWritesTest, WriteAfterAnUnlockRequestSurvivesTheExpiry) {
   ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kShared},
                                          OnLockConflict::kFail)));
+  ASSERT_TRUE(run_task(file_->write({}, 0, "r")) && truncate_file());
   disconnect_writer();
-  ASSERT_FALSE(
-      run_task(writer_->set_lock({.timeout = 1s}, attributes_.id, {}, {}, OnLockConflict::kFail)));
+  ASSERT_FALSE(run_task(
+      writer_->set_lock({.timeout = 500ms}, attributes_.id, {}, {}, OnLockConflict::kFail)));
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   simulation_.run_for(20s);
   EXPECT_TRUE(reconnect_and_flush());
@@ -144,11 +148,11 @@ TEST_F(UnstoredWritesTest, BlockedLinkDoesNotOutlastTheLock) {
   });
 }
 
-TEST_F(UnstoredWritesTest, WriteAfterATruncationHasRemovedTheReportIsReportedAgain) {
+TEST_F(UnstoredWritesTest, RegistrationOutlastsTheTruncationOfAnotherClient) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "draft")) && truncate_file());
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   disconnect_writer();
-  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
+  EXPECT_TRUE(publish_file().has_error(Error::kFileAbandoned));
 }
 
 TEST_F(UnstoredWritesTest, FileWithALostWriteCanBeReplaced) {
@@ -165,39 +169,74 @@ TEST_F(UnstoredWritesTest, LossThatIsReportedAfterATruncationDoesNotBlockTheReru
   EXPECT_TRUE(publish_file());
 }
 
-TEST_F(UnstoredWritesTest, SilentWriterBlocksPublicationUntilItsWritesAreStored) {
+TEST_F(UnstoredWritesTest, RevokedWriterCommitsNothingAndBlocksPublication) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   disconnect_writer();
-  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
-  ASSERT_TRUE(reconnect_and_flush());
+  const runtime::Duration start_time = simulation_.get_time();
+  EXPECT_TRUE(publish_file().has_error(Error::kFileAbandoned));
+  EXPECT_GT(simulation_.get_time() - start_time, 9s);
+  EXPECT_TRUE(reconnect_and_flush().has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "");
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+}
+
+TEST_F(UnstoredWritesTest, FlushedFileCanBePublishedAtOnceWithoutItsWriter) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")) && run_task(file_->flush({})));
   disconnect_writer();
+  const runtime::Duration start_time = simulation_.get_time();
+  EXPECT_TRUE(publish_file());
+  EXPECT_LT(simulation_.get_time() - start_time, 1s);
+}
+
+TEST_F(UnstoredWritesTest, IdleWriterBlocksNothing) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "line")));
+  simulation_.run_for(1500ms);
+  disconnect_writer();
+  EXPECT_TRUE(publish_file());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "line");
+}
+
+TEST_F(UnstoredWritesTest, WriterThatIsCutOffAcceptsNoFirstWrite) {
+  disconnect_writer();
+  EXPECT_TRUE(run_task(file_->write({}, 0, "result")).has_error(Error::kUnavailable));
+  EXPECT_TRUE(reconnect_and_flush());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "");
   EXPECT_TRUE(publish_file());
 }
 
-TEST_F(UnstoredWritesTest, RenamesOfOverdueFilesWaitOnlyOnce) {
+TEST_F(UnstoredWritesTest, WriterAcceptsNoWriteOnceItMayHaveBeenRevoked) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "o")));
+  disconnect_writer();
+  simulation_.run_for(500ms);
+  ASSERT_TRUE(run_task(file_->write({}, 1, "ne")));
+  simulation_.run_for(5s);
+  EXPECT_TRUE(run_task(file_->write({}, 3, " two")));
+  simulation_.run_for(5s);
+  EXPECT_TRUE(run_task(file_->write({}, 7, " three")).has_error(Error::kUnavailable));
+  EXPECT_TRUE(reconnect_and_flush());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "one two");
+}
+
+TEST_F(UnstoredWritesTest, RenamesDoNotWaitForAWriterThatHasLongBeenSilent) {
   const auto log = writer_->open_file(
       run_task(writer_->create_file({}, kRootId, "log", {})).value().attributes, std::nullopt);
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")) && run_task(log->write({}, 0, "line")));
   disconnect_writer();
   simulation_.run_for(11s);
-  const runtime::EventLoop& loop = cluster_.get_client_loop();
-  const runtime::MonotonicTime first_call_time = loop.get_monotonic_time();
-  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
-  const runtime::MonotonicTime start_time = loop.get_monotonic_time();
-  EXPECT_LT(start_time - first_call_time, 11s);
+  const runtime::Duration start_time = simulation_.get_time();
+  EXPECT_TRUE(publish_file().has_error(Error::kFileAbandoned));
   EXPECT_TRUE(run_task(other_->rename({}, kRootId, "log", kRootId, "log.1", RenameMode::kReplace))
-                  .has_error(Error::kWritesPending));
+                  .has_error(Error::kFileAbandoned));
   EXPECT_TRUE(run_task(other_->create_link({}, attributes_.id, results_, "link"))
-                  .has_error(Error::kWritesPending));
-  EXPECT_LT(loop.get_monotonic_time() - start_time, 1s);
+                  .has_error(Error::kFileAbandoned));
+  EXPECT_LT(simulation_.get_time() - start_time, 1s);
 }
 
-TEST_F(UnstoredWritesTest, RenameWaitsTheWholeTimeoutForAnOverdueWriter) {
+TEST_F(UnstoredWritesTest, RenameWaitsForAWriterInAShortOutage) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   disconnect_writer();
-  simulation_.run_for(14s);
   runtime::Timer timer(cluster_.get_client_loop());
-  timer.start_after(8s, [this] { simulation_.get_network().heal_partitions(); });
+  timer.start_after(7s, [this] { simulation_.get_network().heal_partitions(); });
   EXPECT_TRUE(publish_file());
   EXPECT_EQ(read_stored_file(attributes_.id).data, "result");
 }
@@ -251,28 +290,36 @@ TEST_F(UnstoredWritesTest, RepeatedLinksAndRenamesDoNotEachWaitASecondForASteady
     ASSERT_TRUE(run_task(other_->create_link({}, attributes_.id, kRootId, "out")));
     ASSERT_TRUE(run_task(other_->unlink({}, results_, "out")));
   }
-  EXPECT_LT(cluster_.get_client_loop().get_monotonic_time() - start_time, 5s);
+  EXPECT_LT(cluster_.get_client_loop().get_monotonic_time() - start_time, 1s);
 }
 
-TEST_F(UnstoredWritesTest, ConflictDiscardsOnlyTheWritesOfTheAbandonedFile) {
+TEST_F(UnstoredWritesTest, RerunWithoutATruncationFollowsTheBufferedWritesOfTheFirstJob) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "stale data")));
+  write_rerun();
+  EXPECT_TRUE(run_task(file_->flush({})));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun data");
+}
+
+TEST_F(UnstoredWritesTest, RerunWithoutATruncationRevokesEveryFileOfASilentWriter) {
   const auto second_file = writer_->open_file(attributes_, std::nullopt);
+  ASSERT_TRUE(run_task(second_file->write({}, 5, " one")) &&
+              run_task(file_->write({}, 0, "stale")));
   disconnect_writer();
-  ASSERT_TRUE(run_task(second_file->write({}, 5, " one")));
-  ASSERT_TRUE(run_task(file_->write({}, 0, "stale")));
-  client::abandon_writes(*file_, client::WriteCondition::kUnchangedContent);
-  ASSERT_TRUE(run_task(second_file->write({}, 9, " two")));
-  ASSERT_TRUE(run_task(other_->write({}, attributes_.id, 0, "rerun", Via::kHandle)));
-  EXPECT_FALSE(reconnect_and_flush());
-  EXPECT_TRUE(run_task(second_file->flush({})).has_error(Error::kOutcomeUnknown));
-  EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun one two");
+  write_rerun();
+  EXPECT_TRUE(reconnect_and_flush().has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(run_task(second_file->write({}, 9, " two")).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(run_task(second_file->append({}, " two")).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(run_task(second_file->punch_hole({}, 0, 5)).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(run_task(second_file->read({}, 0, 5)).has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
+  EXPECT_EQ(run_task(writer_->open_file(attributes_, std::nullopt)->read({}, 0, 9)), "rerun");
 }
 
 TEST_F(UnstoredWritesTest, AbandonedWritesDoNotOverwriteAFileThatWasRestoredWithItsTime) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "saved")) && run_task(file_->flush({})));
   const Timestamp saved_time = read_stored_file(attributes_.id).attributes.modification_time;
-  disconnect_writer();
   ASSERT_TRUE(run_task(file_->write({}, 0, "stale")));
-  client::abandon_writes(*file_, client::WriteCondition::kUnchangedContent);
+  disconnect_writer();
   ASSERT_TRUE(truncate_file() &&
               run_task(other_->write({}, attributes_.id, 0, "saved", Via::kHandle)));
   ASSERT_TRUE(run_task(other_->set_attributes(
@@ -281,61 +328,64 @@ TEST_F(UnstoredWritesTest, AbandonedWritesDoNotOverwriteAFileThatWasRestoredWith
   EXPECT_EQ(read_stored_file(attributes_.id).data, "saved");
 }
 
-TEST_F(UnstoredWritesTest, OnlyALaterTruncationViolatesTheWeakerCondition) {
-  const auto write_conditionally = [&](const std::string& data) {
+TEST_F(UnstoredWritesTest, UnbufferedWriteOfAnotherClientRevokesNothingButATruncationDoes) {
+  const auto write_and_disconnect = [&](const std::string& data) {
     ASSERT_TRUE(run_task(file_->write({}, 0, data)));
     disconnect_writer();
-    client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
   };
   ASSERT_TRUE(truncate_file());
-  write_conditionally("one");
+  write_and_disconnect("one");
   ASSERT_TRUE(run_task(other_->write({}, attributes_.id, 3, " two", Via::kHandle)));
   EXPECT_TRUE(reconnect_and_flush());
   EXPECT_EQ(read_stored_file(attributes_.id).data, "one two");
-  write_conditionally("stale");
+  write_and_disconnect("stale");
   ASSERT_TRUE(truncate_file());
   EXPECT_FALSE(reconnect_and_flush());
   EXPECT_EQ(read_stored_file(attributes_.id).data, "");
 }
 
-TEST_F(UnstoredWritesTest, UnseenEarlierTruncationDoesNotDiscardAWriteInAnOutage) {
-  ASSERT_TRUE(truncate_file());
-  simulation_.run_for(50ms);
+TEST_F(UnstoredWritesTest, UnseenEarlierTruncationDoesNotDiscardAWriteInALongOutage) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "draft")) && run_task(file_->flush({})));
+  ASSERT_TRUE(truncate_file() && run_task(file_->write({}, 0, "result")));
   disconnect_writer();
-  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
-  client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
+  simulation_.run_for(1min);
   EXPECT_TRUE(reconnect_and_flush());
+  EXPECT_TRUE(publish_file());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "result");
 }
 
-TEST_F(UnstoredWritesTest, WriteBackAfterATruncationDoesNotOverwriteTheRerun) {
+TEST_F(UnstoredWritesTest, WriteThatWaitsForItsRegistrationDuringARerunFails) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "first")) && run_task(file_->flush({})));
   disconnect_writer();
-  ASSERT_TRUE(truncate_file() &&
-              run_task(other_->write({}, attributes_.id, 0, "rerun", Via::kHandle)));
-  simulation_.run_for(5s);
-  ASSERT_TRUE(run_task(file_->write_changes({}, 0, "stale", std::string(5, '\0'))));
-  client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
-  EXPECT_FALSE(reconnect_and_flush());
+  const auto rerun_and_heal = [this]() -> Task<void> {
+    co_await runtime::sleep_for(cluster_.get_client_loop(), 5s);
+    EXPECT_TRUE(co_await other_->set_attributes({}, attributes_.id, {.size = 0}, Via::kHandle));
+    EXPECT_TRUE(co_await other_->write({}, attributes_.id, 0, "rerun", Via::kHandle));
+    simulation_.get_network().heal_partitions();
+  };
+  scope_.spawn(rerun_and_heal());
+  EXPECT_TRUE(run_task(file_->write({}, 5, "stale")).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(publish_file());
   EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
 }
 
 TEST_F(UnstoredWritesTest, WrongClockDoesNotLetAnAbandonedWriteOverwriteTheRerun) {
   cluster_.step_wall_clock(2, 50s);
   ASSERT_TRUE(run_task(writer_->lookup({}, results_, "absent")).has_error(Error::kNotFound));
-  disconnect_writer();
   ASSERT_TRUE(run_task(file_->write({}, 0, "stale")));
-  client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
+  disconnect_writer();
   ASSERT_TRUE(truncate_file() &&
               run_task(other_->write({}, attributes_.id, 0, "rerun", Via::kHandle)));
   EXPECT_FALSE(reconnect_and_flush());
   EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
 }
 
-TEST_F(UnstoredWritesTest, WriteAfterAnotherClientHasRewrittenTheFileIsReported) {
+TEST_F(UnstoredWritesTest, WriteAfterAnotherClientHasRewrittenTheFileIsRegistered) {
   ASSERT_TRUE(truncate_file() &&
               run_task(other_->write({}, attributes_.id, 0, "header", Via::kHandle)));
   ASSERT_TRUE(run_task(file_->write({}, 6, "result")));
   disconnect_writer();
-  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
+  EXPECT_TRUE(publish_file().has_error(Error::kFileAbandoned));
 }
 
 TEST_F(UnstoredWritesTest, WriteUnderAnExpiredLockDoesNotBlockTheRerun) {
@@ -438,35 +488,11 @@ TEST(BufferedInputTest, UnavailableInputDelaysOnlyOneCreationInAnotherPartition)
 // Each of these ends by expecting the wrong result of a known issue in README.md.
 using KnownIssueUnstoredWritesTest = UnstoredWritesTest;
 
-TEST_F(KnownIssueUnstoredWritesTest, FileOfAWriterThatWasAlreadyCutOffIsPublished) {
-  disconnect_writer();
-  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
-  EXPECT_TRUE(publish_file());
-}
-
 TEST_F(UnstoredWritesTest, AnotherClientCannotPublishADirectoryWithALostWrite) {
   ASSERT_TRUE(publish_file());
   lose_write_at_lock_expiry();
   ASSERT_FALSE(reconnect_and_flush());
   EXPECT_FALSE(publish_directory());
-}
-
-TEST_F(KnownIssueUnstoredWritesTest, LongOutageHidesThatATruncationPrecededTheWrite) {
-  ASSERT_TRUE(truncate_file());
-  disconnect_writer();
-  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
-  client::abandon_writes(*file_, client::WriteCondition::kNotTruncated);
-  simulation_.run_for(20s);
-  EXPECT_FALSE(reconnect_and_flush());
-  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
-}
-
-TEST_F(KnownIssueUnstoredWritesTest, RenameDirectlyAfterACrashWaitsForTheWriter) {
-  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
-  disconnect_writer();
-  const runtime::MonotonicTime start_time = cluster_.get_client_loop().get_monotonic_time();
-  ASSERT_TRUE(publish_file().has_error(Error::kWritesPending));
-  EXPECT_GT(cluster_.get_client_loop().get_monotonic_time() - start_time, 9s);
 }
 
 TEST_F(KnownIssueUnstoredWritesTest, OutputOfAnotherClientIsOlderThanBufferedBytesThatWereRead) {

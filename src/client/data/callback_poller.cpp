@@ -1,0 +1,121 @@
+#include "client/data/callback_poller.h"
+
+#include <algorithm>
+
+#include "base/planted_bug.h"
+#include "base/probe.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::client {
+namespace {
+
+// The leader answers after 3 s. Two attempts fit into the 10 s after which it may revoke.
+constexpr std::chrono::milliseconds kPollTimeout{4500};
+constexpr std::chrono::milliseconds kRetryDelay{100};
+// Those 10 s, less a margin for the drift of clocks.
+constexpr std::chrono::seconds kMaxSilence{9};
+
+}  // namespace
+
+proto::WriterUpdate CallbackPoller::make_registration() {
+  proto::WriterUpdate update;
+  update.set_action(proto::WriterUpdate::REGISTER);
+  update.set_session(get_session_id());
+  update.set_registration(++last_number_);
+  *update.mutable_host() = session_.get_host();
+  return update;
+}
+
+proto::FlushWritersRequest CallbackPoller::make_open_barrier(ObjectId file) {
+  proto::FlushWritersRequest request;
+  request.set_file(to_underlying(file));
+  proto::WriterBarrier& barrier = *request.mutable_barrier();
+  // The client id would collide with the request ids that name the barriers of mutations.
+  barrier.set_client(get_session_id());
+  barrier.set_sequence(++last_number_);
+  barrier.set_skipped_session(get_session_id());
+  return request;
+}
+
+runtime::MonotonicTime CallbackPoller::get_expiry_time(
+    GroupId partition, runtime::MonotonicTime confirmation_time) const {
+  const runtime::MonotonicTime expiry_time = confirmation_time + kMaxSilence;
+  const auto state = partitions_.find(partition);
+  if (state == partitions_.end() || state->second.first_contact_time > expiry_time)
+    return expiry_time;
+  return std::max(expiry_time, state->second.contact_time + kMaxSilence);
+}
+
+void CallbackPoller::add_registration(GroupId partition) {
+  Partition& state =
+      partitions_.try_emplace(partition, Partition{Notifier(session_.get_loop())}).first->second;
+  ++state.registration_count;
+  if (!std::exchange(state.is_polling, true)) scope_.spawn(poll_partition(partition, state));
+}
+
+void CallbackPoller::remove_registration(GroupId partition) {
+  --partitions_.at(partition).registration_count;
+}
+
+std::uint64_t CallbackPoller::get_session_id() {
+  while (session_id_ == 0) session_id_ = session_.get_loop().generate_random();
+  return session_id_;
+}
+
+Task<void> CallbackPoller::poll_partition(GroupId id, Partition& partition) {
+  while (partition.registration_count > 0) {
+    const std::size_t finished_count = partition.finished_callbacks.size();
+    const Callbacks acknowledged = partition.finished_callbacks;
+    std::optional<Result<proto::Response>> response;
+    runtime::TaskScope poll;
+    poll.spawn(send_poll(id, partition, response));
+    // A callback that finishes is acknowledged at once, by a poll that replaces this one.
+    while (!response && partition.finished_callbacks.size() == finished_count)
+      co_await partition.changed.wait();
+    if (!response) continue;
+    if (!*response) {
+      co_await runtime::sleep_for(session_.get_loop(), kRetryDelay);
+      continue;
+    }
+    for (const auto& entry : acknowledged) partition.finished_callbacks.erase(entry.first);
+    for (const auto& callback : (*response)->poll_writer_callbacks().callbacks()) {
+      const CallbackId callback_id{callback.term(), callback.number()};
+      if (partition.running_callbacks.emplace(callback_id, callback).second)
+        scope_.spawn(run_callback(partition, callback_id, callback));
+    }
+  }
+  partition.is_polling = false;
+}
+
+Task<void> CallbackPoller::send_poll(GroupId id, Partition& partition,
+                                     std::optional<Result<proto::Response>>& response) {
+  proto::Request request;
+  proto::PollWriterCallbacksRequest& poll = *request.mutable_poll_writer_callbacks();
+  poll.set_session(get_session_id());
+  poll.set_progress(progress_);
+  for (const auto& entry : partition.running_callbacks)
+    *poll.add_running_callbacks() = entry.second;
+  for (const auto& entry : partition.finished_callbacks)
+    *poll.add_finished_callbacks() = entry.second;
+  const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
+  response = co_await session_.send_request(id, std::move(request), start_time + kPollTimeout);
+  if (*response) {
+    const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
+    if (now > partition.contact_time + kMaxSilence) partition.first_contact_time = now;
+    partition.contact_time = start_time;
+  }
+  partition.changed.notify_all();
+}
+
+Task<void> CallbackPoller::run_callback(Partition& partition, CallbackId id,
+                                        proto::WriterCallback callback) {
+  hit_probe<"client.writer_called_back">();
+  if (!is_planted(PlantedBug::kCallbackStoresNothing)) {
+    co_await handler_(ObjectId{callback.file()},
+                      callback.includes_pages() && !is_planted(PlantedBug::kCallbackSkipsPages));
+  }
+  partition.finished_callbacks.insert(partition.running_callbacks.extract(id));
+  partition.changed.notify_all();
+}
+
+}  // namespace tetherfs::client

@@ -1,0 +1,304 @@
+#include "client/data/file_writer.h"
+
+#include <array>
+#include <tuple>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/planted_bug.h"
+#include "base/probe.h"
+#include "client/data/change_merger.h"
+#include "client/operations/queries.h"
+
+namespace tetherfs::client {
+namespace {
+
+// A job that is blocked for this long may have been run again elsewhere.
+constexpr std::chrono::seconds kMinOutageDuration{3};
+
+}  // namespace
+
+Task<Result<void>> FileWriter::write(const Call& call, Descriptor descriptor, std::uint64_t offset,
+                                     std::string_view data, std::string_view baseline) {
+  const auto status =
+      co_await buffer_write(call, descriptor, offset, data, baseline, /*is_write_back=*/false);
+  if (status) co_return status;
+  // A job may ignore the error and publish the file.
+  if ((status.error() == Error::kNoSpace || status.error() == Error::kTooManyWriters) &&
+      errors_.get_status(descriptor.error_count_at_open)) {
+    record_loss(status.error(), {});
+  }
+  if (!errors_.get_status(descriptor.error_count_at_open))
+    services_.lost_writes.record_failed_write(file_);
+  while (unreported_loss_ && !update_error_) {
+    if (!co_await changed_.wait(call.deadline)) break;
+  }
+  co_return status;
+}
+
+Task<Result<void>> FileWriter::write_back(const Call& call, Descriptor descriptor,
+                                          std::uint64_t offset, std::string_view data,
+                                          std::string_view baseline) {
+  if (data.empty()) co_return {};
+  const auto status =
+      co_await buffer_write(call, descriptor, offset, data, baseline, /*is_write_back=*/true);
+  if (status) co_return status;
+  // From a flush, Error::kUnavailable would mean that the bytes are still buffered.
+  record_loss(status.has_error(Error::kUnavailable) ? Error::kOutcomeUnknown : status.error(),
+              std::array{WriteBlock::Range{offset, static_cast<std::uint32_t>(data.size())}});
+  co_return status;
+}
+
+Task<Result<void>> FileWriter::prepare_fill(runtime::MonotonicTime deadline) {
+  if (!external_caches_.may_be_modified()) page_change_time_ = cache_.get_attributes().change_time;
+  external_caches_.record_fill();
+  if (!external_caches_.needs_registration()) co_return {};
+  if (const auto loaded = co_await session_.load_cluster_map(deadline); !loaded) co_return loaded;
+  if (!is_running_) wake();
+  if (!can_register() || is_planted(PlantedBug::kFillBeforeRegistration)) co_return {};
+  const auto status = co_await wait_for_registration(deadline, /*is_write_back=*/false);
+  external_caches_.record_fill();
+  co_return status;
+}
+
+Task<Result<void>> FileWriter::drain(runtime::MonotonicTime deadline, Release release) {
+  const bool awaits_release =
+      release == Release::kAlways || (release == Release::kAfterWrites && has_writes_);
+  if (awaits_release) request_release();
+  buffer_.seal();
+  return wait_for_blocks(deadline, awaits_release);
+}
+
+Task<Result<void>> FileWriter::drain_with_later_writes(runtime::MonotonicTime deadline) {
+  requested_block_number_ = buffer_.get_last_block_number();
+  wake();
+  return wait_for_blocks(deadline, /*awaits_release=*/false);
+}
+
+Task<Result<std::optional<Attributes>>> FileWriter::drain_with_changes(
+    Call call, proto::SetAttributesRequest changes) {
+  const auto attached = std::make_shared<AttachedChanges>(
+      AttachedChanges{.credentials = call.credentials, .request = std::move(changes)});
+  // The changes may depend on other locks than the block.
+  if (session_.get_lock_fence().has_locks() || !buffer_.attach_changes(attached))
+    co_return std::optional<Attributes>();
+  // Copy programs set the mode and the times just before they close the file.
+  const auto drained = co_await drain(call.deadline, Release::kAfterWrites);
+  if (attached->may_be_applied && !attached->result) co_return Error::kOutcomeUnknown;
+  if (!drained && !attached->result) co_return drained.error();
+  co_return attached->result;
+}
+
+Task<void> FileWriter::drain_for_callback() {
+  std::ignore = co_await drain(runtime::kNoDeadline);
+  while (unreported_loss_) co_await changed_.wait();
+}
+
+bool FileWriter::is_unconfirmed() const {
+  return evictions_.get_task_count() > 0 || registration_.get_state() == State::kRevoked ||
+         registration_.is_expired();
+}
+
+Task<Result<void>> FileWriter::wait_until_confirmed(runtime::MonotonicTime deadline) {
+  while ((is_unconfirmed() || unreported_loss_) && !update_error_) {
+    if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
+  }
+  co_return {};
+}
+
+void FileWriter::request_release() {
+  if (!is_running_) return;
+  is_release_requested_ = true;
+  buffer_.seal();
+  wake();
+}
+
+std::optional<proto::WriterUpdate> FileWriter::start_registration() {
+  if (is_running_ || !can_register()) return std::nullopt;
+  proto::WriterUpdate update = registration_.start_update(proto::WriterUpdate::REGISTER);
+  wake();
+  return update;
+}
+
+void FileWriter::finish_registration(const proto::WriterUpdate& update,
+                                     const Result<FileChange>& result) {
+  registration_.finish_update(update, result);
+  release_time_ = loop_.get_monotonic_time() + kIdleTimeout;
+  wake();
+}
+
+void FileWriter::adopt_registration(const proto::WriterUpdate& update, const FileChange& creation) {
+  // A later registration of this client has replaced it, or is about to.
+  if (!is_running_ && !registration_.has_number()) finish_registration(update, creation);
+}
+
+void FileWriter::record_truncation(const FileChange& change, std::uint64_t error_count) {
+  own_truncation_time_ = page_change_time_ = change.attributes.change_time;
+  registration_.set_truncation_time(own_truncation_time_);
+  // A write that was lost meanwhile may have followed the truncation.
+  if (errors_.get_count() != error_count) return;
+  errors_.record_truncation();
+  services_.lost_writes.record_truncation(file_, 0);
+  if (std::exchange(unreported_loss_, std::nullopt)) wake();
+}
+
+bool FileWriter::can_register() const {
+  return session_.is_feature_active(protocol::Feature::kRegisteredWriters);
+}
+
+Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descriptor,
+                                            std::uint64_t offset, std::string_view data,
+                                            std::string_view baseline, bool is_write_back) {
+  if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
+    co_return loaded;
+  // The bytes of an external cache may be older than an unlock request.
+  LockLeases& leases = session_.get_lock_leases();
+  const WriteSource source{
+      .descriptor = descriptor.id,
+      .credentials = call.credentials,
+      .lease = is_write_back ? leases.get_lease(file_) : leases.get_write_lease(file_),
+      .sequence =
+          is_write_back ? session_.get_lock_fence().get_write_back_sequence() : call.sequence,
+      .is_synchronous = descriptor.is_synchronous};
+  const LockLeases::Pin lease_pin = leases.pin_lease(file_);
+  if (source.lease == kExpiredLease && !is_planted(PlantedBug::kNoLockFence))
+    co_return Error::kLockLost;
+  if (!can_register() && !is_write_back) {
+    if (const auto status = errors_.get_status(descriptor.error_count_at_open); !status)
+      co_return status;
+    co_return co_await write_through(call, offset, data, baseline);
+  }
+  while (!data.empty()) {
+    const auto status =
+        co_await wait_for_admission(call, descriptor, source.sequence, is_write_back);
+    if (!status) co_return status;
+    const std::size_t byte_count = buffer_.write(source, offset, data, baseline);
+    services_.inputs.record_write(file_);
+    services_.unused_registration_count = 0;
+    if (lease_pin) lease_pin_ = LockLeases::copy_pin(lease_pin);
+    has_writes_ = true;
+    release_time_ = loop_.get_monotonic_time() + kIdleTimeout;
+    if (std::exchange(is_release_requested_, false) || !is_running_) wake();
+    offset += byte_count;
+    data.remove_prefix(byte_count);
+    if (!baseline.empty()) baseline.remove_prefix(byte_count);
+  }
+  co_return {};
+}
+
+// Each wait may invalidate what an earlier one has established, so all repeat until none suspends.
+Task<Result<void>> FileWriter::wait_for_admission(const Call& call, Descriptor descriptor,
+                                                  std::uint64_t sequence, bool is_write_back) {
+  LockFence& fence = session_.get_lock_fence();
+  while (true) {
+    if (const auto status = co_await fence.confirm_locks(sequence, call.deadline); !status)
+      co_return status;
+    // No byte may be stored behind the gap that discarded writes have left.
+    if (const auto status = errors_.get_status(descriptor.error_count_at_open);
+        !status && !is_planted(PlantedBug::kWriteAfterLoss)) {
+      co_return status;
+    }
+    // The page may hold stores from before the revocation, whichever File the kernel has chosen.
+    if (evictions_.get_task_count() > 0) co_return Error::kWriterRevoked;
+    if (!buffer_.has_space()) {
+      if (!co_await buffer_.wait_for_space(call.deadline)) co_return Error::kUnavailable;
+    } else if (!can_accept_bytes(is_write_back)) {
+      if (const auto status = co_await wait_for_registration(call.deadline, is_write_back); !status)
+        co_return status;
+    } else {
+      co_return {};
+    }
+  }
+}
+
+// A write-back needs no confirmation, because its bytes were accepted long before.
+bool FileWriter::can_accept_bytes(bool is_write_back) const {
+  if (unreported_loss_) return false;
+  if (!can_register()) return true;
+  if (is_planted(PlantedBug::kWriteBeforeRegistration) && registration_.is_absent()) return true;
+  return registration_.is_held() && (is_write_back || !registration_.is_expired());
+}
+
+Task<Result<void>> FileWriter::wait_for_registration(runtime::MonotonicTime deadline,
+                                                     bool is_write_back) {
+  if (can_accept_bytes(is_write_back)) co_return {};
+  const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
+  const Timestamp change_time = cache_.get_attributes().change_time;
+  const std::uint64_t error_count = errors_.get_count();
+  ++waiter_count_;
+  // The loop resumes only after the caller has used the registration.
+  const absl::Cleanup finish_wait = [this] {
+    --waiter_count_;
+    changed_.notify_all();
+  };
+  wake();
+  while (!can_accept_bytes(is_write_back)) {
+    if (errors_.is_revoked(error_count) || evictions_.get_task_count() > 0)
+      co_return Error::kWriterRevoked;
+    if (update_error_) co_return *update_error_;
+    if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
+  }
+  // Had the client been registered during the outage, that truncation would have revoked it.
+  if (loop_.get_monotonic_time() - start_time >= kMinOutageDuration && !has_writes_ &&
+      registration_.get_truncation_time() > std::max(change_time, own_truncation_time_) &&
+      !errors_.is_revoked(error_count)) {
+    hit_probe<"client.file_truncated_during_registration">();
+    revoke_descriptors(change_time);
+  }
+  if (errors_.is_revoked(error_count)) co_return Error::kWriterRevoked;
+  co_return {};
+}
+
+Task<Result<void>> FileWriter::write_through(const Call& call, std::uint64_t offset,
+                                             std::string_view data, std::string_view baseline) {
+  if (const auto drained = co_await drain(call.deadline); !drained) co_return drained;
+  WriteTarget target{.file = file_, .lease = session_.get_lock_leases().get_write_lease(file_)};
+  while (!data.empty()) {
+    const std::string_view part = data.substr(0, kMaxChunkBytes);
+    WriteBlock block{.ranges = {{offset, static_cast<std::uint32_t>(part.size())}},
+                     .data = SharedBytes(std::string(part))};
+    const std::array blocks{&block};
+    if (session_.is_feature_active(protocol::Feature::kBufferReports))
+      target.max_truncation_time = cache_.get_attributes().change_time;
+    const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
+    const std::uint64_t start_sequence = services_.history.get_sequence();
+    const auto change =
+        co_await (baseline.empty() ? commit_blocks(session_, call, target, blocks)
+                                   : commit_changes(session_, services_.content, call, target,
+                                                    block, baseline.substr(0, part.size())));
+    if (change.has_error(Error::kWouldBlock)) {
+      // As in wait_for_registration.
+      if (loop_.get_monotonic_time() - start_time >= kMinOutageDuration) {
+        revoke_descriptors(target.max_truncation_time.value());
+        co_return Error::kWriterRevoked;
+      }
+      const auto file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
+      if (!file) co_return file.error();
+      cache_.update_attributes(*file, start_sequence);
+      continue;
+    }
+    if (!change) {
+      cache_.invalidate_extents();
+      co_return change.error();
+    }
+    cache_.record_change(*change, start_sequence);
+    services_.lost_writes.record_write(file_, offset, part.size());
+    offset += part.size();
+    data.remove_prefix(part.size());
+    if (!baseline.empty()) baseline.remove_prefix(part.size());
+  }
+  co_return {};
+}
+
+Task<Result<void>> FileWriter::wait_for_blocks(runtime::MonotonicTime deadline,
+                                               bool awaits_release) {
+  const std::uint64_t block_number = buffer_.get_last_block_number();
+  while (!buffer_.has_removed(block_number) || (awaits_release && is_release_requested_) ||
+         (unreported_loss_ && !update_error_ && !is_planted(PlantedBug::kLossReportedLate))) {
+    if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
+  }
+  co_return {};
+}
+
+}  // namespace tetherfs::client

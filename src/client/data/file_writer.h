@@ -1,0 +1,168 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "client/data/cached_file.h"
+#include "client/data/descriptor_errors.h"
+#include "client/data/registration.h"
+#include "client/data/write_buffer.h"
+#include "client/locks/lock_leases.h"
+
+namespace tetherfs::client {
+
+// Identifies the File of a write.
+struct Descriptor {
+  std::uint64_t id = 0;
+  std::uint64_t error_count_at_open = 0;  // As in DescriptorErrors.
+  bool is_synchronous = false;            // As in WriteSource.
+};
+
+// Stores one client's writes to one file, and holds its registration while any may be unstored.
+//
+//   1. A write, or a fill of a writable cache, waits until the registration is confirmed.
+//   2. Each commit names the registration, so the servers refuse it after a revocation.
+//   3. A refused commit discards the buffer. The loss is reported, which marks the file as
+//      incomplete, before any call that meets it returns.
+//   4. Otherwise the last commit of a flush, or a second without writes, releases the registration.
+//
+// Before Feature::kRegisteredWriters, a write is committed before it returns.
+//
+// Only `run` sends commits and updates of the registration, and it waits only for servers. The
+// FileWriter is used only on the client's event loop. See docs/file-data.md.
+class FileWriter {
+ public:
+  // What a drain does with the registration, if no cache needs it.
+  enum class Release : std::uint8_t { kNever, kAfterWrites, kAlways };
+
+  // `start` must run `run` in the background, and keep the FileWriter alive until that ends. The
+  // references must outlive the FileWriter.
+  FileWriter(WriteServices& services, CachedFile& cache, std::function<void()> start)
+      : services_(services), cache_(cache), start_(std::move(start)) {}
+
+  // Returns when the client holds neither a registration nor unstored bytes.
+  Task<void> run();
+
+  [[nodiscard]] const WriteBuffer& get_buffer() const { return buffer_; }
+  [[nodiscard]] bool needs_drain() const { return !buffer_.is_empty() || unreported_loss_; }
+  [[nodiscard]] const DescriptorErrors& get_errors() const { return errors_; }
+
+  // Writes. `baseline` is empty, or as in File::write_changes.
+
+  // After a failure, a prefix of `data` may be buffered.
+  Task<Result<void>> write(const Call& call, Descriptor descriptor, std::uint64_t offset,
+                           std::string_view data, std::string_view baseline);
+  // For the modified bytes of an external cache, which does not keep them. A failure is a loss,
+  // which the next drain reports to the servers.
+  Task<Result<void>> write_back(const Call& call, Descriptor descriptor, std::uint64_t offset,
+                                std::string_view data, std::string_view baseline);
+  // Call before bytes enter an external cache.
+  Task<Result<void>> prepare_fill(runtime::MonotonicTime deadline);
+  // Call after an external cache is added or removed.
+  void handle_cache_change() { wake(); }
+
+  // Each waits until the earlier writes are committed, or lost and reported. It fails only at the
+  // deadline.
+
+  Task<Result<void>> drain(runtime::MonotonicTime deadline, Release release = Release::kNever);
+  // Lets writes that arrive during a commit share the next one.
+  Task<Result<void>> drain_with_later_writes(runtime::MonotonicTime deadline);
+  // Commits `changes` in the mutation of the last block. Returns nothing if they were not applied,
+  // because every block was already sealed or that mutation was refused.
+  Task<Result<std::optional<Attributes>>> drain_with_changes(Call call,
+                                                             proto::SetAttributesRequest changes);
+  // Unlike drain, this also waits while the servers refuse the report of a loss.
+  Task<void> drain_for_callback();
+
+  // The registration
+
+  // Returns whether the servers may have revoked it without this client having noticed.
+  [[nodiscard]] bool is_unconfirmed() const;
+  // Waits until each revocation so far has failed the open Files. Fails only at the deadline.
+  Task<Result<void>> wait_until_confirmed(runtime::MonotonicTime deadline);
+  // Stores the buffered writes and releases the registration, in the background.
+  void request_release();
+  // Returns a REGISTER for another mutation to carry, if the writer is idle.
+  [[nodiscard]] std::optional<proto::WriterUpdate> start_registration();
+  // As Registration::finish_update, for such a REGISTER.
+  void finish_registration(const proto::WriterUpdate& update, const Result<FileChange>& result);
+  // For the REGISTER that the creation of the file has carried.
+  void adopt_registration(const proto::WriterUpdate& update, const FileChange& creation);
+  // Call after this client's truncation to zero. `error_count` is that of get_errors before it.
+  void record_truncation(const FileChange& change, std::uint64_t error_count);
+
+ private:
+  using State = Registration::State;
+
+  // A registration is released this long after its last write.
+  static constexpr std::chrono::seconds kIdleTimeout{1};
+
+  // In file_writer.cpp: the callers' side.
+  [[nodiscard]] bool can_register() const;
+  Task<Result<void>> buffer_write(const Call& call, Descriptor descriptor, std::uint64_t offset,
+                                  std::string_view data, std::string_view baseline,
+                                  bool is_write_back);
+  Task<Result<void>> wait_for_admission(const Call& call, Descriptor descriptor,
+                                        std::uint64_t sequence, bool is_write_back);
+  [[nodiscard]] bool can_accept_bytes(bool is_write_back) const;
+  Task<Result<void>> wait_for_registration(runtime::MonotonicTime deadline, bool is_write_back);
+  Task<Result<void>> write_through(const Call& call, std::uint64_t offset, std::string_view data,
+                                   std::string_view baseline);
+  Task<Result<void>> wait_for_blocks(runtime::MonotonicTime deadline, bool awaits_release);
+
+  // In file_writer_loop.cpp: the steps of `run`, and the failures.
+  void wake();
+  [[nodiscard]] bool has_work() const;
+  [[nodiscard]] bool needs_registration() const;
+  [[nodiscard]] bool can_release() const;
+  [[nodiscard]] std::optional<Task<void>> select_step();
+  Task<void> wait_for_event();
+  Task<void> commit_batch();
+  Task<Result<FileChange>> send_update(proto::WriterUpdate::Action action);
+  Task<void> register_writer();
+  Task<void> confirm_registration();
+  Task<void> release_registration();
+  Task<void> report_loss();
+  Task<Result<void>> send_report();
+  void record_loss(Error error, std::span<const WriteBlock::Range> ranges);
+  // A truncation to zero after `change_time` is the start of a rerun.
+  void revoke_descriptors(Timestamp change_time);
+  Task<void> evict_revoked_caches();
+
+  WriteServices& services_;
+  Session& session_ = services_.session;
+  runtime::EventLoop& loop_ = session_.get_loop();
+  CachedFile& cache_;
+  ExternalCaches& external_caches_ = cache_.get_external_caches();
+  const ObjectId file_ = cache_.get_attributes().id;
+  const std::function<void()> start_;
+  Notifier changed_{loop_};
+  runtime::Timer wake_timer_{loop_};
+  bool is_running_ = false;
+
+  WriteBuffer buffer_{services_, changed_, file_};
+  LockLeases::Pin lease_pin_;                 // For the buffered writes.
+  std::uint64_t requested_block_number_ = 0;  // Sealed as soon as no earlier block remains.
+
+  Registration registration_{loop_, services_.poller, file_};
+  std::size_t waiter_count_ = 0;  // Of the writes and fills that have yet to use it.
+  bool has_writes_ = false;       // Under this registration.
+  bool is_release_requested_ = false;
+  runtime::MonotonicTime release_time_;
+  // The latest change time that precedes the pages of a client that cannot register.
+  Timestamp page_change_time_;
+  Timestamp own_truncation_time_;
+
+  DescriptorErrors errors_;
+  std::optional<Error> unreported_loss_;
+  // The servers have refused the last update of the registration. It is repeated at `retry_time_`.
+  std::optional<Error> update_error_;
+  runtime::MonotonicTime retry_time_;
+  runtime::TaskScope evictions_;
+};
+
+}  // namespace tetherfs::client

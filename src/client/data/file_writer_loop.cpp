@@ -1,0 +1,235 @@
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/logger.h"
+#include "base/planted_bug.h"
+#include "base/probe.h"
+#include "client/data/file_writer.h"
+#include "client/data/writer_requests.h"
+
+namespace tetherfs::client {
+namespace {
+
+using Update = proto::WriterUpdate;
+
+// After a refused update, and while the servers support no registrations.
+constexpr std::chrono::seconds kRetryDelay{1};
+
+}  // namespace
+
+Task<void> FileWriter::run() {
+  while (has_work()) {
+    if (update_error_ && loop_.get_monotonic_time() >= retry_time_) update_error_.reset();
+    if (std::optional<Task<void>> step = select_step()) {
+      co_await *step;
+      changed_.notify_all();
+    } else {
+      co_await wait_for_event();
+    }
+  }
+  is_running_ = is_release_requested_ = has_writes_ = false;
+  wake_timer_.cancel();
+  changed_.notify_all();
+}
+
+void FileWriter::wake() {
+  if (is_running_) return changed_.notify_all();
+  if (!has_work()) return;
+  is_running_ = true;
+  update_error_.reset();
+  start_();
+}
+
+bool FileWriter::has_work() const {
+  return !buffer_.is_empty() || unreported_loss_ || !registration_.is_absent() ||
+         needs_registration() || evictions_.get_task_count() > 0;
+}
+
+bool FileWriter::needs_registration() const {
+  return waiter_count_ > 0 || external_caches_.needs_registration();
+}
+
+bool FileWriter::can_release() const {
+  if (unreported_loss_ || evictions_.get_task_count() > 0) return false;
+  if (needs_registration() &&
+      (waiter_count_ > 0 || !is_planted(PlantedBug::kReleaseWithCachedPages))) {
+    return false;
+  }
+  return is_release_requested_ || loop_.get_monotonic_time() >= release_time_;
+}
+
+std::optional<Task<void>> FileWriter::select_step() {
+  const State state = registration_.get_state();
+  if (state == State::kChanging) return std::nullopt;
+  // Without a valid registration no later write is accepted, so the open block is complete.
+  if (unreported_loss_ || state == State::kRevoked ||
+      (!buffer_.has_sealed_blocks() && !buffer_.has_removed(requested_block_number_))) {
+    buffer_.seal();
+  }
+  if (buffer_.has_batch()) return commit_batch();
+  if (update_error_) return std::nullopt;
+  if (buffer_.is_empty()) {
+    if (unreported_loss_) return report_loss();
+    if (state == State::kHeld ? can_release()
+                              : state != State::kAbsent && evictions_.get_task_count() == 0) {
+      return release_registration();
+    }
+  }
+  if (state == State::kAbsent && needs_registration() && can_register()) return register_writer();
+  if (state == State::kHeld && registration_.is_expired()) return confirm_registration();
+  return std::nullopt;
+}
+
+Task<void> FileWriter::wait_for_event() {
+  if (is_release_requested_ && buffer_.is_empty()) {
+    is_release_requested_ = false;
+    changed_.notify_all();
+  }
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  runtime::MonotonicTime wake_time =
+      registration_.is_held() ? registration_.get_expiry_time() : now + kRetryDelay;
+  if (release_time_ > now) wake_time = std::min(wake_time, release_time_);
+  if (update_error_) wake_time = retry_time_;
+  wake_timer_.start_at(wake_time, [this] { changed_.notify_all(); });
+  co_await changed_.wait();
+}
+
+Task<void> FileWriter::commit_batch() {
+  co_await services_.inputs.drain_inputs(runtime::kNoDeadline, file_);
+  std::optional<Update> update;
+  WriteTarget target{.file = file_};
+  if (!registration_.is_absent()) {
+    const bool is_last = buffer_.is_last_batch() && can_release();
+    update = registration_.start_update(is_last ? Update::RELEASE : Update::KEEP);
+    target.writer = &*update;
+  } else if (!can_register() && session_.is_feature_active(protocol::Feature::kBufferReports)) {
+    // Nothing else keeps the old stores of a mapping out of a rerun's output.
+    target.max_truncation_time = page_change_time_;
+  }
+  const std::uint64_t start_sequence = services_.history.get_sequence();
+  const auto change = co_await buffer_.commit_batch(target);
+  if (update) registration_.finish_update(*update, change);
+  if (change) {
+    cache_.record_change(*change, start_sequence);
+    services_.history.record_commit(change->attributes);
+    if (registration_.is_absent()) has_writes_ = false;
+  } else {
+    hit_probe<"client.buffered_writes_discarded">();
+    record_loss(change.has_error(Error::kWouldBlock) ? Error::kWriterRevoked : change.error(),
+                buffer_.discard_blocks());
+  }
+  if (buffer_.is_empty()) {
+    services_.inputs.record_empty_buffer(file_);
+    lease_pin_.reset();
+  }
+}
+
+Task<Result<FileChange>> FileWriter::send_update(Update::Action action) {
+  const Update update = registration_.start_update(action);
+  const std::uint64_t start_sequence = services_.history.get_sequence();
+  const auto result = co_await send_writer_update(session_, file_, update);
+  registration_.finish_update(update, result);
+  if (result) {
+    cache_.update_attributes(result->attributes, start_sequence);
+  } else if (result.error() != Error::kWriterRevoked &&
+             (result.error() != Error::kOutcomeUnknown || action != Update::REGISTER)) {
+    update_error_ = result.error();
+    retry_time_ = loop_.get_monotonic_time() + kRetryDelay;
+  }
+  if (registration_.is_absent()) has_writes_ = false;
+  co_return result;
+}
+
+Task<void> FileWriter::register_writer() {
+  std::ignore = co_await send_update(Update::REGISTER);
+  release_time_ = loop_.get_monotonic_time() + kIdleTimeout;
+}
+
+Task<void> FileWriter::confirm_registration() {
+  hit_probe<"client.registration_confirmed_after_silence">();
+  const auto result = co_await send_update(Update::KEEP);
+  if (result.has_error(Error::kWriterRevoked))
+    revoke_descriptors(registration_.get_truncation_time());
+}
+
+Task<void> FileWriter::release_registration() {
+  // A delayed REGISTER must not follow the RELEASE.
+  if (registration_.get_state() == State::kUnknown)
+    co_await session_.wait_for_cancelled_mutations();
+  if (unreported_loss_) co_return;
+  if (!has_writes_) ++services_.unused_registration_count;
+  std::ignore = co_await send_update(Update::RELEASE);
+}
+
+Task<void> FileWriter::report_loss() {
+  const std::uint64_t error_count = errors_.get_count();
+  const auto status = co_await send_report();
+  if (!status && status.error() != Error::kStale) {
+    update_error_ = status.error();
+    retry_time_ = loop_.get_monotonic_time() + kRetryDelay;
+    co_return;
+  }
+  // The registration has ended before a loss that happened meanwhile.
+  if (errors_.get_count() != error_count) co_return;
+  if (session_.is_feature_active(protocol::Feature::kBufferReports)) {
+    services_.lost_writes.record_report(file_, can_register()
+                                                   ? registration_.get_truncation_time()
+                                                   : cache_.get_attributes().change_time);
+  }
+  unreported_loss_.reset();
+}
+
+Task<Result<void>> FileWriter::send_report() {
+  if (!can_register())
+    co_return co_await send_loss_report(session_, file_, cache_.get_attributes().change_time);
+  // Only the bytes of a revoked writer may be older than a truncation that it has not seen.
+  if (registration_.is_absent() &&
+      (unreported_loss_ != Error::kWriterRevoked || !registration_.has_number())) {
+    const auto state =
+        co_await read_writer_state(session_, services_.poller, runtime::kNoDeadline, file_);
+    if (!state) co_return state.error();
+    registration_.set_truncation_time(state->truncation_time);
+  }
+  const auto result = co_await send_update(Update::REPORT_LOSS);
+  if (!result) co_return result.error();
+  co_return {};
+}
+
+void FileWriter::record_loss(Error error, std::span<const WriteBlock::Range> ranges) {
+  if (!unreported_loss_) {
+    get_logger().warn("writes to object {} were lost: {}", to_underlying(file_),
+                      get_message(error));
+    update_error_.reset();
+  }
+  unreported_loss_ = error;
+  services_.lost_writes.record_loss(file_, error, ranges);
+  cache_.record_loss();
+  if (error == Error::kWriterRevoked) {
+    revoke_descriptors(registration_.get_truncation_time());
+  } else {
+    errors_.record_error(error);
+  }
+  wake();
+}
+
+void FileWriter::revoke_descriptors(Timestamp change_time) {
+  services_.lost_writes.record_revocation(file_, change_time);
+  hit_probe<"client.writer_revoked">();
+  errors_.record_error(Error::kWriterRevoked);
+  const bool has_writable_bytes = external_caches_.needs_registration();
+  external_caches_.revoke_caches();
+  if (has_writable_bytes) evictions_.spawn(evict_revoked_caches());
+}
+
+// The caches' modified bytes arrive as write-backs, each of which is a loss. If there is none, the
+// release removes the abandoned mark.
+Task<void> FileWriter::evict_revoked_caches() {
+  // The caller may be one of those write-backs, or a fill for whose page the eviction waits.
+  co_await runtime::sleep_for(loop_, {});
+  co_await external_caches_.run_action(ExternalCaches::Action::kEvictWritable,
+                                       runtime::kNoDeadline);
+  changed_.notify_all();
+}
+
+}  // namespace tetherfs::client

@@ -1,0 +1,145 @@
+#include "client/data/lost_writes.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/limits.h"
+#include "base/planted_bug.h"
+#include "client/data/writer_requests.h"
+#include "client/operations/queries.h"
+
+namespace tetherfs::client {
+namespace {
+
+// Beyond this the oldest record is dropped, as Linux drops the error of an evicted inode.
+constexpr std::size_t kMaxRecordCount = 4096;
+
+void erase_range(std::map<std::uint64_t, std::uint64_t>& ranges, std::uint64_t offset,
+                 std::uint64_t end_offset) {
+  auto range = ranges.lower_bound(offset);
+  if (range != ranges.begin() && std::prev(range)->second > offset) --range;
+  while (range != ranges.end() && range->first < end_offset) {
+    const auto [first, end] = *range;
+    range = ranges.erase(range);
+    if (first < offset) ranges.emplace(first, offset);
+    if (end > end_offset) ranges.emplace(end_offset, end);
+  }
+}
+
+}  // namespace
+
+void LostWrites::record_loss(ObjectId file, Error error,
+                             std::span<const WriteBlock::Range> ranges) {
+  Record& record = records_[file];
+  record.error = error;
+  record.truncation_time.reset();
+  if (!ranges.empty()) record.has_failed_write = false;
+  record.number = ++loss_count_;
+  for (const WriteBlock::Range& range : ranges) {
+    erase_range(record.missing_ranges, range.offset, range.offset + range.length);
+    record.missing_ranges.emplace(range.offset, range.offset + range.length);
+  }
+  limit_record_count();
+}
+
+void LostWrites::record_revocation(ObjectId file, Timestamp truncation_time) {
+  records_.try_emplace(file, Record{Error::kWriterRevoked, truncation_time, loss_count_});
+  limit_record_count();
+}
+
+void LostWrites::limit_record_count() {
+  if (records_.size() <= kMaxRecordCount) return;
+  const auto get_number = [](const auto& entry) { return entry.second.number; };
+  records_.erase(std::ranges::min_element(records_, {}, get_number));
+}
+
+void LostWrites::record_report(ObjectId file, Timestamp truncation_time) {
+  if (const auto record = records_.find(file); record != records_.end())
+    record->second.truncation_time = truncation_time;
+}
+
+void LostWrites::record_failed_write(ObjectId file) {
+  if (const auto record = records_.find(file); record != records_.end())
+    record->second.has_failed_write = true;
+}
+
+void LostWrites::record_write(ObjectId file, std::uint64_t offset, std::uint64_t length) {
+  const auto record = records_.find(file);
+  if (record != records_.end() && length > 0)
+    erase_range(record->second.missing_ranges, offset, offset + length);
+}
+
+void LostWrites::record_append(ObjectId file, std::uint64_t offset, std::uint64_t length) {
+  const auto record = records_.find(file);
+  if (record != records_.end() && record->second.has_failed_write) acknowledge_loss(file);
+  record_write(file, offset, length);
+}
+
+void LostWrites::record_truncation(ObjectId file, std::uint64_t size) {
+  if (size == 0) records_.erase(file);
+  record_write(file, size, kMaxFileBytes - size);
+}
+
+Task<Result<void>> LostWrites::take_error(const Call& call, ObjectId file) {
+  const auto entry = records_.find(file);
+  if (entry == records_.end() || entry->second.missing_ranges.empty()) co_return {};
+  const Error error = entry->second.error;
+  const auto rerun = co_await find_rerun(call, file);
+  if (rerun.has_error(Error::kUnavailable)) co_return rerun.error();
+  acknowledge_loss(file);
+  if (rerun && *rerun != Rerun::kNone) co_return {};
+  co_return error;
+}
+
+void LostWrites::acknowledge_loss(ObjectId file) {
+  if (const auto record = records_.find(file); record != records_.end())
+    record->second.missing_ranges.clear();
+}
+
+Task<Result<void>> LostWrites::check_publication(const Call& call, ObjectId file) {
+  const auto entry = records_.find(file);
+  if (entry == records_.end() || is_planted(PlantedBug::kFailedJobPublishesRerun)) co_return {};
+  const Error error = entry->second.error;
+  if (!entry->second.truncation_time ||
+      !session_.is_feature_active(protocol::Feature::kRegisteredWriters)) {
+    co_return error;
+  }
+  // Without a truncation the servers' mark decides, which an operator may have removed.
+  const auto rerun = co_await find_rerun(call, file);
+  if (!rerun) co_return rerun.error();
+  if (*rerun == Rerun::kTruncated) co_return error;
+  co_return {};
+}
+
+Task<Result<void>> LostWrites::check_directory_publication(const Call& call) {
+  if (session_.is_feature_active(protocol::Feature::kRegisteredWriters)) co_return {};
+  while (!records_.empty()) {
+    const ObjectId file = records_.begin()->first;
+    const Error error = records_.begin()->second.error;
+    const auto attributes = co_await get_attributes(session_, call, file, Via::kHandle);
+    if (!attributes.has_error(Error::kStale)) co_return attributes ? error : attributes.error();
+    records_.erase(file);
+  }
+  co_return {};
+}
+
+Error LostWrites::explain_error(ObjectId file, Error error) const {
+  const auto record = records_.find(file);
+  return error == Error::kWriteLost && record != records_.end() ? record->second.error : error;
+}
+
+Task<Result<LostWrites::Rerun>> LostWrites::find_rerun(const Call& call, ObjectId file) {
+  const std::uint64_t number = records_.at(file).number;
+  const std::optional<Timestamp> truncation_time = records_.at(file).truncation_time;
+  if (!truncation_time || !session_.is_feature_active(protocol::Feature::kRegisteredWriters))
+    co_return Rerun::kNone;
+  const auto state = co_await read_writer_state(session_, poller_, call.deadline, file);
+  if (!state && state.error() != Error::kStale) co_return state.error();
+  if (state && state->truncation_time <= *truncation_time) co_return Rerun::kNone;
+  if (state && !state->is_published) co_return Rerun::kTruncated;
+  const auto record = records_.find(file);
+  if (record != records_.end() && record->second.number == number) records_.erase(record);
+  co_return Rerun::kPublished;
+}
+
+}  // namespace tetherfs::client

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "client/data/callback_poller.h"
+#include "client/data/content_writer.h"
+#include "client/session.h"
+
+namespace tetherfs::client {
+
+// The files to which one client has lost writes. A record outlives the Files of its object. The
+// servers mark the file as incomplete, and this adds what they cannot know: which bytes are still
+// missing, and that this client must not publish the output of a rerun that is still writing.
+//
+// It is used only on the client's event loop.
+class LostWrites {
+ public:
+  // The references must outlive the LostWrites.
+  LostWrites(Session& session, CallbackPoller& poller) : session_(session), poller_(poller) {}
+
+  [[nodiscard]] bool is_empty() const { return records_.empty(); }
+  // Returns how often writes to any file were lost.
+  [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
+
+  // `ranges` had been accepted, and may be empty.
+  void record_loss(ObjectId file, Error error, std::span<const WriteBlock::Range> ranges);
+  // Call when the servers know of the loss. A truncation to zero after `truncation_time`, which is
+  // as in FileChange, supersedes it.
+  void record_report(ObjectId file, Timestamp truncation_time);
+  // For a revocation, which may have lost nothing. `truncation_time` is as in record_report.
+  void record_revocation(ObjectId file, Timestamp truncation_time);
+  // Call when a write returns the error of a loss. An append after that resumes the file on
+  // purpose.
+  void record_failed_write(ObjectId file);
+  // Each is for a mutation of this client that has succeeded.
+  void record_write(ObjectId file, std::uint64_t offset, std::uint64_t length);
+  void record_append(ObjectId file, std::uint64_t offset, std::uint64_t length);
+  void record_truncation(ObjectId file, std::uint64_t size);
+
+  // Returns the error of a loss whose bytes have been neither written again nor truncated, unless
+  // this call or acknowledge_loss has already consumed it.
+  Task<Result<void>> take_error(const Call& call, ObjectId file);
+  void acknowledge_loss(ObjectId file);
+
+  // Fails with the error of the loss if the servers would not stop a wrong publication of `file`.
+  Task<Result<void>> check_publication(const Call& call, ObjectId file);
+  // Before Feature::kRegisteredWriters, servers do not look below a moved directory. This then
+  // fails if any file with a loss still has a name.
+  Task<Result<void>> check_directory_publication(const Call& call);
+  // Returns the cause of a loss in `file` in place of Error::kWriteLost, and otherwise `error`.
+  [[nodiscard]] Error explain_error(ObjectId file, Error error) const;
+
+ private:
+  struct Record {
+    Error error{};
+    std::optional<Timestamp> truncation_time;  // Empty until the loss is reported.
+    std::uint64_t number = 0;                  // `loss_count_` after the latest loss.
+    // From the first offset to the end offset. They do not overlap.
+    std::map<std::uint64_t, std::uint64_t> missing_ranges{};
+    bool has_failed_write = false;
+  };
+
+  // What other clients have done to a file since a loss.
+  enum class Rerun : std::uint8_t { kNone, kTruncated, kPublished };
+
+  void limit_record_count();
+  // Erases the record of a file that is published or freed.
+  Task<Result<Rerun>> find_rerun(const Call& call, ObjectId file);
+
+  Session& session_;
+  CallbackPoller& poller_;
+  std::map<ObjectId, Record> records_;
+  std::uint64_t loss_count_ = 0;
+};
+
+}  // namespace tetherfs::client

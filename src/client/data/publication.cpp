@@ -1,0 +1,96 @@
+#include "client/data/publication.h"
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+#include <vector>
+
+#include "client/operations/lookups.h"
+#include "client/operations/mutations.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::client {
+namespace {
+
+constexpr std::chrono::seconds kReportTimeout{10};
+constexpr std::chrono::milliseconds kReportPollInterval{20};
+
+// Before Feature::kRegisteredWriters, a publication fails instead of waiting while a client of an
+// earlier release reports buffered writes.
+template <typename T>
+Task<Result<T>> publish(Session& session, const Call& call,
+                        std::function<Task<Result<T>>()> send_mutation) {
+  runtime::EventLoop& loop = session.get_loop();
+  for (runtime::Duration wait_duration{};; wait_duration += kReportPollInterval) {
+    const Result<T> result = co_await send_mutation();
+    if (!result.has_error(Error::kWritesPending) && !result.has_error(Error::kWritesOverdue))
+      co_return result;
+    if (session.is_feature_active(protocol::Feature::kRegisteredWriters) ||
+        wait_duration >= kReportTimeout ||
+        loop.get_monotonic_time() + 2 * kReportPollInterval > call.deadline) {
+      co_return Error::kWritesPending;
+    }
+    co_await runtime::sleep_for(loop, kReportPollInterval);
+  }
+}
+
+// Returns the objects that `entries` name. The rename itself reports an entry that is invalid.
+Task<Result<std::vector<DirectoryEntry>>> find_objects(Session& session, const Call& call,
+                                                       std::vector<EntryOperand> entries) {
+  std::vector<DirectoryEntry> objects;
+  for (const EntryOperand& operand : entries) {
+    const auto entry = co_await lookup_entry(session, call, operand.directory, operand.name);
+    if (entry.has_error(Error::kUnavailable)) co_return entry.error();
+    if (entry) objects.push_back(*entry);
+  }
+  co_return objects;
+}
+
+Task<Result<void>> prepare_directory(FileTable& files, const Call& call) {
+  if (const auto stored = co_await files.store_unregistered_writes(call); !stored) co_return stored;
+  co_return co_await files.get_lost_writes().check_directory_publication(call);
+}
+
+}  // namespace
+
+Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call call,
+                                     EntryOperand source, EntryOperand target, RenameMode mode) {
+  LostWrites& lost_writes = files.get_lost_writes();
+  const auto find_moved_objects = [&] {
+    std::vector entries{source};
+    if (mode == RenameMode::kExchange) entries.push_back(target);
+    return find_objects(session, call, std::move(entries));
+  };
+  if (files.has_running_writer() || !lost_writes.is_empty()) {
+    const auto objects = co_await find_moved_objects();
+    if (!objects) co_return objects.error();
+    for (const DirectoryEntry& object : *objects) {
+      const auto status = co_await (object.type == ObjectType::kDirectory
+                                        ? prepare_directory(files, call)
+                                        : files.prepare_publication(call, object.id));
+      if (!status) co_return status;
+    }
+  }
+  const auto status = co_await publish<void>(
+      session, call, [&] { return rename(session, call, source, target, mode); });
+  if (!status.has_error(Error::kWriteLost) || lost_writes.is_empty()) co_return status;
+  Error error = status.error();
+  if (const auto objects = co_await find_moved_objects()) {
+    for (const DirectoryEntry& object : *objects)
+      error = lost_writes.explain_error(object.id, error);
+  }
+  co_return error;
+}
+
+Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Call call,
+                                         ObjectId object, EntryOperand entry) {
+  if (const auto status = co_await files.prepare_publication(call, object); !status)
+    co_return status.error();
+  const auto linked = co_await publish<Attributes>(session, call, [&] {
+    return create_link(session, call, object, entry.directory, entry.name);
+  });
+  if (!linked) co_return files.get_lost_writes().explain_error(object, linked.error());
+  co_return linked;
+}
+
+}  // namespace tetherfs::client

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "client/data/file_table.h"
+#include "client/extended_client.h"
+
+// The servers make a rename or a link wait for the registered writers of each file that it
+// publishes, including this client. These functions add what only the client knows: its own lost
+// writes, and before Feature::kRegisteredWriters its modified pages.
+namespace tetherfs::client {
+
+Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call call,
+                                     EntryOperand source, EntryOperand target, RenameMode mode);
+
+// Gives `object` the name `entry`.
+Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Call call,
+                                         ObjectId object, EntryOperand entry);
+
+}  // namespace tetherfs::client

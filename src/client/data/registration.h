@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+
+#include "client/data/callback_poller.h"
+#include "client/data/file_change.h"
+
+namespace tetherfs::client {
+
+// What one client knows of its registration as a writer of one file. It builds the WriterUpdates
+// that its owner sends, one at a time, and keeps the partition polled.
+class Registration {
+ public:
+  enum class State : std::uint8_t {
+    kAbsent,
+    kChanging,  // An update other than KEEP is in progress.
+    kHeld,      // The servers may have revoked it unnoticed.
+    kRevoked,   // The file has its abandoned mark, which a RELEASE or a REPORT_LOSS removes.
+    kUnknown,   // An update has had no answer, so a RELEASE must follow.
+  };
+
+  // The references must outlive the Registration.
+  Registration(runtime::EventLoop& loop, CallbackPoller& poller, ObjectId file)
+      : loop_(loop), poller_(poller), partition_(get_partition(file)) {}
+  Registration(const Registration&) = delete;
+  Registration& operator=(const Registration&) = delete;
+  ~Registration() { set_state(State::kAbsent); }
+
+  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] bool is_held() const { return state_ == State::kHeld; }
+  [[nodiscard]] bool is_absent() const { return state_ == State::kAbsent; }
+  // Returns whether a REGISTER has been sent. Every other update names the latest one.
+  [[nodiscard]] bool has_number() const { return number_ != 0; }
+  // Returns until when a held registration cannot have been revoked for silence. A clock that
+  // misses a pause only delays the notice until the next commit, which the servers refuse.
+  [[nodiscard]] runtime::MonotonicTime get_expiry_time() const {
+    return poller_.get_expiry_time(partition_, confirmation_time_);
+  }
+  // Also covers a registration whose end is in progress.
+  [[nodiscard]] bool is_expired() const {
+    const State state = state_ == State::kChanging ? previous_state_ : state_;
+    return state == State::kHeld && loop_.get_monotonic_time() >= get_expiry_time();
+  }
+
+  // A loss counts only against the content since this FileChange::truncation_time. It is that of
+  // the last reply that showed the registration to exist, or of the client's own later truncation.
+  [[nodiscard]] Timestamp get_truncation_time() const { return truncation_time_; }
+  void set_truncation_time(Timestamp time) { truncation_time_ = time; }
+
+  [[nodiscard]] proto::WriterUpdate start_update(proto::WriterUpdate::Action action);
+  // Call with the outcome of each update, and with Error::kOutcomeUnknown if it is cancelled. Also
+  // accepts a REGISTER from CallbackPoller::make_registration.
+  void finish_update(const proto::WriterUpdate& update, const Result<FileChange>& result);
+
+ private:
+  void set_state(State state);
+
+  runtime::EventLoop& loop_;
+  CallbackPoller& poller_;
+  const GroupId partition_;
+  State state_ = State::kAbsent;
+  State previous_state_ = State::kAbsent;  // Before the update in progress.
+  std::uint64_t session_ = 0;
+  std::uint64_t number_ = 0;
+  Timestamp truncation_time_;
+  runtime::MonotonicTime confirmation_time_;
+  bool is_polled_ = false;
+};
+
+}  // namespace tetherfs::client

@@ -1,0 +1,64 @@
+#include "client/data/writer_requests.h"
+
+#include <utility>
+
+#include "client/operations/mutations.h"
+
+namespace tetherfs::client {
+namespace {
+
+proto::Mutation make_empty_write(ObjectId file) {
+  proto::Mutation mutation;
+  mutation.mutable_write()->set_object(to_underlying(file));
+  mutation.mutable_write()->set_via_descriptor(true);
+  return mutation;
+}
+
+}  // namespace
+
+Task<Result<FileChange>> send_writer_update(Session& session, ObjectId file,
+                                            const proto::WriterUpdate& update) {
+  proto::Mutation mutation = make_empty_write(file);
+  *mutation.mutable_write()->mutable_writer() = update;
+  const Call call;
+  co_return co_await mutate_file(session, call, file, std::move(mutation));
+}
+
+Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& poller,
+                                           runtime::MonotonicTime deadline, ObjectId file) {
+  proto::Mutation mutation = make_empty_write(file);
+  // The release of a number that was never registered changes nothing.
+  proto::WriterUpdate& update = *mutation.mutable_write()->mutable_writer();
+  update = poller.make_registration();
+  update.set_action(proto::WriterUpdate::RELEASE);
+  update.clear_host();
+  const Call call{.deadline = deadline};
+  const auto state = co_await mutate_file(session, call, file, std::move(mutation));
+  if (state.has_error(Error::kOutcomeUnknown)) co_return Error::kUnavailable;
+  co_return state;
+}
+
+Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
+                                       runtime::MonotonicTime deadline, ObjectId file) {
+  proto::Request request;
+  *request.mutable_flush_writers() = poller.make_open_barrier(file);
+  const auto response =
+      co_await session.send_request(get_partition(file), std::move(request), deadline);
+  if (!response) co_return response.error();
+  co_return {};
+}
+
+Task<Result<void>> send_loss_report(Session& session, ObjectId file, Timestamp change_time) {
+  if (!session.is_feature_active(protocol::Feature::kBufferReports)) co_return {};
+  proto::Mutation mutation = make_empty_write(file);
+  proto::BufferReport& report = *mutation.mutable_write()->mutable_buffer_report();
+  report.set_client(session.get_client_id());
+  report.set_state(proto::BufferReport::LOST);
+  report.set_base_change_time(protocol::encode_time(change_time));
+  const Call call;
+  const auto change = co_await mutate_file(session, call, file, std::move(mutation));
+  if (!change) co_return change.error();
+  co_return {};
+}
+
+}  // namespace tetherfs::client

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "client/data/callback_poller.h"
+#include "client/data/file_change.h"
+#include "client/session.h"
+
+// Requests about the writers of a file that change none of its bytes, and depend on no lock.
+namespace tetherfs::client {
+
+// Waits without limit for servers.
+Task<Result<FileChange>> send_writer_update(Session& session, ObjectId file,
+                                            const proto::WriterUpdate& update);
+
+// Returns the file's FileChange::truncation_time and FileChange::is_published.
+Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& poller,
+                                           runtime::MonotonicTime deadline, ObjectId file);
+
+// Runs the barrier of a writable open.
+Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
+                                       runtime::MonotonicTime deadline, ObjectId file);
+
+// Reports a loss before Feature::kRegisteredWriters, unless the file was truncated to zero after it
+// had `change_time`. Does nothing before Feature::kBufferReports.
+Task<Result<void>> send_loss_report(Session& session, ObjectId file, Timestamp change_time);
+
+}  // namespace tetherfs::client

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "tetherfs/file.h"
+
+namespace tetherfs::client {
+
+// Describes a descriptor of the mount.
+struct DescriptorOptions {
+  bool is_writable = false;
+  // The kernel's page cache, which all descriptors of a file share. The client calls the functions
+  // of only one of them. `cache.is_writable` means that this one can modify pages.
+  ExternalCache cache{};
+  // Optional. Called for each descriptor after a change of the file's size or bytes by this client.
+  // `previous_version` is the content version before it. It is empty if that is unknown, or if
+  // writes were lost, whose bytes the pages may still show.
+  std::function<void(std::optional<std::uint64_t> previous_version, const Attributes& file)>
+      on_change{};
+};
+
+// The File behind a descriptor of the mount. It is not part of the public API.
+class ExtendedFile : public File {
+ public:
+  // Await this before bytes enter the page cache through any descriptor, and at an open that can
+  // modify pages which are already cached. If any descriptor can modify pages, it registers the
+  // client as a writer. It waits only for servers.
+  virtual Task<Result<void>> prepare_page_fill(Context context) = 0;
+
+  // File::write_changes for pages that the kernel writes back. A failure is recorded as a lost
+  // write, which a later close(2) or fsync(2) reports. Waits for the commit, because no upcall
+  // follows a munmap(2), unless the client has itself requested the write-back. Concurrent calls
+  // share a commit.
+  virtual Task<void> write_back(Context context, std::uint64_t offset, std::string baseline,
+                                std::string data) = 0;
+
+  // File::write and commit_writes. After a failure, `data` does not count as accepted.
+  virtual Task<Result<void>> write_synchronously(Context context, std::uint64_t offset,
+                                                 std::string data) = 0;
+
+  // File::flush for close(2). It reports only a loss that happened while this File was open, and
+  // leaves it to be reported by the first File::flush too. If no unstored byte can be from this
+  // File, it stops waiting after 2 s.
+  virtual Task<Result<void>> commit_writes(Context context) = 0;
+
+  // Await this before ftruncate(2). Fails with Error::kWriterRevoked if the client's registration
+  // was revoked while this File was open, because the file may then hold the output of a rerun.
+  virtual Task<Result<void>> prepare_truncation(Context context) = 0;
+};
+
+}  // namespace tetherfs::client
