@@ -57,6 +57,10 @@ directory would miss them.
 Leaders count ticks, as for lock leases, because a paused leader would otherwise revoke every writer when it wakes. A full table of sessions restarts the
 timeouts and does not evict: an evicted session would look silent, so a flood of session ids could revoke others.
 
+The first version revoked at once when a barrier met a session that had been silent for 10 s. After an outage of the clients' network the leader is the
+same, and a renamer that reconnected a moment before the writer would discard that writer's buffer. A session now gets 2 s from the first conflict. That time
+is per session and not per file, so a dead host's further files cost nothing.
+
 ## The reboot rule
 
 The design asked for the same machine id and another boot id. Cloned images share `/etc/machine-id`, and two such hosts always differ in their boot ids, so

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -22,6 +23,8 @@ inline constexpr runtime::Duration kTickInterval = std::chrono::milliseconds(250
 
 inline constexpr Tick kSilenceTimeout = to_ticks(std::chrono::seconds(10));
 inline constexpr Tick kProgressTimeout = to_ticks(std::chrono::seconds(60));
+// After a network outage, a client that needs a file may reconnect before the file's writer does.
+inline constexpr Tick kReconnectTimeout = to_ticks(std::chrono::seconds(2));
 
 // When one leader last heard from each writer session, and from each client that sends
 // BufferReports. The start of its term counts as a message from all of them.
@@ -33,14 +36,21 @@ class SessionActivity {
 
   void advance_tick() {
     if (++tick_ % kSilenceTimeout != 0) return;
-    absl::erase_if(sessions_, [this](const auto& entry) { return is_silent(entry.first); });
+    absl::erase_if(sessions_, [this](const auto& entry) {
+      return tick_ - entry.second.conflict_tick.value_or(entry.second.message_tick) >=
+             kProgressTimeout;
+    });
   }
 
-  void record_message(std::uint64_t session) { find_or_insert(session).message_tick = tick_; }
-
-  void record_poll(std::uint64_t session, std::uint64_t progress) {
+  void record_message(std::uint64_t session) {
     Session& entry = find_or_insert(session);
     entry.message_tick = tick_;
+    entry.conflict_tick.reset();
+  }
+
+  void record_poll(std::uint64_t session, std::uint64_t progress) {
+    record_message(session);
+    Session& entry = sessions_.at(session);
     if (progress <= entry.progress) return;
     entry.progress = progress;
     entry.progress_tick = tick_;
@@ -50,6 +60,14 @@ class SessionActivity {
     const auto entry = sessions_.find(session);
     return tick_ - (entry == sessions_.end() ? reset_tick_ : entry->second.message_tick) >=
            kSilenceTimeout;
+  }
+
+  // Records that a barrier waits for `session`. Returns whether it is silent, and has also stayed
+  // so for kReconnectTimeout since the first such wait.
+  [[nodiscard]] bool record_conflict(std::uint64_t session) {
+    std::optional<Tick>& conflict_tick = find_or_insert(session).conflict_tick;
+    if (!conflict_tick) conflict_tick = tick_;
+    return tick_ - *conflict_tick >= kReconnectTimeout && is_silent(session);
   }
 
   // Returns whether a callback that began at `start_tick` has waited kProgressTimeout for progress.
@@ -64,6 +82,7 @@ class SessionActivity {
     Tick message_tick = 0;
     Tick progress_tick = 0;
     std::uint64_t progress = 0;
+    std::optional<Tick> conflict_tick{};  // The first since the last message.
   };
 
   // A full table restarts all timeouts, because a session without an entry would count as silent.
@@ -72,7 +91,9 @@ class SessionActivity {
       sessions_.clear();
       reset_tick_ = tick_;
     }
-    return sessions_.try_emplace(session, Session{.progress_tick = reset_tick_}).first->second;
+    return sessions_
+        .try_emplace(session, Session{.message_tick = reset_tick_, .progress_tick = reset_tick_})
+        .first->second;
   }
 
   Tick tick_ = 0;

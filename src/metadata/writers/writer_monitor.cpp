@@ -152,7 +152,7 @@ void WriterMonitor::revoke_expired_sessions(const Object& file, CallbackRounds::
   proto::RevokeWritersCommand revocation;
   revocation.set_file(to_underlying(file.id));
   for (const std::uint64_t session : round.remaining_sessions) {
-    const bool is_silent = activity_.is_silent(session);
+    const bool is_silent = activity_.record_conflict(session);
     if (!is_silent && !activity_.is_stalled(session, round.start_tick)) continue;
     const auto record = term_.state.writers.find_registration(file, session);
     if (!record) continue;

@@ -165,6 +165,26 @@ TEST_F(WriterBarrierTest, SilentWriterIsRevokedOnlyOnConflict) {
   EXPECT_FALSE(get_attributes(file_)->has_writers);
 }
 
+TEST_F(WriterBarrierTest, WriterThatReconnectsAfterTheRenamerIsNotRevoked) {
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  run_for(5min);
+  const Call& rename = start(make_publication());
+  EXPECT_TRUE(is_waiting(rename, 1900ms));
+  finish_callback(receive_callback());
+  EXPECT_TRUE(wait_for(rename));
+}
+
+TEST_F(WriterBarrierTest, OnlyTheFirstFileOfASilentWriterDelaysABarrier) {
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  const proto::Request first_open = make_open();
+  file_ = create(make_create(a_, "second"));
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  run_for(5min);
+  EXPECT_FALSE(is_waiting(start(first_open), 2600ms));
+  EXPECT_FALSE(is_waiting(start(make_open())));
+  EXPECT_EQ(get_counter("writers_revoked"), 2);
+}
+
 TEST_F(WriterBarrierTest, NewLeaderRestartsTheTimeout) {
   ASSERT_TRUE(send_update(Update::REGISTER));
   const Call& open = start(make_open());

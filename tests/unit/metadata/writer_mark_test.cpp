@@ -1,5 +1,6 @@
 #include "metadata/state/header.h"
 #include "metadata/state/tables.h"
+#include "storage/effects.h"
 #include "unit/metadata/writer_fixture.h"
 
 namespace tetherfs::metadata {
@@ -195,6 +196,18 @@ TEST_F(WriterMarkTest, ListingHasPages) {
   const proto::ListWritersReply last_page = list_writers(first_page.next_file());
   EXPECT_EQ(first_page.files_size() + last_page.files_size(), 100);
   EXPECT_EQ(last_page.next_file(), 0);
+}
+
+TEST_F(WriterMarkTest, FollowerUpdatesItsIndexFromEffects) {
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  for (const auto type : {storage::Effect::Type::kErase, storage::Effect::Type::kPut}) {
+    std::string effects;
+    storage::append_effect(effects,
+                           {type, kWriterIndexRow, make_column({to_underlying(file_)}), {}});
+    ASSERT_TRUE(partitions_[1]->are_effects_valid(effects));
+    partitions_[1]->on_effects_applied({}, effects);
+    EXPECT_EQ(list_writers().files_size(), type == storage::Effect::Type::kPut ? 1 : 0);
+  }
 }
 
 TEST_F(WriterMarkTest, ScanFindsAMissingCellAndAMissingIndexEntry) {
