@@ -217,14 +217,16 @@ TEST_F(UnstoredWritesTest, WriterAcceptsNoWriteOnceItMayHaveBeenRevoked) {
   EXPECT_EQ(read_stored_file(attributes_.id).data, "one two");
 }
 
-TEST_F(UnstoredWritesTest, RenamesDoNotWaitForAWriterThatHasLongBeenSilent) {
+TEST_F(UnstoredWritesTest, OnlyTheFirstRenameWaitsForAWriterThatHasLongBeenSilent) {
   const auto log = writer_->open_file(
       run_task(writer_->create_file({}, kRootId, "log", {})).value().attributes, std::nullopt);
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")) && run_task(log->write({}, 0, "line")));
   disconnect_writer();
   simulation_.run_for(11s);
-  const runtime::Duration start_time = simulation_.get_time();
+  const runtime::Duration conflict_time = simulation_.get_time();
   EXPECT_TRUE(publish_file().has_error(Error::kFileAbandoned));
+  const runtime::Duration start_time = simulation_.get_time();
+  EXPECT_LT(start_time - conflict_time, 3s);
   EXPECT_TRUE(run_task(other_->rename({}, kRootId, "log", kRootId, "log.1", RenameMode::kReplace))
                   .has_error(Error::kFileAbandoned));
   EXPECT_TRUE(run_task(other_->create_link({}, attributes_.id, results_, "link"))
