@@ -22,11 +22,12 @@ Task<Result<T>> publish(Session& session, const Call& call,
                         std::function<Task<Result<T>>()> send_mutation) {
   runtime::EventLoop& loop = session.get_loop();
   for (runtime::Duration wait_duration{};; wait_duration += kReportPollInterval) {
+    // The feature may become active before the reply.
+    const bool has_barrier = session.is_feature_active(protocol::Feature::kRegisteredWriters);
     const Result<T> result = co_await send_mutation();
     if (!result.has_error(Error::kWritesPending) && !result.has_error(Error::kWritesOverdue))
       co_return result;
-    if (session.is_feature_active(protocol::Feature::kRegisteredWriters) ||
-        wait_duration >= kReportTimeout ||
+    if (has_barrier || wait_duration >= kReportTimeout ||
         loop.get_monotonic_time() + 2 * kReportPollInterval > call.deadline) {
       co_return Error::kWritesPending;
     }
