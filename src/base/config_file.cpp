@@ -69,6 +69,17 @@ std::filesystem::path ConfigTable::get_path(std::string_view key,
          (has_key(key) ? get_string(key) : default_value.string());
 }
 
+std::vector<std::filesystem::path> ConfigTable::get_paths(std::string_view key) const {
+  std::vector<std::filesystem::path> paths;
+  if (!has_key(key)) return paths;
+  for (const toml::node& element : *get_node(key, toml::node_type::array).as_array()) {
+    const std::string path = element.value_or(std::string());
+    if (path.empty()) throw_error(key, "expected an array of non-empty strings");
+    paths.push_back(std::filesystem::absolute(*table_->source().path).parent_path() / path);
+  }
+  return paths;
+}
+
 std::string ConfigTable::get_address(std::string_view key) const {
   std::string address = get_string(key);
   const std::size_t colon_index = address.rfind(':');

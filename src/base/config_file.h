@@ -32,6 +32,8 @@ class ConfigTable {
   // Returns an absolute path. A relative one starts at the directory of the config file.
   [[nodiscard]] std::filesystem::path get_path(std::string_view key,
                                                const std::filesystem::path& default_value) const;
+  // As get_path, for an array. Returns no paths if the key is absent.
+  [[nodiscard]] std::vector<std::filesystem::path> get_paths(std::string_view key) const;
   // Returns a "host:port" string.
   [[nodiscard]] std::string get_address(std::string_view key) const;
   // Reads the output of format_config_id. TOML integers are signed, so a 64-bit id is a string.

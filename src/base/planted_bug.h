@@ -42,6 +42,8 @@ enum class PlantedBug : std::uint8_t {
   kUnlockSkipsOtherFiles,
   kLockExpiresWithoutConflict,
   kChunkAcknowledgedBeforeSync,
+  kDiskLossIgnored,
+  kDiskRemovedBeforeEmpty,
   kVoteAfterDataLoss,
   kPreVoteCountsAsVote,
   kNoReadBarrier,

@@ -1,129 +1,70 @@
 #pragma once
 
-#include <memory>
 #include <string>
 #include <utility>
-#include <variant>
-#include <vector>
 
 #include "chunk/chunk_file.h"
+#include "chunk/disks/chunk_copies.h"
 #include "chunk/shard_context.h"
 #include "runtime/future.h"
-#include "storage/background.h"
 #include "tetherfs/task.h"
 
 namespace tetherfs::chunk {
 
-using SharedChunk = std::shared_ptr<const proto::StoreChunkRequest>;
+// Returns an empty list if the directory of `call` is absent or its disk is detached.
+Task<ChunkFileList> list_disk_files(DiskCall call);
 
-// Runs the functions of chunk_file.h for one group on the executors, even if the Future is dropped.
-// Except for reads, the calls for one chunk take effect in the order in which they were made.
+// The files of one group on all disks of the server. chunk_copies.h describes the operations. Those
+// that return a Future run even if it is dropped or this object is destroyed, and take effect for
+// each chunk in the order of the calls.
 class ChunkDirectory {
  public:
-  // Blocks to open or create the directory.
-  ChunkDirectory(ShardContext& shard, GroupId group)
-      : shard_(shard),
-        group_(group),
-        disk_(shard.disk.open_subdirectory(get_group_directory_name(group))) {}
+  ChunkDirectory(ShardContext& shard, GroupId group) : shard_(shard), group_(group) {}
 
-  static runtime::Future<bool> has_directory(ShardContext& shard, GroupId group) {
-    return storage::run_in_background(
-        *shard.executors.readers.front(), shard.loop, [&disk = shard.disk, group] {
-          return disk.has_subdirectory(get_group_directory_name(group));
-        });
-  }
-
-  runtime::Future<Result<void>> write_file(SharedChunk chunk) {
-    const ChunkKey key = get_key(chunk->chunk());
-    return run_in_order(
-        key, [disk = disk_, chunk = std::move(chunk)] { return write_chunk_file(*disk, *chunk); });
-  }
-
+  runtime::Future<Result<void>> write_file(SharedChunk chunk, WriteKind kind,
+                                           ExistingFile existing_file);
   runtime::Future<Result<bool>> merge_into_file(PartialChunk chunk, std::uint64_t checksum,
-                                                MergePolicy policy) {
-    const ChunkKey key = get_key(chunk.id);
-    return run_in_order(key, [disk = disk_, chunk = std::move(chunk), checksum, policy] {
-      return merge_into_chunk_file(*disk, chunk, checksum, policy);
-    });
+                                                MergePolicy policy);
+  runtime::Future<DataDisk*> find_file(ChunkKey key) { return run_in_order(key, find_copy); }
+  runtime::Future<Result<void>> remove_file(ChunkKey key) { return run_in_order(key, remove_copy); }
+  runtime::Future<Result<void>> remove_temporary(ChunkKey key) {
+    return run_in_order(key, remove_temporary_copies);
   }
-
-  runtime::Future<Result<ChunkFileRead>> read_file(proto::ReadChunkRequest range,
-                                                   CacheMode cache_mode) {
-    return run_on_reader([disk = disk_, range = std::move(range), cache_mode] {
-      return read_chunk_file(*disk, range, cache_mode);
-    });
-  }
-
-  runtime::Future<Result<PartialChunk>> read_blocks(ChunkKey key) {
-    return run_on_reader(
-        [disk = disk_, id = make_chunk_id(group_, key)] { return read_intact_blocks(*disk, id); });
-  }
-
-  runtime::Future<bool> has_file(ChunkKey key) {
-    return run_in_order(key, [disk = disk_, key] { return has_chunk_file(*disk, key); });
-  }
-
-  // Includes the file of every earlier write, also of another ChunkDirectory of the group.
-  Task<ChunkFileList> list_files() {
-    for (runtime::Executor* writer : shard_.executors.writers) {
-      co_await storage::run_in_background(*writer, shard_.loop, [] { return std::monostate(); });
-    }
-    co_return co_await run_on_reader([disk = disk_] { return list_chunk_files(*disk); });
-  }
-
-  runtime::Future<std::monostate> remove_file(ChunkKey key) {
-    return run_removal(key, remove_chunk_file);
-  }
-
-  runtime::Future<std::monostate> remove_temporary(ChunkKey key) {
-    return run_removal(key, remove_temporary_file);
-  }
-
   runtime::Future<Result<void>> mark_damaged(ChunkKey key) {
-    return run_in_order(key, [disk = disk_, key] { return write_damage_marker(*disk, key); });
+    return run_in_order(key, mark_copy_damaged);
+  }
+  runtime::Future<Result<runtime::Duration>> consolidate_files(ChunkKey key) {
+    return run_in_order(key, consolidate_copies);
   }
 
+  Task<Result<ChunkFileRead>> read_file(const proto::ReadChunkRequest& range,
+                                        CacheMode cache_mode) {
+    return read_copy({shard_, group_, get_key(range.chunk())}, range, cache_mode);
+  }
+  Task<Result<PartialChunk>> read_blocks(ChunkKey key) {
+    return read_copy_blocks({shard_, group_, key});
+  }
+
+  // Includes the file of every earlier write. A key may appear once for each disk.
+  Task<ChunkFileList> list_files();
   // Makes the completed removals durable.
-  runtime::Future<std::monostate> sync_directory() {
-    return run_removal({}, [](runtime::Disk& disk, ChunkKey /*key*/) { disk.sync_directory(); });
-  }
+  Task<void> sync_directories();
+  // Waits until the disk that would take the chunk may repair `byte_count` bytes.
+  Task<void> wait_for_repair_bandwidth(ChunkKey key, std::size_t byte_count);
 
-  [[nodiscard]] std::string get_path(ChunkKey key) const {
-    return disk_->get_path(get_chunk_file_name(key));
-  }
+  // Returns the path of the file below any disk, for messages.
+  [[nodiscard]] std::string get_path(ChunkKey key) const;
 
  private:
-  template <typename Function>
-  runtime::Future<std::invoke_result_t<Function>> run_in_order(ChunkKey key, Function function) {
-    return run_on(shard_.executors.writers, to_underlying(group_) + key.counter,
-                  std::move(function));
+  template <typename T>
+  runtime::Future<T> run_in_order(ChunkKey key, Task<T> (*operation)(LocalChunk)) {
+    return shard_.chunk_queue.submit_operation(group_, key, operation({shard_, group_, key}));
   }
 
-  template <typename Function>
-  runtime::Future<std::invoke_result_t<Function>> run_on_reader(Function function) {
-    return run_on(shard_.executors.readers, to_underlying(group_) + ++read_count_,
-                  std::move(function));
-  }
-
-  template <typename Function>
-  runtime::Future<std::invoke_result_t<Function>> run_on(
-      const std::vector<runtime::Executor*>& executors, std::uint64_t index, Function function) {
-    return storage::run_in_background(*executors[index % executors.size()], shard_.loop,
-                                      std::move(function));
-  }
-
-  runtime::Future<std::monostate> run_removal(ChunkKey key,
-                                              void (*remove)(runtime::Disk&, ChunkKey)) {
-    return run_in_order(key, [disk = disk_, key, remove] {
-      remove(*disk, key);
-      return std::monostate();
-    });
-  }
+  Task<void> append_listings(DiskList disks, ChunkFileList& files);
 
   ShardContext& shard_;
   GroupId group_;
-  std::shared_ptr<runtime::Disk> disk_;  // Shared with the callbacks on the executors.
-  std::uint64_t read_count_ = 0;
 };
 
 }  // namespace tetherfs::chunk

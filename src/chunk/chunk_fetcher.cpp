@@ -32,7 +32,6 @@ bool ChunkFetcher::add_chunk(ChunkKey key, Defect defect) {
   const auto [chunk, is_new] = missing_chunks_.try_emplace(key, defect);
   if (!is_new) return defect == Defect::kDamaged && std::exchange(chunk->second, defect) != defect;
   queue_chunk(key);
-  if (task_.get_task_count() == 0) task_.spawn(fetch_queued_chunks());
   return true;
 }
 
@@ -42,38 +41,59 @@ void ChunkFetcher::remove_chunk(ChunkKey key) {
 }
 
 void ChunkFetcher::remove_if_absent(ChunkKey key) {
-  const auto chunk = missing_chunks_.find(key);
-  if (chunk != missing_chunks_.end() && chunk->second == Defect::kAbsent) remove_chunk(key);
+  if (is_absent(key)) remove_chunk(key);
 }
 
 void ChunkFetcher::queue_chunk(ChunkKey key) {
   queue_.push_back({key, shard_.loop.get_monotonic_time() + shard_.options.fetch_delay});
+  if (std::exchange(has_primary_worker_, true)) return;
+  if (workers_.get_task_count() == 0) first_unavailable_time_.reset();
+  workers_.spawn(fetch_queued_chunks(std::nullopt));
 }
 
-Task<void> ChunkFetcher::fetch_queued_chunks() {
+// Each success adds a worker, so a source that fails gets no more requests than from one.
+void ChunkFetcher::add_worker() {
+  if (queue_.empty() || workers_.get_task_count() >= shard_.disks.get_pipeline_depth()) return;
+  if (auto reservation = shard_.fetch_budget.try_reserve(kMaxChunkBytes)) {
+    workers_.spawn(fetch_queued_chunks(std::move(reservation)));
+  }
+}
+
+Task<void> ChunkFetcher::fetch_queued_chunks(std::optional<MemoryBudget::Reservation> reservation) {
   rpc::Backoff backoff(kMinBackoff, kMaxBackoff);
-  for (; !queue_.empty(); queue_.pop_front()) {
+  while (!queue_.empty()) {
     const auto [key, due_time] = queue_.front();
+    queue_.pop_front();
     if (!missing_chunks_.contains(key)) continue;
     co_await runtime::sleep_for(shard_.loop, due_time - shard_.loop.get_monotonic_time());
-    Result<void> status = co_await restore_chunk(key);
-    if (status) {
+    if (co_await fetch_chunk(key)) {
       backoff.reset();
+      add_worker();
+      // Other groups get their share of the budget.
+      if (reservation && shard_.fetch_budget.get_free_bytes() == 0) break;
       continue;
-    }
-    if (status.error() == Error::kCorrupt) status = co_await copy_intact_blocks(key);
-    if (status || status.error() == Error::kCorrupt) {
-      record_lost_chunk(key);
-      continue;
-    }
-    if (status.error() == Error::kUnavailable && !first_unavailable_time_) {
-      first_unavailable_time_ = shard_.loop.get_monotonic_time();
     }
     hit_probe<"chunk.fetch_retried">();
     queue_chunk(key);
+    if (reservation) break;
     co_await runtime::sleep_for(shard_.loop, backoff.draw_delay(shard_.loop));
   }
-  first_unavailable_time_.reset();
+  if (!reservation) has_primary_worker_ = false;
+}
+
+// Succeeds if the chunk is no longer missing, or is lost.
+Task<Result<void>> ChunkFetcher::fetch_chunk(ChunkKey key) {
+  Result<void> status = co_await restore_chunk(key);
+  if (status) co_return {};
+  if (status.error() == Error::kCorrupt) status = co_await copy_intact_blocks(key);
+  if (status || status.error() == Error::kCorrupt) {
+    record_lost_chunk(key);
+    co_return {};
+  }
+  if (status.error() == Error::kUnavailable && !first_unavailable_time_) {
+    first_unavailable_time_ = shard_.loop.get_monotonic_time();
+  }
+  co_return status;
 }
 
 void ChunkFetcher::record_lost_chunk(ChunkKey key) {
@@ -116,15 +136,20 @@ std::vector<ServerId> ChunkFetcher::list_abandoned_servers() const {
 
 // On success the chunk no longer counts as missing.
 Task<Result<void>> ChunkFetcher::restore_chunk(ChunkKey key) {
-  if (co_await directory_.has_file(key)) remove_if_absent(key);
+  const std::uint64_t generation = shard_.disks.get_generation();
+  const bool has_file = co_await directory_.find_file(key) != nullptr;
+  if (shard_.disks.get_generation() != generation) co_return Error::kInterrupted;
+  if (has_file) remove_if_absent(key);
   const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
   if (record && missing_chunks_.contains(key)) {
     Result<SharedChunk> chunk = co_await download_chunk(key, *record);
     if (!chunk) co_return chunk.error();
     // Otherwise the file would be written after its removal.
     if (catalog_.is_listed(key)) {
-      const Result<void> status = co_await directory_.write_file(std::move(*chunk));
+      const Result<void> status = co_await directory_.write_file(
+          std::move(*chunk), WriteKind::kRepair, ExistingFile::kPossible);
       if (!status) co_return status;
+      if (shard_.disks.get_generation() != generation) co_return Error::kInterrupted;
       hit_probe<"chunk.fetched">();
       ++shard_.counters.chunks_fetched;
     } else {
@@ -143,8 +168,7 @@ Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
     hit_probe<"chunk.fetch_waited_for_snapshot">();
     co_await runtime::sleep_for(shard_.loop, kSnapshotPollInterval);
   }
-  co_await runtime::sleep_for(shard_.loop, shard_.rate_limiters.fetch.reserve_bandwidth(
-                                               shard_.loop.get_monotonic_time(), record.length()));
+  co_await directory_.wait_for_repair_bandwidth(key, record.length());
   std::string data;
   while (data.size() < record.length()) {
     Result<std::string> part =
@@ -193,16 +217,17 @@ Task<Result<void>> ChunkFetcher::merge_blocks(PartialChunk chunk, MergePolicy po
   if (!record || !missing_chunks_.contains(key)) co_return {};
   // With Defect::kAbsent, a partial file would count as a complete copy.
   missing_chunks_[key] = Defect::kDamaged;
+  const std::uint64_t generation = shard_.disks.get_generation();
   const Result<bool> is_complete =
       co_await directory_.merge_into_file(std::move(chunk), record->checksum(), policy);
   if (!is_complete) co_return is_complete.error();
-  if (*is_complete) remove_chunk(key);
+  if (*is_complete && shard_.disks.get_generation() == generation) remove_chunk(key);
   co_return {};
 }
 
 Task<Result<std::string>> ChunkFetcher::read_within_window(ChunkKey key, std::uint32_t offset,
                                                            std::uint32_t max_bytes) {
-  FetchWindow& window = shard_.rate_limiters.fetch_window;
+  FetchWindow& window = shard_.fetch_window;
   while (true) {
     if (const auto read = window.try_start_read(shard_.loop.get_monotonic_time(), max_bytes)) {
       Result<std::string> data = co_await read_range(key, offset, read->byte_count);

@@ -15,8 +15,9 @@
 
 namespace tetherfs::chunk {
 
-// Copies the listed chunks that a replica lacks from the group's replicas, one at a time and at a
-// limited rate. It retries a chunk until it succeeds or the chunk is no longer listed.
+// Copies the listed chunks that a replica lacks from the group's replicas, several at a time and
+// within the repair rate of each disk. It retries a chunk until it succeeds or the chunk is no
+// longer listed.
 //
 // A chunk that no replica can supply is *lost*. It remains missing, but neither delays other chunks
 // nor keeps the group from moving. Those of its blocks that some replica has are still copied.
@@ -37,6 +38,10 @@ class ChunkFetcher {
   Task<Result<void>> merge_blocks(PartialChunk chunk, MergePolicy policy);
 
   [[nodiscard]] bool is_missing(ChunkKey key) const { return missing_chunks_.contains(key); }
+  [[nodiscard]] bool is_absent(ChunkKey key) const {
+    const auto chunk = missing_chunks_.find(key);
+    return chunk != missing_chunks_.end() && chunk->second == Defect::kAbsent;
+  }
   [[nodiscard]] bool is_lost(ChunkKey key) const { return lost_chunks_.contains(key); }
   [[nodiscard]] std::size_t get_missing_count() const { return missing_chunks_.size(); }
   [[nodiscard]] std::size_t get_lost_count() const { return lost_chunks_.size(); }
@@ -48,7 +53,10 @@ class ChunkFetcher {
   };
 
   void queue_chunk(ChunkKey key);
-  Task<void> fetch_queued_chunks();
+  void add_worker();
+  // A worker with a `reservation` is an additional one, and stops at its first failure.
+  Task<void> fetch_queued_chunks(std::optional<MemoryBudget::Reservation> reservation);
+  Task<Result<void>> fetch_chunk(ChunkKey key);
   void record_lost_chunk(ChunkKey key);
   Task<void> retry_lost_chunks();
   [[nodiscard]] std::vector<ServerId> list_abandoned_servers() const;
@@ -69,7 +77,8 @@ class ChunkFetcher {
   absl::btree_set<ChunkKey> lost_chunks_;  // A subset of the missing chunks.
   // When a source was first unavailable since the queue was last empty.
   std::optional<runtime::MonotonicTime> first_unavailable_time_;
-  runtime::TaskScope task_;
+  bool has_primary_worker_ = false;
+  runtime::TaskScope workers_;
   runtime::TaskScope retry_task_;
 };
 

@@ -160,8 +160,10 @@ Result<ChunkFileRead> read_range(runtime::File& file, const proto::ReadChunkRequ
   return read;
 }
 
-void remove_if_present(runtime::Disk& disk, const std::string& name) {
-  if (disk.has_file(name)) disk.remove_file(name);
+bool remove_if_present(runtime::Disk& disk, const std::string& name) {
+  if (!disk.has_file(name)) return false;
+  disk.remove_file(name);
+  return true;
 }
 
 // The caller must sync the directory.
@@ -326,6 +328,10 @@ bool has_chunk_file(runtime::Disk& disk, ChunkKey key) {
   return disk.has_file(get_chunk_file_name(key));
 }
 
+bool has_damage_marker(runtime::Disk& disk, ChunkKey key) {
+  return disk.has_file(get_marker_name(key));
+}
+
 ChunkFileList list_chunk_files(runtime::Disk& disk) {
   ChunkFileList list;
   for (const std::string& name : disk.list_files()) {
@@ -343,9 +349,9 @@ ChunkFileList list_chunk_files(runtime::Disk& disk) {
   return list;
 }
 
-void remove_chunk_file(runtime::Disk& disk, ChunkKey key) {
+bool remove_chunk_file(runtime::Disk& disk, ChunkKey key) {
   remove_if_present(disk, get_marker_name(key));
-  remove_if_present(disk, get_chunk_file_name(key));
+  return remove_if_present(disk, get_chunk_file_name(key));
 }
 
 void remove_temporary_file(runtime::Disk& disk, ChunkKey key) {

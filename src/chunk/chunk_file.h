@@ -94,10 +94,12 @@ Result<PartialChunk> read_intact_blocks(runtime::Disk& disk, const proto::ChunkI
 Result<void> write_damage_marker(runtime::Disk& disk, ChunkKey key);
 
 [[nodiscard]] bool has_chunk_file(runtime::Disk& disk, ChunkKey key);
+[[nodiscard]] bool has_damage_marker(runtime::Disk& disk, ChunkKey key);
 [[nodiscard]] ChunkFileList list_chunk_files(runtime::Disk& disk);
 
-// Neither removal is durable, and both ignore an absent file.
-void remove_chunk_file(runtime::Disk& disk, ChunkKey key);
+// Neither removal is durable, and both ignore an absent file. The first also removes the damage
+// marker, and returns whether the chunk had a file.
+bool remove_chunk_file(runtime::Disk& disk, ChunkKey key);
 void remove_temporary_file(runtime::Disk& disk, ChunkKey key);
 
 }  // namespace tetherfs::chunk

@@ -89,10 +89,12 @@ Task<Result<proto::ReadChunkReply>> ChunkGroup::read_chunk(const proto::ReadChun
     if (!status) co_return status.error();
   }
   Result<proto::ReadChunkReply> reply = co_await files_.read_chunk(range);
-  if (!reply.has_error(Error::kNotFound) || !co_await replica_.wait_for_read_barrier()) {
-    co_return reply;
-  }
-  co_return catalog_.is_listed(get_key(range.chunk())) ? Error::kCorrupt : Error::kChunkExpired;
+  if (!reply.has_error(Error::kNotFound)) co_return reply;
+  const bool is_leader = (co_await replica_.wait_for_read_barrier()).has_value();
+  if (is_leader && !catalog_.is_listed(get_key(range.chunk()))) co_return Error::kChunkExpired;
+  // A chunk is not lost while a disk that may have it can return.
+  if (shard_.disks.has_offline_disk()) co_return Error::kUnavailable;
+  co_return is_leader ? Error::kCorrupt : Error::kNotFound;
 }
 
 Task<Result<proto::LookupChunksReply>> ChunkGroup::lookup_chunks(

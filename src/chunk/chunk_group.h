@@ -19,7 +19,8 @@ class ChunkGroup final : public replication::StateMachine {
  public:
   // The references must outlive the group.
   ChunkGroup(ShardContext& shard, replication::Replica& replica)
-      : replica_(replica),
+      : shard_(shard),
+        replica_(replica),
         catalog_(replica.get_store()),
         files_(shard, replica.get_group(), catalog_),
         scrubber_(shard, replica.get_group(), catalog_, files_),
@@ -33,6 +34,8 @@ class ChunkGroup final : public replication::StateMachine {
   Task<proto::Response> handle_bulk_request(proto::Request& request);
   // Answers a delete_chunks or lookup_chunks request.
   Task<proto::Response> handle_request(const proto::Request& request);
+
+  [[nodiscard]] LocalFiles& get_files() { return files_; }
 
   // Sets the fields that describe chunks.
   void fill_status(proto::ReplicaStatus& status) const;
@@ -57,6 +60,7 @@ class ChunkGroup final : public replication::StateMachine {
   Task<Result<proto::LookupChunksReply>> lookup_chunks(const proto::LookupChunksRequest& request);
   [[nodiscard]] bool is_valid(const proto::ChunkId& chunk, std::size_t length) const;
 
+  ShardContext& shard_;
   replication::Replica& replica_;
   Catalog catalog_;
   LocalFiles files_;

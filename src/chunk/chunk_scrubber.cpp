@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "runtime/period_phase.h"
 #include "runtime/timer.h"
+#include "runtime/when_all.h"
 
 namespace tetherfs::chunk {
 namespace {
@@ -19,12 +20,12 @@ constexpr runtime::Duration kMaxStepInterval = 5s;
 constexpr int kMinStepsPerCycle = 16;
 constexpr std::uint64_t kSkipBatch = 512;
 constexpr runtime::Duration kSkipPause = 2ms;
-// A small file costs a seek, which the rate limit counts as this many bytes.
-constexpr std::size_t kMinChargedBytes = 256 * kKibibyte;
 
 double divide_durations(runtime::Duration part, runtime::Duration whole) {
   return std::chrono::duration<double>(part) / whole;
 }
+
+Task<void> discard_result(Task<bool> task) { co_await task; }
 
 }  // namespace
 
@@ -71,6 +72,7 @@ Task<void> ChunkScrubber::run_cycle() {
   while (true) {
     const runtime::MonotonicTime now = loop.get_monotonic_time();
     due_count += count_chunks(std::min(now - std::exchange(step_time, now), period));
+    std::vector<Task<void>> batch;
     while (due_count >= 1) {
       due_count -= 1;
       std::vector<ChunkKey> keys = catalog_.list_chunks(cursor, 1);
@@ -83,20 +85,31 @@ Task<void> ChunkScrubber::run_cycle() {
       if (keys.empty()) break;
       ++cursor_index;
       cursor = keys.front().get_successor();
-      co_await scrub_chunk(keys.front());
+      batch.push_back(discard_result(scrub_chunk(keys.front())));
+      if (batch.size() >= shard_.disks.get_pipeline_depth()) {
+        co_await runtime::when_all(loop, std::exchange(batch, {}));
+      }
     }
+    co_await runtime::when_all(loop, std::move(batch));
     co_await runtime::sleep_for(loop, step_interval);
   }
 }
 
 // Chunks that are added meanwhile do not extend the pass.
 Task<void> ChunkScrubber::run_pass() {
-  const std::uint64_t chunk_count = catalog_.get_chunk_count();
-  for (ChunkKey cursor; verified_count_ < chunk_count; ++verified_count_) {
-    const std::vector<ChunkKey> keys = catalog_.list_chunks(cursor, 1);
+  PassCursor cursor{.remaining_count = catalog_.get_chunk_count()};
+  std::vector<Task<void>> workers;
+  while (workers.size() < shard_.disks.get_pipeline_depth()) workers.push_back(scrub_from(cursor));
+  co_await runtime::when_all(shard_.loop, std::move(workers));
+}
+
+Task<void> ChunkScrubber::scrub_from(PassCursor& cursor) {
+  while (cursor.remaining_count > 0) {
+    const std::vector<ChunkKey> keys = catalog_.list_chunks(cursor.next_key, 1);
     if (keys.empty()) break;
-    cursor = keys.front().get_successor();
+    cursor = {keys.front().get_successor(), cursor.remaining_count - 1};
     if (co_await scrub_chunk(keys.front())) ++defective_count_;
+    ++verified_count_;
   }
 }
 
@@ -117,10 +130,6 @@ Task<bool> ChunkScrubber::scrub_chunk(ChunkKey key) {
   proto::ReadChunkRequest range;
   *range.mutable_chunk() = make_chunk_id(group_, key);
   range.set_length(catalog_.find_chunk(key).value_or(proto::ChunkRecord()).length());
-  co_await runtime::sleep_for(shard_.loop,
-                              shard_.rate_limiters.scrub.reserve_bandwidth(
-                                  shard_.loop.get_monotonic_time(),
-                                  std::max<std::size_t>(range.length(), kMinChargedBytes)));
   const bool is_defective = co_await files_.verify_chunk(range);
   ++shard_.counters.chunks_scrubbed;
   if (is_defective) {

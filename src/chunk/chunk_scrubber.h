@@ -10,7 +10,8 @@
 
 namespace tetherfs::chunk {
 
-// Verifies the chunk files of one replica. LocalFiles repairs the defects.
+// Verifies the chunk files of one replica, on all disks at once. LocalFiles limits the rate of each
+// disk, and repairs the defects.
 class ChunkScrubber {
  public:
   // The references must outlive the scrubber.
@@ -27,8 +28,15 @@ class ChunkScrubber {
   void fill_status(proto::ScrubStatus& status) const;
 
  private:
+  // Shared by the workers of a pass.
+  struct PassCursor {
+    ChunkKey next_key;
+    std::uint64_t remaining_count = 0;
+  };
+
   Task<void> run_cycle();
   Task<void> run_pass();
+  Task<void> scrub_from(PassCursor& cursor);
   // Returns the lowest key that follows the first `chunk_count` chunks.
   Task<ChunkKey> skip_chunks(std::uint64_t chunk_count);
   // Returns true if the file is damaged or absent.

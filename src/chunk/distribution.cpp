@@ -33,7 +33,7 @@ class Distribution {
 
   Task<void> store_copies() {
     const raft::ServerList members = raft::get_members(membership_);
-    pending_count_ = members.size();
+    pending_members_.assign(members.begin(), members.end());
     runtime::TaskScope copies;
     for (const ServerId member : members) copies.spawn(store_copy(member));
     co_await finished_.get_future();
@@ -52,24 +52,37 @@ class Distribution {
   }
 
   void record_result(ServerId member, Result<void> status) {
+    std::erase(pending_members_, member);
     if (status) holders_.push_back(member);
-    if (status.has_error(Error::kNoSpace)) full_members_.push_back(member);
+    if (status.has_error(Error::kNoSpace)) {
+      shard_.full_servers.record_refusal(member, shard_.loop.get_monotonic_time());
+      // After a success this has no effect, and the member fetches the chunk into its reserve.
+      if (raft::is_voter(membership_, member)) result_.set_value(Error::kNoSpace);
+    } else if (!status.has_error(Error::kOverloaded)) {
+      shard_.full_servers.remove_server(member);
+    }
 
     const auto is_holder = [&](ServerId voter) { return absl::c_linear_search(holders_, voter); };
-    if (raft::has_majority(membership_, is_holder) && !timer_.is_pending()) {
-      result_.set_value(holders_);
-      window_timer_.start_after(kMinorityDelay, [this] { permit_.leave_window(); });
-      timer_.start_after(shard_.options.remaining_copy_timeout,
-                         [this] { finished_.set_value({}); });
-    }
-    if (--pending_count_ > 0) return;
-    const auto has_space = [&](ServerId voter) {
-      return !absl::c_linear_search(full_members_, voter);
+    const auto may_be_full = [&](ServerId server) {
+      return raft::is_voter(membership_, server) && shard_.full_servers.has_server(server);
     };
-    // Has no effect after a majority.
-    result_.set_value(raft::has_majority(membership_, has_space) ? Error::kUnavailable
-                                                                 : Error::kNoSpace);
+    if (raft::has_majority(membership_, is_holder)) {
+      if (absl::c_none_of(pending_members_, may_be_full)) result_.set_value(holders_);
+      if (!timer_.is_pending()) start_timers();
+    }
+    if (!pending_members_.empty()) return;
+    result_.set_value(Error::kUnavailable);  // Has no effect after another result.
     finished_.set_value({});
+  }
+
+  // A member that has not answered by the timeout counts as unreachable.
+  void start_timers() {
+    window_timer_.start_after(kMinorityDelay, [this] { permit_.leave_window(); });
+    timer_.start_after(shard_.options.remaining_copy_timeout, [this] {
+      for (const ServerId member : pending_members_) shard_.full_servers.remove_server(member);
+      result_.set_value(holders_);
+      finished_.set_value({});
+    });
   }
 
   ShardContext& shard_;
@@ -79,9 +92,8 @@ class Distribution {
   HoldersPromise result_;
   // All copies share the bytes.
   std::shared_ptr<proto::Request> request_ = std::make_shared<proto::Request>();
-  std::size_t pending_count_ = 0;
+  std::vector<ServerId> pending_members_;
   std::vector<ServerId> holders_;
-  std::vector<ServerId> full_members_;
   runtime::Promise<std::monostate> finished_{shard_.loop};
   runtime::Timer window_timer_{shard_.loop};
   runtime::Timer timer_{shard_.loop};

@@ -36,8 +36,7 @@ Task<Result<void>> Leader::admit_chunk(const proto::AdmitChunkRequest& request) 
   if (request.length() < rpc::kMinAdmittedChunkBytes || request.length() > kMaxChunkBytes) {
     co_return Error::kInvalidArgument;
   }
-  if (!replica_.get_leader_term()) co_return Error::kNotLeader;
-  if (are_writes_paused_) co_return Error::kUnavailable;
+  if (const Result<void> status = check_writable(); !status) co_return status;
   co_return co_await shard_.write_admission.wait_for_admission(request.length());
 }
 
@@ -48,8 +47,7 @@ Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest
   if (const auto status = co_await check_owner(ObjectId{write.owner()}); !status) {
     co_return status.error();
   }
-  if (!replica_.get_leader_term()) co_return Error::kNotLeader;
-  if (are_writes_paused_) co_return Error::kUnavailable;
+  if (const Result<void> status = check_writable(); !status) co_return status.error();
   auto permit = shard_.write_admission.try_start_write(write.data().size());
   if (!permit) {
     ++shard_.counters.chunks_refused;
@@ -69,6 +67,17 @@ Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest
   }
   ++shard_.counters.chunks_written;
   co_return reference;
+}
+
+Result<void> Leader::check_writable() const {
+  if (!replica_.get_leader_term()) return Error::kNotLeader;
+  if (are_writes_paused_) return Error::kUnavailable;
+  for (const std::uint32_t voter : replica_.get_applied_membership().voters()) {
+    if (shard_.full_servers.has_recent_refusal(ServerId{voter}, shard_.loop.get_monotonic_time())) {
+      return Error::kNoSpace;
+    }
+  }
+  return {};
 }
 
 // Gives Error::kStale if no partition would answer the collector for a chunk of `owner`.

@@ -37,6 +37,7 @@ class Leader {
   Task<Result<void>> delete_chunks(const proto::DeleteChunksRequest& request);
 
  private:
+  [[nodiscard]] Result<void> check_writable() const;
   Task<Result<void>> check_owner(ObjectId owner);
   Task<Result<void>> store_and_log(ChunkKey key, proto::WriteChunkRequest& write,
                                    std::unique_ptr<WriteAdmission::Permit> permit);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <iterator>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -21,6 +22,14 @@ constexpr runtime::Duration kReconciliationPause = std::chrono::milliseconds(2);
 
 Task<void> fulfill(runtime::Promise<Result<void>> promise, Task<Result<void>> task) {
   promise.set_value(co_await task);
+}
+
+std::vector<ChunkKey> find_duplicates(const std::vector<ChunkKey>& sorted_keys) {
+  std::vector<ChunkKey> duplicates;
+  for (std::size_t index = 1; index < sorted_keys.size(); ++index) {
+    if (sorted_keys[index] == sorted_keys[index - 1]) duplicates.push_back(sorted_keys[index]);
+  }
+  return duplicates;
 }
 
 }  // namespace
@@ -55,7 +64,10 @@ Task<Result<void>> LocalFiles::write_file(SharedChunk chunk) {
   const ChunkKey key = get_key(chunk->chunk());
   const auto reservation = shard_.store_budget.try_reserve(chunk->data().size());
   if (!reservation) co_return Error::kOverloaded;
-  if (!catalog_.is_listed(key)) {
+  const bool is_listed = catalog_.is_listed(key);
+  const bool is_new = !recent_keys_.contains(key) &&
+                      (is_listed ? fetcher_.is_absent(key) : !undecided_files_.contains(key));
+  if (!is_listed) {
     if (key < catalog_.get_watermark()) {
       hit_probe<"chunk.late_copy_refused">();
       co_return Error::kChunkExpired;
@@ -64,8 +76,12 @@ Task<Result<void>> LocalFiles::write_file(SharedChunk chunk) {
     undecided_files_[key] = Defect::kNone;
   }
 
-  const Result<void> status = co_await directory_.write_file(std::move(chunk));
-  if (status) {
+  if (is_reconciling()) recent_keys_.insert(key);
+  const std::uint64_t generation = shard_.disks.get_generation();
+  const Result<void> status =
+      co_await directory_.write_file(std::move(chunk), WriteKind::kNewChunk,
+                                     is_new ? ExistingFile::kNone : ExistingFile::kPossible);
+  if (status && shard_.disks.get_generation() == generation) {
     fetcher_.remove_chunk(key);
   } else {
     record_defect(key, Defect::kAbsent);
@@ -90,9 +106,16 @@ Task<Result<proto::ReadChunkReply>> LocalFiles::read_chunk(const proto::ReadChun
 
 Task<bool> LocalFiles::verify_chunk(const proto::ReadChunkRequest& range) {
   const ChunkKey key = get_key(range.chunk());
-  co_await directory_.has_file(key);  // Waits for a write of this chunk that is in progress.
-  const Result<ChunkFileRead> read = co_await directory_.read_file(range, CacheMode::kBypass);
-  if (read.has_error(Error::kUnavailable)) co_return false;
+  // This also waits for a write of the chunk that is in progress.
+  if (DataDisk* disk = co_await directory_.find_file(key)) {
+    co_await runtime::sleep_for(shard_.loop, disk->reserve_scrub_bandwidth(
+                                                 shard_.loop.get_monotonic_time(), range.length()));
+  }
+  Result<ChunkFileRead> read = co_await directory_.read_file(range, CacheMode::kBypass);
+  while (read.has_error(Error::kUnavailable)) {
+    co_await runtime::sleep_for(shard_.loop, kDiskTickInterval);
+    read = co_await directory_.read_file(range, CacheMode::kBypass);
+  }
   // The read also fails if the file is shorter than the catalog says.
   const Defect defect = read ? read->defect : Defect::kDamaged;
   if (defect == Defect::kNone || !catalog_.is_listed(key)) co_return false;
@@ -125,16 +148,27 @@ void LocalFiles::repair_defect(ChunkKey key, Defect defect) {
 
 void LocalFiles::start_reconciliation() {
   reconciliation_.cancel_all();
+  duplicate_removal_.cancel_all();
+  const std::uint64_t generation = shard_.disks.get_generation();
+  if (std::exchange(generation_, generation) != generation) {
+    // The fetcher looks for the file before it fetches the chunk.
+    for (auto& [key, defect] : undecided_files_) defect = std::max(defect, Defect::kAbsent);
+  }
   remove_abandoned_files();
   reconciliation_.spawn(reconcile_files());
+}
+
+void LocalFiles::follow_disks() {
+  if (generation_ != shard_.disks.get_generation()) start_reconciliation();
 }
 
 // Chunks that arrive after the listing may be taken for absent. The fetcher checks again.
 Task<void> LocalFiles::reconcile_files() {
   const ChunkFileList files = co_await directory_.list_files();
+  if (generation_ != shard_.disks.get_generation()) co_return;  // follow_disks starts again.
   for (const ChunkKey key : files.temporary_files) {
     hit_probe<"chunk.temporary_file_removed">();
-    co_await directory_.remove_temporary(key);
+    std::ignore = co_await directory_.remove_temporary(key);
   }
 
   std::size_t file_count = 0;
@@ -144,6 +178,9 @@ Task<void> LocalFiles::reconcile_files() {
       co_await runtime::sleep_for(shard_.loop, kReconciliationPause);
     }
   }
+  std::vector<ChunkKey> duplicates = find_duplicates(files.chunks);
+  std::ranges::set_intersection(files.chunks, recent_keys_, std::back_inserter(duplicates));
+  duplicate_removal_.spawn(remove_duplicates(std::move(duplicates)));
   for (const ChunkKey key : files.damage_markers) {
     reconcile_file(key);
     record_defect(key, Defect::kDamaged);
@@ -157,6 +194,7 @@ Task<void> LocalFiles::reconcile_files() {
     first = keys.back().get_successor();
     co_await runtime::sleep_for(shard_.loop, kReconciliationPause);
   }
+  recent_keys_.clear();
 }
 
 void LocalFiles::reconcile_file(ChunkKey key) {
@@ -167,6 +205,16 @@ void LocalFiles::reconcile_file(ChunkKey key) {
     queue_removal(key);
   } else {
     undecided_files_.try_emplace(key, Defect::kNone);
+  }
+}
+
+Task<void> LocalFiles::remove_duplicates(std::vector<ChunkKey> keys) {
+  for (const ChunkKey key : keys) {
+    const Result<runtime::Duration> delay = co_await directory_.consolidate_files(key);
+    if (delay.has_error(Error::kCorrupt)) record_defect(key, Defect::kDamaged);
+    // A deletion has removed only one of the files.
+    if (!catalog_.is_listed(key) && key < catalog_.get_watermark()) queue_removal(key);
+    if (delay) co_await runtime::sleep_for(shard_.loop, *delay);
   }
 }
 
@@ -189,7 +237,7 @@ void LocalFiles::queue_removal(ChunkKey key) {
 
 Task<void> LocalFiles::remove_queued_files() {
   for (; !removal_queue_.empty(); removal_queue_.pop_front()) {
-    co_await directory_.remove_file(removal_queue_.front());
+    std::ignore = co_await directory_.remove_file(removal_queue_.front());
     ++shard_.counters.chunk_files_removed;
   }
 }

@@ -2,8 +2,10 @@
 
 #include <cstddef>
 #include <deque>
+#include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "chunk/catalog.h"
 #include "chunk/chunk_directory.h"
@@ -24,6 +26,8 @@ class LocalFiles {
 
   // Starts a paced comparison of all files with the catalog. Call after each Catalog::load.
   void start_reconciliation();
+  // Does so if the generation of the disks has changed since the last comparison began.
+  void follow_disks();
   // Call after each Catalog::apply.
   void follow_changes(const Catalog::Changes& changes);
 
@@ -39,6 +43,9 @@ class LocalFiles {
   // Returns true, and starts a repair, if the chunk is listed and `range` is damaged or absent.
   Task<bool> verify_chunk(const proto::ReadChunkRequest& range);
 
+  // Starts a repair if the chunk is listed or becomes so.
+  void record_defect(ChunkKey key, Defect defect);
+
   // Returns whether this replica needs the copy that a former replica has.
   [[nodiscard]] proto::OfferChunksReply::State get_offer_state(ChunkKey key) const;
 
@@ -46,7 +53,10 @@ class LocalFiles {
   [[nodiscard]] std::size_t get_missing_count() const { return fetcher_.get_missing_count(); }
   // Those of them that no replica can supply.
   [[nodiscard]] std::size_t get_lost_count() const { return fetcher_.get_lost_count(); }
-  [[nodiscard]] bool is_reconciling() const { return reconciliation_.get_task_count() > 0; }
+  // True from the instant at which a disk is lost, so no move counts the copies that it had.
+  [[nodiscard]] bool is_reconciling() const {
+    return reconciliation_.get_task_count() > 0 || generation_ != shard_.disks.get_generation();
+  }
   // True if every listed chunk is known to have a durable file, or to be lost.
   [[nodiscard]] bool holds_all_chunks() const {
     return !is_reconciling() && get_missing_count() == get_lost_count() &&
@@ -55,10 +65,10 @@ class LocalFiles {
 
  private:
   Task<Result<void>> write_file(SharedChunk chunk);
-  void record_defect(ChunkKey key, Defect defect);
   void repair_defect(ChunkKey key, Defect defect);
   Task<void> reconcile_files();
   void reconcile_file(ChunkKey key);
+  Task<void> remove_duplicates(std::vector<ChunkKey> keys);
   void remove_abandoned_files();
   void queue_removal(ChunkKey key);
   Task<void> remove_queued_files();
@@ -66,12 +76,16 @@ class LocalFiles {
   ShardContext& shard_;
   const Catalog& catalog_;
   ChunkDirectory directory_;
+  std::uint64_t generation_ = 0;  // Of the disks when the last reconciliation began.
   absl::btree_map<ChunkKey, Defect> undecided_files_;
+  // Those written during a reconciliation, whose listing may lack them or have an earlier file.
+  absl::btree_set<ChunkKey> recent_keys_;
   // Removed one at a time, so that deleting a large file does not delay writes.
   std::deque<ChunkKey> removal_queue_;
   ChunkFetcher fetcher_;
   runtime::TaskScope writes_;
   runtime::TaskScope removal_;
+  runtime::TaskScope duplicate_removal_;
   runtime::TaskScope reconciliation_;
 };
 

@@ -5,17 +5,26 @@
 #include <vector>
 
 #include "base/limits.h"
-#include "chunk/fetch_window.h"
 #include "runtime/event_loop.h"
-#include "runtime/rate_limiter.h"
 
 namespace tetherfs::chunk {
 
-// The threads that a server's chunk groups share. Neither list is empty. Reads have their own, so
-// that they do not wait for syncs.
+// The threads of one disk. Neither list is empty. Reads have their own, so that they do not wait
+// for syncs.
 struct Executors {
   std::vector<runtime::Executor*> writers;
   std::vector<runtime::Executor*> readers;
+  // For listings and evacuation. Its delays are no stalls. If null, `readers` do that work.
+  runtime::Executor* background = nullptr;
+};
+
+// Limits on the background work of one disk.
+struct DiskRates {
+  std::size_t repair_bytes_per_second;
+  // It also limits a pass that an administrator has started.
+  std::size_t scrub_bytes_per_second;
+  // A small file costs seeks, which the limit on repairs counts as this many bytes.
+  std::size_t min_repair_bytes = 0;
 };
 
 struct ServiceOptions {
@@ -24,6 +33,8 @@ struct ServiceOptions {
   std::size_t max_write_bytes = 128 * kMebibyte;
   std::size_t max_store_bytes = 384 * kMebibyte;
   std::size_t max_read_bytes = 128 * kMebibyte;
+  // Bounds the concurrent fetches of one shard, each of which counts as a chunk of maximum size.
+  std::size_t max_fetch_bytes = 128 * kMebibyte;
   // The window of WriteAdmission, divided among the shards of the server. Each gets at least the
   // second value.
   std::size_t write_window_bytes = 64 * kMebibyte;
@@ -36,22 +47,16 @@ struct ServiceOptions {
   // A replica waits this long for an unavailable server that is lost or being removed, before it
   // records a chunk as lost that no other server can supply.
   runtime::Duration lost_chunk_delay = std::chrono::minutes(1);
-  // For the whole server.
-  std::size_t fetch_bytes_per_second = 256 * kMebibyte;
   // A replica verifies each of its chunk files once in this period.
   runtime::Duration scrub_period = std::chrono::weeks(1);
-  // For the whole server. It also limits a pass that an administrator has started.
-  std::size_t scrub_bytes_per_second = 128 * kMebibyte;
-};
-
-// The shards of a server share these.
-struct RateLimiters {
-  explicit RateLimiters(const ServiceOptions& options)
-      : fetch(options.fetch_bytes_per_second), scrub(options.scrub_bytes_per_second) {}
-
-  runtime::RateLimiter fetch;
-  FetchWindow fetch_window;
-  runtime::RateLimiter scrub;
+  DiskRates builtin_disk_rates{256 * kMebibyte, 128 * kMebibyte};
+  DiskRates data_disk_rates{40 * kMebibyte, 40 * kMebibyte, 256 * kKibibyte};
+  // A data disk with this many bytes waiting to be written gets chunks only if no other takes them.
+  std::size_t max_disk_queue_bytes = 64 * kMebibyte;
+  // Reads and new chunks bypass a data disk while an operation has been blocked for this long.
+  runtime::Duration disk_stall_delay = std::chrono::seconds(1);
+  // After this long, its chunks count as missing.
+  runtime::Duration disk_timeout = std::chrono::minutes(1);
 };
 
 }  // namespace tetherfs::chunk

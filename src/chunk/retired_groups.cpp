@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -35,18 +36,22 @@ class RetiredGroup {
 
   Task<void> remove_all_files() {
     ChunkFileList files = co_await directory_.list_files();
-    for (const ChunkKey key : files.temporary_files) co_await directory_.remove_temporary(key);
+    for (const ChunkKey key : files.temporary_files) {
+      std::ignore = co_await directory_.remove_temporary(key);
+    }
     // An interrupted repair or removal can leave a marker without its chunk file.
     for (const ChunkKey key : files.damage_markers) {
-      if (!std::ranges::binary_search(files.chunks, key)) co_await directory_.remove_file(key);
+      if (std::ranges::binary_search(files.chunks, key)) continue;
+      std::ignore = co_await directory_.remove_file(key);
     }
+    if (files.chunks.empty()) co_return;
     rpc::Backoff backoff(kMinBackoff, kMaxBackoff);
     while (true) {
       files.chunks = co_await remove_unneeded_files(files.chunks);
       if (files.chunks.empty()) break;
       co_await runtime::sleep_for(shard_.loop, backoff.draw_delay(shard_.loop));
     }
-    co_await directory_.sync_directory();
+    co_await directory_.sync_directories();
   }
 
  private:
@@ -64,7 +69,7 @@ class RetiredGroup {
           remaining_keys.push_back(key);
           continue;
         }
-        co_await directory_.remove_file(key);
+        std::ignore = co_await directory_.remove_file(key);
         ++shard_.counters.chunk_files_removed;
       }
       keys = keys.subspan(batch.size());
@@ -119,9 +124,7 @@ class RetiredGroup {
     }
     Result<PartialChunk> chunk = co_await directory_.read_blocks(key);
     if (!chunk || !chunk->has_any_block()) co_return;
-    co_await runtime::sleep_for(
-        shard_.loop, shard_.rate_limiters.fetch.reserve_bandwidth(shard_.loop.get_monotonic_time(),
-                                                                  chunk->data.size()));
+    co_await directory_.wait_for_repair_bandwidth(key, chunk->data.size());
     const std::set<std::size_t>& missing_indexes = chunk->missing_block_indexes;
     proto::Request request;
     proto::RestoreChunkRequest& restore = *request.mutable_restore_chunk();
@@ -154,7 +157,6 @@ class RetiredGroup {
 };
 
 Task<void> remove_group_files(ShardContext& shard, GroupId group) {
-  if (!co_await ChunkDirectory::has_directory(shard, group)) co_return;
   RetiredGroup retired_group(shard, group);
   co_await retired_group.remove_all_files();
 }

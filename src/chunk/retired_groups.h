@@ -18,7 +18,8 @@ class RetiredGroups {
   // `shard` must outlive this object.
   explicit RetiredGroups(ShardContext& shard) : shard_(shard) {}
 
-  // `group` has no ChunkGroup on this server. Its empty directory remains.
+  // `group` has no ChunkGroup on this server. Its empty directories remain. Call it again when a
+  // disk has been attached.
   void start_removal(GroupId group);
   // Call before a ChunkGroup is created for `group`, which takes over the remaining files.
   void cancel_removal(GroupId group) { removals_.erase(group); }

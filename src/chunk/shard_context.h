@@ -7,6 +7,10 @@
 #include <memory>
 #include <string>
 
+#include "chunk/disks/chunk_queue.h"
+#include "chunk/disks/disk_set.h"
+#include "chunk/fetch_window.h"
+#include "chunk/full_servers.h"
 #include "chunk/memory_budget.h"
 #include "chunk/options.h"
 #include "chunk/owner_queries.h"
@@ -16,7 +20,6 @@
 #include "replication/transfer_limiter.h"
 #include "rpc/caller.h"
 #include "rpc/cluster_chunk_client.h"
-#include "runtime/disk.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::chunk {
@@ -49,15 +52,14 @@ struct ShardContext {
   runtime::EventLoop& loop;
   ServerId server;
   std::uint32_t shard_count;
-  runtime::Disk& disk;  // Has one subdirectory per group.
-  const Executors& executors;
+  DiskSet& disks;
   rpc::Caller& caller;
   rpc::ClusterChunkClient& chunk_client;
   const proto::ClusterMap& cluster_map;  // The owner may update it in place.
   ServiceOptions options;
   // Fetches wait while the server receives snapshots, so that metadata is replicated first.
   const replication::TransferLimiter& inbound_snapshots;
-  RateLimiters& rate_limiters;
+  FetchWindow& fetch_window;
   // Like chunk_client.call_replica, but may send `request` from another thread.
   std::function<Task<Result<proto::Response>>(ServerId, std::shared_ptr<proto::Request> request)>
       send_copy;
@@ -68,6 +70,10 @@ struct ShardContext {
       options.max_write_bytes};
   MemoryBudget store_budget{options.max_store_bytes};
   MemoryBudget read_budget{options.max_read_bytes};
+  // For the fetches beyond the first of each group.
+  MemoryBudget fetch_budget{options.max_fetch_bytes};
+  FullServers full_servers;
+  ChunkQueue chunk_queue{loop};
   ReadHistory read_history;
   OwnerQueries owner_queries{loop, caller};
   Counters counters;

@@ -12,6 +12,7 @@
 #include <fmt/format.h>
 
 #include "cli/admin_connection.h"
+#include "cli/disk_report.h"
 #include "cli/options.h"
 #include "control/replica_planner.h"
 #include "protocol/cluster_map.h"
@@ -197,11 +198,17 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
     if (server.status.is_disk_stalled()) {
       problems.push_back(fmt::format("a disk operation of server {} is stalled", server.info.id()));
     }
-    if (server.is_disk_full()) {
-      problems.push_back(
-          fmt::format("the disk of server {} has no {} for file data", server.info.id(),
-                      server.status.disk_space().lacks_inodes() ? "inodes" : "space"));
+    const bool has_data_disks = !server.info.disks().empty();
+    if (control::is_full(server.get_chunk_space())) {
+      problems.push_back(fmt::format("the {} of server {} {} no {} for file data",
+                                     has_data_disks ? "data disks" : "disk", server.info.id(),
+                                     has_data_disks ? "have" : "has",
+                                     server.get_chunk_space().lacks_inodes() ? "inodes" : "space"));
     }
+    if (has_data_disks && server.status.disk_space().is_full()) {
+      problems.push_back(fmt::format("the data directory of server {} is full", server.info.id()));
+    }
+    std::ranges::move(describe_disk_problems(server), std::back_inserter(problems));
     if (!server.error) continue;
     problems.push_back(fmt::format(
         "server {} at {} {}{}", server.info.id(), server.info.address(),

@@ -15,6 +15,7 @@ void add_drain_command(CLI::App& app);  // Also adds its reverse, undrain.
 void add_add_server_command(CLI::App& app);
 void add_remove_server_command(CLI::App& app);
 void add_configure_command(CLI::App& app);
+void add_disk_command(CLI::App& app);
 void add_handle_command(CLI::App& app);
 void add_fs_command(CLI::App& app);
 void add_incomplete_command(CLI::App& fs_command);

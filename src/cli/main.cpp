@@ -32,6 +32,7 @@ void add_commands(CLI::App& app) {
   add_add_server_command(app);
   add_remove_server_command(app);
   add_configure_command(app);
+  add_disk_command(app);
   add_key_command(app);
   add_handle_command(app);
   add_fs_command(app);

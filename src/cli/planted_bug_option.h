@@ -49,6 +49,8 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"loss-reported-late", PlantedBug::kLossReportedLate},
       {"failed-job-publishes-rerun", PlantedBug::kFailedJobPublishesRerun},
       {"chunk-acknowledged-before-sync", PlantedBug::kChunkAcknowledgedBeforeSync},
+      {"disk-loss-ignored", PlantedBug::kDiskLossIgnored},
+      {"disk-removed-before-empty", PlantedBug::kDiskRemovedBeforeEmpty},
       {"vote-after-data-loss", PlantedBug::kVoteAfterDataLoss},
       {"pre-vote-counts-as-vote", PlantedBug::kPreVoteCountsAsVote},
       {"no-read-barrier", PlantedBug::kNoReadBarrier},

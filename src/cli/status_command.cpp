@@ -10,6 +10,7 @@
 #include "base/config_file.h"
 #include "cli/cluster_health.h"
 #include "cli/commands.h"
+#include "cli/disk_report.h"
 #include "cli/membership.h"
 #include "cli/options.h"
 #include "cli/remedies.h"
@@ -63,6 +64,8 @@ Json encode_server(const ServerHealth& server) {
           {"leader_count", server.leader_count},
           {"missing_chunk_count", server.missing_chunk_count},
           {"lost_chunk_count", server.lost_chunk_count},
+          {"repair", encode_transfer(server.status.chunk_repair())},
+          {"disks", encode_disks(server)},
           {"cpu_microseconds", server.status.process_cpu_microseconds()},
           {"counters", std::map<std::string, std::uint64_t>(counters.begin(), counters.end())}};
 }
@@ -181,6 +184,8 @@ void print_text(const std::string& file_system_id, const ClusterHealth& health,
                server.status.feature_version(), server.status.shard_count(),
                server.status.replicas_size(), server.leader_count);
   }
+  fmt::print("\n");
+  print_disks(health);
   if (count_moves(health) > 0) fmt::print("\nMoves in progress:\n");
   for (const GroupHealth& group : health.groups) {
     if (group.placement.has_move()) fmt::print("  {}\n", describe_move(group));

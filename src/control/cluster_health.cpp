@@ -13,6 +13,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
 #include "protocol/history.h"
+#include "protocol/transfer_progress.h"
 #include "raft/membership.h"
 #include "runtime/when_all.h"
 
@@ -23,6 +24,8 @@ void merge_status(const proto::ShardStatus& shard, proto::ShardStatus& total) {
   total.set_map_version(std::min(shard.map_version(), total.map_version()));
   total.set_is_recovering(shard.is_recovering() || total.is_recovering());
   if (shard.is_disk_stalled()) total.set_is_disk_stalled(true);
+  if (shard.has_chunk_repair())
+    protocol::add_progress(shard.chunk_repair(), *total.mutable_chunk_repair());
   total.mutable_replicas()->MergeFrom(shard.replicas());
   for (const auto& [name, value] : shard.counters()) (*total.mutable_counters())[name] += value;
 }

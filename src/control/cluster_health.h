@@ -16,6 +16,11 @@
 
 namespace tetherfs::control {
 
+// True if `space` may have no room for another chunk.
+[[nodiscard]] inline bool is_full(const proto::Space& space) {
+  return space.total_bytes() > 0 && space.available_bytes() <= kMaxChunkBytes;
+}
+
 struct ServerHealth {
   proto::ServerInfo info;
   std::optional<Error> error;  // Empty if every shard answered.
@@ -28,10 +33,12 @@ struct ServerHealth {
   // replicas.
   bool follows_other_history = false;
 
-  // True if the server's disk may have no room for another chunk.
+  [[nodiscard]] const proto::Space& get_chunk_space() const {
+    return status.has_chunk_space() ? status.chunk_space() : status.disk_space();
+  }
+  // True if the server refuses chunks, or the growth of metadata.
   [[nodiscard]] bool is_disk_full() const {
-    return status.disk_space().total_bytes() > 0 &&
-           status.disk_space().available_bytes() <= kMaxChunkBytes;
+    return is_full(get_chunk_space()) || status.disk_space().is_full();
   }
 };
 

@@ -36,6 +36,11 @@ void ClusterMonitor::record_server(const ServerHealth& health, runtime::Duration
   const proto::Space& space = health.status.disk_space();
   server.available_bytes =
       space.total_bytes() == 0 ? std::nullopt : std::optional(space.available_bytes());
+  if (const proto::Space& chunk_space = health.get_chunk_space(); chunk_space.total_bytes() > 0) {
+    server.available_chunk_bytes = chunk_space.available_bytes();
+    server.chunk_capacity_bytes = chunk_space.total_bytes();
+  }
+  server.disks.assign(health.status.disks().begin(), health.status.disks().end());
 }
 
 void ClusterMonitor::record_group(const GroupHealth& health, runtime::MonotonicTime now,

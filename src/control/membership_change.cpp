@@ -10,7 +10,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "control/disk_states.h"
 #include "control/lease_setting.h"
 #include "control/placement.h"
 #include "control/topology.h"
@@ -117,36 +117,6 @@ Outcome check_move(const Topology& topology, const proto::GroupPlacement& group,
   return std::nullopt;
 }
 
-// A chunk needs space on a majority of any one chunk group. A cluster that already lacks that loses
-// nothing by the drain.
-Outcome check_chunk_space(const proto::ClusterMap& map, const Topology& topology,
-                          const ClusterObservation& observation, std::uint32_t server) {
-  const auto is_disk_full = [&](std::uint32_t voter) {
-    const auto& available_bytes = observation.get_server(voter).available_bytes;
-    return available_bytes && *available_bytes <= kMaxChunkBytes;
-  };
-  if (is_disk_full(server)) return std::nullopt;
-  Outcome refusal;
-  for (const proto::GroupPlacement& group : map.chunk_groups()) {
-    const GroupObservation& observed = observation.get_group(group.group());
-    std::set<std::uint32_t> missing =
-        find_missing_voters(topology, observed, observed.voters, server);
-    ServerList full_servers;
-    for (const std::uint32_t voter : observed.voters) {
-      if (is_disk_full(voter) && missing.insert(voter).second) full_servers.push_back(voter);
-    }
-    const std::size_t remaining_count = observed.voters.size() - missing.size();
-    const std::size_t majority_count = observed.voters.size() / 2 + 1;
-    if (remaining_count >= majority_count) return std::nullopt;
-    if (refusal || !missing.contains(server) || remaining_count + 1 != majority_count) continue;
-    refusal = Refusal{
-        fmt::format("no chunk group could store file data, because the disk of server {} is full",
-                    fmt::join(full_servers, " and server ")),
-        true};
-  }
-  return refusal;
-}
-
 Outcome drain_server(proto::ClusterMap& map, const ClusterObservation& observation,
                      ServerInfo& server) {
   const Topology topology(map, observation);
@@ -158,7 +128,6 @@ Outcome drain_server(proto::ClusterMap& map, const ClusterObservation& observati
       return refusal;
     if (Outcome refusal = check_move(topology, *group, observed, server.id())) return refusal;
   }
-  if (Outcome refusal = check_chunk_space(map, topology, observation, server.id())) return refusal;
   // A server in any other state has no leaders to lose.
   if (is_permanent(server)) server.set_state(ServerInfo::DRAINED);
   server.set_drained_start_id(observation.get_server(server.id()).start_id);
@@ -307,6 +276,10 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
       return std::nullopt;
     case proto::MembershipRequest::kStartHistory:
       return start_history(map, request.start_history());
+    case proto::MembershipRequest::kFailDisk:
+      return fail_disk(map, observation, request.fail_disk());
+    case proto::MembershipRequest::kRemoveDisk:
+      return remove_disk(map, observation, request.remove_disk());
     case proto::MembershipRequest::kReplicaCount:
       return raise_replica_count(*map.mutable_policy(), request.replica_count());
     case proto::MembershipRequest::kAreLeasesDisabled:

@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control/digest_comparison.h"
+#include "protocol/disk.pb.h"
 #include "protocol/raft.pb.h"
 #include "runtime/event_loop.h"
 
@@ -19,7 +20,11 @@ struct ServerObservation {
   std::uint64_t start_id = 0;
   std::uint32_t feature_version = 0;
   bool is_recovering = false;
-  std::optional<std::uint64_t> available_bytes;     // Release 0.1.0 does not report it.
+  // In the data directory, and for chunks. Release 0.1.0 reports none of the three.
+  std::optional<std::uint64_t> available_bytes;
+  std::optional<std::uint64_t> available_chunk_bytes;
+  std::optional<std::uint64_t> chunk_capacity_bytes;
+  std::vector<proto::DiskStatus> disks;
   std::optional<runtime::Duration> stall_duration;  // Empty unless its disk is stalled.
 };
 

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <limits>
 
+#include "control/disk_states.h"
 #include "control/lease_setting.h"
 #include "control/load_table.h"
 #include "control/replica_planner.h"
@@ -158,6 +159,7 @@ proto::ClusterMap plan_next_map(const proto::ClusterMap& map, const ClusterObser
   if (protocol::is_feature_version_pending(next)) choose_initial_feature_version(next, observation);
   raise_feature_version(next, observation);
   restore_lease_setting(next);
+  follow_disks(next, observation);
   rebuild_diverged_replicas(next, observation);
 
   const Topology topology(next, observation);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
+#include <map>
 #include <optional>
 #include <tuple>
 #include <utility>
@@ -30,21 +32,53 @@ constexpr double kChunkGroupBaseBytes = 1024.0 * kMebibyte;
 // In a GroupMove: no server.
 constexpr std::uint32_t kNoServer = 0;
 
+// Above this fraction of its capacity, a server's excess load moves beyond kMaxRingSpan.
+constexpr double kCrowdedFraction = 0.5;
+
+// What differs between chunk groups and the other groups.
+struct Kind {
+  double base_bytes;
+  std::optional<std::uint64_t> ServerObservation::* available_bytes;
+  // For LoadTable, and the capacity of a server with the share 1. Without them, all are equal.
+  std::vector<double> shares;
+  double mean_capacity_bytes = std::numeric_limits<double>::infinity();
+};
+
+// A server of unknown capacity counts as an average one.
+Kind make_chunk_kind(const Topology& topology, const ClusterObservation& observation) {
+  Kind kind{.base_bytes = kChunkGroupBaseBytes,
+            .available_bytes = &ServerObservation::available_chunk_bytes};
+  std::map<std::uint32_t, double> capacities;
+  double total_bytes = 0;
+  for (const std::uint32_t server : topology.get_ring()) {
+    if (const auto capacity = observation.get_server(server).chunk_capacity_bytes) {
+      total_bytes += capacities[server] = static_cast<double>(*capacity);
+    }
+  }
+  if (capacities.empty()) return kind;
+  kind.mean_capacity_bytes = total_bytes / static_cast<double>(capacities.size());
+  kind.shares.resize(topology.get_id_limit(), 1);
+  for (const auto& [server, capacity] : capacities) {
+    kind.shares[server] = capacity / kind.mean_capacity_bytes;
+  }
+  return kind;
+}
+
 // Plans the groups of one kind: either chunk groups, or the control group and the partitions.
 class KindPlanner {
  public:
   // `prior` is the planner of a kind whose moves go first, or null.
   KindPlanner(const proto::ClusterMap& map, const Topology& topology,
-              const ClusterObservation& observation, const ControlOptions& options,
-              double base_bytes, const KindPlanner* prior)
+              const ClusterObservation& observation, const ControlOptions& options, Kind kind,
+              const KindPlanner* prior)
       : topology_(topology),
         observation_(observation),
         options_(options),
         prior_(prior),
         version_(map.version()),
         group_size_(get_group_size(map)),
-        base_bytes_(base_bytes),
-        sizes_(topology),
+        kind_(std::move(kind)),
+        sizes_(topology, kind_.shares),
         incoming_bytes_(topology.get_id_limit()),
         incoming_counts_(topology.get_id_limit()),
         outgoing_counts_(topology.get_id_limit()) {}
@@ -65,24 +99,24 @@ class KindPlanner {
   // are balanced over its shards.
   void add_groups(Placements& groups, GroupId first_group, int group_count, Term recovery_term) {
     if (groups.size() >= group_count) return;
-    LoadTable leader_counts(topology_);
+    LoadTable leader_counts(topology_, kind_.shares);
     for (const Placement& group : groups) leader_counts.add_load(group.servers(0), 1);
     std::vector<std::uint32_t> leaders;
     for (int index = groups.size(); index < group_count; ++index) {
-      leaders.push_back(
-          find_best_server(topology_.get_ring(), {}, leader_counts, /*byte_count=*/0));
+      leaders.push_back(find_best_server(topology_.get_ring(), {}, leader_counts,
+                                         /*added_weight=*/1, /*byte_count=*/0));
       if (leaders.back() == kNoServer) return;
       leader_counts.add_load(leaders.back(), 1);
     }
     std::ranges::sort(leaders);
-    for (const std::uint32_t leader : leaders) sizes_.add_load(leader, base_bytes_);
+    for (const std::uint32_t leader : leaders) sizes_.add_load(leader, kind_.base_bytes);
 
     for (const std::uint32_t leader : leaders) {
       ServerList members = {leader};
       while (members.size() < group_size_) {
         if (!topology_.has_spare_server(members)) return;
         members.push_back(find_target(members, /*byte_count=*/0));
-        sizes_.add_load(members.back(), base_bytes_);
+        sizes_.add_load(members.back(), kind_.base_bytes);
       }
       groups.Add(protocol::make_placement(GroupId{to_underlying(first_group) + groups.size()},
                                           members, recovery_term));
@@ -106,7 +140,7 @@ class KindPlanner {
   [[nodiscard]] double get_weight(const Placement& group) const {
     return GroupId{group.group()} == kControlGroup
                ? 0
-               : base_bytes_ + static_cast<double>(observe(group).stored_bytes);
+               : kind_.base_bytes + static_cast<double>(observe(group).stored_bytes);
   }
 
   // Returns by how much a new replica of `group` can lower a server's available bytes. A store also
@@ -143,7 +177,7 @@ class KindPlanner {
 
   // True if `server` can store `byte_count` bytes and then still a chunk.
   [[nodiscard]] bool has_space(std::uint32_t server, std::uint64_t byte_count) const {
-    return observation_.get_server(server).available_bytes.value_or(UINT64_MAX) >
+    return (observation_.get_server(server).*kind_.available_bytes).value_or(UINT64_MAX) >
            byte_count + kMaxChunkBytes;
   }
 
@@ -233,7 +267,15 @@ class KindPlanner {
     }
   }
 
-  // Moves the one replica that shortens the group's arc most, or else evens the loads most.
+  // True if `server` with `added_weight` would run out of space before the others.
+  [[nodiscard]] bool is_crowded(std::uint32_t server, double added_weight) const {
+    return sizes_.get_load(server, added_weight) >
+           std::max(sizes_.get_max_load(), kCrowdedFraction * kind_.mean_capacity_bytes);
+  }
+
+  // Moves the one replica that shortens the group's arc most, or else evens the loads most. Only a
+  // move that relieves a crowded server may lengthen the arc, and none that crowds a server may
+  // shorten it.
   void balance_group(Placement& group) {
     const double weight = get_weight(group);
     const int old_excess = topology_.get_excess_span(group.servers(), group.servers(0));
@@ -241,8 +283,10 @@ class KindPlanner {
     for (const std::uint32_t source : group.servers()) {
       if (source == group.servers(0) && is_leader_pinned(group, topology_)) continue;
       const ServerList others = exclude_server(group.servers(), source);
+      const bool is_source_crowded = is_crowded(source, 0);
       for (const std::uint32_t target :
-           topology_.get_neighbors(others.empty() ? source : others.front())) {
+           is_source_crowded ? topology_.get_ring()
+                             : topology_.get_neighbors(others.empty() ? source : others.front())) {
         const bool evens_loads =
             weight > 0 && sizes_.is_transfer_worthwhile(source, target, weight);
         if ((!evens_loads && old_excess == 0) || target == source || is_stalled(target) ||
@@ -250,7 +294,10 @@ class KindPlanner {
             !can_receive(target, get_required_bytes(group) + observe(group).stored_bytes))
           continue;
         const int excess = topology_.get_excess_span(others, target);
-        if (excess > old_excess || (excess == old_excess && !evens_loads)) continue;
+        const bool has_room = !is_crowded(target, weight);
+        if (evens_loads ? excess > old_excess && !(is_source_crowded && has_room)
+                        : excess >= old_excess || !has_room)
+          continue;
         const std::tuple candidate(excess, sizes_.get_load(target) - sizes_.get_load(source),
                                    source, target);
         if (!best || candidate < *best) best = candidate;
@@ -262,16 +309,17 @@ class KindPlanner {
   }
 
   // Prefers space for `byte_count` bytes, then a disk that is not stalled, then a low excess span,
-  // then a low load. May return kNoServer.
+  // then a low load with `added_weight`. May return kNoServer.
   [[nodiscard]] std::uint32_t find_best_server(ServerSpan candidates, ServerSpan members,
-                                               const LoadTable& loads,
+                                               const LoadTable& loads, double added_weight,
                                                std::uint64_t byte_count) const {
     std::uint32_t best = kNoServer;
     std::tuple<bool, bool, int, double> best_cost;
     for (const std::uint32_t server : candidates) {
       if (!topology_.can_join(server, members)) continue;
       const std::tuple cost(!can_receive(server, byte_count), is_stalled(server),
-                            topology_.get_excess_span(members, server), loads.get_load(server));
+                            topology_.get_excess_span(members, server),
+                            loads.get_load(server, added_weight));
       if (best == kNoServer || cost < best_cost)
         std::tie(best, best_cost) = std::pair(server, cost);
     }
@@ -280,13 +328,14 @@ class KindPlanner {
 
   // Requires Topology::has_spare_server.
   [[nodiscard]] std::uint32_t find_target(ServerSpan members, std::uint64_t byte_count) const {
+    const double weight = kind_.base_bytes + static_cast<double>(byte_count);
     const std::uint32_t neighbor = members.empty()
                                        ? kNoServer
                                        : find_best_server(topology_.get_neighbors(members.front()),
-                                                          members, sizes_, byte_count);
+                                                          members, sizes_, weight, byte_count);
     return neighbor != kNoServer && can_receive(neighbor, byte_count) && !is_stalled(neighbor)
                ? neighbor
-               : find_best_server(topology_.get_ring(), members, sizes_, byte_count);
+               : find_best_server(topology_.get_ring(), members, sizes_, weight, byte_count);
   }
 
   // True if a move of `group` to `target` stays within the fraction `share` of the limits.
@@ -323,7 +372,7 @@ class KindPlanner {
   const KindPlanner* prior_;
   std::uint64_t version_;
   std::size_t group_size_;
-  double base_bytes_;
+  Kind kind_;
   LoadTable sizes_;
   int space_blocked_count_ = 0;
   // By server id.
@@ -348,8 +397,12 @@ int plan_replicas(proto::ClusterMap& map, const Topology& topology,
   const std::vector<Placement*> chunk_groups(map.mutable_chunk_groups()->pointer_begin(),
                                              map.mutable_chunk_groups()->pointer_end());
 
-  KindPlanner metadata(map, topology, observation, options, kPartitionBaseBytes, nullptr);
-  KindPlanner chunks(map, topology, observation, options, kChunkGroupBaseBytes, &metadata);
+  KindPlanner metadata(
+      map, topology, observation, options,
+      {.base_bytes = kPartitionBaseBytes, .available_bytes = &ServerObservation::available_bytes},
+      nullptr);
+  KindPlanner chunks(map, topology, observation, options, make_chunk_kind(topology, observation),
+                     &metadata);
   metadata.repair_groups(metadata_groups);
   chunks.repair_groups(chunk_groups);
 

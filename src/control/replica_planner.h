@@ -13,7 +13,8 @@ namespace tetherfs::control {
 //   1. replaces the replicas of LOST and REMOVING servers and fills groups that are too small: the
 //      control group, then partitions, then chunk groups, each with the fewest live replicas first;
 //   2. adds partitions and chunk groups for the servers that joined;
-//   3. shortens arcs that exceed kMaxRingSpan, and balances the stored bytes of each kind of group.
+//   3. shortens arcs that exceed kMaxRingSpan, and balances the stored bytes of each kind of group:
+//      those of chunk groups in proportion to the capacities of the servers.
 // Returns the number of groups whose step 1 waits for a server with enough space.
 int plan_replicas(proto::ClusterMap& map, const Topology& topology,
                   const ClusterObservation& observation, const ControlOptions& options);

@@ -230,6 +230,17 @@ FileDescriptor open_path(const fs::path& path, int flags) {
       "open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, kFileMode); })));
 }
 
+void copy_owner(const fs::path& source, const fs::path& target) {
+  struct stat source_status{};
+  struct stat target_status{};
+  call_or_throw("stat", source, [&] { return ::stat(source.c_str(), &source_status); });
+  call_or_throw("stat", target, [&] { return ::stat(target.c_str(), &target_status); });
+  if (::geteuid() != 0 && source_status.st_uid == target_status.st_uid) return;
+  call_or_throw("change the owner of", target, [&] {
+    return ::chown(target.c_str(), source_status.st_uid, source_status.st_gid);
+  });
+}
+
 std::unique_ptr<Disk> open_posix_disk(const fs::path& directory) {
   return std::make_unique<PosixDisk>(directory, directory);
 }

@@ -16,4 +16,8 @@ namespace tetherfs::runtime {
 // the path.
 [[nodiscard]] FileDescriptor open_path(const std::filesystem::path& path, int flags);
 
+// Gives `target` the owner of `source`, and as root also its group. Throws std::system_error with
+// the path.
+void copy_owner(const std::filesystem::path& source, const std::filesystem::path& target);
+
 }  // namespace tetherfs::runtime

@@ -2,18 +2,24 @@
 
 #include <algorithm>
 #include <chrono>
+#include <fstream>
 #include <limits>
+#include <sstream>
 #include <thread>
 
 #include <fmt/format.h>
 
 #include "base/config_file.h"
 #include "base/limits.h"
+#include "chunk/disks/disk_set.h"
+#include "runtime/posix_disk.h"
 #include "server/memory_budget.h"
 
 namespace tetherfs::server {
 namespace {
 
+constexpr std::string_view kChunkDirectoriesKey = "chunk_directories";
+constexpr std::chrono::seconds kMaxDiskTimeout = std::chrono::days(1);
 constexpr std::size_t kMaxMebibytes = std::size_t{1} << 24;
 constexpr std::size_t kSegmentsPerLogBudget = 8;
 constexpr std::uint32_t kMaxSpreadDepth = 1000;
@@ -71,33 +77,93 @@ void load_scrub_options(const ConfigTable& table, ServerOptions& options) {
   const seconds period(table.get_integer<std::int64_t>(
       "scrub_period_seconds", 1, kMaxScrubPeriod.count(), options.chunk.scrub_period / seconds(1)));
   options.chunk.scrub_period = options.replication.scrub_period = period;
-  options.chunk.scrub_bytes_per_second = get_bytes(
-      table, "scrub_mebibytes_per_second", options.chunk.scrub_bytes_per_second / kMebibyte);
+}
+
+std::vector<std::filesystem::path> get_chunk_directories(const ConfigTable& table) {
+  std::vector<std::filesystem::path> directories;
+  for (const std::filesystem::path& path : table.get_paths(kChunkDirectoriesKey)) {
+    if (std::ranges::count(directories, normalize_directory(path)) > 0) {
+      table.throw_error(kChunkDirectoriesKey, fmt::format("{} is listed twice", path.string()));
+    }
+    directories.push_back(normalize_directory(path));
+  }
+  if (directories.size() > chunk::kMaxDataDiskCount) {
+    table.throw_error(kChunkDirectoriesKey,
+                      fmt::format("expected at most {} paths, got {}", chunk::kMaxDataDiskCount,
+                                  directories.size()));
+  }
+  return directories;
+}
+
+void load_disk_options(const ConfigTable& table, ServerConfig& config) {
+  config.chunk_directories = get_chunk_directories(table);
+  chunk::ServiceOptions& options = config.options.chunk;
+  for (chunk::DiskRates* rates : {&options.builtin_disk_rates, &options.data_disk_rates}) {
+    rates->scrub_bytes_per_second =
+        get_bytes(table, "scrub_mebibytes_per_second", rates->scrub_bytes_per_second / kMebibyte);
+    rates->repair_bytes_per_second = get_bytes(table, "repair_mebibytes_per_second_per_disk",
+                                               rates->repair_bytes_per_second / kMebibyte);
+  }
+  options.disk_timeout = std::chrono::seconds(
+      table.get_integer<std::int64_t>("disk_timeout_seconds", 2, kMaxDiskTimeout.count(),
+                                      options.disk_timeout / std::chrono::seconds(1)));
+}
+
+// Returns `text`, a valid config, with `directory` as the first of its chunk directories.
+std::string insert_chunk_directory(std::string text, const std::filesystem::path& directory) {
+  const toml::value<std::string> value(directory.string());
+  std::ostringstream quoted_path;
+  quoted_path << toml::toml_formatter(value, toml::format_flags::none);
+  const std::string element = fmt::format("\n  {},", quoted_path.str());
+  const toml::table table = toml::parse(text);
+  const toml::node* array = table.get(kChunkDirectoriesKey);
+  if (array == nullptr) {
+    return fmt::format("{}{}{} = [{}\n]\n", text, text.ends_with('\n') ? "" : "\n",
+                       kChunkDirectoriesKey, element);
+  }
+  std::size_t offset = 0;
+  for (auto line = array->source().begin.line; line > 1; --line)
+    offset = text.find('\n', offset) + 1;
+  return text.insert(text.find('[', offset) + 1, element);
+}
+
+ConfigTable load_table(const std::filesystem::path& path) {
+  return ConfigTable::load(path, {"file_system_id",
+                                  "server_id",
+                                  "listen_address",
+                                  "data_directory",
+                                  "key_file",
+                                  "cores",
+                                  "cache_mebibytes",
+                                  "wal_mebibytes",
+                                  "followers",
+                                  "scrub_period_seconds",
+                                  "scrub_mebibytes_per_second",
+                                  "log_level",
+                                  "feature_version",
+                                  "offload_busy_percent",
+                                  "directory_spread_depth",
+                                  "commit_protocol",
+                                  "batching_microseconds",
+                                  "commit_interval_microseconds",
+                                  "metrics_address", "test_duplicate_delay_ms",
+                                  kChunkDirectoriesKey,
+                                  "repair_mebibytes_per_second_per_disk",
+                                  "disk_timeout_seconds"});
 }
 
 }  // namespace
 
+std::filesystem::path normalize_directory(const std::filesystem::path& directory) {
+  return (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
+}
+
+std::vector<std::filesystem::path> load_chunk_directories(const std::filesystem::path& path) {
+  return get_chunk_directories(load_table(path));
+}
+
 ServerConfig load_server_config(const std::filesystem::path& path) {
-  const ConfigTable table = ConfigTable::load(path, {"file_system_id",
-                                                     "server_id",
-                                                     "listen_address",
-                                                     "data_directory",
-                                                     "key_file",
-                                                     "cores",
-                                                     "cache_mebibytes",
-                                                     "wal_mebibytes",
-                                                     "followers",
-                                                     "scrub_period_seconds",
-                                                     "scrub_mebibytes_per_second",
-                                                     "log_level",
-                                                     "feature_version",
-                                                     "offload_busy_percent",
-                                                     "directory_spread_depth",
-                                                     "commit_protocol",
-                                                     "batching_microseconds",
-                                                     "commit_interval_microseconds",
-                                                     "metrics_address",
-                                                     "test_duplicate_delay_ms"});
+  const ConfigTable table = load_table(path);
   const std::uint32_t cpu_count =
       std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
   ServerConfig config{
@@ -137,6 +203,7 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
   load_commit_protocol(table, config.options.metadata);
   load_budgets(table, config);
   load_scrub_options(table, config.options);
+  load_disk_options(table, config);
   return config;
 }
 
@@ -146,6 +213,25 @@ void write_server_config(const std::filesystem::path& path, const ServerConfig& 
                         {"server_id", to_underlying(config.server)},
                         {"listen_address", config.listen_address},
                         {"data_directory", config.data_directory.string()}});
+}
+
+void add_configured_chunk_directory(const std::filesystem::path& path,
+                                    const std::filesystem::path& directory) {
+  const std::filesystem::path target = std::filesystem::canonical(path);
+  std::ifstream stream(target, std::ios::binary);
+  const std::string text =
+      insert_chunk_directory({std::istreambuf_iterator<char>(stream), {}}, directory);
+  const std::unique_ptr<runtime::Disk> parent = runtime::open_posix_disk(target.parent_path());
+  const std::string temporary_name = target.filename().string() + ".tmp";
+  const std::unique_ptr<runtime::File> file = parent->open_file(temporary_name);
+  runtime::copy_owner(target, parent->get_path(temporary_name));
+  std::filesystem::permissions(parent->get_path(temporary_name),
+                               std::filesystem::status(target).permissions());
+  file->truncate(0);
+  file->write_at(0, text);
+  file->sync();
+  parent->rename_file(temporary_name, target.filename());
+  parent->sync_directory();
 }
 
 void set_configured_shard_count(const std::filesystem::path& path, std::uint32_t shard_count) {

@@ -29,6 +29,7 @@
 #include "protocol/cluster_map.h"
 #include "runtime/descriptor_limit.h"
 #include "runtime/epoll_event_loop.h"
+#include "runtime/executor_pool.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/posix_disk.h"
 #include "runtime/program_path.h"
@@ -41,6 +42,7 @@
 #include "server/disk_reserve.h"
 #include "server/disk_state_file.h"
 #include "server/metrics/server_metrics.h"
+#include "server/disks/disk_attacher.h"
 #include "server/quarantine.h"
 #include "server/server.h"
 
@@ -144,32 +146,12 @@ void update_backup(const ServerConfig& config, const proto::ClusterMap& cluster_
   }
 }
 
-bool has_chunk_files(const std::filesystem::path& data_directory) {
-  const std::filesystem::path chunk_directory = data_directory / kChunkDirectoryName;
+bool has_chunk_files(const std::filesystem::path& disk) {
+  const std::filesystem::path chunk_directory = disk / kChunkDirectoryName;
   return std::filesystem::exists(chunk_directory) &&
          std::any_of(std::filesystem::recursive_directory_iterator(chunk_directory), {},
                      [](const auto& entry) { return entry.is_regular_file(); });
 }
-
-// Threads for blocking work.
-class ExecutorPool {
- public:
-  ExecutorPool(std::string_view name, std::size_t thread_count) {
-    for (std::size_t index = 0; index < thread_count; ++index) {
-      executors_.push_back(&threads_.emplace_back(fmt::format("{}-{}", name, index)));
-    }
-  }
-
-  [[nodiscard]] const std::vector<runtime::Executor*>& get_executors() const { return executors_; }
-
-  void stop_all() {
-    for (runtime::ThreadExecutor& thread : threads_) thread.stop();
-  }
-
- private:
-  std::deque<runtime::ThreadExecutor> threads_;
-  std::vector<runtime::Executor*> executors_;
-};
 
 // The event loops and executors of a server, and its listening socket.
 class Threads {
@@ -210,7 +192,8 @@ class Threads {
             .store_snapshot_executor = &store_snapshot_executor_,
             .chunk_executors = {chunk_writers_.get_executors(), chunk_readers_.get_executors()},
             .get_cpu_time = get_process_cpu_time,
-            .get_disk_space = [&reserve] { return reserve.get_space(); }};
+            .get_disk_space = [&reserve] { return reserve.get_space(); },
+            .measure_disk_space = [&reserve] { return reserve.measure_space(); }};
   }
 
   void follow_descriptor_limit() {
@@ -262,9 +245,9 @@ class Threads {
   runtime::ThreadExecutor store_write_executor_{"store-write"};
   runtime::ThreadExecutor store_sync_executor_{"store-sync"};
   runtime::ThreadExecutor store_snapshot_executor_{"store-snapshot"};
-  ExecutorPool store_readers_{"store-read", kStoreReadThreadCount};
-  ExecutorPool chunk_writers_{"chunk-write", kChunkThreadCount};
-  ExecutorPool chunk_readers_{"chunk-read", kChunkThreadCount};
+  runtime::ExecutorPool store_readers_{"store-read", kStoreReadThreadCount};
+  runtime::ExecutorPool chunk_writers_{"chunk-write", kChunkThreadCount};
+  runtime::ExecutorPool chunk_readers_{"chunk-read", kChunkThreadCount};
 };
 
 // Returns null if `config` has no metrics_address.
@@ -294,7 +277,9 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
   // A removed server runs until it has offered its chunk files to their groups. On an old disk, it
   // also retains its replicas for a forced recovery.
   if (protocol::is_server_removed(directory.get_cluster_map(), config.server) &&
-      !has_chunk_files(config.data_directory) && !is_disk_old(directory.get_disk())) {
+      !has_chunk_files(config.data_directory) &&
+      std::ranges::none_of(config.chunk_directories, has_chunk_files) &&
+      !is_disk_old(directory.get_disk())) {
     throw SetupError(fmt::format(
         "{}: server {} was removed from the cluster; use add-server to give this machine a new id",
         config.path.string(), to_underlying(config.server)));
@@ -323,13 +308,15 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
   runtime.remove_quarantine = [&config] { remove_quarantined_storage(config.data_directory); };
   runtime.on_map_stored = std::bind_front(update_backup, std::cref(config));
   runtime.discard_storage = [&config] { request_quarantine(config.data_directory); };
-  const Server server(std::move(runtime), config.server, directory.get_cluster_map(), options);
+  Server server(std::move(runtime), config.server, directory.get_cluster_map(), options);
+  DiskAttacher attacher(config, server.get_disks(), reserve);
   const absl::Cleanup stop_threads = [&threads] { threads.stop_all(); };
   const std::unique_ptr<metrics::Endpoint> endpoint = start_metrics_endpoint(config, server);
   directory.record_start(*disk);
   update_backup(config, directory.get_cluster_map());
   restart_on_damage(config);
   reserve.reallocate_released_bytes();
+  attacher.attach_initial_disks();
   threads.start_shards();
   spdlog::info("server {} of file system {} is listening on {} with {} shards",
                to_underlying(config.server), format_config_id(to_underlying(config.file_system)),

@@ -54,6 +54,11 @@ struct DiskUsage {
   Supply bytes;  // The bytes that are kept for compactions are not free.
   Supply inodes;
   std::uint64_t unallocated_bytes = 0;
+  std::uint64_t used_bytes = 0;
+
+  [[nodiscard]] std::uint64_t get_available_bytes() const {
+    return inodes.has_room(1) ? bytes.free - std::min(bytes.free, bytes.reserve) : 0;
+  }
 };
 
 // Returns 0 for a missing file.
@@ -86,7 +91,8 @@ std::optional<DiskUsage> measure_disk(const std::filesystem::path& directory,
       .bytes = {total_bytes, free_bytes - std::min(free_bytes, missing_bytes), reserve_bytes},
       .inodes = {status.f_files, free_inodes,
                  std::clamp<std::uint64_t>(status.f_files / 32, 128, 8192)},
-      .unallocated_bytes = free_bytes};
+      .unallocated_bytes = free_bytes,
+      .used_bytes = (status.f_blocks - status.f_bfree) * status.f_frsize};
 }
 
 std::filesystem::path get_inode_ballast_path(const std::filesystem::path& directory, int index) {
@@ -153,6 +159,8 @@ std::uint64_t release_ballast_bytes(const std::filesystem::path& directory,
   return byte_count;
 }
 
+}  // namespace
+
 // A device number is unique within one boot of one machine.
 std::uint64_t compute_volume_id(const std::filesystem::path& directory) {
   std::string boot_id;
@@ -161,8 +169,6 @@ std::uint64_t compute_volume_id(const std::filesystem::path& directory) {
   ::stat(directory.c_str(), &status);
   return XXH3_64bits_withSeed(boot_id.data(), boot_id.size(), status.st_dev);
 }
-
-}  // namespace
 
 DiskReserve::DiskReserve(std::filesystem::path directory)
     : directory_(std::move(directory)), volume_id_(compute_volume_id(directory_)) {
@@ -192,7 +198,8 @@ void DiskReserve::refresh() {
   const Supply& inodes = usage->inodes;
   total_bytes_ = bytes.total;
   lacks_inodes_ = !inodes.has_room(1);
-  available_bytes_ = lacks_inodes_ ? 0 : bytes.free - std::min(bytes.free, bytes.reserve);
+  available_bytes_ = usage->get_available_bytes();
+  used_bytes_ = usage->used_bytes;
   is_reclaiming_ = available_bytes_ <=
                    kMaxChunkBytes + (is_reclaiming_ ? kReclaimFactor * compaction_bytes_ : 0);
   const bool is_full = bytes.is_half_of_reserve_used() || inodes.is_half_of_reserve_used();
@@ -234,6 +241,16 @@ proto::Space DiskReserve::get_space() const {
   space.set_volume_id(volume_id_);
   space.set_is_full(is_full_);
   space.set_lacks_inodes(lacks_inodes_);
+  space.set_used_bytes(used_bytes_);
+  return space;
+}
+
+proto::Space DiskReserve::measure_space() const {
+  proto::Space space = get_space();
+  if (const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_)) {
+    space.set_available_bytes(usage->get_available_bytes());
+    space.set_lacks_inodes(!usage->inodes.has_room(1));
+  }
   return space;
 }
 

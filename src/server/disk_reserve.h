@@ -14,6 +14,9 @@
 
 namespace tetherfs::server {
 
+// Returns the proto::Space::volume_id of the file system of `directory`.
+[[nodiscard]] std::uint64_t compute_volume_id(const std::filesystem::path& directory);
+
 // Keeps room on a server's disk for the log and the store, so that reads and deletions work when
 // the disk is full. Thread-safe.
 //
@@ -33,6 +36,8 @@ class DiskReserve {
   void reallocate_released_bytes();
   // Returns the last measurement. Does no I/O.
   [[nodiscard]] proto::Space get_space() const;
+  // The same, from a new measurement.
+  [[nodiscard]] proto::Space measure_space() const;
 
   // Makes the log and the store follow this object, which must outlive them.
   void configure_storage(storage::LogOptions& log, storage::RocksDbOptions& store);
@@ -62,6 +67,7 @@ class DiskReserve {
   std::uint64_t volume_id_;
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::uint64_t> available_bytes_ = 0;
+  std::atomic<std::uint64_t> used_bytes_ = 0;
   std::atomic<bool> lacks_inodes_ = false;
   std::atomic<bool> is_full_ = false;
   // The log and the store free space promptly. Begins when there is no room for a chunk.

@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "protocol/features.h"
 #include "protocol/history.h"
+#include "server/disks/disk_registry.h"
 #include "server/message_file.h"
 #include "server/shard.h"
 
@@ -27,12 +28,21 @@ std::pair<std::uint64_t, bool> get_map_rank(const proto::ClusterMap& map) {
   return {map.version(), !protocol::is_feature_version_pending(map)};
 }
 
+chunk::DiskRuntime open_builtin_disk(const ServerRuntime& runtime, chunk::Executors executors) {
+  return {.path = runtime.disk.get_path(kChunkDirectoryName),
+          .directory = runtime.disk.open_subdirectory(kChunkDirectoryName),
+          .executors = std::move(executors),
+          .measure_space = runtime.measure_disk_space,
+          .initial_space = runtime.get_disk_space()};
+}
+
 }  // namespace
 
 Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& cluster_map,
                const ServerOptions& options)
     : runtime_(std::move(runtime)),
-      chunk_disk_(runtime_.disk.open_subdirectory(kChunkDirectoryName)),
+      disks_(options.chunk, open_builtin_disk(runtime_, executors_.chunks),
+             read_disk_registry(runtime_.disk)),
       log_(runtime_.disk, executors_.log, options.log,
            runtime_.shards.front().loop.generate_random(),
            executors_.store_reads.empty() ? nullptr : executors_.store_reads.back(),
@@ -42,21 +52,21 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
                     executors_.snapshot_reader ? &*executors_.snapshot_reader : nullptr),
       commit_policy_(options.replication.commits),
       snapshot_limiters_(options.replication),
-      chunk_limiters_(options.chunk),
       stored_map_rank_(get_map_rank(cluster_map)),
       stored_history_(cluster_map.history()),
       feature_version_(options.feature_version) {
   validate_feature_version(cluster_map, feature_version_);
   disk_state_.begin_boot(log_);
+  disks_.follow_cluster_map(cluster_map, id);
   const SharedServices shared{
       log_,
       store_writer_,
-      *chunk_disk_,
+      disks_,
       liveness_,
       commit_policy_,
       request_counts_,
       snapshot_limiters_,
-      chunk_limiters_,
+      fetch_window_,
       disk_state_,
       executors_,
       certificates_,

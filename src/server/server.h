@@ -8,7 +8,8 @@
 
 #include "base/check.h"
 #include "base/ids.h"
-#include "chunk/options.h"
+#include "chunk/disks/disk_set.h"
+#include "chunk/fetch_window.h"
 #include "protocol/cluster.pb.h"
 #include "protocol/space.pb.h"
 #include "replication/commit_policy.h"
@@ -55,8 +56,9 @@ struct ServerRuntime {
   chunk::Executors chunk_executors;
   // Returns the CPU time of the process, for ShardStatus. Must be thread-safe.
   std::function<runtime::Duration()> get_cpu_time = [] { return runtime::Duration::zero(); };
-  // Must be thread-safe and must not block.
+  // Both describe `disk`, and must be thread-safe. The first must not block.
   std::function<proto::Space()> get_disk_space = [] { return proto::Space(); };
+  std::function<proto::Space()> measure_disk_space = [] { return proto::Space(); };
   // Why the disk or the store may lack something that the server has acknowledged. Empty if the
   // machine shows no such sign. The server then still learns of a rollback from its peers.
   std::string old_disk_evidence;
@@ -95,6 +97,8 @@ class Server {
 
   // Use each on its own event loop.
   [[nodiscard]] const std::vector<std::unique_ptr<Shard>>& get_shards() const { return shards_; }
+  // For attaching data disks, at any time and on any thread.
+  [[nodiscard]] chunk::DiskSet& get_disks() { return disks_; }
 
   // The inspection methods read every shard, so no event loop may run concurrently with them.
 
@@ -119,14 +123,14 @@ class Server {
   DiskExecutors executors_{runtime_.log_executor, runtime_.store_write_executor,
                            runtime_.store_read_executors, runtime_.store_snapshot_executor,
                            runtime_.chunk_executors};
-  std::unique_ptr<runtime::Disk> chunk_disk_;
+  chunk::DiskSet disks_;
   storage::WriteAheadLog log_;
   storage::StoreWriter store_writer_;
   replication::ServerLiveness liveness_;
   replication::CommitPolicy commit_policy_;
   std::vector<ShardRequestCount> request_counts_{runtime_.shards.size()};
   replication::SnapshotLimiters snapshot_limiters_;
-  chunk::RateLimiters chunk_limiters_;
+  chunk::FetchWindow fetch_window_;
   CertificateCache certificates_;
   // These two are used only on the log's executor.
   std::pair<std::uint64_t, bool> stored_map_rank_;

@@ -19,6 +19,7 @@
 #include "server/clock_correction.h"
 #include "server/damage_restart.h"
 #include "server/metrics/activity_report.h"
+#include "server/disks/disk_registry.h"
 #include "server/open_report_batch.h"
 #include "server/shard_recovery.h"
 
@@ -75,7 +76,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       dispatcher_(loop_, pool_, router_, identity, options.forward_timeout,
                   OffloadPolicy(loop_, shared.request_counts, identity.endpoint.shard,
                                 options.offload_busy_percent)),
-      space_tracker_(loop_, router_, identity.endpoint.server, runtime.get_disk_space),
+      space_tracker_(loop_, router_, identity.endpoint.server,
+                     std::bind_front(&Shard::get_own_space, this)),
       duplicating_caller_(options.duplicate_request_delay
                               ? std::make_unique<DuplicatingCaller>(
                                     loop_, router_, *options.duplicate_request_delay)
@@ -86,14 +88,13 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       chunk_context_{.loop = loop_,
                      .server = identity.endpoint.server,
                      .shard_count = identity.shard_count,
-                     .disk = shared.chunk_disk,
-                     .executors = shared.executors.chunks,
+                     .disks = shared.disks,
                      .caller = router_,
                      .chunk_client = chunk_client_,
                      .cluster_map = cluster_map_,
                      .options = options.chunk,
                      .inbound_snapshots = shared.snapshot_limiters.inbound,
-                     .rate_limiters = shared.chunk_limiters,
+                     .fetch_window = shared.fetch_window,
                      .send_copy = std::bind_front(&Shard::send_chunk_copy, this)},
       control_context_{.loop = loop_, .pool = pool_, .options = options.control},
       store_(loop_, shared.store_writer, options.store),
@@ -103,6 +104,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       state_exchange_(loop_, identity.endpoint, pool_, router_, shared.disk_state, replicas_,
                       cluster_map_, runtime.backup.cluster_map()),
       replica_manager_(replicas_, *this, cluster_map_),
+      disk_maintenance_(chunk_context_, identity.endpoint.shard, chunk_groups_,
+                        {.is_recovering = [this] { return shared_.disk_state.is_old(); },
+                         .resume_file_removals = [this] { resume_file_removals(); }}),
       relay_(loop_, *this, shared.find_relay, options.pool.silence_timeout),
       rpc_server_(loop_, runtime.shards[identity.endpoint.shard].network, identity, *this,
                   options.rpc_server) {
@@ -126,6 +130,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
     resume_file_removals();
   }
   if (identity.endpoint.shard == 0) {
+    tasks_.spawn(watch_disks(loop_, shared.disks, runtime));
     tasks_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
     if (runtime.is_store_verifiable) {
       tasks_.spawn(restart_after_latent_damage(loop_, pool_, router_, identity.endpoint.server));
@@ -206,11 +211,18 @@ void Shard::release_files(GroupId group) {
 void Shard::resume_file_removals() {
   for (const proto::GroupPlacement& placement : cluster_map_.chunk_groups()) {
     const GroupId group{placement.group()};
-    if (replicas_.is_on_shard(group) &&
+    if (replicas_.is_on_shard(group) && replicas_.find_replica(group) == nullptr &&
         !protocol::has_replica_on(placement, identity_.endpoint.server)) {
       retired_groups_.start_removal(group);
     }
   }
+}
+
+// The sizes are those for file data, and `is_full` is that for metadata.
+proto::Space Shard::get_own_space() const {
+  proto::Space space = shared_.disks.get_space();
+  space.set_is_full(runtime_.get_disk_space().is_full());
+  return space;
 }
 
 Task<Result<proto::Response>> Shard::send_chunk_copy(ServerId server,
@@ -367,6 +379,7 @@ bool Shard::is_server_removed(ServerId server) const {
 }
 
 void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {
+  shared_.disks.follow_cluster_map(*cluster_map, identity_.endpoint.server);
   map_publisher_.publish_map(*cluster_map);
   if (transfer_loop_) transfer_loop_->set_cluster_map(cluster_map);
   if (cluster_map->version() > router_.get_cluster_map()->version()) {
@@ -389,6 +402,7 @@ proto::ShardStatus Shard::get_status() const {
   status.set_process_cpu_microseconds(runtime_.get_cpu_time() / std::chrono::microseconds(1));
   status.set_is_recovering(shared_.disk_state.is_old());
   *status.mutable_disk_space() = runtime_.get_disk_space();
+  disk_maintenance_.fill_status(status);
   status.set_last_recovery_term(runtime_.backup.last_recovery_term());
   *status.mutable_backup_history_ids() = runtime_.backup.history_ids();
   *status.mutable_history() = cluster_map_.history();

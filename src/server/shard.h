@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "chunk/chunk_group.h"
+#include "chunk/disk_maintenance.h"
 #include "chunk/retired_groups.h"
 #include "control/controller.h"
 #include "metadata/service.h"
@@ -38,12 +39,12 @@ namespace tetherfs::server {
 struct SharedServices {
   storage::WriteAheadLog& log;
   storage::StoreWriter& store_writer;
-  runtime::Disk& chunk_disk;
+  chunk::DiskSet& disks;
   replication::ServerLiveness& liveness;
   replication::CommitPolicy& commit_policy;
   std::span<ShardRequestCount> request_counts;
   replication::SnapshotLimiters& snapshot_limiters;
-  chunk::RateLimiters& chunk_limiters;
+  chunk::FetchWindow& fetch_window;
   DiskStateFile& disk_state;
   const DiskExecutors& executors;
   CertificateCache& certificates;
@@ -94,6 +95,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   Task<void> release_state_machine(GroupId group) override;
   void release_files(GroupId group) override;
   void resume_file_removals();
+  [[nodiscard]] proto::Space get_own_space() const;
   Task<Result<proto::Response>> send_chunk_copy(ServerId server,
                                                 std::shared_ptr<proto::Request> request);
   void offer_applied_map(const proto::ClusterMap& cluster_map);
@@ -131,6 +133,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   replication::ReplicaHost replicas_;
   StateExchange state_exchange_;
   replication::ReplicaManager replica_manager_;
+  chunk::DiskMaintenance disk_maintenance_;
   runtime::TaskScope tasks_;
   runtime::TaskScope local_requests_;  // Requests of `router_` that this shard answers itself.
   LeaseRelay lease_relay_{loop_, router_, shared_.certificates, identity_.endpoint.server};

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -16,6 +18,26 @@ namespace {
 
 constexpr runtime::Duration kReportLifetime = std::chrono::milliseconds(250);
 constexpr runtime::Duration kRequestTimeout = std::chrono::milliseconds(250);
+
+// A server without a failure domain is identified by its id.
+using DomainBytes = std::map<std::pair<std::string, std::uint32_t>, std::uint64_t>;
+
+// Returns how many bytes fit `replica_count` times. A domain takes at most one copy of each, so the
+// largest domains may have space that stays unused.
+std::uint64_t compute_replicated_bytes(const DomainBytes& domains, std::uint32_t replica_count) {
+  std::multiset<std::uint64_t, std::greater<>> sizes;
+  std::uint64_t total_bytes = 0;
+  for (const auto& [domain, byte_count] : domains) {
+    if (byte_count > 0) sizes.insert(byte_count);
+    total_bytes += byte_count;
+  }
+  for (const std::uint64_t byte_count : sizes) {
+    if (replica_count == 1 || byte_count <= total_bytes / replica_count) break;
+    total_bytes -= byte_count;
+    --replica_count;
+  }
+  return total_bytes / replica_count;
+}
 
 }  // namespace
 
@@ -67,15 +89,26 @@ Task<proto::Space> SpaceTracker::measure_file_system() {
   }
   co_await runtime::when_all(loop_, std::move(refreshes));
 
-  const std::uint64_t replica_count = std::max(control::get_group_size(*map), 1U);
-  std::set<std::uint64_t> volumes;
-  proto::Space sum;
+  std::map<std::uint64_t, std::uint64_t> server_counts_by_volume;
+  for (const proto::ServerInfo& server : map->servers()) {
+    ++server_counts_by_volume[reports_[ServerId{server.id()}].space.volume_id()];
+  }
+  DomainBytes total_bytes;
+  DomainBytes available_bytes;
   for (const proto::ServerInfo& server : map->servers()) {
     const proto::Space& space = reports_[ServerId{server.id()}].space;
-    if (!volumes.insert(space.volume_id()).second) continue;
-    sum.set_total_bytes(sum.total_bytes() + space.total_bytes() / replica_count);
-    sum.set_available_bytes(sum.available_bytes() + space.available_bytes() / replica_count);
+    if (space.total_bytes() == 0) continue;  // The server has not answered yet.
+    const std::pair domain(server.failure_domain(),
+                           server.failure_domain().empty() ? server.id() : 0);
+    const std::uint64_t server_count = server_counts_by_volume[space.volume_id()];
+    total_bytes[domain] += space.total_bytes() / server_count;
+    available_bytes[domain] += space.available_bytes() / server_count;
   }
+  const auto replica_count = static_cast<std::uint32_t>(std::max<std::size_t>(
+      std::min<std::size_t>(control::get_group_size(*map), total_bytes.size()), 1));
+  proto::Space sum;
+  sum.set_total_bytes(compute_replicated_bytes(total_bytes, replica_count));
+  sum.set_available_bytes(compute_replicated_bytes(available_bytes, replica_count));
   co_return sum;
 }
 

@@ -78,6 +78,7 @@ bool Cluster::is_converged() {
 }
 
 bool Cluster::is_recovered(const ServerNode& node) {
+  if (node.get_data_disks().has_undetected_failure()) return false;
   if (!node.is_running() || node.get_server().get_shard_status(0).is_recovering()) return false;
   auto replicas = list_replicas();
   for (const proto::ReplicaStatus& status : node.get_server().get_replica_statuses()) {

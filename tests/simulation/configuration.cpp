@@ -122,6 +122,8 @@ server::ServerOptions generate_server_options(Random& random) {
   options.chunk.remaining_copy_timeout =
       vary_option(random, options.chunk.remaining_copy_timeout, {1ms});
   options.chunk.fetch_delay = vary_option(random, options.chunk.fetch_delay, {1ms});
+  options.chunk.disk_timeout = vary_option(random, options.chunk.disk_timeout, {2s});
+  options.chunk.max_disk_queue_bytes = vary_option(random, options.chunk.max_disk_queue_bytes, {1});
   options.chunk.scrub_period = options.replication.scrub_period =
       vary_option(random, options.chunk.scrub_period, {3s, 20s});
   control::ControlOptions& control = options.control;
@@ -160,6 +162,7 @@ Configuration generate_configuration(Random& random) {
   Configuration configuration;
   configuration.cluster_map = generate_cluster_map(random);
   configuration.max_shard_count = random.generate_between(1, 3);
+  configuration.data_disk_count = vary_option(random, 0U, {2, 3});
   configuration.max_clock_drift = vary_option(random, 0.0, {0.001, 0.05});
   ProcessOptions& process = configuration.process;
   process.loop_latency.max = vary_option(random, process.loop_latency.max, {300us, 2ms});

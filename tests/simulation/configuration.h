@@ -33,6 +33,7 @@ struct Configuration {
 
   proto::ClusterMap cluster_map;
   std::uint32_t max_shard_count = 0;
+  std::uint32_t data_disk_count = 0;  // Of each server, at first.
   double max_clock_drift = 0;
   ProcessOptions process;
   NetworkOptions network;  // Until the liveness phase.

@@ -60,6 +60,11 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"silent_connection", bind_own(&FaultInjector::silence_connections)},
       {"client", bind_own(&FaultInjector::disturb_client)},
       {"chunk_damage", bind_membership(&MembershipFaults::damage_chunks)},
+      {"failed_data_disk", bind_membership(&MembershipFaults::fail_data_disk)},
+      {"unmounted_data_disk", bind_membership(&MembershipFaults::unmount_data_disk)},
+      {"removed_data_disk", bind_membership(&MembershipFaults::remove_data_disk)},
+      {"full_data_disk", bind_membership(&MembershipFaults::fill_data_disk)},
+      {"stalled_data_disk", bind_membership(&MembershipFaults::stall_data_disk)},
       {"scrub", [this](ServerNode& /*target*/) { membership_.start_scrubs(); }},
       {"slow_writer", bind_own(&FaultInjector::suspend_writer)},
       {"slow_lock_holder", bind_own(&FaultInjector::suspend_lock_holder)},
@@ -96,6 +101,7 @@ void FaultInjector::heal_all_faults() {
     node.get_disk().schedule_power_loss(0, nullptr);
     node.ensure_running();
     node.resume();
+    node.get_data_disks().free_space();
     node.set_wall_offset(0s);
     node.set_executor_latency(configuration_.process.executor_latency);
   }

@@ -205,7 +205,7 @@ void MembershipFaults::damage_chunks(ServerNode& target) {
         !damaged_chunk_files_.emplace(name, target.get_id()).second)
       continue;
     spdlog::info("a bit of {} flips", name);
-    target.get_disk().flip_random_bit(name);
+    target.get_data_disks().flip_random_bit(name);
     hit_probe<"simulator.chunk_bit_flipped">();
   }
 }
@@ -235,6 +235,7 @@ void MembershipFaults::capture_images() {
 void MembershipFaults::update_servers() {
   const proto::ClusterMap map = cluster_.get_newest_map();
   for (ServerNode& node : cluster_.get_nodes()) {
+    node.update_data_disks();
     if (!protocol::is_server_removed(map, node.get_id()) ||
         !removed_servers_.insert(node.get_id()).second)
       continue;

@@ -35,6 +35,13 @@ class MembershipFaults {
   // reports it.
   void roll_back_disk(ServerNode& target, const ServerNode::Image& image);
   void damage_chunks(ServerNode& target);
+  // These change one data disk of `target`. They add a disk instead if no other would remain
+  // usable.
+  void fail_data_disk(ServerNode& target);
+  void unmount_data_disk(ServerNode& target);
+  void remove_data_disk(ServerNode& target);
+  void fill_data_disk(ServerNode& target);
+  void stall_data_disk(ServerNode& target);
   // Requests a scrub of every group.
   void start_scrubs();
 
@@ -56,6 +63,7 @@ class MembershipFaults {
   void stop_until_replaced(ServerNode& target);
   void leave_only_outdated_peers(const ServerNode& target);
   void stop_server(std::uint32_t id, Duration duration);
+  [[nodiscard]] DataDisks::Disk* choose_data_disk(ServerNode& target);
   void damage_log(ServerNode& target);
   // Requires can_lose_data.
   void replace_disk(ServerNode& target, const ServerNode::Image& image, std::string evidence,

@@ -26,6 +26,8 @@ ServerNode::ServerNode(Simulation& simulation, const Configuration& configuratio
       address_(format_server_address(to_underlying(id))),
       disk_(simulation.get_random()) {
   *backup_file_.mutable_cluster_map() = std::move(cluster_map);
+  for (std::uint32_t index = 0; index < configuration.data_disk_count; ++index)
+    data_disks_.add_disk();
 }
 
 ServerNode::~ServerNode() { crash(CrashKind::kKill); }
@@ -74,6 +76,11 @@ void ServerNode::ensure_running() {
   };
   server_.emplace(std::move(runtime), get_id(), cluster_map, server_options);
   if (is_running()) old_disk_evidence_.clear();
+  update_data_disks();
+}
+
+void ServerNode::update_data_disks() {
+  if (is_running()) data_disks_.update_disks(*process_, *server_);
 }
 
 void ServerNode::disable() {
@@ -164,6 +171,7 @@ void ServerNode::destroy_server() {
   disk_.call_after_next_write(nullptr);
   // The store has no log of its own, so even a kill loses its unsynced batches.
   store_.crash(simulation_.get_random().generate_bits());
+  data_disks_.record_crash(has_lost_power_);
   if (std::exchange(has_lost_power_, false)) disk_.crash();
 }
 

@@ -7,6 +7,7 @@
 
 #include "server/server.h"
 #include "simulation/configuration.h"
+#include "simulation/data_disks.h"
 #include "simulation/election_checker.h"
 #include "simulation/outcome.h"
 #include "simulation/runtime/process.h"
@@ -39,9 +40,11 @@ class ServerNode {
     return backup_file_.cluster_map();
   }
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
-  // Includes temporary files.
+  [[nodiscard]] DataDisks& get_data_disks() { return data_disks_; }
+  [[nodiscard]] const DataDisks& get_data_disks() const { return data_disks_; }
+  // Returns the files on all mounted disks, including temporary files.
   [[nodiscard]] std::vector<std::string> list_chunk_files() const {
-    return disk_.list_files_below(server::kChunkDirectoryName);
+    return data_disks_.list_chunk_files();
   }
 
   // A paused server counts as running.
@@ -51,6 +54,8 @@ class ServerNode {
 
   // Starts the server, with a random shard count, unless it is running or disabled.
   void ensure_running();
+  // Calls DataDisks::update_disks if the server runs.
+  void update_data_disks();
   // Cuts the power until enable, which starts the server.
   void disable();
   void enable();
@@ -90,6 +95,7 @@ class ServerNode {
   proto::ServerBackup backup_file_;
   std::string old_disk_evidence_;
   SimulatedDisk disk_;
+  DataDisks data_disks_{simulation_.get_random(), disk_};
   SimulatedKeyValueStore store_;
   Duration wall_offset_{};
   bool has_lost_power_ = false;

@@ -145,7 +145,7 @@ TEST(ChunkCatchUpTest, ReplicaFollowsASnapshotAtTheConfiguredRate) {
   options.replication.retained_entry_count = 4;
   options.replication.max_compaction_delay = 50ms;
   options.metadata.compaction_delay = 1h;
-  options.chunk.fetch_bytes_per_second = kChunkCount * kKibibyte;
+  options.chunk.builtin_disk_rates.repair_bytes_per_second = kChunkCount * kKibibyte;
   ChunkCluster cluster(1, options);
   cluster.append_chunk("deleted while server 3 is down");
   cluster.stop_server(3);

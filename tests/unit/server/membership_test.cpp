@@ -229,7 +229,7 @@ TEST_F(MembershipTest, NewMapReachesEveryServerPromptly) {
 
 TEST_F(MembershipTest, VotersOfAChunkGroupHoldItsChunksAtEveryStepOfAMove) {
   ServerOptions options;
-  options.chunk.fetch_bytes_per_second = 10 * kFileBytes;
+  options.chunk.builtin_disk_rates.repair_bytes_per_second = 10 * kFileBytes;
   start_cluster(1, options);
   for (int count = 0; count < 30; ++count) run_task(write_file());
   run_for(1s);

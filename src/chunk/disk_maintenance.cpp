@@ -1,0 +1,64 @@
+#include "chunk/disk_maintenance.h"
+
+#include <chrono>
+#include <utility>
+
+#include "chunk/disks/evacuation.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::chunk {
+
+DiskMaintenance::DiskMaintenance(ShardContext& shard, ShardIndex shard_index,
+                                 const std::map<GroupId, ChunkGroup*>& groups, Callbacks callbacks)
+    : shard_(shard), shard_index_(shard_index), groups_(groups), callbacks_(std::move(callbacks)) {
+  task_.spawn(run_periodically());
+}
+
+Task<void> DiskMaintenance::run_periodically() {
+  for (std::uint64_t generation = shard_.disks.get_generation();;) {
+    co_await runtime::sleep_for(shard_.loop, kDiskTickInterval);
+    for (const auto& [id, group] : groups_) group->get_files().follow_disks();
+    if (count_repairable_chunks() == 0) {
+      repair_start_time_ = shard_.loop.get_monotonic_time();
+      initial_fetched_count_ = shard_.counters.chunks_fetched;
+    }
+    if (callbacks_.is_recovering()) continue;
+
+    if (std::exchange(generation, shard_.disks.get_generation()) != generation) {
+      callbacks_.resume_file_removals();
+    }
+    for (DataDisk* disk : shard_.disks.list_disks()) {
+      if (disk->get_role() != DataDisk::Role::kRemoving || evacuations_.contains(disk)) continue;
+      evacuations_[disk].spawn(evacuate_disk(
+          shard_, shard_index_, *disk, std::bind_front(&DiskMaintenance::record_damage, this)));
+    }
+  }
+}
+
+void DiskMaintenance::record_damage(GroupId group, ChunkKey key) {
+  if (const auto replica = groups_.find(group); replica != groups_.end()) {
+    replica->second->get_files().record_defect(key, Defect::kDamaged);
+  }
+}
+
+std::uint64_t DiskMaintenance::count_repairable_chunks() const {
+  std::uint64_t chunk_count = 0;
+  for (const auto& [id, group] : groups_) {
+    chunk_count += group->get_files().get_missing_count() - group->get_files().get_lost_count();
+  }
+  return chunk_count;
+}
+
+void DiskMaintenance::fill_status(proto::ShardStatus& status) const {
+  *status.mutable_chunk_space() = shard_.disks.get_space();
+  if (shard_index_ == 0) shard_.disks.fill_status(shard_.cluster_map, shard_.server, status);
+  const std::uint64_t remaining_count = count_repairable_chunks();
+  if (remaining_count == 0) return;
+  proto::TransferProgress& repair = *status.mutable_chunk_repair();
+  repair.set_remaining_count(remaining_count);
+  repair.set_finished_count(shard_.counters.chunks_fetched - initial_fetched_count_);
+  repair.set_elapsed_milliseconds((shard_.loop.get_monotonic_time() - repair_start_time_) /
+                                  std::chrono::milliseconds(1));
+}
+
+}  // namespace tetherfs::chunk
