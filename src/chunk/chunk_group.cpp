@@ -136,6 +136,7 @@ void ChunkGroup::load() {
   catalog_.load();
   files_.start_reconciliation();
   scrubber_.start_cycle();
+  leader_.start_collection_timer();
 }
 
 std::any ChunkGroup::apply(LogIndex /*index*/, std::string_view command) {

@@ -25,11 +25,15 @@ constexpr std::uint64_t kMaxCounterStep = std::uint64_t{1} << 24;
 
 }  // namespace
 
+void Leader::start_collection_timer() {
+  if (timer_task_.get_task_count() == 0) timer_task_.spawn(collect_periodically());
+}
+
 void Leader::begin_term(Term term) {
   next_key_ = {term, protocol::make_initial_counter(shard_.loop.generate_random())};
   pending_keys_.clear();
   schedule_watermark();
-  collection_task_.spawn(collect_periodically());
+  start_collection();
 }
 
 Task<Result<void>> Leader::admit_chunk(const proto::AdmitChunkRequest& request) {
@@ -177,16 +181,23 @@ Task<void> Leader::publish_watermark() {
   }
 }
 
-// A chunk is fenced between one and two grace periods after it was logged.
+// A chunk is fenced between one and two grace periods after it was logged. Followers keep the time
+// too, so a change of leader does not restart it.
 Task<void> Leader::collect_periodically() {
   while (true) {
-    const ChunkKey end = get_watermark();
+    const ChunkKey end = catalog_.get_watermark();
     const std::chrono::milliseconds grace_period(
         shard_.cluster_map.parameters().orphan_grace_milliseconds());
     co_await runtime::sleep_for(shard_.loop,
                                 std::max<runtime::Duration>(grace_period, kMinCollectionInterval));
-    co_await collect_chunks(end);
+    collectable_end_ = end;
+    if (replica_.get_leader_term()) start_collection();
   }
+}
+
+void Leader::start_collection() {
+  if (collection_task_.get_task_count() == 0)
+    collection_task_.spawn(collect_chunks(collectable_end_));
 }
 
 // Confirms or deletes the unconfirmed chunks below `end`. Failures wait for the next pass.

@@ -26,6 +26,9 @@ class Leader {
          LocalFiles& files)
       : shard_(shard), replica_(replica), catalog_(catalog), files_(files) {}
 
+  // Call after each Catalog::load.
+  void start_collection_timer();
+
   void begin_term(Term term);
   void end_term() { collection_task_.cancel_all(); }
   // While this is set, write_chunk gives Error::kUnavailable, and its caller tries another group.
@@ -47,6 +50,7 @@ class Leader {
   void schedule_watermark();
   Task<void> publish_watermark();
   Task<void> collect_periodically();
+  void start_collection();
   Task<void> collect_chunks(ChunkKey end);
 
   ShardContext& shard_;
@@ -54,12 +58,14 @@ class Leader {
   const Catalog& catalog_;
   LocalFiles& files_;
   ChunkKey next_key_;
+  ChunkKey collectable_end_;  // The chunks below it were logged at least a grace period ago.
   bool are_writes_paused_ = false;
   // The ids of the current term that are issued but neither proposed nor abandoned.
   absl::btree_set<ChunkKey> pending_keys_;
   runtime::TaskScope distributions_;
   runtime::TaskScope watermark_task_;
   runtime::TaskScope collection_task_;
+  runtime::TaskScope timer_task_;
 };
 
 }  // namespace tetherfs::chunk

@@ -135,6 +135,11 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       break;
     case proto::PartitionCommand::kCollectOrphans:
       state.orphans.collect(command.collect_orphans(), index);
+      if (command.collect_orphans().has_cohort()) {
+        state.header.update([&](proto::PartitionHeader& header) {
+          *header.mutable_orphan_cohort() = command.collect_orphans().cohort();
+        });
+      }
       break;
     case proto::PartitionCommand::kExpireSessions:
       state.sessions.expire(command.expire_sessions());

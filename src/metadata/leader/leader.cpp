@@ -343,9 +343,11 @@ Task<Result<void>> Leader::handle_scan(const proto::ScanRequest& request,
 
 Task<Result<void>> Leader::handle_report_open(const proto::ReportOpenRequest& request,
                                               proto::Response& response) {
-  *response.mutable_report_open() = orphan_collector_.handle_report(request);
+  const auto reply = co_await orphan_collector_.handle_report(request);
+  if (!reply) co_return reply.error();
+  *response.mutable_report_open() = *reply;
   // The client must report again if a later leader already exists.
-  return term_.wait_for_read_barrier();
+  co_return co_await term_.wait_for_read_barrier();
 }
 
 Task<Result<void>> Leader::handle_fence_chunks(const proto::FenceChunksRequest& request,

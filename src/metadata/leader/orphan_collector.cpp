@@ -8,7 +8,6 @@
 namespace tetherfs::metadata {
 namespace {
 
-constexpr std::size_t kMaxOrphansPerCommand = 256;
 constexpr int kPeriodsPerGracePeriod = 4;  // The periods of OpenObjects.
 
 }  // namespace
@@ -16,17 +15,32 @@ constexpr int kPeriodsPerGracePeriod = 4;  // The periods of OpenObjects.
 OrphanCollector::OrphanCollector(LeaderTerm& term)
     : term_(term), grace_period_(term.shard.get_orphan_grace_period()) {}
 
-proto::ReportOpenReply OrphanCollector::handle_report(const proto::ReportOpenRequest& request) {
+void OrphanCollector::start() {
+  term_.spawn(inherited_orphans_.load_cohort());
+  term_.spawn(collect_periodically());
+}
+
+Task<Result<proto::ReportOpenReply>> OrphanCollector::handle_report(
+    const proto::ReportOpenRequest& request) {
   proto::ReportOpenReply reply;
-  reply.set_is_stored(is_planted(PlantedBug::kOpenReportIgnored) ||
-                      open_objects_.apply_report(request));
-  return reply;
+  if (is_planted(PlantedBug::kOpenReportIgnored)) {
+    reply.set_is_stored(true);
+    co_return reply;
+  }
+  if (inherited_orphans_.is_loading()) co_return Error::kOverloaded;
+  // The requeuing comes first, so that a later report can rely on its base.
+  if (const auto status = co_await inherited_orphans_.requeue_reported(request); !status) {
+    co_return status.error();
+  }
+  reply.set_is_stored(open_objects_.apply_report(request));
+  co_return reply;
 }
 
 Task<void> OrphanCollector::collect_periodically() {
   runtime::EventLoop& loop = term_.shard.loop;
   const runtime::Duration interval = term_.shard.get_collection_interval();
   const runtime::Duration period = grace_period_ / kPeriodsPerGracePeriod;
+  const runtime::Duration timeout = OpenObjects::kProtectedPeriodCount * period;
   // The sum of the intervals slept. Unlike the clock, it does not advance while this process is
   // paused and therefore deaf to reports.
   runtime::Duration elapsed{};
@@ -36,17 +50,21 @@ Task<void> OrphanCollector::collect_periodically() {
     co_await runtime::sleep_for(loop, interval);
     elapsed += interval;
     for (; elapsed - period_start >= period; period_start += period) open_objects_.start_period();
-    if (elapsed - checkpoints_.front().time >= OpenObjects::kProtectedPeriodCount * period) {
+    if (const auto max_index = co_await inherited_orphans_.add_waited_time(interval, timeout);
+        max_index && co_await collect_up_to(*max_index)) {
+      inherited_orphans_.clear_cohort();
+    }
+    if (elapsed - checkpoints_.front().time >= timeout) {
       co_await collect_up_to(checkpoints_.front().applied_index);
       checkpoints_.pop_front();
     }
   }
 }
 
-Task<void> OrphanCollector::collect_up_to(LogIndex max_index) {
+Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
   while (true) {
     const auto items = term_.state.orphans.list(last_collected_, max_index, kMaxOrphansPerCommand);
-    if (items.empty()) co_return;
+    if (items.empty()) co_return true;
     proto::PartitionCommand command;
     std::uint64_t freed_count = 0;
     for (const OrphanQueue::Item& item : items) {
@@ -56,7 +74,7 @@ Task<void> OrphanCollector::collect_up_to(LogIndex max_index) {
       orphan.set_is_open(open_objects_.is_open(orphan.object()));
       if (!orphan.is_open()) ++freed_count;
     }
-    if (!co_await term_.propose(command)) co_return;
+    if (!co_await term_.propose(command)) co_return false;
     last_collected_ = items.back();
     term_.shard.counters.orphans_collected += freed_count;
   }

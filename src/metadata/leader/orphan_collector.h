@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "metadata/leader/inherited_orphans.h"
 #include "metadata/leader/leader_term.h"
 #include "metadata/leader/open_objects.h"
 
@@ -10,15 +11,16 @@ namespace tetherfs::metadata {
 
 // Frees each orphan that no client has reported as open for 1.75 grace periods. The excess covers
 // the time from a client's last report to its loss of contact, and from its return to its next
-// report. Time is measured on this leader's monotonic clock alone, so a new leader waits that long
-// again.
+// report. Time is measured on this leader's monotonic clock alone. InheritedOrphans adds up that of
+// several leaders.
 class OrphanCollector {
  public:
   explicit OrphanCollector(LeaderTerm& term);
 
-  void start() { term_.spawn(collect_periodically()); }
+  void start();
 
-  [[nodiscard]] proto::ReportOpenReply handle_report(const proto::ReportOpenRequest& request);
+  // `request` must outlive the Task.
+  Task<Result<proto::ReportOpenReply>> handle_report(const proto::ReportOpenRequest& request);
 
  private:
   struct Checkpoint {
@@ -27,13 +29,15 @@ class OrphanCollector {
   };
 
   Task<void> collect_periodically();
-  Task<void> collect_up_to(LogIndex max_index);
+  // Returns false if a proposal has failed.
+  Task<bool> collect_up_to(LogIndex max_index);
 
   LeaderTerm& term_;
   runtime::Duration grace_period_;
   std::deque<Checkpoint> checkpoints_;
   OrphanQueue::Item last_collected_;
   OpenObjects open_objects_{term_.state};
+  InheritedOrphans inherited_orphans_{term_};
 };
 
 }  // namespace tetherfs::metadata

@@ -17,6 +17,14 @@ class IdentityTest : public PartitionTest {
     request.mutable_report_open()->add_objects(to_underlying(object));
     ASSERT_TRUE(send(request));
   }
+
+  void change_leaders_for(runtime::Duration duration) {
+    constexpr runtime::Duration kTermDuration = runtime::Duration(kOrphanGrace) / 3;
+    for (runtime::Duration elapsed{}; elapsed < duration; elapsed += kTermDuration) {
+      replicas_[0].fail_over();
+      run_for(kTermDuration);
+    }
+  }
 };
 
 TEST_F(IdentityTest, RecycledNumberNeverMatchesAnOldId) {
@@ -99,6 +107,36 @@ TEST_F(IdentityTest, ReportsOfNonexistentObjectsDoNotDisplaceAnOpenOrphan) {
     report_open(file);
   }
   EXPECT_TRUE(get_attributes(file, Via::kDescriptor));
+}
+
+TEST_F(IdentityTest, OrphanIsFreedAlthoughLeadersKeepChanging) {
+  // The second file becomes an orphan while the first one's cohort is waiting.
+  std::vector<ObjectId> files;
+  for (const char* name : {"first", "second"}) {
+    files.push_back(create(make_create(kRootId, name)));
+    ASSERT_TRUE(send(make_remove(kRootId, name)));
+    change_leaders_for(kOrphanGrace);
+  }
+  EXPECT_TRUE(get_attributes(files[1], Via::kDescriptor));
+  change_leaders_for(6 * kOrphanGrace);
+  for (const ObjectId file : files) {
+    EXPECT_TRUE(get_attributes(file, Via::kDescriptor).has_error(Error::kStale));
+  }
+}
+
+TEST_F(IdentityTest, ReportToOneLeaderProtectsAnOrphanUnderItsSuccessors) {
+  const ObjectId open_file = create(make_create(kRootId, "open"));
+  const ObjectId closed_file = create(make_create(kRootId, "closed"));
+  ASSERT_TRUE(send(make_remove(kRootId, "open")));
+  ASSERT_TRUE(send(make_remove(kRootId, "closed")));
+  for (int round = 0; round < 10; ++round) {
+    change_leaders_for(kOrphanGrace);
+    report_open(open_file);  // Its leader is replaced at once.
+  }
+  EXPECT_TRUE(get_attributes(open_file, Via::kDescriptor));
+  EXPECT_TRUE(get_attributes(closed_file, Via::kDescriptor).has_error(Error::kStale));
+  change_leaders_for(7 * kOrphanGrace);
+  EXPECT_TRUE(get_attributes(open_file, Via::kDescriptor).has_error(Error::kStale));
 }
 
 TEST_F(IdentityTest, NewLeaderWaitsAWholeGracePeriod) {
