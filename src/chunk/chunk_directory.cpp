@@ -51,14 +51,17 @@ runtime::Future<Result<bool>> ChunkDirectory::merge_into_file(PartialChunk chunk
 }
 
 // A moving file reaches its target before it leaves its source, so the sources are listed first.
+// After a change of the generation, the caller lists again.
 Task<ChunkFileList> ChunkDirectory::list_files() {
+  const std::uint64_t generation = shard_.disks.get_generation();
   co_await shard_.chunk_queue.wait_for_operations(group_);
   while (true) {
     const auto [sources, targets] = split_disks(shard_.disks);
     ChunkFileList files;
     co_await append_listings(sources, files);
     co_await append_listings(targets, files);
-    if (split_disks(shard_.disks).second != targets) continue;
+    if (split_disks(shard_.disks).second != targets && shard_.disks.get_generation() == generation)
+      continue;
     std::ranges::sort(files.chunks);
     co_return files;
   }

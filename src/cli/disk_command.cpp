@@ -46,15 +46,27 @@ const proto::DiskStatus* find_disk(const ClusterHealth& health, std::uint64_t id
   return nullptr;
 }
 
+const proto::DiskRecord* find_record(const proto::ClusterMap& map, std::uint64_t id) {
+  for (const proto::ServerInfo& server : map.servers()) {
+    const auto record = std::ranges::find(server.disks(), id, &proto::DiskRecord::id);
+    if (record != server.disks().end()) return &*record;
+  }
+  return nullptr;
+}
+
 std::string describe_removal(const ClusterHealth& health, std::uint64_t id,
                              std::uint64_t map_version) {
   if (std::string progress = describe_map_distribution(health, map_version); !progress.empty()) {
     return progress;
   }
-  const bool is_in_map = std::ranges::any_of(health.map->servers(), [&](const auto& server) {
-    return std::ranges::count(server.disks(), id, &proto::DiskRecord::id) > 0;
-  });
-  if (!is_in_map) return "";
+  const proto::DiskRecord* record = find_record(*health.map, id);
+  if (record == nullptr) return "";
+  if (record->state() == proto::DiskRecord::FAILED) {
+    throw SetupError(
+        fmt::format("disk {} has failed during its removal, so its server fetches its chunks "
+                    "again; repeat the command",
+                    format_config_id(id)));
+  }
   const proto::DiskStatus* disk = find_disk(health, id);
   if (disk == nullptr) return "waiting for the disk's server";
   if (disk->record().state() == proto::DiskRecord::REMOVING && !disk->has_space()) {
@@ -122,10 +134,6 @@ int remove_disk(const DiskArguments& arguments) {
   const proto::ClusterMap map =
       change_membership(config, request, "remove disk " + arguments.id, arguments.timeout_seconds);
   wait_for_cluster(config, arguments.timeout_seconds, [&](const ClusterHealth& health) {
-    const proto::DiskStatus* disk = find_disk(health, request.remove_disk());
-    if (disk != nullptr && disk->record().state() == proto::DiskRecord::FAILED) {
-      change_membership(config, request, "remove disk " + arguments.id, arguments.timeout_seconds);
-    }
     return describe_removal(health, request.remove_disk(), map.version());
   });
   fmt::print("Disk {} is removed, and can be unmounted.\n", arguments.id);

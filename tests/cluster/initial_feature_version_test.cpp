@@ -9,6 +9,7 @@
 
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
+#include "cluster/data_disk_fixture.h"
 #include "cluster/membership_fixture.h"
 #include "cluster/restore_fixture.h"
 #include "protocol/features.h"
@@ -50,6 +51,25 @@ TEST_F(InitialFeatureVersionTest, StatusWaitsForTheVersion) {
   ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2, 3}));
   cluster_.expect_success({"status", "--wait"});
   EXPECT_EQ(get_status(cluster_)["feature_version"], protocol::kMaxFeatureVersion);
+}
+
+TEST_F(InitialFeatureVersionTest, DataDiskStaysEmptyWhileADowngradeIsPossible) {
+  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "4");
+  const std::filesystem::path disk = cluster_.get_scratch_directory() / "disk";
+  std::filesystem::create_directory(disk);
+  ASSERT_THAT(run_disk_add(cluster_, 1, {"--allow-shared-file-system", disk}), has_exit_status(0));
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2, 3}));
+  const SavedFiles files(cluster_);
+  EXPECT_THAT(run_disk_command(cluster_, {"list"}).output, testing::HasSubstr("standby"));
+  EXPECT_EQ(count_chunk_files(disk), 0);
+
+  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "5");
+  cluster_.stop();
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2, 3}));
+  EXPECT_TRUE(wait_until(
+      [&] { return count_chunk_files(cluster_.get_server_directory(1) / "data") == 0; }));
+  EXPECT_GT(count_chunk_files(disk), 0);
+  files.expect_intact();
 }
 
 TEST_F(InitialFeatureVersionTest, PinnedServersServeAndKeepTheirVersion) {

@@ -12,6 +12,7 @@
 #include "cluster/build_paths.h"
 #include "cluster/cluster_access.h"
 #include "cluster/command_matchers.h"
+#include "cluster/data_disk_fixture.h"
 #include "cluster/membership_fixture.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/restore_fixture.h"
@@ -45,6 +46,18 @@ void extract_fixture(const fs::path& archive, const fs::path& directory) {
                         {.role = runtime::Role::kServer, .server = ServerId{id}});
     server::DataDirectory data(path / "data", path / "server.backup", file_system, ServerId{id});
     data.record_start(data.get_disk());
+  }
+}
+
+void add_data_disks(const TestCluster& cluster) {
+  for (int server = 1; server <= kServerCount; ++server) {
+    const fs::path directory = cluster.get_server_directory(server);
+    ASSERT_GT(count_chunk_files(directory / "data"), 0);
+    for (const char* name : {"disk-1", "disk-2"}) fs::create_directory(directory / name);
+    ASSERT_THAT(
+        run_disk_add(cluster, server,
+                     {"--allow-shared-file-system", directory / "disk-1", directory / "disk-2"}),
+        has_exit_status(0));
   }
 }
 
@@ -87,7 +100,14 @@ TEST_P(ReleasedDataTest, KilledClusterOpensWholeAndSurvivesAForcedRecovery) {
   RestorableCluster cluster(kServerCount, {}, std::bind_front(extract_fixture, archive));
   ASSERT_TRUE(wait_until(
       [&] { return get_status(cluster)["feature_version"] == protocol::kMaxFeatureVersion; }));
+  add_data_disks(cluster);
   const SavedFiles new_files(cluster);
+  expect_saved_handles(cluster);
+  for (int server = 1; server <= kServerCount; ++server) {
+    const fs::path directory = cluster.get_server_directory(server);
+    EXPECT_TRUE(wait_until([&] { return count_chunk_files(directory / "data") == 0; }));
+    EXPECT_GT(count_chunk_files(directory / "disk-1") + count_chunk_files(directory / "disk-2"), 0);
+  }
   cluster.stop();
   cluster.start();
   cluster.wait_until_replicated();

@@ -34,9 +34,9 @@ class DiskAttacher {
     explicit DiskThreads(std::size_t thread_count)
         : writers("disk-write", thread_count), readers("disk-read", thread_count) {}
 
+    runtime::ThreadExecutor background{"disk-scan"};  // The others post to it.
     runtime::ExecutorPool writers;
     runtime::ExecutorPool readers;
-    runtime::ThreadExecutor background{"disk-scan"};
   };
 
   struct Attachment {

@@ -48,6 +48,12 @@ std::optional<std::pair<dev_t, ino_t>> find_inode(const fs::path& path) {
   return std::pair(status.st_dev, status.st_ino);
 }
 
+bool is_present(const fs::path& path) {
+  if (find_inode(path)) return true;
+  if (errno != ENOENT && errno != ENOTDIR) throw_errno("access", path.lexically_normal());
+  return false;
+}
+
 void run_operation(std::uint64_t /*byte_count*/, DiskOperation operation) { operation(); }
 
 // The descriptors and directories of an open disk.
@@ -86,7 +92,7 @@ class DiskDirectory {
   void probe_disk() const {
     try {
       // Without its identity, the directory was erased.
-      if (!root_->has_file(kDiskIdentityFileName)) {
+      if (!is_present(path_ / kDiskIdentityFileName)) {
         throw std::system_error(ENOENT, std::generic_category(),
                                 root_->get_path(kDiskIdentityFileName));
       }
@@ -117,8 +123,8 @@ class DiskDirectory {
 }  // namespace
 
 std::optional<chunk::DiskId> read_disk_id(const ServerConfig& config, const fs::path& directory) {
-  if (!fs::is_directory(directory)) throw_error(directory, "the directory is missing");
-  if (!fs::exists(directory / kDiskIdentityFileName)) return std::nullopt;
+  if (!is_present(directory / ".")) throw_error(directory, "the directory is missing");
+  if (!is_present(directory / kDiskIdentityFileName)) return std::nullopt;
   proto::DiskIdentity identity;
   read_message_file(*runtime::open_posix_disk(directory), kDiskIdentityFileName, identity);
   if (identity.format_version() != kDiskFormatVersion) {

@@ -137,10 +137,35 @@ TEST(ChunkWriteTest, MinorityRefusesAndItsFileDisappearsWhileTheGroupIsIdle) {
   cluster.expect_replicated(0);
 }
 
+TEST(ChunkWriteTest, OneFullReplicaGivesNoSpaceUntilItHasSpaceOrIsDown) {
+  for (const std::uint32_t server : {1, 3}) {
+    ChunkCluster cluster;
+    cluster.get_machine(server).disk.set_subdirectories_full(true);
+    // Only the first write may finish before the refusal arrives.
+    const std::size_t chunk_count = cluster.write_chunk("first") ? 1 : 0;
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      cluster.run_for(100ms);
+      EXPECT_TRUE(cluster.write_chunk("data").has_error(Error::kNoSpace));
+    }
+    cluster.get_machine(server).disk.set_subdirectories_full(false);
+    cluster.run_for(6s);
+    cluster.append_chunk("data");
+    cluster.expect_replicated(chunk_count + 1);
+
+    cluster.get_machine(server).disk.set_subdirectories_full(true);
+    std::ignore = cluster.write_chunk("refused");
+    cluster.stop_server(server);
+    cluster.run_for(2s);
+    EXPECT_TRUE(cluster.write_chunk("data"));
+  }
+}
+
 TEST(ChunkWriteTest, FullMinorityCatchesUpOnceItHasSpace) {
   ChunkCluster cluster;
-  cluster.get_machine(1).disk.set_subdirectories_full(true);
+  cluster.stop_server(1);
   const proto::ChunkReference chunk = cluster.append_chunk(make_data(kLength));
+  cluster.get_machine(1).disk.set_subdirectories_full(true);
+  cluster.restart_server(1);
   cluster.run_for(10s);
   EXPECT_EQ(cluster.get_status(1).missing_chunk_count(), 1);
   EXPECT_THAT(cluster.list_files(1), IsEmpty());

@@ -127,23 +127,10 @@ TEST_F(DrainCheckTest, CountsTheSourceOfAMoveThatCanBeCancelled) {
   EXPECT_THAT(drain_servers({1}), HasSubstr("because server 3 is down, drained"));
 }
 
-TEST_F(DrainCheckTest, RefusesOnlyIfChunkWritesWouldLoseTheirMajority) {
-  observation.servers[3].available_bytes = 0;
-  EXPECT_THAT(drain_servers({1}), HasSubstr("the disk of server 3 is full"));
-  EXPECT_EQ(drain_servers({3}), "");
-  EXPECT_EQ(drain_servers({4}), "");
-  observation.servers[2].available_bytes = 0;
+// The groups of the full server refuse chunks with or without the drain.
+TEST_F(DrainCheckTest, FullDiskOfAnotherServerDoesNotPreventADrain) {
+  observation.servers[3].available_chunk_bytes = 0;
   EXPECT_EQ(drain_servers({1}), "");
-  EXPECT_EQ(drain_servers({2}), "");
-}
-
-TEST_F(DrainCheckTest, OneWritableChunkGroupAllowsTheDrain) {
-  observation.servers[3].available_bytes = 0;
-  observation.groups[map.chunk_groups(1).group()] = {.voters = {2, 3, 4},
-                                                     .caught_up_servers = {2, 3, 4}};
-  EXPECT_EQ(drain_servers({1}), "");
-  EXPECT_THAT(drain_servers({2}), HasSubstr("the disk of server 3 is full"));
-  EXPECT_THAT(drain_servers({1, 4}), HasSubstr("the disk of server 3 is full"));
 }
 
 TEST(RemovalTest, RefusesToLeaveTooFewFailureDomains) {

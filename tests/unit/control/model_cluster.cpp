@@ -117,6 +117,10 @@ const ClusterObservation& ModelCluster::poll_servers(runtime::Duration elapsed) 
       server.status.mutable_disk_space()->set_total_bytes(UINT64_MAX);
       server.status.mutable_disk_space()->set_available_bytes(available_bytes[info.id()]);
     }
+    if (chunk_capacities.contains(info.id())) {
+      server.status.mutable_chunk_space()->set_total_bytes(chunk_capacities[info.id()]);
+      server.status.mutable_chunk_space()->set_available_bytes(chunk_capacities[info.id()]);
+    }
     server.status.set_feature_version(
         feature_versions.try_emplace(info.id(), protocol::kMaxFeatureVersion).first->second);
   }

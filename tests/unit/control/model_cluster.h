@@ -55,7 +55,8 @@ class ModelCluster {
   std::map<std::uint32_t, std::uint32_t> feature_versions;
   // By server. An absent value is not reported.
   std::map<std::uint32_t, std::uint64_t> available_bytes;
-  std::set<std::uint32_t> stalled_servers;  // No move to one of them completes.
+  std::map<std::uint32_t, std::uint64_t> chunk_capacities;  // Likewise. All of it is available.
+  std::set<std::uint32_t> stalled_servers;                  // No move to one of them completes.
   // Since construction.
   int move_count = 0;
   int leader_change_count = 0;
