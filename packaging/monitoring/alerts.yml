@@ -50,11 +50,17 @@ groups:
         annotations:
           summary: An event loop or the disk is stalled. Read the log of the server.
       - alert: TetherFSDiskAlmostFull
-        expr: tetherfs_server_disk_available_bytes < 0.1 * tetherfs_server_disk_size_bytes
+        expr: tetherfs_server_disk_available_bytes < 0.1 * tetherfs_server_disk_size_bytes or tetherfs_server_chunk_available_bytes < 0.1 * tetherfs_server_chunk_capacity_bytes
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Less than 10% of the disk is available. Remove files, or run tetherfs add-server.
+      - alert: TetherFSDiskFaulty
+        expr: tetherfs_server_faulty_disks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A data disk is failed, missing or stalled. Run tetherfs disk list.
       - alert: TetherFSRequestsSlow
         expr: histogram_quantile(0.99, sum by (cluster, le) (rate(tetherfs_server_request_duration_seconds_bucket{operation=~"lookup|get_attributes|create|remove"}[5m]))) > 1
         for: 10m

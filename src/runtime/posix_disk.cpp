@@ -8,8 +8,10 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <mutex>
 #include <system_error>
 #include <utility>
+#include <vector>
 
 #include <fmt/core.h>
 
@@ -38,19 +40,48 @@ constexpr std::size_t kMinUncachedBytes = 256 * kKibibyte;
 constexpr std::size_t kMaxUncachedBytes = kMaxChunkBytes + kDirectBlockBytes;
 constexpr std::size_t kHugePageBytes = 2 * kMebibyte;
 
-// Returns memory of this thread for an O_DIRECT transfer of `byte_count` bytes, rounded up to whole
-// blocks. It is empty if that size belongs in the page cache. With huge pages a transfer is a few
-// DMA segments, which multiplies the bandwidth of a virtual disk: see journal/large-files.md.
-std::span<char> get_transfer_buffer(std::size_t byte_count) {
-  if (byte_count < kMinUncachedBytes || byte_count > kMaxUncachedBytes) return {};
-  struct alignas(kHugePageBytes) Buffer : std::array<char, kMaxUncachedBytes> {};
-  thread_local std::unique_ptr<Buffer> buffer;
-  if (!buffer) {
-    buffer = std::make_unique_for_overwrite<Buffer>();
-    ::madvise(buffer->data(), kMaxChunkBytes, MADV_HUGEPAGE);
+// Memory for an O_DIRECT transfer. With huge pages a transfer is a few DMA segments, which
+// multiplies the bandwidth of a virtual disk: see journal/large-files.md. The process keeps as many
+// buffers as it has had concurrent transfers, which is far fewer than it has disk threads.
+class TransferBuffer {
+ public:
+  explicit TransferBuffer(std::size_t byte_count) {
+    if (byte_count < kMinUncachedBytes || byte_count > kMaxUncachedBytes) return;
+    memory_ = take_memory();
+    blocks_ = {memory_->data(), byte_count + -byte_count % kDirectBlockBytes};
   }
-  return {buffer->data(), byte_count + -byte_count % kDirectBlockBytes};
-}
+  TransferBuffer(const TransferBuffer&) = delete;
+  TransferBuffer& operator=(const TransferBuffer&) = delete;
+  ~TransferBuffer() {
+    if (!memory_) return;
+    const std::scoped_lock lock(pool_mutex_);
+    pool_.push_back(std::move(memory_));
+  }
+
+  // Returns `byte_count` bytes, rounded up to whole blocks, or none if that size belongs in the
+  // page cache.
+  [[nodiscard]] std::span<char> get_blocks() const { return blocks_; }
+
+ private:
+  struct alignas(kHugePageBytes) Memory : std::array<char, kMaxUncachedBytes> {};
+
+  static std::unique_ptr<Memory> take_memory() {
+    std::unique_ptr<Memory> memory;
+    if (const std::scoped_lock lock(pool_mutex_); !pool_.empty()) {
+      memory = std::move(pool_.back());
+      pool_.pop_back();
+      return memory;
+    }
+    memory = std::make_unique_for_overwrite<Memory>();
+    ::madvise(memory->data(), kMaxChunkBytes, MADV_HUGEPAGE);
+    return memory;
+  }
+
+  static inline std::mutex pool_mutex_;
+  static inline std::vector<std::unique_ptr<Memory>> pool_;
+  std::unique_ptr<Memory> memory_;
+  std::span<char> blocks_;
+};
 
 class PosixFile final : public File {
  public:
@@ -82,7 +113,8 @@ class PosixFile final : public File {
   }
 
   std::size_t read_uncached_at(std::uint64_t offset, std::span<char> buffer) override {
-    const std::span<char> blocks = get_transfer_buffer(buffer.size());
+    const TransferBuffer transfer(buffer.size());
+    const std::span<char> blocks = transfer.get_blocks();
     const std::size_t byte_count =
         std::min(try_direct_transfer(::pread, offset, blocks), buffer.size());
     std::ranges::copy(blocks.first(byte_count), buffer.begin());
@@ -91,7 +123,8 @@ class PosixFile final : public File {
 
   void write_uncached(std::string_view header, std::string_view body) override {
     const std::size_t size = header.size() + body.size();
-    const std::span<char> blocks = get_transfer_buffer(size);
+    const TransferBuffer transfer(size);
+    const std::span<char> blocks = transfer.get_blocks();
     if (blocks.empty()) return File::write_uncached(header, body);
     header.copy(blocks.data(), header.size());
     body.copy(blocks.data() + header.size(), body.size());

@@ -146,7 +146,8 @@ ConfigTable load_table(const std::filesystem::path& path) {
                                   "commit_protocol",
                                   "batching_microseconds",
                                   "commit_interval_microseconds",
-                                  "metrics_address", "test_duplicate_delay_ms",
+                                  "metrics_address",
+                                  "test_duplicate_delay_ms",
                                   kChunkDirectoriesKey,
                                   "repair_mebibytes_per_second_per_disk",
                                   "disk_timeout_seconds"});

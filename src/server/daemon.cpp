@@ -41,8 +41,8 @@
 #include "server/descriptor_budget.h"
 #include "server/disk_reserve.h"
 #include "server/disk_state_file.h"
-#include "server/metrics/server_metrics.h"
 #include "server/disks/disk_attacher.h"
+#include "server/metrics/server_metrics.h"
 #include "server/quarantine.h"
 #include "server/server.h"
 

@@ -18,8 +18,8 @@
 #include "runtime/timer.h"
 #include "server/clock_correction.h"
 #include "server/damage_restart.h"
-#include "server/metrics/activity_report.h"
 #include "server/disks/disk_registry.h"
+#include "server/metrics/activity_report.h"
 #include "server/open_report_batch.h"
 #include "server/shard_recovery.h"
 

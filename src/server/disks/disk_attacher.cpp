@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr std::chrono::milliseconds kPollInterval(500);
 // A disk that takes longer counts as missing until it is attached.
 constexpr std::chrono::seconds kStartTimeout(10);
-// Few disks are usually SSDs, which need a deep queue. Each thread keeps a buffer for one chunk.
+// Few disks are usually SSDs, which need a deep queue.
 constexpr std::size_t kThreadsPerServer = 48;
 constexpr std::size_t kMinThreadsPerDisk = 2;
 constexpr std::size_t kMaxThreadsPerDisk = 8;

@@ -1,5 +1,6 @@
 #include "server/metrics/server_metrics.h"
 
+#include <algorithm>
 #include <string>
 
 #include "base/error_table.h"
@@ -125,10 +126,20 @@ void ServerMetrics::add_server_metrics(const ShardSnapshot& shard, MetricSet& me
                     shard.active_feature_version);
   metrics.add_gauge("tetherfs_server_feature_version", "The highest that this server supports.",
                     status.feature_version());
-  metrics.add_gauge("tetherfs_server_disk_size_bytes", "Size of the disk.",
+  metrics.add_gauge("tetherfs_server_disk_size_bytes", "Size of the data directory's disk.",
                     status.disk_space().total_bytes());
-  metrics.add_gauge("tetherfs_server_disk_available_bytes", "Space for more file data.",
+  metrics.add_gauge("tetherfs_server_disk_available_bytes", "Its space above the reserve.",
                     status.disk_space().available_bytes());
+  metrics.add_gauge("tetherfs_server_chunk_capacity_bytes", "Size of the disks that take chunks.",
+                    status.chunk_space().total_bytes());
+  metrics.add_gauge("tetherfs_server_chunk_available_bytes", "Space for more file data.",
+                    status.chunk_space().available_bytes());
+  metrics.add_gauge("tetherfs_server_faulty_disks",
+                    "Data disks that are failed, missing or stalled.",
+                    std::ranges::count_if(status.disks(), [](const proto::DiskStatus& disk) {
+                      return disk.record().state() != proto::DiskRecord::REMOVED &&
+                             disk.condition() != proto::DiskStatus::ONLINE;
+                    }));
   metrics.add_gauge("tetherfs_server_disk_stalled", "1 while a disk operation is stalled.",
                     status.is_disk_stalled());
   metrics.add_gauge("tetherfs_server_recovering",
