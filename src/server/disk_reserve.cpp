@@ -18,6 +18,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/limits.h"
+#include "chunk/disks/repair_reserve.h"
 #include "runtime/file_descriptor.h"
 #include "server/guarded_disk.h"
 
@@ -200,8 +201,9 @@ void DiskReserve::refresh() {
   lacks_inodes_ = !inodes.has_room(1);
   available_bytes_ = usage->get_available_bytes();
   used_bytes_ = usage->used_bytes;
-  is_reclaiming_ = available_bytes_ <=
-                   kMaxChunkBytes + (is_reclaiming_ ? kReclaimFactor * compaction_bytes_ : 0);
+  is_reclaiming_ =
+      available_bytes_ <= kMaxChunkBytes + chunk::get_builtin_repair_reserve(bytes.total) +
+                              (is_reclaiming_ ? kReclaimFactor * compaction_bytes_ : 0);
   const bool is_full = bytes.is_half_of_reserve_used() || inodes.is_half_of_reserve_used();
   if (is_full_.exchange(is_full) != is_full) {
     spdlog::warn("{}: the disk {} full: {} bytes and {} inodes are free", directory_.string(),

@@ -121,6 +121,18 @@ tests:
               summary: Less than 10% of the disk is available. Remove files, or run tetherfs add-server.
   - interval: 1m
     input_series:
+      - series: tetherfs_server_faulty_disks{job="tetherfs-server",cluster="main",instance="fs1"}
+        values: 0x29 1x30
+    alert_rule_test:
+      - {eval_time: 29m, alertname: TetherFSDiskFaulty}
+      - eval_time: 50m
+        alertname: TetherFSDiskFaulty
+        exp_alerts:
+          - exp_labels: {job: tetherfs-server, cluster: main, instance: fs1, severity: warning}
+            exp_annotations:
+              summary: A data disk is failed, missing or stalled. Run tetherfs disk list.
+  - interval: 1m
+    input_series:
       - series: tetherfs_server_request_duration_seconds_bucket{job="tetherfs-server",cluster="main",instance="fs1",operation="create",le="1"}
         values: 0+100x29 2990+90x30
       - series: tetherfs_server_request_duration_seconds_bucket{job="tetherfs-server",cluster="main",instance="fs1",operation="create",le="2.5"}

@@ -10,13 +10,11 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "chunk/chunk_file.h"
+#include "chunk/disks/repair_reserve.h"
 
 namespace tetherfs::chunk {
 namespace {
 
-constexpr std::uint64_t kRepairReserveDivisor = 20;
-// The built-in disk is refilled only as a whole, so its reserve covers only copies that it missed.
-constexpr std::uint64_t kMaxBuiltinRepairReserveBytes = 1024 * kMebibyte;
 constexpr std::uint64_t kTicksPerProbe = std::chrono::seconds(5) / kDiskTickInterval;
 // A small file costs a seek, which the limit on scrubs counts as this many bytes.
 constexpr std::size_t kMinScrubBytes = 256 * kKibibyte;
@@ -68,8 +66,8 @@ proto::Space DataDisk::get_space() const {
 }
 
 void DataDisk::record_space(proto::Space space) {
-  std::uint64_t reserve_bytes = space.total_bytes() / kRepairReserveDivisor;
-  if (is_builtin()) reserve_bytes = std::min(reserve_bytes, kMaxBuiltinRepairReserveBytes);
+  const std::uint64_t reserve_bytes = is_builtin() ? get_builtin_repair_reserve(space.total_bytes())
+                                                   : get_repair_reserve(space.total_bytes());
   space.set_repair_bytes(std::min(reserve_bytes, space.available_bytes()));
   space.set_available_bytes(space.lacks_inodes() ? 0
                                                  : space.available_bytes() - space.repair_bytes());

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/limits.h"
+
+namespace tetherfs::chunk {
+
+// Returns the bytes of a data disk of `total_bytes` that only repairs may use.
+[[nodiscard]] inline std::uint64_t get_repair_reserve(std::uint64_t total_bytes) {
+  return total_bytes / 20;
+}
+
+// The built-in disk is refilled only as a whole, so its reserve covers only copies that it missed.
+[[nodiscard]] inline std::uint64_t get_builtin_repair_reserve(std::uint64_t total_bytes) {
+  return std::min<std::uint64_t>(get_repair_reserve(total_bytes), 1024 * kMebibyte);
+}
+
+}  // namespace tetherfs::chunk
