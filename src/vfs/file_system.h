@@ -21,7 +21,8 @@ class OpenFile;
 // It runs on one event loop. Start each Task when its upcall arrives, or as soon as its arguments
 // are known, and reply with its result. A Task may be destroyed if the upcall then gets an error.
 // No reply may have an attribute timeout. The kernel must not use FUSE_WRITEBACK_CACHE,
-// FUSE_AUTO_INVAL_DATA, FUSE_ASYNC_DIO, FUSE_ATOMIC_O_TRUNC or FOPEN_PARALLEL_DIRECT_WRITES.
+// FUSE_AUTO_INVAL_DATA, FUSE_ASYNC_DIO, FUSE_ATOMIC_O_TRUNC or FOPEN_PARALLEL_DIRECT_WRITES, and
+// must use FUSE_EXPLICIT_INVAL_DATA.
 //
 // A `file` argument holds attributes that were read during the upcall.
 class FileSystem {
@@ -34,16 +35,15 @@ class FileSystem {
 
   // Replies with an entry. Each returns the size that the entry must have.
 
-  // LOOKUP in the directory `parent`.
-  Task<std::uint64_t> look_up(Caller caller, NodeId parent, NodeId node, Attributes file);
-  // An entry of READDIRPLUS.
-  [[nodiscard]] std::uint64_t list_entry(NodeId parent, NodeId node, const Attributes& file);
+  // LOOKUP, or an entry of READDIRPLUS.
+  [[nodiscard]] std::uint64_t look_up(Caller caller, NodeId node, const Attributes& file);
   // LINK. The reply must name `node`, the source, because the caller holds the lock of that inode.
   Task<std::uint64_t> link(Caller caller, NodeId node, Attributes file);
-  // CREATE, after `open` has returned `descriptor`, or MKNOD with null.
-  Task<std::uint64_t> create(Caller caller, NodeId parent, NodeId node, Attributes file,
-                             const OpenFile* descriptor);
-  // Call when a CREATE finds an existing file. If false, the reply must be ESTALE.
+  // CREATE, after `open` has returned `descriptor`, or MKNOD with null. Unless Kernel::can_observe
+  // `caller`, a LOOKUP of another entry of the file must not get `node` before the caller returns.
+  [[nodiscard]] std::uint64_t create(Caller caller, NodeId node, const Attributes& file,
+                                     const OpenFile* descriptor);
+  // Call before `open` when a CREATE finds an existing file. If false, the reply must be ESTALE.
   [[nodiscard]] bool can_create_existing(Caller caller, NodeId node) const;
   // Call when the kernel has forgotten every lookup of `node`.
   void forget(NodeId node);
@@ -54,26 +54,28 @@ class FileSystem {
   Task<Result<Attributes>> get_attributes(Caller caller, NodeId node, Attributes file,
                                           OpenFile* descriptor);
   // SETATTR. `change` applies `changes` on the servers, and may be dropped without a start.
-  Task<Result<Attributes>> set_attributes(Context context, NodeId node, AttributeChanges changes,
-                                          OpenFile* descriptor, Task<Result<Attributes>> change);
+  Task<Result<Attributes>> set_attributes(Context context, ThreadId thread, NodeId node,
+                                          AttributeChanges changes, OpenFile* descriptor,
+                                          Task<Result<Attributes>> change);
   // GETXATTR of security.capability. The kernel sends it before a truncation, without the inode's
   // lock, and with that lock before a chown, an fallocate and a write through the page cache.
   Task<void> read_capability(Caller caller, NodeId node);
 
-  // Descriptors. Context::thread must be the caller's.
+  // Descriptors
 
-  // OPEN, or the first step of CREATE. `credentials` must have permitted `flags`. The reply has
-  // FOPEN_KEEP_CACHE, and FOPEN_DIRECT_IO if uses_direct_io. The descriptor is valid until release.
-  Task<OpenFile*> open(Caller caller, NodeId node, Attributes file, int flags,
-                       Credentials credentials);
+  // OPEN, or the first step of CREATE. The reply has FOPEN_KEEP_CACHE, and FOPEN_DIRECT_IO if
+  // uses_direct_io. The descriptor is valid until release.
+  Task<Result<OpenFile*>> open(NodeId node, Attributes file, OpenRequest request);
+  // Returns the credentials of the open, without a timeout.
+  [[nodiscard]] static Context get_context(const OpenFile& descriptor);
   [[nodiscard]] static bool uses_direct_io(const OpenFile& descriptor);
   Task<Result<std::string>> read(OpenFile& descriptor, ReadRequest request);
   // Success means that all bytes were written.
   Task<Result<void>> write(Context context, OpenFile& descriptor, WriteRequest request);
   // FLUSH, for the close(2) of every duplicate of the descriptor.
-  Task<Result<void>> flush(Context context, OpenFile& descriptor);
+  Task<Result<void>> flush(Context context, ThreadId thread, OpenFile& descriptor);
   // FSYNC. Stores the writes, and then refreshes the size and the pages.
-  Task<Result<void>> sync(Context context, OpenFile& descriptor);
+  Task<Result<void>> sync(Context context, ThreadId thread, OpenFile& descriptor);
   Task<Result<void>> allocate(Context context, OpenFile& descriptor, AllocateRequest request);
   // LSEEK, for SEEK_DATA and SEEK_HOLE. Nothing means ENXIO.
   Task<Result<std::optional<std::uint64_t>>> seek(OpenFile& descriptor, std::uint64_t offset,
@@ -87,6 +89,8 @@ class FileSystem {
   Task<void> evict_pages(ObjectId file);
   // Gives each open inode of `file` the current size.
   Task<void> refresh_size(Attributes file);
+  // Returns whether `node` is a regular file that a reply has named.
+  [[nodiscard]] bool contains(NodeId node) const;
   // Returns the size that the daemon has given, or is giving, to the inode. 0 for an unknown node.
   [[nodiscard]] std::uint64_t get_recorded_size(NodeId node) const;
   // Returns why the last upcall of `node` failed, if a rule of this layer made it fail, and

@@ -31,7 +31,8 @@ enum class PagePresence : std::uint8_t { kAbsent, kPresent, kUnknown };
 
 enum class CallType : std::uint8_t {
   kUnknown,
-  kAsyncIo,  // io_submit(2) or io_uring_enter(2).
+  kAsyncIo,    // io_submit(2) or io_uring_enter(2).
+  kPageFault,  // No call, or one that reads a cached page only through a fault on its buffer.
   kOther,
 };
 
@@ -77,7 +78,7 @@ class Kernel {
   // for an unreachable inode. Before Linux 6.5, it is kPresent for an up-to-date page and otherwise
   // kUnknown.
   virtual Task<PagePresence> try_evict_page(NodeId node, std::uint64_t offset) = 0;
-  // statx(2), whose GETATTR gets FileSystem::get_recorded_size and bypasses every other rule.
+  // statx(2), whose GETATTR gets the recorded size.
   // Succeeds as soon as i_size is at most `size`. Fails with Error::kWouldBlock if it is not, and
   // with Error::kStale for an unreachable inode. Calls `on_finished` in every case, once the statx
   // has returned: that can be later, because truncate_pagecache waits for locked pages.

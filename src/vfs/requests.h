@@ -14,6 +14,13 @@ struct Caller {
   bool is_daemon = false;  // One of the daemon's own threads. Its upcalls wait for no resize.
 };
 
+struct OpenRequest {
+  ThreadId thread = 0;
+  int flags = 0;            // Those of open(2).
+  Credentials credentials;  // They must have permitted `flags`.
+  bool is_created = false;  // By this upcall.
+};
+
 struct ReadRequest {
   ThreadId thread = 0;
   std::uint64_t offset = 0;

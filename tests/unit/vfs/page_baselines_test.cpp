@@ -1,8 +1,8 @@
-#include "mount/data/page_baselines.h"
+#include "vfs/page_baselines.h"
 
 #include <gtest/gtest.h>
 
-namespace tetherfs::mount {
+namespace tetherfs::vfs {
 namespace {
 
 TEST(PageBaselinesTest, ExchangeReturnsTheReadBytesWithPaddingAndThenTheWrittenBytes) {
@@ -23,4 +23,4 @@ TEST(PageBaselinesTest, EvictionKeepsOnlyThePagesThatWereReadDuringIt) {
 }
 
 }  // namespace
-}  // namespace tetherfs::mount
+}  // namespace tetherfs::vfs

@@ -1,10 +1,10 @@
-#include "mount/data/page_baselines.h"
+#include "vfs/page_baselines.h"
 
 #include <algorithm>
 #include <functional>
 #include <span>
 
-namespace tetherfs::mount {
+namespace tetherfs::vfs {
 
 void PageBaselines::record_read(std::uint64_t offset, std::size_t length, std::string_view data) {
   for (std::size_t position = 0; position < length; position += page_bytes_) {
@@ -35,4 +35,4 @@ void PageBaselines::finish_eviction(std::uint64_t generation) {
   absl::erase_if(pages_, [=](const auto& page) { return page.second.generation < generation; });
 }
 
-}  // namespace tetherfs::mount
+}  // namespace tetherfs::vfs

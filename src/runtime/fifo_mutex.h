@@ -6,7 +6,7 @@
 #include "runtime/future.h"
 #include "tetherfs/task.h"
 
-namespace tetherfs::mount {
+namespace tetherfs::runtime {
 
 // A mutex for the coroutines of one event loop, granted in the order of the requests.
 class FifoMutex {
@@ -14,7 +14,7 @@ class FifoMutex {
   // The destruction of its last copy unlocks the mutex, which must still exist.
   using Guard = std::shared_ptr<void>;
 
-  explicit FifoMutex(runtime::EventLoop& loop) : loop_(loop) {}
+  explicit FifoMutex(EventLoop& loop) : loop_(loop) {}
 
   [[nodiscard]] bool is_locked() const { return !requests_.empty(); }
 
@@ -29,8 +29,8 @@ class FifoMutex {
   }
 
  private:
-  runtime::EventLoop& loop_;
-  std::list<runtime::Promise<bool>> requests_;  // The first has been granted.
+  EventLoop& loop_;
+  std::list<Promise<bool>> requests_;  // The first has been granted.
 };
 
-}  // namespace tetherfs::mount
+}  // namespace tetherfs::runtime

@@ -7,7 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-namespace tetherfs::mount {
+namespace tetherfs::vfs {
 
 // The bytes that each cached page of one file had when it was last clean. The kernel writes back
 // whole pages, so only a comparison shows which bytes a process stored through a mapping.
@@ -41,4 +41,4 @@ class PageBaselines {
   absl::flat_hash_map<std::uint64_t, Page> pages_;  // By page index.
 };
 
-}  // namespace tetherfs::mount
+}  // namespace tetherfs::vfs

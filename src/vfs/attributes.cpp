@@ -1,0 +1,71 @@
+#include "vfs/attributes.h"
+
+#include <algorithm>
+
+#include "vfs/padding.h"
+#include "vfs/page_cache.h"
+#include "vfs/reply_barrier.h"
+#include "vfs/resize.h"
+
+namespace tetherfs::vfs {
+namespace {
+
+// The caller of a GETATTR may hold the inode's lock: in the permission check of a setxattr(2), or
+// in lseek(2). The latter, like a cached read(2), uses i_size and not the reply.
+constexpr std::chrono::milliseconds kStatusLockTimeout{100};
+constexpr std::chrono::milliseconds kSeekLockTimeout{500};
+
+}  // namespace
+
+void prepare_conditional_reply(Services& services, Inode& inode, Caller caller,
+                               std::uint64_t size) {
+  if (inode.size.is_exact() && size == inode.size.get_recorded()) return;
+  // The daemon's threads repeat their calls until the kernel accepts a reply.
+  if (!caller.is_daemon || (inode.size_mutex.is_locked() && !inode.is_lowering)) {
+    services.kernel.discard_replies(inode.node);
+  } else if (services.kernel.can_observe(caller.thread)) {
+    inode.size.confirm_thread(caller.thread);
+    inode.size.add_reply(
+        {.type = PendingReply::Type::kGetAttributes, .size = size, .thread = caller.thread});
+  }
+}
+
+// The resize happens here, because consecutive calls would starve one that waits for their replies.
+Task<std::uint64_t> prepare_locked_reply(Services& services, InodePointer inode, ThreadId thread,
+                                         std::uint64_t file_size, const OpenFile* descriptor) {
+  if (file_size != inode->size.get_recorded() || inode->size_mutex.is_locked())
+    std::ignore = co_await synchronize_size(services, inode, file_size, thread);
+  inode->size.clear_replaced_sizes();
+  inode->size.add_reply({.type = PendingReply::Type::kSetAttributes,
+                         .size = inode->size.get_recorded(),
+                         .thread = thread,
+                         .descriptor = descriptor});
+  co_return inode->size.get_recorded();
+}
+
+Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer inode, Caller caller,
+                                              Attributes file, const OpenFile* descriptor) {
+  if (caller.is_daemon) {
+    file.size = inode->size.get_recorded();
+    prepare_conditional_reply(services, *inode, caller, file.size);
+    co_return file;
+  }
+  record_return(*inode, caller.thread);
+  // A read(2) with direct I/O sends no GETATTR, so this one is of an lseek(2).
+  if (descriptor != nullptr && descriptor->uses_direct_io()) record_lock_holder(*inode);
+  const auto timeout = descriptor != nullptr ? kSeekLockTimeout : kStatusLockTimeout;
+  const auto status = co_await synchronize_size(services, inode, file.size, caller.thread,
+                                                services.get_time() + timeout);
+  if (!status && descriptor != nullptr) co_return status.error();
+  // Another client may have replaced the whole content.
+  if (inode->has_grown && inode->descriptor_count > 0) co_await evict_all_pages(services, inode);
+  if (descriptor != nullptr && !descriptor->uses_direct_io())
+    record_reader(services, *inode, caller.thread, /*reaches_end=*/true);
+  // tar(1) takes a file without blocks for a hole, but a mapping may have stores.
+  if (file.allocated_bytes == 0 && may_be_modified(*inode))
+    file.allocated_bytes = std::min<std::uint64_t>(file.size, 1);
+  prepare_conditional_reply(services, *inode, caller, file.size);
+  co_return file;
+}
+
+}  // namespace tetherfs::vfs

@@ -1,0 +1,207 @@
+#include "vfs/file_system.h"
+
+#include <fcntl.h>
+
+#include <utility>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "vfs/attributes.h"
+#include "vfs/open_file.h"
+#include "vfs/page_cache.h"
+#include "vfs/reads.h"
+#include "vfs/reply_barrier.h"
+#include "vfs/resize.h"
+#include "vfs/size_poller.h"
+#include "vfs/truncation.h"
+#include "vfs/writes.h"
+
+namespace tetherfs::vfs {
+
+struct FileSystem::Parts {
+  Services services;
+  SizePoller size_poller{services};
+  absl::flat_hash_map<const OpenFile*, std::unique_ptr<OpenFile>> descriptors{};
+};
+
+FileSystem::FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel)
+    : parts_(new Parts{{loop, client, kernel}}) {}
+
+FileSystem::~FileSystem() { stop(); }
+
+std::uint64_t FileSystem::look_up(Caller caller, NodeId node, const Attributes& file) {
+  const InodePointer inode = parts_->services.inodes.get_or_add_inode(node, file);
+  inode->is_forgotten = false;
+  record_return(*inode, caller.thread);
+  prepare_conditional_reply(parts_->services, *inode, caller, inode->size.get_recorded());
+  return inode->size.get_recorded();
+}
+
+Task<std::uint64_t> FileSystem::link(Caller caller, NodeId node, Attributes file) {
+  const InodePointer inode = parts_->services.inodes.get_or_add_inode(node, file);
+  record_lock_holder(*inode);
+  record_return(*inode, caller.thread);
+  return prepare_locked_reply(parts_->services, inode, caller.thread, file.size, nullptr);
+}
+
+std::uint64_t FileSystem::create(Caller caller, NodeId node, const Attributes& file,
+                                 const OpenFile* descriptor) {
+  const InodePointer inode = parts_->services.inodes.get_or_add_inode(node, file);
+  inode->is_forgotten = false;
+  if (parts_->services.kernel.can_observe(caller.thread)) {
+    inode->size.add_reply({.type = PendingReply::Type::kCreate,
+                           .size = inode->size.get_recorded(),
+                           .thread = caller.thread,
+                           .descriptor = descriptor});
+  }
+  return inode->size.get_recorded();
+}
+
+// Rule K10. The kernel applies the reply unconditionally, and without the inode's lock.
+bool FileSystem::can_create_existing(Caller caller, NodeId node) const {
+  return !contains(node) || parts_->services.kernel.can_observe(caller.thread);
+}
+
+void FileSystem::forget(NodeId node) { parts_->services.inodes.remove_inode(node); }
+
+Task<Result<Attributes>> FileSystem::get_attributes(Caller caller, NodeId node, Attributes file,
+                                                    OpenFile* descriptor) {
+  const InodePointer inode = parts_->services.inodes.get_or_add_inode(node, file);
+  return serve_get_attributes(parts_->services, inode, caller, file, descriptor);
+}
+
+Task<Result<Attributes>> FileSystem::set_attributes(Context context, ThreadId thread, NodeId node,
+                                                    AttributeChanges changes, OpenFile* descriptor,
+                                                    Task<Result<Attributes>> change) {
+  Services& services = parts_->services;
+  const InodePointer inode = services.inodes.find_inode(node);
+  if (!inode) co_return co_await change;
+  record_lock_holder(*inode);
+  record_return(*inode, thread);
+  if (changes.size) {
+    co_return co_await serve_truncation(services, inode, std::move(context), thread, descriptor,
+                                        *changes.size, std::move(change));
+  }
+  inode->has_capability_read = false;
+  // The write-back of an earlier store through a mapping would replace the time.
+  if (changes.modification_time && may_be_modified(*inode))
+    co_await services.kernel.evict_pages(node, /*offset=*/0, /*length=*/0);
+  auto file = co_await change;
+  if (file) file->size = co_await prepare_locked_reply(services, inode, thread, file->size, descriptor);
+  co_return file;
+}
+
+Task<void> FileSystem::read_capability(Caller caller, NodeId node) {
+  const InodePointer inode = parts_->services.inodes.find_inode(node);
+  // Only the calls that use a descriptor need a preparation.
+  if (inode && inode->descriptor_count > 0 && !caller.is_daemon)
+    co_await serve_capability_read(parts_->services, inode, caller.thread);
+}
+
+// Page faults and copy_file_range(2) use i_size without an upcall. If it stays too large, their
+// READs fail.
+Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenRequest request) {
+  Services& services = parts_->services;
+  if ((request.flags & O_ACCMODE) != O_RDONLY && !request.is_created) {
+    const Context context{.credentials = request.credentials, .timeout = std::nullopt};
+    const auto current = co_await services.client.wait_for_writers(context, file);
+    if (!current) co_return current.error();
+    file = *current;
+  }
+  const bool is_known = contains(node);
+  const InodePointer inode = services.inodes.get_or_add_inode(node, file);
+  if (!is_known) inode->is_forgotten = true;
+  record_return(*inode, request.thread);
+  auto descriptor = std::make_unique<OpenFile>(services, inode, file, request);
+  std::ignore = co_await synchronize_size(services, inode, file.size, request.thread);
+  co_await refresh_pages(services, inode, file.content_version);
+  parts_->size_poller.start_polling();
+  OpenFile* const pointer = descriptor.get();
+  parts_->descriptors.emplace(pointer, std::move(descriptor));
+  co_return pointer;
+}
+
+Context FileSystem::get_context(const OpenFile& descriptor) { return descriptor.get_context(); }
+
+bool FileSystem::uses_direct_io(const OpenFile& descriptor) { return descriptor.uses_direct_io(); }
+
+Task<Result<std::string>> FileSystem::read(OpenFile& descriptor, ReadRequest request) {
+  return serve_read(parts_->services, descriptor, request);
+}
+
+Task<Result<void>> FileSystem::write(Context context, OpenFile& descriptor, WriteRequest request) {
+  return serve_write(parts_->services, std::move(context), descriptor, std::move(request));
+}
+
+// The kernel takes and releases the inode's lock before a FLUSH.
+Task<Result<void>> FileSystem::flush(Context context, ThreadId thread, OpenFile& descriptor) {
+  Inode& inode = *descriptor.get_inode();
+  inode.size.confirm_lock_release(descriptor.get_open_sequence());
+  record_return(inode, thread);
+  if (!descriptor.is_writable()) co_return {};
+  co_return co_await descriptor.get_file().commit_writes(std::move(context));
+}
+
+// MPI-IO readers call fsync(2) to see what another host has synced.
+Task<Result<void>> FileSystem::sync(Context context, ThreadId thread, OpenFile& descriptor) {
+  Services& services = parts_->services;
+  const InodePointer inode = descriptor.get_inode();
+  record_lock_holder(*inode);
+  record_return(*inode, thread);
+  const auto status = co_await descriptor.get_file().flush(std::move(context));
+  if (!status || (descriptor.is_writable() && !inode->is_read && !inode->may_have_pages))
+    co_return status;
+  const auto file = co_await services.query_attributes(inode->file);
+  if (!file) co_return file.error();
+  std::ignore = co_await synchronize_size(services, inode, file->size, thread);
+  co_await refresh_pages(services, inode, file->content_version);
+  co_return {};
+}
+
+Task<Result<void>> FileSystem::allocate(Context context, OpenFile& descriptor,
+                                        AllocateRequest request) {
+  return serve_allocation(parts_->services, std::move(context), descriptor, request);
+}
+
+Task<Result<std::optional<std::uint64_t>>> FileSystem::seek(OpenFile& descriptor,
+                                                            std::uint64_t offset,
+                                                            SeekTarget target) {
+  const InodePointer inode = descriptor.get_inode();
+  record_lock_holder(*inode);
+  // A store through a mapping may have filled a hole.
+  if (may_be_modified(*inode))
+    co_await parts_->services.kernel.evict_pages(inode->node, offset, /*length=*/0);
+  co_return co_await descriptor.get_file().seek(descriptor.get_context(), offset, target);
+}
+
+// The kernel keeps the inode until the reply, and a resize in progress needs it.
+Task<void> FileSystem::release(OpenFile& descriptor) {
+  const InodePointer inode = descriptor.get_inode();
+  parts_->descriptors.erase(&descriptor);
+  if (inode->descriptor_count == 0 && inode->size_mutex.is_locked())
+    co_await inode->size_mutex.lock();
+}
+
+Task<void> FileSystem::evict_pages(ObjectId file) { return evict_file(parts_->services, file); }
+
+Task<void> FileSystem::refresh_size(Attributes file) {
+  return synchronize_open_inodes(parts_->services, file);
+}
+
+bool FileSystem::contains(NodeId node) const {
+  return parts_->services.inodes.find_inode(node) != nullptr;
+}
+
+std::uint64_t FileSystem::get_recorded_size(NodeId node) const {
+  const InodePointer inode = parts_->services.inodes.find_inode(node);
+  return inode ? inode->size.get_recorded() : 0;
+}
+
+std::string_view FileSystem::take_failure_reason(NodeId node) {
+  const InodePointer inode = parts_->services.inodes.find_inode(node);
+  return inode ? std::exchange(inode->failure_reason, {}) : std::string_view();
+}
+
+void FileSystem::stop() { parts_->services.background.cancel_all(); }
+
+}  // namespace tetherfs::vfs

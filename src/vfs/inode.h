@@ -1,0 +1,100 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "runtime/fifo_mutex.h"
+#include "runtime/notifier.h"
+#include "vfs/kernel_size.h"
+#include "vfs/page_baselines.h"
+
+namespace tetherfs::vfs {
+
+// The page indexes from `begin` up to, but not including, `end`.
+struct PageRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+};
+
+// The daemon's record of one of the kernel's inodes of a regular file. Only this directory uses it.
+// Each group of fields names the file that changes it.
+struct Inode {
+  Inode(runtime::EventLoop& loop, NodeId node_id, const Attributes& attributes,
+        std::uint64_t page_bytes)
+      : node(node_id),
+        file(attributes.id),
+        size(attributes.size),
+        changed(loop),
+        size_mutex(loop),
+        eviction_mutex(loop),
+        baselines(page_bytes) {}
+
+  // Returns whether a READ that is not yet answered keeps the page `index` locked.
+  [[nodiscard]] bool has_page_read(std::uint64_t index) const {
+    return std::ranges::any_of(
+        page_reads, [=](PageRange range) { return index >= range.begin && index < range.end; });
+  }
+
+  const NodeId node;
+  const ObjectId file;
+  KernelSize size;
+  // Notified when a reply is confirmed, a READ or a truncation arrives, or an eviction ends.
+  runtime::Notifier changed;
+  std::string_view failure_reason;  // A string literal.
+
+  // open_file
+  std::uint32_t descriptor_count = 0;
+  std::uint32_t mappable_descriptor_count = 0;  // Those that can modify pages.
+  runtime::MonotonicTime open_time{};           // Of the latest descriptor.
+  bool is_forgotten = false;                    // A CREATE holds the only descriptor.
+
+  // reply_barrier
+  bool is_lock_barrier_running = false;
+  std::uint64_t failed_lock_barrier_count = 0;
+
+  // resize. The mutex orders the changes of the size. Its holder waits for no READ.
+  runtime::FifoMutex size_mutex;
+  std::uint64_t query_count = 0;
+  std::uint64_t applied_query_number = 0;
+  std::uint64_t cached_write_end_offset = 0;  // Of such writes since the last query began.
+  bool is_lowering = false;
+  bool is_synchronizing_in_background = false;
+
+  // attributes
+  bool is_truncating = false;  // The kernel then writes no page back and accepts no GETATTR reply.
+  bool has_capability_read = false;  // Since the last SETATTR, WRITE or FALLOCATE.
+  bool is_size_refreshed = false;    // By that read.
+
+  // padding
+  std::set<std::uint64_t> padded_pages;  // Indexes. Such a page may be gone and still referenced.
+  std::uint64_t held_page_count = 0;     // The READs of that many first pages get no padding.
+  std::uint64_t drain_count = 0;
+  std::vector<ThreadId> readers;  // Each may have a reference to a page with padding.
+  bool has_unobservable_reader = false;
+
+  // page_reads
+  std::list<PageRange> page_reads;
+  bool is_read = false;  // Through any descriptor, since there was none.
+
+  // page_cache
+  bool may_have_pages = false;
+  bool has_grown = false;  // By another client, since the last eviction of all pages.
+  std::uint64_t fill_count = 0;
+  // A content version than which no cached page is older, apart from this client's own changes.
+  std::optional<std::uint64_t> page_version;
+  std::uint64_t version_reset_count = 0;
+  runtime::FifoMutex eviction_mutex;
+  std::uint64_t started_eviction_count = 0;
+  std::uint64_t finished_eviction_number = 0;
+  PageBaselines baselines;  // Empty without a descriptor that can modify pages.
+};
+
+using InodePointer = std::shared_ptr<Inode>;
+
+}  // namespace tetherfs::vfs

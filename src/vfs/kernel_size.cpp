@@ -1,0 +1,138 @@
+#include "vfs/kernel_size.h"
+
+#include <algorithm>
+
+namespace tetherfs::vfs {
+namespace {
+
+using Type = PendingReply::Type;
+
+// Only sizes that are older than kMaxWriteDelay count against this.
+constexpr std::size_t kMaxReplacedSizeCount = 64;
+
+}  // namespace
+
+void KernelSize::set_recorded(std::uint64_t size) {
+  if (size == size_) return;
+  size_ = size;
+  min_size_ = std::min(min_size_, size);
+  max_size_ = std::max(max_size_, size);
+  for (PendingReply& reply : replies_) reply.is_superseded = true;
+}
+
+void KernelSize::record_replacement(ThreadId thread, runtime::MonotonicTime time) {
+  replaced_sizes_.push_back({size_, thread, time, ++sequence_});
+  if (max_size_ != size_) replaced_sizes_.push_back({max_size_, thread, time, sequence_});
+  while (replaced_sizes_.size() > kMaxReplacedSizeCount &&
+         replaced_sizes_.front().time < time - kMaxWriteDelay) {
+    replaced_sizes_.pop_front();
+  }
+}
+
+void KernelSize::limit_min(std::uint64_t size) {
+  min_size_ = std::min(min_size_, size);
+  if (size >= size_) return;
+  for (PendingReply& reply : replies_) reply.is_superseded = true;
+}
+
+std::uint64_t KernelSize::get_min_after_raise() const {
+  std::uint64_t size = size_;
+  for (const PendingReply& reply : replies_) size = std::min(size, reply.get_upper_limit());
+  return size;
+}
+
+std::uint64_t KernelSize::get_max_after_lowering() const {
+  std::uint64_t size = size_;
+  for (const PendingReply& reply : replies_) size = std::max(size, reply.get_lower_limit());
+  return size;
+}
+
+void KernelSize::finish_raise(std::uint64_t min_size) {
+  min_size_ = std::max(min_size_, std::min(min_size, get_min_after_raise()));
+}
+
+void KernelSize::finish_lowering(std::uint64_t max_size) {
+  max_size_ = std::min(max_size_, std::max(max_size, get_max_after_lowering()));
+}
+
+std::uint64_t KernelSize::add_reply(PendingReply reply) {
+  reply.sequence = ++sequence_;
+  max_size_ = std::max(max_size_, reply.size);
+  replies_.push_back(reply);
+  return reply.sequence;
+}
+
+const PendingReply* KernelSize::find_reply(std::uint64_t sequence) const {
+  const auto reply = std::ranges::find(replies_, sequence, &PendingReply::sequence);
+  return reply != replies_.end() ? &*reply : nullptr;
+}
+
+bool KernelSize::has_conflict(std::uint64_t new_size) const {
+  return std::ranges::any_of(replies_,
+                             [=](const auto& reply) { return reply.conflicts_with(new_size); });
+}
+
+// An applied reply shows i_size, unless another one may yet change it.
+template <typename Predicate>
+void KernelSize::confirm_replies(Predicate is_applied) {
+  bool has_min_size = false;
+  bool has_max_size = false;
+  const bool is_settled = !has_conflict(size_);
+  std::erase_if(replies_, [&](const PendingReply& reply) {
+    if (!is_applied(reply)) return false;
+    if (reply.has_inode_lock() && !reply.is_superseded && reply.size == size_) {
+      has_min_size = true;
+      has_max_size = reply.type == Type::kSetAttributes;
+    }
+    return true;
+  });
+  if (is_settled && has_min_size) min_size_ = size_;
+  if (is_settled && has_max_size) max_size_ = size_;
+}
+
+void KernelSize::confirm_reply(std::uint64_t sequence) {
+  confirm_replies([=](const PendingReply& reply) { return reply.sequence == sequence; });
+}
+
+void KernelSize::confirm_thread(ThreadId thread) {
+  if (thread == 0 || replies_.empty()) return;
+  confirm_replies([=](const PendingReply& reply) { return reply.thread == thread; });
+}
+
+void KernelSize::confirm_descriptor(const OpenFile& descriptor, Type type) {
+  confirm_replies([&](const PendingReply& reply) {
+    return reply.descriptor == &descriptor && reply.type == type;
+  });
+}
+
+void KernelSize::confirm_lock_release(std::uint64_t sequence) {
+  confirm_replies([=](const PendingReply& reply) {
+    return reply.has_inode_lock() && reply.sequence <= sequence;
+  });
+  std::erase_if(replaced_sizes_, [=](const auto& size) { return size.sequence <= sequence; });
+}
+
+void KernelSize::confirm_lock_holder() {
+  confirm_replies([](const PendingReply& reply) { return reply.has_inode_lock(); });
+}
+
+std::uint64_t KernelSize::take_pending_write() {
+  std::uint64_t size = 0;
+  std::erase_if(replies_, [&](const PendingReply& reply) {
+    if (reply.type == Type::kWrite) size = reply.size;
+    return reply.type == Type::kWrite;
+  });
+  confirm_lock_holder();
+  return size;
+}
+
+bool KernelSize::may_have_had(std::uint64_t size, ThreadId thread,
+                              runtime::MonotonicTime min_time) const {
+  return size == size_ || size == max_size_ ||
+         std::ranges::any_of(replaced_sizes_, [&](const ReplacedSize& replaced) {
+           return replaced.size == size && replaced.time > min_time &&
+                  (thread == 0 || replaced.thread != thread);
+         });
+}
+
+}  // namespace tetherfs::vfs

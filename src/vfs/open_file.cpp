@@ -1,0 +1,109 @@
+#include "vfs/open_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <utility>
+
+#include "base/limits.h"
+#include "vfs/page_cache.h"
+#include "vfs/resize.h"
+
+namespace tetherfs::vfs {
+namespace {
+
+// The client caches the inline data of a smaller file, so its direct reads need no request.
+constexpr std::uint64_t kMinCachedFileBytes = kMaxInlineBytes + 1;
+// A file that was modified more recently may be growing, and each growth drops its pages.
+constexpr std::chrono::minutes kMinCachedFileAge{1};
+constexpr std::uint64_t kMaxSinglePageCount = 16;
+
+bool can_cache_reads(const Services& services, const Attributes& file, const OpenRequest& request) {
+  // A growth could not always wait for a read(2) of this thread that has a padded page.
+  if (!services.kernel.can_observe(request.thread)) return false;
+  // O_DIRECT copies no page, and with direct I/O its asynchronous reads would not refresh the size.
+  if ((request.flags & O_DIRECT) != 0) return true;
+  return file.size >= kMinCachedFileBytes &&
+         file.modification_time <= services.loop.get_wall_time() - kMinCachedFileAge;
+}
+
+// Writing is better off without the page cache: the kernel would split writes at page boundaries,
+// which tears appends, and would clear setuid bits with a chmod that only the owner may make. But
+// without direct mmap, a shared mapping needs a descriptor that uses the cache.
+bool should_use_direct_io(const Services& services, const Attributes& file,
+                          const OpenRequest& request) {
+  const int access_mode = request.flags & O_ACCMODE;
+  if (access_mode == O_RDONLY)
+    return services.has_direct_mmap() && !can_cache_reads(services, file, request);
+  return services.has_direct_mmap() || access_mode != O_RDWR || (request.flags & O_APPEND) != 0 ||
+         (file.mode & (S_ISUID | S_ISGID)) != 0;
+}
+
+// sendfile(2), splice(2) and RWF_APPEND use i_size without an upcall.
+Task<void> refresh_after_lock(Services& services, ObjectId id) {
+  const auto file = co_await services.query_attributes(id);
+  if (!file) co_return;
+  co_await synchronize_open_inodes(services, *file);
+  for (const InodePointer& inode : services.inodes.list_open_inodes(id))
+    inode->size.clear_replaced_sizes();
+}
+
+}  // namespace
+
+OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& file,
+                   const OpenRequest& request)
+    : services_(services),
+      inode_(std::move(inode)),
+      credentials_(request.credentials),
+      open_time_(services.get_time()),
+      open_sequence_(inode_->size.get_sequence()),
+      is_writable_((request.flags & O_ACCMODE) != O_RDONLY),
+      can_modify_pages_((request.flags & O_ACCMODE) == O_RDWR),
+      uses_direct_io_(should_use_direct_io(services, file, request)) {
+  ++inode_->descriptor_count;
+  inode_->open_time = open_time_;
+  services.inodes.update_open_state(inode_);
+  if (can_modify_pages_) {
+    // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
+    if (inode_->mappable_descriptor_count++ == 0 && !services.has_direct_mmap())
+      reset_page_version(*inode_);
+  }
+  client::DescriptorOptions options{.is_writable = is_writable_};
+  options.cache.is_writable = can_modify_pages_;
+  options.cache.evict = [&services, id = file.id] { return evict_file(services, id); };
+  options.cache.refresh = [&services, id = file.id] { return refresh_after_lock(services, id); };
+  options.cache.write_back = [&services, id = file.id] { return write_back_file(services, id); };
+  options.on_change = [this](std::optional<std::uint64_t> version, const Attributes& changed_file) {
+    advance_page_version(*inode_, version, changed_file.content_version);
+  };
+  file_ = services.client.open_descriptor(file, std::move(options));
+}
+
+OpenFile::~OpenFile() {
+  // No descriptor may remain to be told of their loss.
+  if (services_.client.has_buffered_writes(inode_->file)) reset_page_version(*inode_);
+  inode_->size.confirm_descriptor(*this, PendingReply::Type::kCreate);
+  inode_->size.confirm_descriptor(*this, PendingReply::Type::kWrite);
+  inode_->size.confirm_descriptor(*this, PendingReply::Type::kSetAttributes);
+  inode_->changed.notify_all();
+  if (can_modify_pages_ && --inode_->mappable_descriptor_count == 0)
+    drop_baselines(services_, *inode_);
+  if (--inode_->descriptor_count == 0) {
+    inode_->readers.clear();
+    inode_->has_unobservable_reader = inode_->is_read = false;
+  }
+  services_.inodes.update_open_state(inode_);
+}
+
+bool OpenFile::start_write_back(bool is_single_page) {
+  single_page_count_ = is_single_page && write_back_count_ == 0 ? single_page_count_ + 1 : 0;
+  ++write_back_count_;
+  return single_page_count_ > 0 && single_page_count_ % kMaxSinglePageCount == 0;
+}
+
+Task<void> synchronize_open_inodes(Services& services, Attributes file) {
+  for (const InodePointer& inode : services.inodes.list_open_inodes(file.id))
+    std::ignore = co_await synchronize_size(services, inode, file.size, /*caller=*/0);
+}
+
+}  // namespace tetherfs::vfs

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "client/extended_file.h"
+#include "vfs/requests.h"
+#include "vfs/services.h"
+
+namespace tetherfs::vfs {
+
+// One open file description of a regular file. It counts as a descriptor of its inode while it
+// exists, and connects the inode's pages to the client's locks and write barriers.
+class OpenFile {
+ public:
+  // `services` must outlive it.
+  OpenFile(Services& services, InodePointer inode, const Attributes& file,
+           const OpenRequest& request);
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  ~OpenFile();
+
+  [[nodiscard]] const InodePointer& get_inode() const { return inode_; }
+  [[nodiscard]] client::ExtendedFile& get_file() const { return *file_; }
+  // Read-ahead and write-back name no user, and no upcall has the supplementary groups.
+  [[nodiscard]] Context get_context() const {
+    return {.credentials = credentials_, .timeout = std::nullopt};
+  }
+  [[nodiscard]] runtime::MonotonicTime get_open_time() const { return open_time_; }
+  // Returns KernelSize::get_sequence at the open.
+  [[nodiscard]] std::uint64_t get_open_sequence() const { return open_sequence_; }
+  [[nodiscard]] bool is_writable() const { return is_writable_; }
+  [[nodiscard]] bool uses_direct_io() const { return uses_direct_io_; }
+
+  // Call around each write-back. The first returns true after a long run of single pages.
+  [[nodiscard]] bool start_write_back(bool is_single_page);
+  void finish_write_back() { --write_back_count_; }
+
+ private:
+  Services& services_;
+  const InodePointer inode_;
+  const Credentials credentials_;
+  const runtime::MonotonicTime open_time_;
+  const std::uint64_t open_sequence_;
+  const bool is_writable_;
+  const bool can_modify_pages_;
+  const bool uses_direct_io_;
+  std::uint64_t write_back_count_ = 0;   // Of those in progress.
+  std::uint64_t single_page_count_ = 0;  // Of consecutive write-backs, each alone and of one page.
+  std::unique_ptr<client::ExtendedFile> file_;
+};
+
+// Gives each open inode of `file` its size.
+Task<void> synchronize_open_inodes(Services& services, Attributes file);
+
+}  // namespace tetherfs::vfs

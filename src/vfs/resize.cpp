@@ -1,0 +1,168 @@
+#include "vfs/resize.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "vfs/padding.h"
+#include "vfs/reply_barrier.h"
+
+namespace tetherfs::vfs {
+namespace {
+
+using Guard = runtime::FifoMutex::Guard;
+
+// A write through the page cache waits for no resize. If it has extended the file since the
+// lowering, the kernel may then have zeroed the written bytes in its page.
+void finish_lowering(Services& services, const InodePointer& inode, std::uint64_t size,
+                     std::uint64_t reply_sequence) {
+  inode->size.confirm_reply(reply_sequence);
+  inode->changed.notify_all();
+  if (inode->size.get_recorded() > size)
+    services.background.spawn(services.kernel.evict_pages(inode->node, size, /*length=*/0));
+}
+
+Task<ResizeStatus> lower_size(Services& services, InodePointer inode, ThreadId caller) {
+  if (inode->is_truncating) co_return ResizeStatus::kBlocked;
+  const std::uint64_t size = inode->size.get_recorded();
+  const std::uint64_t max_size = inode->size.get_max_after_lowering();
+  const std::uint64_t sequence =
+      inode->size.add_reply({.type = PendingReply::Type::kGetAttributes, .size = size});
+  runtime::Callback on_finished = [&services, inode, size, sequence] {
+    finish_lowering(services, inode, size, sequence);
+  };
+  inode->is_lowering = true;
+  const auto status =
+      co_await services.kernel.lower_size(inode->node, size, caller, std::move(on_finished));
+  inode->is_lowering = false;
+  if (status.has_error(Error::kWouldBlock)) co_return ResizeStatus::kBlocked;
+  if (!status) co_return ResizeStatus::kUnreachable;
+  inode->size.finish_lowering(max_size);
+  co_return ResizeStatus::kDone;
+}
+
+// Evicts what `size` would corrupt, and then makes it the recorded size.
+Task<bool> record_size(Services& services, InodePointer inode, std::uint64_t size,
+                       ThreadId caller) {
+  KernelSize& sizes = inode->size;
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  if (size < sizes.get_max() && size != sizes.get_recorded()) {
+    sizes.limit_min(size);
+    // The kernel would zero the end of this page while a reader copies it.
+    if (inode->may_have_pages && size % page_bytes != 0) {
+      if (!co_await detach_page(services, inode, size / page_bytes)) co_return false;
+    }
+  }
+  if (size > sizes.get_recorded() && !inode->padded_pages.empty()) {
+    if (!co_await drain_padding(services, inode)) co_return false;
+  }
+  size = std::max(size, inode->cached_write_end_offset);
+  if (size != sizes.get_recorded() || size != sizes.get_max())
+    sizes.record_replacement(caller, services.get_time());
+  sizes.set_recorded(size);
+  co_return true;
+}
+
+Task<ResizeStatus> run_resize(Services& services, InodePointer inode, std::uint64_t size,
+                              ThreadId caller) {
+  if (!co_await record_size(services, inode, size, caller)) co_return ResizeStatus::kBlocked;
+  KernelSize& sizes = inode->size;
+  ResizeStatus status = ResizeStatus::kDone;
+  if (sizes.get_recorded() < sizes.get_max()) status = co_await lower_size(services, inode, caller);
+  if (sizes.get_recorded() > sizes.get_min()) {
+    const std::uint64_t min_size = sizes.get_min_after_raise();
+    co_await services.kernel.raise_size(inode->node, sizes.get_recorded());
+    sizes.finish_raise(min_size);
+  }
+  co_return status;
+}
+
+Task<void> run_and_report(Task<ResizeStatus> resize, Guard guard,
+                          runtime::Promise<ResizeStatus> result) {
+  const ResizeStatus status = co_await resize;
+  guard.reset();
+  result.set_value(status);
+}
+
+Task<void> synchronize_in_background(Services& services, InodePointer inode, std::uint64_t size) {
+  if (co_await wait_for_replies(services, inode, size, /*caller=*/0, runtime::kNoDeadline))
+    std::ignore = co_await synchronize_size(services, inode, size, /*caller=*/0);
+  inode->is_synchronizing_in_background = false;
+}
+
+}  // namespace
+
+Task<ResizeStatus> resize_inode(Services& services, InodePointer inode, std::uint64_t size,
+                                ThreadId caller, Guard guard) {
+  const runtime::Promise<ResizeStatus> result(services.loop);
+  services.background.spawn(
+      run_and_report(run_resize(services, inode, size, caller), std::move(guard), result));
+  co_return co_await result.get_future();
+}
+
+Task<Guard> lock_for_growth(Services& services, InodePointer inode, std::uint64_t size,
+                            runtime::MonotonicTime deadline) {
+  for (bool can_wait = true;;) {
+    Guard guard = co_await inode->size_mutex.lock();
+    if (!can_wait || size <= inode->size.get_recorded() || !inode->size.has_conflict(size)) {
+      inode->cached_write_end_offset = 0;
+      co_return std::move(guard);
+    }
+    guard.reset();
+    can_wait = co_await wait_for_replies(services, inode, size, /*caller=*/0, deadline);
+  }
+}
+
+Task<Result<std::uint64_t>> query_size(Services& services, InodePointer inode) {
+  inode->cached_write_end_offset = 0;
+  const auto file = co_await services.query_attributes(inode->file);
+  if (!file) co_return file.error();
+  co_return std::max(file->size, inode->cached_write_end_offset);
+}
+
+Task<Result<void>> synchronize_size(Services& services, InodePointer inode, std::uint64_t file_size,
+                                    ThreadId caller, runtime::MonotonicTime deadline) {
+  KernelSize& sizes = inode->size;
+  const auto is_synchronized = [&, earlier_query_count = inode->query_count] {
+    return (sizes.is_exact() && sizes.get_recorded() == file_size) ||
+           (inode->applied_query_number > earlier_query_count &&
+            sizes.get_max() == sizes.get_recorded());
+  };
+  if (!inode->size_mutex.is_locked() && is_synchronized()) co_return {};
+  for (bool can_wait = true;;) {
+    Guard guard = co_await inode->size_mutex.lock();
+    if (is_synchronized()) co_return {};
+    // `file_size` may be older than the last change of the recorded size.
+    const std::uint64_t query_number = ++inode->query_count;
+    const auto size = co_await query_size(services, inode);
+    if (!size) co_return size.error();
+    if (can_wait && sizes.has_conflict(*size)) {
+      guard.reset();
+      can_wait = co_await wait_for_replies(services, inode, *size, caller, deadline);
+      continue;
+    }
+    if (*size > sizes.get_recorded() && inode->may_have_pages) inode->has_grown = true;
+    const ResizeStatus status = co_await resize_inode(services, inode, *size, caller, guard);
+    if (status == ResizeStatus::kUnreachable) {
+      inode->failure_reason = "the daemon cannot reach the inode to lower its size";
+      co_return Error::kUnavailable;
+    }
+    if (status == ResizeStatus::kDone) {
+      if (sizes.get_min() >= *size && sizes.get_max() == sizes.get_recorded()) {
+        inode->applied_query_number = query_number;
+        co_return {};
+      }
+      if (!can_wait) break;
+    }
+    guard.reset();
+    co_await runtime::sleep_for(services.loop, kRetryInterval);
+  }
+  start_synchronization(services, inode, sizes.get_recorded());
+  co_return {};
+}
+
+void start_synchronization(Services& services, const InodePointer& inode, std::uint64_t file_size) {
+  if (!std::exchange(inode->is_synchronizing_in_background, true))
+    services.background.spawn(synchronize_in_background(services, inode, file_size));
+}
+
+}  // namespace tetherfs::vfs

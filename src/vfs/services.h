@@ -1,0 +1,35 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "client/extended_client.h"
+#include "runtime/task_scope.h"
+#include "vfs/inode_table.h"
+#include "vfs/kernel.h"
+
+namespace tetherfs::vfs {
+
+inline constexpr std::chrono::microseconds kRetryInterval{200};
+
+// What the functions of this directory share for one mount. FileSystem owns it.
+struct Services {
+  [[nodiscard]] runtime::MonotonicTime get_time() const { return loop.get_monotonic_time(); }
+  [[nodiscard]] std::uint64_t get_page_bytes() const { return kernel.get_features().page_bytes; }
+  [[nodiscard]] bool has_direct_mmap() const { return kernel.get_features().has_direct_mmap; }
+  // Includes this client's buffered writes. Waits while the file's partition is unavailable.
+  [[nodiscard]] Task<Result<Attributes>> query_attributes(ObjectId file) const {
+    return client.get_attributes({.timeout = std::nullopt}, file, Via::kDescriptor);
+  }
+
+  runtime::EventLoop& loop;
+  client::ExtendedClient& client;
+  Kernel& kernel;
+  InodeTable inodes{loop, kernel};
+  std::size_t baseline_bytes = 0;  // Of all inodes.
+  bool is_evicting_baselines = false;
+  runtime::TaskScope background{};  // For what must finish even if its upcall is cancelled.
+};
+
+}  // namespace tetherfs::vfs

@@ -1,0 +1,94 @@
+#include "vfs/size_poller.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "vfs/page_cache.h"
+#include "vfs/resize.h"
+
+namespace tetherfs::vfs {
+namespace {
+
+constexpr std::chrono::seconds kPollInterval{1};
+// A file that has not changed for kMinIdleTime is polled once in kIdleRoundCount rounds.
+constexpr std::chrono::minutes kMinIdleTime{1};
+constexpr std::size_t kIdleRoundCount = 10;
+// With many open files, that interval grows so that the mean per round stays at this count.
+constexpr std::size_t kMaxIdleFilesPerRound = 500;
+constexpr std::chrono::milliseconds kOrphanQueryInterval{100};
+
+}  // namespace
+
+void SizePoller::start_polling() {
+  if (!std::exchange(is_polling_, true)) services_.background.spawn(poll_sizes());
+}
+
+Task<void> SizePoller::poll_sizes() {
+  runtime::TaskScope refreshes;
+  runtime::TaskScope orphan_poll;
+  for (std::uint64_t round = 1;; ++round) {
+    co_await runtime::sleep_for(services_.loop, kPollInterval);
+    if (services_.inodes.get_open_inodes().empty() && refreshing_nodes_.empty()) break;
+    const std::vector<InodePointer> inodes = list_polled_inodes(round);
+    std::vector<Handle> handles;
+    handles.reserve(inodes.size());
+    for (const InodePointer& inode : inodes)
+      handles.push_back(services_.client.get_handle(inode->file));
+    const auto files =
+        co_await services_.client.open_handles({.timeout = kPollInterval}, std::move(handles));
+    std::vector<InodePointer> orphans;
+    for (std::size_t index = 0; index < inodes.size(); ++index) {
+      if (files[index].has_error(Error::kStale)) orphans.push_back(inodes[index]);
+      compare_size(inodes[index], files[index], refreshes);
+    }
+    if (orphan_poll.get_task_count() == 0)
+      orphan_poll.spawn(poll_orphans(std::move(orphans), refreshes));
+  }
+  idle_nodes_.clear();
+  is_polling_ = false;
+}
+
+// Resets `round` when the idle files are included.
+std::vector<InodePointer> SizePoller::list_polled_inodes(std::uint64_t& round) {
+  std::vector<InodePointer> inodes;
+  for (const auto& [node, inode] : services_.inodes.get_open_inodes()) {
+    if (inode->open_time < services_.get_time() - kPollInterval) inodes.push_back(inode);
+  }
+  if (round >= std::max(kIdleRoundCount, inodes.size() / kMaxIdleFilesPerRound)) {
+    idle_nodes_.clear();
+    round = 0;
+  }
+  std::erase_if(inodes, [&](const auto& inode) { return idle_nodes_.contains(inode->node); });
+  return inodes;
+}
+
+// A batch of handles omits the files that have no name.
+Task<void> SizePoller::poll_orphans(std::vector<InodePointer> inodes,
+                                    runtime::TaskScope& refreshes) {
+  for (const InodePointer& inode : inodes) {
+    if (inode->descriptor_count == 0) continue;
+    const auto file = co_await services_.client.get_attributes({.timeout = kPollInterval},
+                                                               inode->file, Via::kDescriptor);
+    compare_size(inode, file, refreshes);
+    co_await runtime::sleep_for(services_.loop, kOrphanQueryInterval);
+  }
+}
+
+void SizePoller::compare_size(const InodePointer& inode, const Result<Attributes>& file,
+                              runtime::TaskScope& refreshes) {
+  if (!file || inode->descriptor_count == 0) return;
+  if (file->change_time < services_.loop.get_wall_time() - kMinIdleTime)
+    idle_nodes_.insert(inode->node);
+  if (file->size != inode->size.get_recorded() && refreshing_nodes_.insert(inode->node).second)
+    refreshes.spawn(refresh_size(inode, file->size));
+}
+
+Task<void> SizePoller::refresh_size(InodePointer inode, std::uint64_t file_size) {
+  std::ignore = co_await synchronize_size(services_, inode, file_size, /*caller=*/0);
+  // An eviction would discard the bytes of an unidentified read that has pinned mapped pages.
+  if (inode->has_grown && !may_be_modified(*inode)) co_await evict_all_pages(services_, inode);
+  refreshing_nodes_.erase(inode->node);
+}
+
+}  // namespace tetherfs::vfs

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "vfs/services.h"
+
+namespace tetherfs::vfs {
+
+// Updates the i_size of each open file that another client has resized. copy_file_range(2),
+// FIONREAD and asynchronous reads stop at that size without an upcall.
+class SizePoller {
+ public:
+  explicit SizePoller(Services& services) : services_(services) {}
+
+  // Polls until no file is open. Does nothing if it already polls.
+  void start_polling();
+
+ private:
+  Task<void> poll_sizes();
+  [[nodiscard]] std::vector<InodePointer> list_polled_inodes(std::uint64_t& round);
+  Task<void> poll_orphans(std::vector<InodePointer> inodes, runtime::TaskScope& refreshes);
+  void compare_size(const InodePointer& inode, const Result<Attributes>& file,
+                    runtime::TaskScope& refreshes);
+  Task<void> refresh_size(InodePointer inode, std::uint64_t file_size);
+
+  Services& services_;
+  bool is_polling_ = false;
+  absl::flat_hash_set<NodeId> idle_nodes_;
+  absl::flat_hash_set<NodeId> refreshing_nodes_;
+};
+
+}  // namespace tetherfs::vfs

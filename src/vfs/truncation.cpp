@@ -1,0 +1,149 @@
+#include "vfs/truncation.h"
+
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "vfs/page_cache.h"
+#include "vfs/reply_barrier.h"
+#include "vfs/resize.h"
+
+namespace tetherfs::vfs {
+namespace {
+
+using Guard = runtime::FifoMutex::Guard;
+
+// The callers of chown(2) and fallocate(2) hold the inode's lock during their GETXATTR.
+constexpr std::chrono::milliseconds kCapabilityLockTimeout{200};
+// During a truncation the kernel writes back no page, for which a pending reply may wait.
+constexpr std::chrono::seconds kPendingReplyTimeout{2};
+
+enum class Action : std::uint8_t { kTruncate, kUpdateTimes, kIgnore };
+
+Task<Result<Action>> choose_action(Services& services, InodePointer inode, ThreadId thread,
+                                   std::uint64_t size) {
+  const bool has_capability_read = std::exchange(inode->has_capability_read, false);
+  const bool is_size_refreshed = inode->is_size_refreshed;
+  if (!inode->size.may_have_had(size, /*thread=*/0, runtime::MonotonicTime::min()))
+    co_return Action::kTruncate;
+  const CallType call = co_await services.kernel.identify_call(thread);
+  if (call != CallType::kUnknown && call != CallType::kAsyncIo) co_return Action::kTruncate;
+  const auto file = co_await services.query_attributes(inode->file);
+  if (!file) co_return file.error();
+  if (file->size != size && !is_size_refreshed) {
+    inode->size.clear_replaced_sizes();
+    start_synchronization(services, inode, file->size);
+    co_return Error::kWouldBlock;
+  }
+  // An ftruncate(2) gets here only if another call has overtaken it, which has updated the times.
+  if (!has_capability_read) co_return Action::kIgnore;
+  // Only a real truncation to zero clears a lost write, or the record of a crashed writer.
+  co_return size == 0 && file->size == 0 ? Action::kTruncate : Action::kUpdateTimes;
+}
+
+Task<Result<Attributes>> keep_size(Services& services, InodePointer inode, Context context,
+                                   OpenFile& descriptor, Action action) {
+  if (action == Action::kUpdateTimes) {
+    const auto status = co_await descriptor.get_file().extend(std::move(context), /*size=*/0);
+    if (!status) co_return status.error();
+  }
+  auto file = co_await services.query_attributes(inode->file);
+  if (file) file->size = inode->size.get_recorded();
+  co_return file;
+}
+
+// A page that may be modified cannot be evicted now. Its padding may stay if the file has zeros
+// there, as when a program extends its own mapping. Otherwise the kernel evicts all pages when the
+// reply changes i_size.
+Task<void> extend_modified_page(Services& services, InodePointer inode, Attributes file,
+                                ThreadId thread, Guard guard) {
+  const std::unique_ptr<File> content = services.client.open_file(file, /*cache=*/std::nullopt);
+  const Context context{.timeout = std::nullopt};
+  const auto data_offset =
+      co_await content->seek(context, inode->size.get_recorded(), SeekTarget::kData);
+  if (!data_offset || inode->padded_pages.empty()) co_return;
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  if (data_offset->value_or(UINT64_MAX) / page_bytes <= *inode->padded_pages.rbegin()) co_return;
+  std::set<std::uint64_t> padded_pages = std::exchange(inode->padded_pages, {});
+  padded_pages.erase(padded_pages.begin(), padded_pages.lower_bound(file.size / page_bytes));
+  const absl::Cleanup restore_padding = [&] { inode->padded_pages.merge(padded_pages); };
+  co_await resize_inode(services, inode, file.size, thread, guard);
+}
+
+// The reply installs a smaller size, since the kernel accepts no other one during a truncation.
+Task<void> prepare_reply(Services& services, InodePointer inode, Attributes file, ThreadId thread,
+                         Guard guard) {
+  KernelSize& sizes = inode->size;
+  if (file.size == sizes.get_recorded()) co_return;
+  co_await resize_inode(services, inode, file.size, thread, guard);
+  if (file.size > sizes.get_recorded())
+    co_await extend_modified_page(services, inode, file, thread, guard);
+  sizes.set_recorded(file.size);
+  // The kernel zeroes the end of a last page that could not be evicted.
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  if (file.size % page_bytes != 0 && inode->baselines.contains(file.size))
+    inode->padded_pages.insert(file.size / page_bytes);
+}
+
+}  // namespace
+
+Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadId thread) {
+  record_return(*inode, thread);
+  const runtime::MonotonicTime deadline = services.get_time() + kCapabilityLockTimeout;
+  // The kernel accepts no smaller size during an fallocate, so a series would starve the lowering.
+  const bool is_too_large = inode->size.get_max() > inode->size.get_recorded();
+  // Without direct mmap, this upcall precedes each write(2), to which a query would add latency.
+  const bool can_query = services.has_direct_mmap();
+  bool is_identified = false;
+  if (can_query || inode->size.has_replaced_sizes()) {
+    const CallType call = co_await services.kernel.identify_call(thread);
+    is_identified = call != CallType::kUnknown && call != CallType::kAsyncIo;
+  }
+  bool is_refreshed = false;
+  // An extension cannot evict a modified page whose padding hides another client's append.
+  if (is_too_large || (can_query && (!is_identified || may_be_modified(*inode)))) {
+    const auto file = co_await services.query_attributes(inode->file);
+    if (file) {
+      const auto status = co_await synchronize_size(services, inode, file->size, thread, deadline);
+      is_refreshed = status && inode->size.get_max() == inode->size.get_recorded();
+    }
+  }
+  if (!is_identified) {
+    const bool is_retired = co_await retire_replaced_sizes(services, inode, thread, deadline);
+    inode->is_size_refreshed = is_refreshed && is_retired && can_query;
+  }
+  inode->has_capability_read = true;
+}
+
+Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode, Context context,
+                                          ThreadId thread, OpenFile* descriptor, std::uint64_t size,
+                                          Task<Result<Attributes>> truncation) {
+  inode->is_truncating = true;
+  inode->changed.notify_all();
+  const absl::Cleanup finish_truncation = [&] { inode->is_truncating = false; };
+  if (descriptor != nullptr) {
+    const auto prepared = co_await descriptor->get_file().prepare_truncation(context);
+    if (!prepared) co_return prepared.error();
+    const auto action = co_await choose_action(services, inode, thread, size);
+    if (!action) co_return action.error();
+    if (*action != Action::kTruncate)
+      truncation = keep_size(services, inode, std::move(context), *descriptor, *action);
+  }
+  inode->has_capability_read = false;
+  reset_alias_versions(services, *inode);
+  absl::Cleanup record_failure = [&] { reset_page_version(*inode); };
+  const Guard guard =
+      co_await lock_for_growth(services, inode, size, services.get_time() + kPendingReplyTimeout);
+  const auto file = co_await truncation;
+  if (!file) co_return file;
+  co_await prepare_reply(services, inode, *file, thread, guard);
+  std::move(record_failure).Cancel();
+  inode->size.clear_replaced_sizes();
+  inode->size.add_reply({.type = PendingReply::Type::kSetAttributes,
+                         .size = file->size,
+                         .thread = thread,
+                         .descriptor = descriptor});
+  co_return file;
+}
+
+}  // namespace tetherfs::vfs

@@ -1,0 +1,94 @@
+#include "vfs/write_storage.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "vfs/resize.h"
+
+namespace tetherfs::vfs {
+namespace {
+
+// Before Feature::kExpectedSize, an overwrite of another part of the file is a conflict too.
+constexpr int kMaxConditionalWriteAttempts = 64;
+
+Task<Result<void>> store_at_offset(Context context, OpenFile& descriptor, WriteRequest request) {
+  client::ExtendedFile& file = descriptor.get_file();
+  auto status = co_await file.write(context, request.offset, std::move(request.data));
+  // O_SYNC includes the bit of O_DSYNC.
+  if (status && (request.flags & (O_DSYNC | O_DIRECT)) != 0)
+    status = co_await file.commit_writes(std::move(context));
+  co_return status;
+}
+
+// Refuses the write, and lets its repetition find `file_size`. A write through the page cache may
+// keep a page locked for which the resize would wait.
+Task<Result<void>> refuse_write(Services& services, OpenFile& descriptor, std::uint64_t file_size,
+                                ThreadId thread) {
+  const InodePointer inode = descriptor.get_inode();
+  Result<void> status;
+  if (descriptor.uses_direct_io())
+    status = co_await synchronize_size(services, inode, file_size, thread);
+  inode->size.clear_replaced_sizes();
+  co_return status ? Error::kWouldBlock : status.error();
+}
+
+// Clients that write disjoint parts of a file find a hole.
+Task<Result<bool>> is_hole(OpenFile& descriptor, std::uint64_t offset, std::uint64_t length) {
+  const auto data_offset =
+      co_await descriptor.get_file().seek(descriptor.get_context(), offset, SeekTarget::kData);
+  if (!data_offset) co_return data_offset.error();
+  co_return data_offset->value_or(UINT64_MAX) >= offset + length;
+}
+
+Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& descriptor,
+                                WriteRequest request) {
+  const auto committed = co_await descriptor.get_file().commit_writes(context);
+  if (!committed) co_return committed;
+  for (int attempt = 0; attempt < kMaxConditionalWriteAttempts; ++attempt) {
+    const auto file = co_await services.query_attributes(descriptor.get_inode()->file);
+    if (!file) co_return file.error();
+    if (file->size > request.offset) {
+      const auto is_free = co_await is_hole(descriptor, request.offset, request.data.size());
+      if (!is_free) co_return is_free.error();
+      request.flags |= O_DSYNC;
+      if (*is_free) co_return co_await store_at_offset(context, descriptor, std::move(request));
+    }
+    // After another client's truncation, an append at the offset would follow zeros.
+    if (file->size != request.offset)
+      co_return co_await refuse_write(services, descriptor, file->size, request.thread);
+    const auto written =
+        co_await services.client.write_if_unchanged(context, *file, request.offset, request.data);
+    if (written) co_return {};
+    if (!written.has_error(Error::kWouldBlock)) co_return written.error();
+  }
+  co_return Error::kWouldBlock;
+}
+
+}  // namespace
+
+Task<WritePosition> find_write_position(Services& services, const OpenFile& descriptor,
+                                        const WriteRequest& request) {
+  const Inode& inode = *descriptor.get_inode();
+  const bool is_at_end = inode.size.may_have_had(
+      request.offset, request.thread,
+      std::max(descriptor.get_open_time(), services.get_time() - KernelSize::kMaxWriteDelay));
+  const auto flags =
+      co_await services.kernel.read_write_flags(request.thread, inode.file, request.flags);
+  if ((flags.value_or(request.flags) & O_APPEND) != 0) co_return WritePosition::kEnd;
+  if (flags || !is_at_end || !descriptor.uses_direct_io()) co_return WritePosition::kOffset;
+  const CallType call = co_await services.kernel.identify_call(request.thread);
+  co_return call == CallType::kAsyncIo ? WritePosition::kAmbiguousAsync : WritePosition::kAmbiguous;
+}
+
+Task<Result<void>> store_write(Services& services, Context context, OpenFile& descriptor,
+                               WriteRequest request, WritePosition position) {
+  if (position == WritePosition::kEnd)
+    return descriptor.get_file().append(std::move(context), std::move(request.data));
+  if (position == WritePosition::kAmbiguousAsync)
+    return store_at_end(services, std::move(context), descriptor, std::move(request));
+  return store_at_offset(std::move(context), descriptor, std::move(request));
+}
+
+}  // namespace tetherfs::vfs

@@ -1,0 +1,242 @@
+#include "vfs/writes.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "vfs/padding.h"
+#include "vfs/page_cache.h"
+#include "vfs/reply_barrier.h"
+#include "vfs/resize.h"
+#include "vfs/write_storage.h"
+
+namespace tetherfs::vfs {
+namespace {
+
+using Guard = runtime::FifoMutex::Guard;
+
+// During an fallocate, the kernel accepts no size from a reply for which its handler may wait.
+constexpr std::chrono::seconds kAllocationTimeout{2};
+// The eviction of a page that a WRITE keeps locked cannot finish before the reply.
+constexpr std::chrono::milliseconds kLockedPageTimeout{20};
+// Limits the delay of an append while READs of its file keep arriving.
+constexpr int kMaxReaderPollCount = 50;
+
+// No upcall follows a munmap(2), so the client commits each write-back, and reports a loss in FLUSH
+// and FSYNC. After an error here, close(2) would send no FLUSH, and so would release no lock.
+Task<void> write_back_pages(Services& services, OpenFile& descriptor, WriteRequest request) {
+  Inode& inode = *descriptor.get_inode();
+  // An eviction writes one page at a time, which would take a commit per page.
+  if (descriptor.start_write_back(request.data.size() <= services.get_page_bytes()))
+    services.background.spawn(services.kernel.start_write_back(inode.node));
+  const absl::Cleanup finish_write_back = [&] { descriptor.finish_write_back(); };
+  std::string baseline = inode.baselines.exchange(request.offset, request.data);
+  co_await descriptor.get_file().write_back(descriptor.get_context(), request.offset,
+                                            std::move(baseline), std::move(request.data));
+}
+
+// The writer may keep its last page locked, so this must not wait for a resize.
+Task<void> extend_through_pages(Services& services, InodePointer inode, std::uint64_t offset,
+                                std::uint64_t end_offset) {
+  inode->cached_write_end_offset = std::max(inode->cached_write_end_offset, end_offset);
+  const std::uint64_t size = inode->size.get_recorded();
+  if (end_offset <= size) co_return;
+  inode->size.set_recorded(end_offset);
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  // Another client may have written to the range that this write skips.
+  const std::set<std::uint64_t> padded_pages = inode->padded_pages;
+  for (const std::uint64_t index : padded_pages) {
+    if (offset <= size || index * page_bytes >= offset) break;
+    const bool may_be_locked = index == (end_offset - 1) / page_bytes;
+    co_await detach_page(
+        services, inode, index,
+        may_be_locked ? services.get_time() + kLockedPageTimeout : runtime::kNoDeadline);
+  }
+  std::erase_if(inode->padded_pages,
+                [=](std::uint64_t index) { return index < end_offset / page_bytes; });
+}
+
+Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,
+                                       WriteRequest request, WritePosition position) {
+  const InodePointer inode = descriptor.get_inode();
+  // fcntl(2) has set O_APPEND. This may be a fragment of the write(2), and the kernel would cache
+  // it at `offset`.
+  if (position == WritePosition::kEnd) co_return Error::kUnsupported;
+  record_fill(*inode);
+  const auto prepared = co_await descriptor.get_file().prepare_page_fill(context);
+  if (!prepared) co_return prepared;
+  const std::uint64_t offset = request.offset;
+  const std::uint64_t end_offset = offset + request.data.size();
+  inode->baselines.exchange(offset, request.data);
+  // A page that is overwritten whole enters the cache without a READ.
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  const std::size_t prefix_bytes = std::min(-offset % page_bytes, request.data.size());
+  const std::size_t whole_bytes = (request.data.size() - prefix_bytes) / page_bytes * page_bytes;
+  record_page_content(services, *inode, offset + prefix_bytes, whole_bytes,
+                      std::string_view(request.data).substr(prefix_bytes, whole_bytes));
+  const auto status =
+      co_await store_write(services, std::move(context), descriptor, std::move(request), position);
+  if (status) co_await extend_through_pages(services, inode, offset, end_offset);
+  co_return status;
+}
+
+// Without padding, the writer may raise i_size itself. A READ does so first if it needs to.
+Task<void> extend_directly(Services& services, InodePointer inode, std::uint64_t end_offset,
+                           ThreadId thread) {
+  KernelSize& sizes = inode->size;
+  Guard guard;
+  if (inode->size_mutex.is_locked() || !inode->padded_pages.empty() ||
+      sizes.has_conflict(end_offset)) {
+    guard = co_await lock_for_growth(services, inode, end_offset, runtime::kNoDeadline);
+  }
+  if (end_offset <= sizes.get_recorded()) co_return;
+  if (!inode->padded_pages.empty()) co_await resize_inode(services, inode, end_offset, thread, guard);
+  sizes.set_recorded(end_offset);
+}
+
+// Another client has truncated the file, but the kernel raises i_size to the end of this append.
+// The size is lowered again after the writer has returned. Until then no page may have padding, and
+// no READ may be held, because the writer locks the pages of its range.
+Task<void> prepare_append_beyond_end(Services& services, InodePointer inode,
+                                     std::uint64_t file_size, ThreadId thread) {
+  std::ignore = co_await synchronize_size(services, inode, file_size, thread);
+  for (int poll_count = 1;; ++poll_count) {
+    Guard guard = co_await inode->size_mutex.lock();
+    co_await drain_padding(services, inode);
+    if (inode->page_reads.empty() || poll_count == kMaxReaderPollCount) co_return;
+    guard.reset();
+    co_await runtime::sleep_for(services.loop, kRetryInterval);
+  }
+}
+
+Task<Result<void>> write_directly(Services& services, Context context, OpenFile& descriptor,
+                                  WriteRequest request, WritePosition position) {
+  const InodePointer inode = descriptor.get_inode();
+  const std::uint64_t offset = request.offset;
+  const std::uint64_t length = request.data.size();
+  const ThreadId thread = request.thread;
+  // Such a kernel does not first write back earlier stores to the same bytes.
+  if (!services.has_direct_mmap() && may_be_modified(*inode))
+    co_await services.kernel.evict_pages(inode->node, offset, length);
+  const auto status =
+      co_await store_write(services, std::move(context), descriptor, std::move(request), position);
+  if (!status) {
+    co_await evict_range(services, inode->file, offset, length);
+    co_return status;
+  }
+  if (position == WritePosition::kEnd && inode->may_have_pages) {
+    const auto file = co_await services.query_attributes(inode->file);
+    // The data may lie below `offset`.
+    if (!file || file->size != offset + length) co_await evict_file(services, inode->file);
+    if (file && file->size < offset + length) {
+      co_await evict_range(services, inode->file, offset, length);
+      co_await prepare_append_beyond_end(services, inode, file->size, thread);
+      co_return {};
+    }
+  }
+  // Other descriptors must not keep reading the old bytes from the page cache. The page at the end
+  // is left to the growth, which can wait for its readers.
+  const std::uint64_t size = inode->size.get_recorded();
+  const std::uint64_t last_page_offset = size - size % services.get_page_bytes();
+  const bool is_growth = offset + length > size && inode->size.get_max() == size &&
+                         services.inodes.list_open_inodes(inode->file).size() == 1;
+  if (!is_growth) {
+    co_await evict_range(services, inode->file, offset, length);
+  } else if (offset < last_page_offset) {
+    co_await evict_range(services, inode->file, offset, last_page_offset - offset);
+  }
+  co_await extend_directly(services, inode, offset + length, thread);
+  co_return {};
+}
+
+Task<Result<void>> change_range(Context context, OpenFile& descriptor, AllocateRequest request) {
+  File& file = descriptor.get_file();
+  Result<void> status;
+  if ((request.mode & FALLOC_FL_KEEP_SIZE) == 0)
+    status = co_await file.extend(context, request.offset + request.length);
+  // A size of 0 only updates the times, and clears setuid and setgid.
+  if (request.mode == FALLOC_FL_KEEP_SIZE) status = co_await file.extend(context, /*size=*/0);
+  if (status && (request.mode & ~FALLOC_FL_KEEP_SIZE) != 0)
+    status = co_await file.punch_hole(context, request.offset, request.length);
+  co_return status;
+}
+
+void record_pending_write(Services& services, const OpenFile& descriptor, ThreadId thread,
+                          std::uint64_t end_offset) {
+  const InodePointer& inode = descriptor.get_inode();
+  inode->size.clear_replaced_sizes();
+  inode->size.add_reply({.type = PendingReply::Type::kWrite,
+                         .size = end_offset,
+                         .thread = thread,
+                         .descriptor = &descriptor});
+  const std::uint64_t size = inode->size.get_recorded();
+  if (end_offset > size) start_synchronization(services, inode, size);
+}
+
+}  // namespace
+
+Task<Result<void>> serve_write(Services& services, Context context, OpenFile& descriptor,
+                               WriteRequest request) {
+  const InodePointer inode = descriptor.get_inode();
+  reset_alias_versions(services, *inode);
+  if (request.is_write_back) {
+    co_await write_back_pages(services, descriptor, std::move(request));
+    co_return {};
+  }
+  const ThreadId thread = request.thread;
+  const std::uint64_t offset = request.offset;
+  const std::uint64_t end_offset = offset + request.data.size();
+  const bool may_continue_call = inode->size.take_pending_write() == offset;
+  inode->size.confirm_descriptor(descriptor, PendingReply::Type::kCreate);
+  record_return(*inode, thread);
+  inode->has_capability_read = false;
+  // The pages may then have bytes that the file lacks, or the reverse.
+  absl::Cleanup record_failure = [&] {
+    reset_page_version(*inode);
+    if (may_continue_call) record_pending_write(services, descriptor, thread, offset);
+  };
+  const WritePosition position = co_await find_write_position(services, descriptor, request);
+  Task<Result<void>> write =
+      descriptor.uses_direct_io()
+          ? write_directly(services, std::move(context), descriptor, std::move(request), position)
+          : write_through_pages(services, std::move(context), descriptor, std::move(request),
+                                position);
+  const auto status = co_await write;
+  if (!status) co_return status;
+  std::move(record_failure).Cancel();
+  record_pending_write(services, descriptor, thread, end_offset);
+  co_return {};
+}
+
+Task<Result<void>> serve_allocation(Services& services, Context context, OpenFile& descriptor,
+                                    AllocateRequest request) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  const InodePointer inode = descriptor.get_inode();
+  record_lock_holder(*inode);
+  inode->size.confirm_descriptor(descriptor, PendingReply::Type::kCreate);
+  record_return(*inode, request.thread);
+  inode->has_capability_read = false;
+  if ((request.mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return Error::kUnsupported;
+  reset_alias_versions(services, *inode);
+  absl::Cleanup record_failure = [&] { reset_page_version(*inode); };
+  const auto status = co_await change_range(std::move(context), descriptor, request);
+  if (!status) co_return status;
+  // The kernel would zero parts of pages, which would then differ from their baselines.
+  if ((request.mode & kZeroingModes) != 0)
+    co_await evict_range(services, inode->file, request.offset, request.length);
+  if ((request.mode & FALLOC_FL_KEEP_SIZE) == 0) {
+    const std::uint64_t end_offset = request.offset + request.length;
+    const Guard guard = co_await lock_for_growth(services, inode, end_offset,
+                                                 services.get_time() + kAllocationTimeout);
+    if (end_offset > inode->size.get_recorded())
+      co_await resize_inode(services, inode, end_offset, request.thread, guard);
+    record_pending_write(services, descriptor, request.thread, end_offset);
+  }
+  std::move(record_failure).Cancel();
+  co_return {};
+}
+
+}  // namespace tetherfs::vfs
