@@ -127,6 +127,7 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are
   state.is_stopping = true;
   state.upcalls.cancel_all();
   state.reconnector.stop();
+  state.files.stop();
   // Stores the writes that were accepted during the first drain.
   const auto timeout =
       std::chrono::ceil<std::chrono::milliseconds>(deadline - loop.get_monotonic_time());
@@ -213,7 +214,7 @@ bool Mount::serve(client::ClientConfig config) {
   MountState state{loop, *client, *session_, path_};
   state_ = &state;
   state.nodes.set_root(root_object_, root_node_);
-  if (has_direct_mmap_) state.page_cache.enable_direct_mmap();
+  if (has_direct_mmap_) state.kernel.set_direct_mmap();
   raise_read_ahead(path_);
   std::optional<MountMetrics> metrics;
   try {

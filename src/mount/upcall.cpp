@@ -62,7 +62,22 @@ void keep_extra_link(const Upcall& upcall, Reply& reply) {
   if (state.syscall_threads.contains(thread)) {
     ++file->link_count;
   } else {
-    state.inode_control.discard_replies(upcall.get_header().node);
+    state.kernel.discard_replies(upcall.get_header().node);
+  }
+}
+
+// For the reply to a LOOKUP, a LINK or a MKNOD.
+Task<std::uint64_t> choose_entry_size(const Upcall& upcall, const fuse_entry_param& entry) {
+  vfs::FileSystem& files = upcall.get_state().files;
+  const Attributes file{.id = ObjectId{entry.attr.st_ino},
+                        .size = static_cast<std::uint64_t>(entry.attr.st_size)};
+  switch (upcall.get_header().opcode) {
+    case FUSE_LOOKUP:
+      co_return files.look_up(upcall.get_caller(), entry.ino, file);
+    case FUSE_LINK:
+      co_return co_await files.link(upcall.get_caller(), entry.ino, file);
+    default:
+      co_return files.create(upcall.get_caller(), entry.ino, file, /*descriptor=*/nullptr);
   }
 }
 
@@ -97,18 +112,8 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
     const ObjectId fifo{entry->attr.st_ino};
     if (state.retained_fifos.emplace(entry->ino, fifo).second) state.client.retain(fifo);
   }
-  if (entry != nullptr && S_ISREG(entry->attr.st_mode)) {
-    const pid_t thread = upcall.get_thread();
-    std::uint64_t size = entry->attr.st_size;
-    if (upcall.get_header().opcode == FUSE_LOOKUP) {
-      size = state.sizes.prepare_lookup(entry->ino, size, thread,
-                                        state.syscall_threads.contains(thread));
-    } else {
-      size =
-          co_await state.sizes.prepare_mutation(entry->ino, size, thread, /*has_inode_lock=*/false);
-    }
-    entry->attr.st_size = static_cast<off_t>(size);
-  }
+  if (entry != nullptr && S_ISREG(entry->attr.st_mode))
+    entry->attr.st_size = static_cast<off_t>(co_await choose_entry_size(upcall, *entry));
   if (state.link_counts.has_removals()) keep_extra_link(upcall, reply);
   std::move(undo_reference).Cancel();
   result.set_value(std::move(reply));
@@ -156,8 +161,7 @@ void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
   if (!state.nodes.contains(node)) {
     state.orphan_opens.remove_node(node);
     state.permissions.remove_node(node);
-    state.sizes.remove_node(node);
-    state.truncation_filter.remove_node(node);
+    state.files.forget(node);
     if (const auto fifo = state.retained_fifos.extract(node)) state.client.release(fifo.mapped());
   }
 }
@@ -218,9 +222,10 @@ fuse_entry_param Upcall::make_entry(const Attributes& attributes,
   return entry;
 }
 
-Reply Upcall::make_mutation_reply(const Result<Attributes>& attributes) const {
+Reply Upcall::make_mutation_reply(const Result<Attributes>& attributes,
+                                  std::optional<fuse_ino_t> node) const {
   if (!attributes) return to_entry_error(attributes.error());
-  const fuse_entry_param entry = make_entry(*attributes);
+  const fuse_entry_param entry = make_entry(*attributes, node);
   get_state().permissions.record_mutation_reply(get_thread(), entry.ino, entry.attr);
   return entry;
 }
@@ -236,8 +241,7 @@ void Upcall::send_reply(Reply reply) const {
     entry->ino = state.nodes.get_kernel_node(entry->ino);
   }
   // A caller whose reply waits in a queue sleeps, and so would count as having applied it.
-  if (state.sizes.is_reply_tracked(get_thread()) || header_.opcode == FUSE_SETATTR ||
-      state.link_counts.has_removals()) {
+  if (header_.opcode == FUSE_SETATTR || state.link_counts.has_removals()) {
     write_reply(get_request(), reply);
   } else {
     state.replies.send(get_request(), std::move(reply));

@@ -11,8 +11,8 @@
 #include "mount/bind_sources.h"
 #include "mount/cache/directory_attributes.h"
 #include "mount/data/descriptor_table.h"
+#include "mount/data/fuse_kernel.h"
 #include "mount/data/large_write_queue.h"
-#include "mount/data/truncation_filter.h"
 #include "mount/device/busy_poller.h"
 #include "mount/device/reply_writer.h"
 #include "mount/device/signal_watcher.h"
@@ -34,6 +34,7 @@
 #include "mount/tree/reconnector.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
+#include "vfs/file_system.h"
 
 namespace tetherfs::mount {
 
@@ -56,26 +57,24 @@ struct MountState {
   Reconnector reconnector{loop, client, nodes, syscall_threads};
   ThreadMap<CallState> calls{};
   WorkerPool workers{loop};
-  PageCache page_cache{loop, client, session, nodes, workers};
+  PermissionRefresher permissions{loop, client, nodes, syscall_threads};
+  ReplyWriter replies{};
+  FuseKernel kernel{loop, session, workers, syscall_threads, permissions, replies};
+  vfs::FileSystem files{loop, client, kernel};
   ThreadMap<std::size_t> call_signatures{};  // See bind_saved_state.
   DescriptorTable descriptors{client};
   // The kernel sends no OPEN for a FIFO, so each is retained until its FORGET.
   absl::flat_hash_map<fuse_ino_t, ObjectId> retained_fifos{};
   KernelLocks locks{loop, client, descriptors, syscall_threads};
-  WalIndexGuard wal_indexes{loop, client, page_cache, nodes};
+  WalIndexGuard wal_indexes{loop, client, files, nodes};
   KilledCallers killed_callers{loop, client};
   ThreadTracker threads{};
   OperandTracker operands{};
   OrphanOpenFilter orphan_opens{loop};
   BindSources bind_sources{loop, client, syscall_threads};
   OperandPrefetcher prefetcher{client};
-  PermissionRefresher permissions{loop, client, nodes, syscall_threads};
-  InodeControl inode_control{loop, session, workers, syscall_threads, permissions};
-  InodeSizes sizes{loop, client, page_cache, inode_control};
-  TruncationFilter truncation_filter{};
   LargeWriteQueue large_writes{loop};
   LinkCountGuard link_counts{loop, client, nodes, syscall_threads, permissions};
-  ReplyWriter replies{};
   BusyPoller poller{loop};
   UpcallRecorder* upcall_recorder = nullptr;  // Null unless metrics are served.
   UpcallHeader current_header{};              // Of the upcall that libfuse is dispatching.
@@ -117,6 +116,9 @@ class Upcall {
   [[nodiscard]] const UpcallHeader& get_header() const { return header_; }
   [[nodiscard]] client::ExtendedClient& get_client() const { return get_state().client; }
   [[nodiscard]] pid_t get_thread() const { return fuse_req_ctx(request_)->pid; }
+  [[nodiscard]] vfs::Caller get_caller() const {
+    return {.thread = get_thread(), .is_daemon = state_->syscall_threads.contains(get_thread())};
+  }
   // The reference is valid until the handler suspends.
   [[nodiscard]] CallState& get_call() const { return get_state().calls[get_thread()]; }
   // Returns null unless the daemon made this call itself, to change the kernel's dentries.
@@ -139,7 +141,8 @@ class Upcall {
   [[nodiscard]] fuse_entry_param make_entry(const Attributes& attributes,
                                             std::optional<fuse_ino_t> node = std::nullopt) const;
   // Returns the reply to a mutation that has created an entry.
-  [[nodiscard]] Reply make_mutation_reply(const Result<Attributes>& attributes) const;
+  [[nodiscard]] Reply make_mutation_reply(const Result<Attributes>& attributes,
+                                          std::optional<fuse_ino_t> node = std::nullopt) const;
 
  private:
   fuse_req_t request_;

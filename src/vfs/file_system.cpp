@@ -87,7 +87,8 @@ Task<Result<Attributes>> FileSystem::set_attributes(Context context, ThreadId th
   if (changes.modification_time && may_be_modified(*inode))
     co_await services.kernel.evict_pages(node, /*offset=*/0, /*length=*/0);
   auto file = co_await change;
-  if (file) file->size = co_await prepare_locked_reply(services, inode, thread, file->size, descriptor);
+  if (file)
+    file->size = co_await prepare_locked_reply(services, inode, thread, file->size, descriptor);
   co_return file;
 }
 
@@ -174,11 +175,11 @@ Task<Result<std::optional<std::uint64_t>>> FileSystem::seek(OpenFile& descriptor
   co_return co_await descriptor.get_file().seek(descriptor.get_context(), offset, target);
 }
 
-// The kernel keeps the inode until the reply, and a resize in progress needs it.
-Task<void> FileSystem::release(OpenFile& descriptor) {
-  const InodePointer inode = descriptor.get_inode();
-  parts_->descriptors.erase(&descriptor);
-  if (inode->descriptor_count == 0 && inode->size_mutex.is_locked())
+void FileSystem::release(OpenFile& descriptor) { parts_->descriptors.erase(&descriptor); }
+
+Task<void> FileSystem::wait_for_resize(NodeId node) {
+  const InodePointer inode = parts_->services.inodes.find_inode(node);
+  if (inode && inode->descriptor_count == 0 && inode->size_mutex.is_locked())
     co_await inode->size_mutex.lock();
 }
 

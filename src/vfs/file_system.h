@@ -80,7 +80,9 @@ class FileSystem {
   // LSEEK, for SEEK_DATA and SEEK_HOLE. Nothing means ENXIO.
   Task<Result<std::optional<std::uint64_t>>> seek(OpenFile& descriptor, std::uint64_t offset,
                                                   SeekTarget target);
-  Task<void> release(OpenFile& descriptor);
+  void release(OpenFile& descriptor);
+  // Await this before a RELEASE is answered. Until then the kernel keeps the inode.
+  Task<void> wait_for_resize(NodeId node);
 
   // Lock upcalls need no entry point: Client::set_lock evicts the pages and refreshes the size
   // through each descriptor's ExternalCache.

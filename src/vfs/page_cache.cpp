@@ -22,10 +22,9 @@ void limit_baseline_memory(Services& services) {
       std::exchange(services.is_evicting_baselines, true)) {
     return;
   }
-  const auto largest =
-      std::ranges::max_element(services.inodes.get_open_inodes(), {}, [](const auto& entry) {
-        return entry.second->baselines.get_byte_count();
-      });
+  const auto largest = std::ranges::max_element(
+      services.inodes.get_open_inodes(), {},
+      [](const auto& entry) { return entry.second->baselines.get_byte_count(); });
   services.background.spawn(evict_baselines(services, largest->second));
 }
 

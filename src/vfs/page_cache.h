@@ -20,8 +20,8 @@ namespace tetherfs::vfs {
 // Call when an upcall arrives that puts bytes into pages.
 void record_fill(Inode& inode);
 // The pages of `length` bytes from `offset` get `data`, followed by zeros.
-void record_page_content(Services& services, Inode& inode, std::uint64_t offset,
-                         std::size_t length, std::string_view data);
+void record_page_content(Services& services, Inode& inode, std::uint64_t offset, std::size_t length,
+                         std::string_view data);
 // Call when the last descriptor that can modify pages is released.
 void drop_baselines(Services& services, Inode& inode);
 

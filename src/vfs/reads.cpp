@@ -164,9 +164,9 @@ Task<Result<std::string>> read_directly(Services& services, OpenFile& descriptor
     co_return co_await descriptor.get_file().read(descriptor.get_context(), request.offset,
                                                   request.length);
   }
-  auto content = co_await services.client.read(descriptor.get_context(),
-                                               descriptor.get_inode()->file, request.offset,
-                                               request.length, Via::kDescriptor);
+  auto content =
+      co_await services.client.read(descriptor.get_context(), descriptor.get_inode()->file,
+                                    request.offset, request.length, Via::kDescriptor);
   if (!content) co_return content.error();
   co_return std::move(content->data);
 }

@@ -36,7 +36,8 @@ Task<void> watch_caller(Services& services, InodePointer inode, PendingReply rep
     if (co_await services.kernel.wait_for_return(reply.thread)) break;
     co_await runtime::sleep_for(services.loop, kRetryInterval);
     // The write-back of a modified page can take any time too.
-    const bool is_idle = inode->page_reads.empty() && !services.client.has_buffered_writes(inode->file);
+    const bool is_idle =
+        inode->page_reads.empty() && !services.client.has_buffered_writes(inode->file);
     idle_count = is_idle ? idle_count + 1 : 0;
   }
   inode->size.confirm_reply(reply.sequence);

@@ -93,7 +93,8 @@ Task<void> extend_directly(Services& services, InodePointer inode, std::uint64_t
     guard = co_await lock_for_growth(services, inode, end_offset, runtime::kNoDeadline);
   }
   if (end_offset <= sizes.get_recorded()) co_return;
-  if (!inode->padded_pages.empty()) co_await resize_inode(services, inode, end_offset, thread, guard);
+  if (!inode->padded_pages.empty())
+    co_await resize_inode(services, inode, end_offset, thread, guard);
   sizes.set_recorded(end_offset);
 }
 

@@ -1,13 +1,12 @@
 #include "mount/data/descriptor_table.h"
 
-#include <utility>
-
 namespace tetherfs::mount {
 
-std::uint64_t DescriptorTable::add(ObjectId object, std::unique_ptr<OpenFile> file) {
+std::uint64_t DescriptorTable::add(ObjectId object, vfs::OpenFile* file, std::uint32_t mode) {
   if (open_counts_[object]++ == 0) client_.retain(object);
   descriptors_[++last_descriptor_].object = object;
-  descriptors_[last_descriptor_].file = std::move(file);
+  descriptors_[last_descriptor_].file = file;
+  descriptors_[last_descriptor_].mode = mode;
   return last_descriptor_;
 }
 

@@ -3,7 +3,6 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 
 #include <absl/container/btree_set.h>
@@ -11,8 +10,8 @@
 #include <absl/container/node_hash_map.h>
 
 #include "mount/data/directory_stream.h"
-#include "mount/data/open_file.h"
 #include "tetherfs/client.h"
+#include "vfs/file_system.h"
 
 namespace tetherfs::mount {
 
@@ -22,8 +21,9 @@ class DescriptorTable {
   explicit DescriptorTable(Client& client) : client_(client) {}
 
   // Returns the value for fuse_file_info::fh. `file` is null for a directory, and for the daemon's
-  // own descriptor.
-  [[nodiscard]] std::uint64_t add(ObjectId object, std::unique_ptr<OpenFile> file);
+  // own descriptor. `mode` is that of `object` at the open.
+  [[nodiscard]] std::uint64_t add(ObjectId object, vfs::OpenFile* file = nullptr,
+                                  std::uint32_t mode = 0);
   void remove(std::uint64_t descriptor);
   // Each later descriptor is higher.
   [[nodiscard]] std::uint64_t get_last_descriptor() const { return last_descriptor_; }
@@ -42,13 +42,13 @@ class DescriptorTable {
   [[nodiscard]] std::optional<Attributes> take_creation(pid_t thread, ObjectId file);
 
   [[nodiscard]] bool is_open(ObjectId object) const { return open_counts_.contains(object); }
-  [[nodiscard]] bool has_open_file(std::uint64_t descriptor) const {
-    return descriptors_.at(descriptor).file != nullptr;
+  [[nodiscard]] vfs::OpenFile* find_open_file(std::uint64_t descriptor) const {
+    return descriptors_.at(descriptor).file;
   }
-  // These references are valid until `descriptor` is removed.
-  [[nodiscard]] OpenFile& get_open_file(std::uint64_t descriptor) {
-    return *descriptors_.at(descriptor).file;
+  [[nodiscard]] std::uint32_t get_mode_at_open(std::uint64_t descriptor) const {
+    return descriptors_.at(descriptor).mode;
   }
+  // The reference is valid until `descriptor` is removed.
   [[nodiscard]] DirectoryStream& get_stream(std::uint64_t descriptor) {
     return descriptors_.at(descriptor).stream;
   }
@@ -56,7 +56,8 @@ class DescriptorTable {
  private:
   struct Descriptor {
     ObjectId object{};
-    std::unique_ptr<OpenFile> file;
+    vfs::OpenFile* file = nullptr;
+    std::uint32_t mode = 0;
     DirectoryStream stream;
   };
 

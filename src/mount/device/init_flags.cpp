@@ -53,9 +53,9 @@ bool negotiate_init_flags(const fuse_buf& upcall) {
   InitUpcall init{};
   std::memcpy(&init, upcall.mem, std::min(sizeof init, upcall.size));
   if (init.header.opcode != FUSE_INIT) return false;
-  added_init_flags =
-      (std::uint64_t{init.arguments.flags2} << 32 | init.arguments.flags) &
-      (FUSE_HANDLE_KILLPRIV | FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT | kDirectMmapFlag);
+  added_init_flags = (std::uint64_t{init.arguments.flags2} << 32 | init.arguments.flags) &
+                     (FUSE_HANDLE_KILLPRIV | FUSE_EXPLICIT_INVAL_DATA | FUSE_PARALLEL_DIROPS |
+                      FUSE_INIT_EXT | kDirectMmapFlag);
   return (added_init_flags & kDirectMmapFlag) != 0;
 }
 

@@ -86,7 +86,7 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
   for (const ObjectId database_file : *database_files) {
     // New attributes make the client drop the extents that it has cached.
     std::ignore = co_await client_.get_attributes(kRootContext, database_file, Via::kDescriptor);
-    co_await page_cache_.evict(database_file);
+    co_await file_system_.evict_pages(database_file);
   }
   co_return {};
 }

@@ -9,8 +9,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/extended_client.h"
-#include "mount/data/page_cache.h"
 #include "mount/node_table.h"
+#include "vfs/file_system.h"
 
 namespace tetherfs::mount {
 
@@ -23,9 +23,9 @@ namespace tetherfs::mount {
 // LMDB uses its lock file in the same way.
 class WalIndexGuard {
  public:
-  WalIndexGuard(runtime::EventLoop& loop, client::ExtendedClient& client, PageCache& page_cache,
+  WalIndexGuard(runtime::EventLoop& loop, client::ExtendedClient& client, vfs::FileSystem& files,
                 NodeTable& nodes)
-      : loop_(loop), client_(client), page_cache_(page_cache), nodes_(nodes) {}
+      : loop_(loop), client_(client), file_system_(files), nodes_(nodes) {}
 
   // Returns whether an fcntl lock on `range` must first await admit_lock.
   [[nodiscard]] static bool is_user_lock(const LockRange& range);
@@ -82,7 +82,7 @@ class WalIndexGuard {
 
   runtime::EventLoop& loop_;
   client::ExtendedClient& client_;
-  PageCache& page_cache_;
+  vfs::FileSystem& file_system_;
   NodeTable& nodes_;
   absl::flat_hash_map<ObjectId, Index> indexes_;
   absl::flat_hash_map<ObjectId, ObjectId> sqlite_indexes_;  // By database or log.

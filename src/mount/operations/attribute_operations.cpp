@@ -6,7 +6,6 @@
 #include "mount/kernel_types.h"
 #include "mount/operations/directory_getattr.h"
 #include "mount/operations/operations.h"
-#include "mount/operations/truncation.h"
 #include "mount/threads/current_call.h"
 #include "mount/threads/thread_progress.h"
 #include "mount/upcall.h"
@@ -15,8 +14,6 @@
 // these operations always reach orphans.
 namespace tetherfs::mount {
 namespace {
-
-constexpr std::chrono::seconds kSeekLockTimeout{2};
 
 // link(2) sends a GETATTR after it has looked up its source, and fails with ENOENT if the inode
 // then has no links, although a rename may only have replaced that name. stat(2) takes its values
@@ -28,7 +25,7 @@ Attributes keep_inode_linked(const Upcall& upcall, fuse_ino_t node, Attributes o
     orphan.link_count = 1;
     return orphan;
   }
-  state.inode_control.discard_replies(node);
+  state.kernel.discard_replies(node);
   return orphan;
 }
 
@@ -37,43 +34,23 @@ bool is_in_stat_call(pid_t thread) {
   return has_own_proc_file_system() && read_system_call(thread).is_stat;
 }
 
-// A GETATTR with a descriptor is of an lseek(2), which holds the kernel's lock of the inode, or of
-// a cached read(2), which does not.
-Task<Result<void>> synchronize_for_descriptor(MountState& state, fuse_ino_t node, Attributes file,
-                                              pid_t thread) {
-  if (state.page_cache.has_cached_descriptor(node)) {
-    const auto status = co_await state.sizes.synchronize(
-        node, file, thread, state.loop.get_monotonic_time() + kSeekLockTimeout);
-    if (!status.has_error(Error::kWouldBlock)) co_return status;
-  }
-  co_return co_await state.sizes.synchronize_under_lock(node, file, thread);
+vfs::OpenFile* find_open_file(const Upcall& upcall, std::optional<std::uint64_t> descriptor) {
+  return descriptor ? upcall.get_state().descriptors.find_open_file(*descriptor) : nullptr;
 }
 
-// lseek(2), read(2) and at times stat(2) use the kernel's size, also if it discards the reply.
-Task<Result<void>> prepare_size(const Upcall& upcall, fuse_ino_t node, Attributes& file,
-                                bool has_descriptor) {
+Task<Result<Attributes>> prepare_size(const Upcall& upcall, fuse_ino_t node, Attributes file,
+                                      std::optional<std::uint64_t> descriptor) {
   MountState& state = upcall.get_state();
-  const pid_t thread = upcall.get_thread();
-  if (state.syscall_threads.contains(thread)) {
-    state.inode_control.record_own_get_attributes(node, thread);
-    file.size = state.sizes.prepare_lookup(node, file.size, thread, /*is_own_thread=*/true);
-    co_return {};
-  }
-  Task<Result<void>> synchronization =
-      has_descriptor ? synchronize_for_descriptor(state, node, file, thread)
-                     : state.sizes.synchronize(node, file, thread, state.sizes.get_lock_deadline());
-  const auto status = co_await synchronization;
-  state.sizes.prepare_status(node, file.size, thread);
-  // tar(1) takes a file without blocks for a hole, but a mapping may have stores.
-  if (file.allocated_bytes == 0 && state.page_cache.may_be_modified(node)) {
-    file.allocated_bytes = std::min<std::uint64_t>(file.size, 1);
-  }
-  co_return status;
+  const vfs::Caller caller = upcall.get_caller();
+  if (caller.is_daemon) state.kernel.get_calls().record_own_get_attributes(node, caller.thread);
+  return state.files.get_attributes(caller, node, file, find_open_file(upcall, descriptor));
 }
 
 // The kernel passes a descriptor when it needs only the size, for a read or a seek. Any other
 // GETATTR may be a stat, whose times must not change again when buffered writes commit.
-Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descriptor) {
+Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node,
+                                std::optional<std::uint64_t> descriptor) {
+  const bool has_descriptor = descriptor.has_value();
   const ObjectId object = upcall.get_state().nodes.get_object(node);
   if (upcall.get_call().record_get_attributes(node) == CallState::Phase::kRestart) {
     co_return Error::kStale;
@@ -82,16 +59,14 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
   auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
   Client& client = upcall.get_client();
   const Context context = upcall.get_context_without_groups();
-  if (has_descriptor) {
-    upcall.get_state().sizes.record_reader(node, upcall.get_thread());
-  } else if (!upcall.get_state().syscall_threads.contains(upcall.get_thread())) {
+  if (!has_descriptor && !upcall.get_state().syscall_threads.contains(upcall.get_thread())) {
     const auto drained = co_await client.drain_writes(context, object);
     if (!drained) co_return drained.error();
   }
   auto attributes = co_await client.get_attributes(context, object, Via::kDescriptor);
   if (created && attributes.has_error(Error::kStale)) {
     created->link_count = 0;
-    upcall.get_state().sizes.prepare_status(node, created->size, upcall.get_thread());
+    upcall.get_state().kernel.discard_replies(node);
     co_return *created;
   }
   if (!attributes) co_return attributes.error();
@@ -105,8 +80,8 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node, bool has_descrip
     }
   }
   if (attributes->type == ObjectType::kFile) {
-    const auto prepared = co_await prepare_size(upcall, node, *attributes, has_descriptor);
-    if (!prepared && has_descriptor) co_return prepared.error();
+    attributes = co_await prepare_size(upcall, node, *attributes, descriptor);
+    if (!attributes) co_return attributes.error();
   }
   if (attributes->link_count == 0 && attributes->type != ObjectType::kDirectory) {
     co_return keep_inode_linked(upcall, node, *attributes, has_descriptor);
@@ -167,34 +142,16 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
                            std::optional<std::uint64_t> descriptor) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
-  const ObjectId object = state.nodes.get_object(node);
-  if (state.sizes.contains(node)) state.sizes.record_inode_lock(node);
-  Result<bool> keeps_size = false;
-  if (changes.size && descriptor) {
-    keeps_size = co_await should_keep_size(upcall, node, *descriptor, *changes.size);
-    if (!keeps_size) co_return keeps_size.error();
-    const OpenFile& file = state.descriptors.get_open_file(*descriptor);
-    const auto prepared = co_await file.get_file().prepare_truncation(file.get_context());
-    if (!prepared) co_return prepared.error();
-  } else if (thread != 0 || changes.size) {
-    state.truncation_filter.take_capability_read(node, thread);
-  }
-  // The write-back of an earlier store through a mapping would replace the time.
-  if (changes.modification_time && !changes.size && state.page_cache.may_be_modified(node)) {
-    co_await state.page_cache.start_eviction(node);
+  if (state.syscall_threads.contains(thread)) {
+    co_await state.kernel.get_calls().hold_own_set_attributes(node, thread);
+    co_return Error::kNotPermitted;
   }
   Task<Result<Attributes>> change =
-      descriptor && *keeps_size
-          ? touch_content(upcall, node, *descriptor)
-          : change_attributes(upcall, object, changes, descriptor.has_value());
-  if (changes.size)
-    change = state.sizes.run_truncation(node, *changes.size, thread, std::move(change));
-  auto attributes = co_await change;
+      change_attributes(upcall, state.nodes.get_object(node), changes, descriptor.has_value());
+  auto attributes = co_await state.files.set_attributes(
+      upcall.get_context_without_groups(), thread, node, changes,
+      find_open_file(upcall, descriptor), std::move(change));
   if (!attributes) co_return attributes.error();
-  if (attributes->type == ObjectType::kFile && !changes.size) {
-    attributes->size = co_await state.sizes.prepare_mutation(node, attributes->size, thread,
-                                                             /*has_inode_lock=*/true);
-  }
   attributes->link_count = std::max(attributes->link_count, 1U);  // See keep_inode_linked.
   state.permissions.record_mutation_reply(thread, node, to_stat(*attributes));
   co_return *attributes;
@@ -221,7 +178,8 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     if (Upcall(request).get_state().nodes.is_connected_directory(node)) {
       return serve_directory_getattr(request, node);
     }
-    Upcall::serve(request, get_file_attributes, node, file != nullptr);
+    Upcall::serve(request, get_file_attributes, node,
+                  file != nullptr ? std::optional(file->fh) : std::nullopt);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int fields,
                           fuse_file_info* file) {

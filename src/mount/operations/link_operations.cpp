@@ -53,7 +53,8 @@ Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std:
   const ObjectId object = state.nodes.get_object(node);
   const bool was_refused = state.operands.start_link(upcall.get_thread()) == object;
   const auto linked = co_await link_node(upcall, node, directory, name);
-  if (linked) state.sizes.record_link_reply(to_underlying(object), node, upcall.get_thread());
+  if (linked && linked->type == ObjectType::kFile)
+    co_return upcall.make_mutation_reply(linked, node);
   // No lookup finds a refused object again, so the caller has passed its descriptor.
   if (!linked.has_error(Error::kStale) || was_refused) co_return upcall.make_mutation_reply(linked);
   const auto source = co_await state.client.get_attributes(upcall.get_context_without_groups(),

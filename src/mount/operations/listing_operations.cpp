@@ -93,12 +93,8 @@ Task<Reply> read_directory_plus(Upcall upcall, ListingRequest request) {
       (co_await upcall.get_client().lookup_entries(upcall.get_context(), request.directory,
                                                    request.after_cookie, max_entries))
           .value_or(std::vector<EntryWithAttributes>());
-  for (const EntryWithAttributes& current : current_entries) {
-    for (const fuse_ino_t node : upcall.get_state().page_cache.list_open_nodes(current.entry.id)) {
-      std::ignore = co_await upcall.get_state().sizes.synchronize(node, current.attributes,
-                                                                  upcall.get_thread());
-    }
-  }
+  for (const EntryWithAttributes& current : current_entries)
+    co_await upcall.get_state().files.refresh_size(current.attributes);
   const auto describe = [&](const DirectoryEntry& entry) {
     const auto current = std::ranges::lower_bound(
         current_entries, entry.cookie, {},
@@ -109,10 +105,8 @@ Task<Reply> read_directory_plus(Upcall upcall, ListingRequest request) {
       return fuse_entry_param{.attr = to_minimal_stat(entry)};
     }
     Attributes object = current->attributes;
-    if (object.type == ObjectType::kFile) {
-      object.size = upcall.get_state().sizes.prepare_lookup(*node, object.size, upcall.get_thread(),
-                                                            /*is_own_thread=*/false);
-    }
+    if (object.type == ObjectType::kFile)
+      object.size = upcall.get_state().files.look_up(upcall.get_caller(), *node, object);
     return upcall.make_entry(object, node);
   };
   co_return encode_entries(upcall, *entries, request.max_bytes, fuse_add_direntry_plus, describe);

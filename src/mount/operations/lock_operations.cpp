@@ -73,7 +73,7 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
   Result<void> admitted;
   if (is_damaged()) {
     admitted = Error::kOutcomeUnknown;
-  } else if (may_be_lmdb && is_shared && state.sizes.get_size(node) != 0) {
+  } else if (may_be_lmdb && is_shared && state.files.get_recorded_size(node) != 0) {
     // The grant has refreshed the size, and stored the magic number of a new lock file.
     admitted =
         co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh, range.mode);

@@ -12,20 +12,18 @@
 namespace tetherfs::mount {
 namespace {
 
-fuse_file_info add_descriptor(const Upcall& upcall, fuse_ino_t node, const Attributes& object,
-                              int flags, const Context& context) {
-  MountState& state = upcall.get_state();
+fuse_file_info add_directory_descriptor(const Upcall& upcall, ObjectId directory) {
   fuse_file_info reply{};
-  std::unique_ptr<OpenFile> file;
-  if (object.type == ObjectType::kFile) {
-    const OpenFile::Services services{state.loop, state.client, state.page_cache,
-                                      state.inode_control, state.sizes};
-    file = std::make_unique<OpenFile>(services, node, object, flags, upcall.get_thread(),
-                                      context.credentials);
-    file->set_cache_flags(reply);
-    state.sizes.get_poller().start(state.upcalls);
-  }
-  reply.fh = state.descriptors.add(object.id, std::move(file));
+  reply.fh = upcall.get_state().descriptors.add(directory);
+  return reply;
+}
+
+fuse_file_info add_file_descriptor(const Upcall& upcall, const Attributes& file,
+                                   vfs::OpenFile& descriptor) {
+  fuse_file_info reply{};
+  reply.keep_cache = true;
+  reply.direct_io = vfs::FileSystem::uses_direct_io(descriptor);
+  reply.fh = upcall.get_state().descriptors.add(file.id, &descriptor, file.mode);
   return reply;
 }
 
@@ -72,24 +70,19 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   } else {
     std::ignore = state.threads.record_open(upcall.get_thread(), id, /*is_orphan=*/false);
   }
-  if (object->type == ObjectType::kFile) {
-    if ((flags & O_ACCMODE) != O_RDONLY)
-      object = co_await state.client.wait_for_writers(context, *object);
-    if (!object) co_return object.error();
-    // Page faults and copy_file_range(2) use the kernel's size without an upcall. If it stays too
-    // large, their READs fail.
-    std::ignore = co_await state.sizes.synchronize(node, *object, upcall.get_thread());
-    co_await state.page_cache.revalidate(*object);
-  }
-  co_return add_descriptor(upcall, node, *object, flags, context);
+  if (object->type != ObjectType::kFile) co_return add_directory_descriptor(upcall, id);
+  vfs::OpenRequest request{upcall.get_thread(), flags, std::move(context.credentials)};
+  const auto descriptor = co_await state.files.open(node, *object, std::move(request));
+  if (!descriptor) co_return descriptor.error();
+  co_return add_file_descriptor(upcall, *object, **descriptor);
 }
 
-// For InodeControl::start_write_back and store_pages.
+// For InodeCalls::call_with_descriptor.
 Task<Reply> open_own_descriptor(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   fuse_file_info reply{};
   reply.keep_cache = reply.noflush = true;
-  reply.fh = state.descriptors.add(state.nodes.get_object(node), /*file=*/nullptr);
+  reply.fh = state.descriptors.add(state.nodes.get_object(node));
   co_return reply;
 }
 
@@ -104,8 +97,7 @@ Task<Reply> open_directory(Upcall upcall, fuse_ino_t node, int flags) {
                            .find_permissions(id, kAccessRead)) {
     co_return co_await open_object(upcall, node, flags);
   }
-  co_return add_descriptor(upcall, node, {.id = id, .type = ObjectType::kDirectory}, flags,
-                           context);
+  co_return add_directory_descriptor(upcall, id);
 }
 
 // Another client created the name after the kernel's lookup. The kernel takes the object for a new
@@ -113,7 +105,10 @@ Task<Reply> open_directory(Upcall upcall, fuse_ino_t node, int flags) {
 Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing, int flags) {
   if (existing.type == ObjectType::kDirectory) co_return Error::kIsDirectory;
   // The kernel accepts only a regular file in this reply. ESTALE makes it look the name up again.
-  if (existing.type != ObjectType::kFile) co_return Error::kStale;
+  if (existing.type != ObjectType::kFile || !upcall.get_state().files.can_create_existing(
+                                                upcall.get_caller(), to_underlying(existing.id))) {
+    co_return Error::kStale;
+  }
   const Context context = upcall.get_context();
   auto file =
       co_await upcall.get_client().check_access(context, existing.id, to_access_mask(flags));
@@ -121,26 +116,22 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
   if (file.has_error(Error::kAccessDenied) && upcall.get_thread() == kUnknownThread) {
     co_return Error::kStale;
   }
-  if (file && (flags & O_ACCMODE) != O_RDONLY)
-    file = co_await upcall.get_client().wait_for_writers(context, *file);
   if (file && (flags & O_TRUNC) != 0) {
+    file = co_await upcall.get_client().wait_for_writers(context, *file);
+    if (!file) co_return file;
     file = co_await upcall.get_client().set_attributes(context, existing.id, {.size = 0},
                                                        Via::kDescriptor);
-  }
-  if (file) {
-    std::ignore = co_await upcall.get_state().sizes.synchronize(to_underlying(file->id), *file,
-                                                                upcall.get_thread());
   }
   co_return file;
 }
 
-Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
-                            int flags) {
+Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flags) {
+  MountState& state = upcall.get_state();
+  const ObjectId directory = get_directory(upcall, name);
   const Context context = upcall.get_context();
-  upcall.get_state().prefetcher.record_creation(context.credentials, upcall.get_thread(), directory,
-                                                name);
+  state.prefetcher.record_creation(context.credentials, upcall.get_thread(), directory, name.name);
   const auto result = co_await upcall.get_client().create_file(
-      context, directory, std::move(name),
+      context, directory, name.name,
       {.mode = mode & ALLPERMS,
        .exclusive = (flags & O_EXCL) != 0,
        .prepares_writes = (flags & O_ACCMODE) != O_RDONLY && (flags & O_APPEND) == 0});
@@ -148,20 +139,29 @@ Task<Reply> create_and_open(Upcall upcall, ObjectId directory, std::string name,
   Result<Attributes> file = result->attributes;
   if (!result->created) file = co_await open_existing(upcall, *file, flags);
   if (!file) co_return file.error();
-  if (result->created) upcall.get_state().descriptors.record_creation(upcall.get_thread(), *file);
   fuse_entry_param entry = upcall.make_entry(*file);
-  entry.attr.st_size = static_cast<off_t>(co_await upcall.get_state().sizes.prepare_mutation(
-      entry.ino, file->size, upcall.get_thread(), /*has_inode_lock=*/false));
-  upcall.get_state().permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
-  co_return CreateReply{entry, add_descriptor(upcall, entry.ino, *file, flags, context)};
+  vfs::OpenRequest request{upcall.get_thread(), flags, context.credentials, result->created};
+  const auto descriptor = co_await state.files.open(entry.ino, *file, std::move(request));
+  if (!descriptor) co_return descriptor.error();
+  if (result->created) state.descriptors.record_creation(upcall.get_thread(), *file);
+  // The file's other entries then get aliases, which this reply cannot resize.
+  if (upcall.get_thread() == kUnknownThread && !state.nodes.contains(entry.ino))
+    state.nodes.pin_node(entry.ino, name);
+  entry.attr.st_size =
+      static_cast<off_t>(state.files.create(upcall.get_caller(), entry.ino, *file, *descriptor));
+  state.permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
+  co_return CreateReply{entry, add_file_descriptor(upcall, *file, **descriptor)};
 }
 
 Task<Reply> release_descriptor(Upcall upcall, fuse_ino_t node, ObjectId object,
                                std::uint64_t descriptor) {
-  upcall.get_state().descriptors.remove(descriptor);
-  upcall.get_state().locks.release_descriptor_locks(object, descriptor);
-  co_await upcall.get_state().wal_indexes.release_descriptor(object, descriptor);
-  co_await upcall.get_state().sizes.get_poller().wait_for_refresh(node);
+  MountState& state = upcall.get_state();
+  if (vfs::OpenFile* file = state.descriptors.find_open_file(descriptor))
+    state.files.release(*file);
+  state.descriptors.remove(descriptor);
+  state.locks.release_descriptor_locks(object, descriptor);
+  co_await state.wal_indexes.release_descriptor(object, descriptor);
+  co_await state.files.wait_for_resize(node);
   co_return EmptyReply{};
 }
 
@@ -177,7 +177,7 @@ void add_open_operations(fuse_lowlevel_ops& operations) {
   };
   operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
                          fuse_file_info* file) {
-    Upcall::serve(request, create_and_open, get_object(request, parent), name, mode, file->flags);
+    Upcall::serve(request, create_and_open, NodeEntry{parent, name}, mode, file->flags);
   };
   operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     Upcall::serve(request, release_descriptor, node, get_object(request, node), file->fh);

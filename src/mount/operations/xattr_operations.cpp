@@ -7,12 +7,16 @@
 #include "base/limits.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
-#include "mount/operations/truncation.h"
 #include "mount/upcall.h"
 
 // The kernel does not say whether a call came through a descriptor, so all of them reach orphans.
 namespace tetherfs::mount {
 namespace {
+
+Task<Reply> get_capability(Upcall upcall, fuse_ino_t node) {
+  co_await upcall.get_state().files.read_capability(upcall.get_caller(), node);
+  co_return Error::kUnsupported;
+}
 
 Task<Reply> get_xattr(Upcall upcall, ObjectId object, std::string name, std::size_t max_bytes) {
   auto value = co_await upcall.get_client().get_xattr(upcall.get_context(), object, std::move(name),

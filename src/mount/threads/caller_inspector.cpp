@@ -17,6 +17,10 @@ namespace {
 
 constexpr std::chrono::microseconds kPollInterval{100};
 constexpr std::chrono::seconds kInspectionTimeout{5};
+// These read a page of a file only through a page fault on their buffer.
+constexpr auto kCallsWithoutCachedReads = std::to_array<long>(
+    {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_vmsplice, SYS_sendto,
+     SYS_sendmsg, SYS_sendmmsg, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg});
 
 std::string read_proc_line(pid_t thread, std::string_view file_name) {
   std::string line;
@@ -91,6 +95,12 @@ Task<vfs::CallType> CallerInspector::identify_call(pid_t thread) {
   const SystemCall call = co_await wait_for_system_call(loop_, thread);
   if (call.number == SYS_io_submit || is_io_uring_call(thread, call))
     co_return vfs::CallType::kAsyncIo;
+  if (call.number && std::ranges::count(kCallsWithoutCachedReads, *call.number) > 0)
+    co_return vfs::CallType::kPageFault;
+  if (!call.number && can_observe(thread)) {
+    const auto is_in_user_mode = [thread] { return is_outside_system_call(thread); };
+    if (co_await evaluate_predicate(is_in_user_mode)) co_return vfs::CallType::kPageFault;
+  }
   co_return call.number ? vfs::CallType::kOther : vfs::CallType::kUnknown;
 }
 

@@ -93,6 +93,12 @@ TEST_F(UpcallTest, ForgetBeforeAReplyKeepsTheAliasAndThePinOfThatReply) {
 
 class SizePollerTest : public UpcallTest {
  protected:
+  Task<void> open_file(fuse_ino_t node) {
+    const Attributes file{.id = ObjectId{node}};
+    const vfs::OpenRequest request{.flags = O_RDONLY};
+    EXPECT_TRUE(co_await state->files.open(node, file, request));
+  }
+
   // Opens `file_count` files, and returns how often each is polled in the next 60 s.
   double measure_poll_count(std::uint32_t file_count, runtime::Duration file_age) {
     double handle_count = 0;
@@ -107,12 +113,9 @@ class SizePollerTest : public UpcallTest {
       }
       return response;
     };
-    for (std::uint32_t index = 0; index < file_count; ++index) {
-      state->page_cache.add_descriptor(to_underlying(kFile) + index, /*can_modify_pages=*/false,
-                                       /*uses_direct_io=*/true, /*keeps_pages=*/false);
-    }
-    runtime::TaskScope polls;
-    state->sizes.get_poller().start(polls);
+    runtime::TaskScope opens;
+    for (std::uint32_t index = 0; index < file_count; ++index)
+      opens.spawn(open_file(to_underlying(kFile) + index));
     simulation.run_for(std::chrono::seconds(5));  // The first poll finds the idle files.
     handle_count = 0;
     simulation.run_for(std::chrono::seconds(60));
