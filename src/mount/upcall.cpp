@@ -84,10 +84,14 @@ Task<std::uint64_t> choose_entry_size(const Upcall& upcall, const fuse_entry_par
 Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result) {
   MountState& state = upcall.get_state();
   NodeTable& nodes = state.nodes;
+  Operand operand = state.current_upcall.empty() ? Operand{upcall.get_header().node}
+                                                 : parse_operand(state.current_upcall);
   if (upcall.get_header().opcode == FUSE_GETATTR && has_saved_state(upcall)) {
     co_await discard_state_of_earlier_call(upcall);
   }
   Reply reply = co_await handler;
+  if (const auto* error = std::get_if<Error>(&reply); error != nullptr && to_errno(*error) == EIO)
+    co_await log_io_error(upcall, std::move(operand), *error);
   // The handle of a removed FIFO is stale, and its open sends only a GETATTR.
   if (const auto* object = std::get_if<Attributes>(&reply);
       object != nullptr && object->type == ObjectType::kFifo && object->link_count == 0) {

@@ -17,6 +17,7 @@
 #include "mount/device/reply_writer.h"
 #include "mount/device/signal_watcher.h"
 #include "mount/fuse.h"
+#include "mount/io_error_log.h"
 #include "mount/link_count_guard.h"
 #include "mount/locks/kernel_locks.h"
 #include "mount/locks/wal_index_guard.h"
@@ -78,6 +79,7 @@ struct MountState {
   BusyPoller poller{loop};
   UpcallRecorder* upcall_recorder = nullptr;  // Null unless metrics are served.
   UpcallHeader current_header{};              // Of the upcall that libfuse is dispatching.
+  std::string_view current_upcall{};  // Its bytes. Empty between dispatches.
   // READ then fails with ENOTCONN, so that no page is mapped again after its last write-back.
   bool is_draining = false;
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.

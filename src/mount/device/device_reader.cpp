@@ -63,7 +63,9 @@ void DeviceReader::read_upcalls() {
     state_.current_header = {header.opcode, header.nodeid};
     if (state_.upcall_recorder != nullptr)
       state_.current_header.arrival_time = state_.loop.get_monotonic_time();
+    state_.current_upcall = {static_cast<const char*>(buffer_.mem), header.len};
     fuse_session_process_buf(&state_.session, &buffer_);
+    state_.current_upcall = {};
   }
 }
 
