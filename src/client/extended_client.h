@@ -23,15 +23,6 @@ struct EntryOperand {
   std::optional<ObjectId> required_object{};
 };
 
-// Identifies the bytes of a file up to its first hole or inline extent. A chunk is immutable and
-// never returns to a file, so equal hashes at two times mean that those bytes did not change
-// between.
-struct ChunkFingerprint {
-  Timestamp change_time;
-  std::uint64_t end_offset = 0;
-  std::uint64_t hash = 0;
-};
-
 // Adds the operations that only the mount needs. They are not part of the public API.
 class ExtendedClient : public Client {
  public:
@@ -77,9 +68,9 @@ class ExtendedClient : public Client {
   // until Feature::kConditionalWrite is active.
   virtual Task<Result<Attributes>> write_if_unchanged(Context context, Attributes file,
                                                       std::uint64_t offset, std::string data) = 0;
-
-  // Fails with Error::kWouldBlock if `file` changes during the call.
-  virtual Task<Result<ChunkFingerprint>> read_chunk_fingerprint(Context context, ObjectId file) = 0;
+  // Truncates an empty file to zero, which clears its lost and abandoned writes. From
+  // Feature::kEmptyFileTruncation, fails with Error::kWouldBlock if the file is not empty.
+  virtual Task<Result<Attributes>> truncate_empty_file(Context context, ObjectId file) = 0;
 };
 
 }  // namespace tetherfs::client

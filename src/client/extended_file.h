@@ -41,6 +41,11 @@ class ExtendedFile : public File {
   virtual Task<Result<void>> write_synchronously(Context context, std::uint64_t offset,
                                                  std::string data) = 0;
 
+  // File::write for bytes that must replace none of another client. If the range is neither a hole
+  // nor beyond the end at the commit, the buffered writes are lost with Error::kWriteLost.
+  virtual Task<Result<void>> write_into_hole(Context context, std::uint64_t offset,
+                                             std::string data) = 0;
+
   // File::flush for close(2). It reports only a loss that happened while this File was open, and
   // leaves it to be reported by the first File::flush too. If no unstored byte can be from this
   // File, it stops waiting after 2 s.

@@ -177,8 +177,8 @@ class ClusterClient final : public ExtendedClient {
     co_return co_await files_.mutate(
         call, file.id, client::write(session_, call, target, offset, std::move(data)));
   }
-  Task<Result<ChunkFingerprint>> read_chunk_fingerprint(Context context, ObjectId file) override {
-    return content_.read_chunk_fingerprint(start_call(context), file);
+  Task<Result<Attributes>> truncate_empty_file(Context context, ObjectId file) override {
+    return files_.truncate_empty_file(start_call(context), file);
   }
   Task<Result<std::string>> read_symlink(Context context, ObjectId symlink) override {
     return client::read_symlink(session_, start_call(context), symlink);

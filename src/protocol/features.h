@@ -38,6 +38,7 @@ enum class Feature : std::uint32_t {
   kRemovedDirectoryParent = 4,  // A removed directory keeps ObjectRecord.parent.
   kRegisteredWriters = 5,       // writer.proto, and the content versions of files.
   kLockExpiryOnConflict = 5,    // A lapsed lock lease ends only when another client needs it.
+  kEmptyFileTruncation = 5,     // SetAttributesRequest.requires_empty_file.
   kHistoryIds = 5,              // The random id and the parent chain of each history.
   kOrphanCohorts = 5,           // CollectOrphansCommand.cohort.
   kDataDisks = 5,               // The disk records of the cluster map.

@@ -52,11 +52,18 @@ Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer i
   }
   record_return(*inode, caller.thread);
   // A read(2) with direct I/O sends no GETATTR, so this one is of an lseek(2).
-  if (descriptor != nullptr && descriptor->uses_direct_io()) record_lock_holder(*inode);
+  const bool has_inode_lock = descriptor != nullptr && descriptor->uses_direct_io();
+  if (has_inode_lock) record_lock_holder(*inode);
+  const std::uint64_t sequence = inode->size.get_sequence();
   const auto timeout = descriptor != nullptr ? kSeekLockTimeout : kStatusLockTimeout;
   const auto status = co_await synchronize_size(services, inode, file.size, caller.thread,
                                                 services.get_time() + timeout);
   if (!status && descriptor != nullptr) co_return status.error();
+  if (has_inode_lock) {
+    inode->size.clear_replaced_sizes();
+  } else if (inode->size.get_sequence() != sequence) {
+    co_await prepare_later_writes(services, inode, caller.thread);
+  }
   // Another client may have replaced the whole content.
   if (inode->has_grown && inode->descriptor_count > 0) co_await evict_all_pages(services, inode);
   if (descriptor != nullptr && !descriptor->uses_direct_io())

@@ -116,6 +116,7 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
   auto descriptor = std::make_unique<OpenFile>(services, inode, file, request);
   std::ignore = co_await synchronize_size(services, inode, file.size, request.thread);
   co_await refresh_pages(services, inode, file.content_version);
+  descriptor->finish_open();
   parts_->size_poller.start_polling();
   OpenFile* const pointer = descriptor.get();
   parts_->descriptors.emplace(pointer, std::move(descriptor));

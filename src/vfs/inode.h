@@ -50,6 +50,7 @@ struct Inode {
 
   // open_file
   std::uint32_t descriptor_count = 0;
+  std::uint32_t writable_descriptor_count = 0;
   std::uint32_t mappable_descriptor_count = 0;  // Those that can modify pages.
   runtime::MonotonicTime open_time{};           // Of the latest descriptor.
   bool is_forgotten = false;                    // A CREATE holds the only descriptor.

@@ -61,6 +61,7 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
       can_modify_pages_((request.flags & O_ACCMODE) == O_RDWR),
       uses_direct_io_(should_use_direct_io(services, file, request)) {
   ++inode_->descriptor_count;
+  if (is_writable_) ++inode_->writable_descriptor_count;
   inode_->open_time = open_time_;
   services.inodes.update_open_state(inode_);
   if (can_modify_pages_) {
@@ -88,6 +89,7 @@ OpenFile::~OpenFile() {
   inode_->changed.notify_all();
   if (can_modify_pages_ && --inode_->mappable_descriptor_count == 0)
     drop_baselines(services_, *inode_);
+  if (is_writable_) --inode_->writable_descriptor_count;
   if (--inode_->descriptor_count == 0) {
     inode_->readers.clear();
     inode_->has_unobservable_reader = inode_->is_read = false;

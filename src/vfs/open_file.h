@@ -26,6 +26,8 @@ class OpenFile {
   [[nodiscard]] Context get_context() const {
     return {.credentials = credentials_, .timeout = std::nullopt};
   }
+  // Call right before the reply to the open.
+  void finish_open() { open_time_ = services_.get_time(); }
   [[nodiscard]] runtime::MonotonicTime get_open_time() const { return open_time_; }
   // Returns KernelSize::get_sequence at the open.
   [[nodiscard]] std::uint64_t get_open_sequence() const { return open_sequence_; }
@@ -40,7 +42,7 @@ class OpenFile {
   Services& services_;
   const InodePointer inode_;
   const Credentials credentials_;
-  const runtime::MonotonicTime open_time_;
+  runtime::MonotonicTime open_time_;
   const std::uint64_t open_sequence_;
   const bool is_writable_;
   const bool can_modify_pages_;

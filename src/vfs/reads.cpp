@@ -185,6 +185,7 @@ Task<Result<std::string>> serve_read(Services& services, OpenFile& descriptor,
   const std::uint64_t end_offset = request.offset + data->size();
   if (end_offset > inode->size.get_recorded()) {
     std::ignore = co_await synchronize_size(services, inode, end_offset, request.thread);
+    co_await prepare_later_writes(services, inode, request.thread);
     if (inode->has_grown) co_await evict_all_pages(services, inode);
   }
   const auto status = co_await services.kernel.copy_to_mapped_buffer(

@@ -8,6 +8,8 @@ namespace {
 
 // The lock is a proof and a thread's state only an indication, so the lock gets this head start.
 constexpr std::chrono::milliseconds kWatchDelay{5};
+// The caller of a GETATTR may hold the lock after all.
+constexpr std::chrono::milliseconds kRetirementTimeout{100};
 // A wait for a page that lasts this long while the inode has no READ is for another file.
 constexpr int kMaxIdlePollCount = 50;
 
@@ -110,6 +112,11 @@ Task<bool> retire_replaced_sizes(Services& services, InodePointer inode, ThreadI
     if (inode->failed_lock_barrier_count != failed_count) co_return false;
   }
   co_return true;
+}
+
+Task<void> prepare_later_writes(Services& services, InodePointer inode, ThreadId caller) {
+  if (inode->writable_descriptor_count == 0 || services.kernel.can_observe(caller)) co_return;
+  co_await retire_replaced_sizes(services, inode, caller, services.get_time() + kRetirementTimeout);
 }
 
 }  // namespace tetherfs::vfs

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "vfs/page_cache.h"
+#include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 
 namespace tetherfs::vfs {
@@ -86,6 +87,7 @@ void SizePoller::compare_size(const InodePointer& inode, const Result<Attributes
 
 Task<void> SizePoller::refresh_size(InodePointer inode, std::uint64_t file_size) {
   std::ignore = co_await synchronize_size(services_, inode, file_size, /*caller=*/0);
+  co_await prepare_later_writes(services_, inode, /*caller=*/0);
   // An eviction would discard the bytes of an unidentified read that has pinned mapped pages.
   if (inode->has_grown && !may_be_modified(*inode)) co_await evict_all_pages(services_, inode);
   refreshing_nodes_.erase(inode->node);

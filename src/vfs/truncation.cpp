@@ -18,7 +18,7 @@ constexpr std::chrono::milliseconds kCapabilityLockTimeout{200};
 // During a truncation the kernel writes back no page, for which a pending reply may wait.
 constexpr std::chrono::seconds kPendingReplyTimeout{2};
 
-enum class Action : std::uint8_t { kTruncate, kUpdateTimes, kIgnore };
+enum class Action : std::uint8_t { kTruncate, kTruncateIfEmpty, kUpdateTimes, kIgnore };
 
 Task<Result<Action>> choose_action(Services& services, InodePointer inode, ThreadId thread,
                                    std::uint64_t size) {
@@ -38,11 +38,15 @@ Task<Result<Action>> choose_action(Services& services, InodePointer inode, Threa
   // An ftruncate(2) gets here only if another call has overtaken it, which has updated the times.
   if (!has_capability_read) co_return Action::kIgnore;
   // Only a real truncation to zero clears a lost write, or the record of a crashed writer.
-  co_return size == 0 && file->size == 0 ? Action::kTruncate : Action::kUpdateTimes;
+  co_return size == 0 && file->size == 0 ? Action::kTruncateIfEmpty : Action::kUpdateTimes;
 }
 
 Task<Result<Attributes>> keep_size(Services& services, InodePointer inode, Context context,
                                    OpenFile& descriptor, Action action) {
+  if (action == Action::kTruncateIfEmpty) {
+    const auto file = co_await services.client.truncate_empty_file(context, inode->file);
+    if (!file.has_error(Error::kWouldBlock)) co_return file;
+  }
   if (action == Action::kUpdateTimes) {
     const auto status = co_await descriptor.get_file().extend(std::move(context), /*size=*/0);
     if (!status) co_return status.error();

@@ -13,23 +13,29 @@ namespace {
 // Before Feature::kExpectedSize, an overwrite of another part of the file is a conflict too.
 constexpr int kMaxConditionalWriteAttempts = 64;
 
-Task<Result<void>> store_at_offset(Context context, OpenFile& descriptor, WriteRequest request) {
+Task<Result<void>> store_at_offset(Context context, OpenFile& descriptor, WriteRequest request,
+                                   bool requires_hole = false) {
   client::ExtendedFile& file = descriptor.get_file();
-  auto status = co_await file.write(context, request.offset, std::move(request.data));
+  Task<Result<void>> write =
+      requires_hole ? file.write_into_hole(context, request.offset, std::move(request.data))
+                    : file.write(context, request.offset, std::move(request.data));
+  auto status = co_await write;
   // O_SYNC includes the bit of O_DSYNC.
   if (status && (request.flags & (O_DSYNC | O_DIRECT)) != 0)
     status = co_await file.commit_writes(std::move(context));
   co_return status;
 }
 
-// Refuses the write, and lets its repetition find `file_size`. A write through the page cache may
-// keep a page locked for which the resize would wait.
+// Lets the repetition of the write find `file_size`.
 Task<Result<void>> refuse_write(Services& services, OpenFile& descriptor, std::uint64_t file_size,
                                 ThreadId thread) {
   const InodePointer inode = descriptor.get_inode();
   Result<void> status;
-  if (descriptor.uses_direct_io())
+  if (descriptor.uses_direct_io()) {
     status = co_await synchronize_size(services, inode, file_size, thread);
+  } else {
+    start_synchronization(services, inode, file_size);  // The writer may keep a page locked.
+  }
   inode->size.clear_replaced_sizes();
   co_return status ? Error::kWouldBlock : status.error();
 }
@@ -66,6 +72,25 @@ Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& d
   co_return Error::kWouldBlock;
 }
 
+// Every sequential write of such a caller is ambiguous, so it cannot wait for a commit. The first
+// one into an empty buffer is checked at once, and all are checked by their commit.
+Task<Result<void>> buffer_at_end(Services& services, Context context, OpenFile& descriptor,
+                                 WriteRequest request) {
+  const ObjectId id = descriptor.get_inode()->file;
+  if (!services.client.has_buffered_writes(id)) {
+    const auto file = co_await services.query_attributes(id);
+    if (!file) co_return file.error();
+    if (file->size > request.offset) {
+      const auto is_free = co_await is_hole(descriptor, request.offset, request.data.size());
+      if (!is_free) co_return is_free.error();
+      if (!*is_free)
+        co_return co_await refuse_write(services, descriptor, file->size, request.thread);
+    }
+  }
+  co_return co_await store_at_offset(std::move(context), descriptor, std::move(request),
+                                     /*requires_hole=*/true);
+}
+
 }  // namespace
 
 Task<WritePosition> find_write_position(Services& services, const OpenFile& descriptor,
@@ -77,7 +102,8 @@ Task<WritePosition> find_write_position(Services& services, const OpenFile& desc
   const auto flags =
       co_await services.kernel.read_write_flags(request.thread, inode.file, request.flags);
   if ((flags.value_or(request.flags) & O_APPEND) != 0) co_return WritePosition::kEnd;
-  if (flags || !is_at_end || !descriptor.uses_direct_io()) co_return WritePosition::kOffset;
+  if (flags || !is_at_end) co_return WritePosition::kOffset;
+  if (!descriptor.uses_direct_io()) co_return WritePosition::kAmbiguous;
   const CallType call = co_await services.kernel.identify_call(request.thread);
   co_return call == CallType::kAsyncIo ? WritePosition::kAmbiguousAsync : WritePosition::kAmbiguous;
 }
@@ -88,6 +114,8 @@ Task<Result<void>> store_write(Services& services, Context context, OpenFile& de
     return descriptor.get_file().append(std::move(context), std::move(request.data));
   if (position == WritePosition::kAmbiguousAsync)
     return store_at_end(services, std::move(context), descriptor, std::move(request));
+  if (position == WritePosition::kAmbiguous)
+    return buffer_at_end(services, std::move(context), descriptor, std::move(request));
   return store_at_offset(std::move(context), descriptor, std::move(request));
 }
 

@@ -23,7 +23,8 @@ Task<WritePosition> find_write_position(Services& services, const OpenFile& desc
                                         const WriteRequest& request);
 
 // An ambiguous write fails with Error::kWouldBlock instead of replacing bytes that another client
-// has stored beyond i_size. Its repetition then has the right effect in either case.
+// has stored beyond i_size. Its repetition then has the right effect in either case. If it is
+// already buffered when the other client stores them, it is lost, which the next call reports.
 Task<Result<void>> store_write(Services& services, Context context, OpenFile& descriptor,
                                WriteRequest request, WritePosition position);
 

@@ -152,6 +152,12 @@ class BufferedFile final : public ExtendedFile {
       std::ignore = co_await writer_.drain_with_later_writes(call.deadline);
   }
 
+  Task<Result<void>> write_into_hole(Context context, std::uint64_t offset,
+                                     std::string data) override {
+    return buffer(std::move(context), offset, std::move(data), /*baseline=*/{},
+                  /*is_synchronous=*/false, /*requires_hole=*/true);
+  }
+
   Task<Result<void>> commit_writes(Context context) override {
     const bool may_have_bytes = has_written_ || external_caches_.needs_registration();
     if (!may_have_bytes) context.timeout = kUnwrittenCloseTimeout;
@@ -226,7 +232,8 @@ class BufferedFile final : public ExtendedFile {
   }
 
   Task<Result<void>> buffer(Context context, std::uint64_t offset, std::string data,
-                            std::string baseline, bool is_synchronous = false) {
+                            std::string baseline, bool is_synchronous = false,
+                            bool requires_hole = false) {
     if (!is_valid_range(offset, data.size())) co_return Error::kFileTooLarge;
     if (data.empty()) co_return get_status();
     const Call call = start_call(context);
@@ -238,6 +245,7 @@ class BufferedFile final : public ExtendedFile {
       status = co_await writer_.write_back(call, descriptor_, offset, data, baseline);
     } else {
       if (!follows_other_writers_) status = co_await follow_other_writers(call);
+      descriptor.requires_hole = requires_hole;
       if (status) status = co_await writer_.write(call, descriptor, offset, data, baseline);
     }
     // The commit may clear these bits, and a stat after the write must show that.

@@ -1,9 +1,6 @@
 #include "client/data/content_reader.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
-#include <array>
 #include <iterator>
 #include <utility>
 #include <vector>
@@ -66,28 +63,6 @@ Task<Result<std::optional<std::uint64_t>>> ContentReader::seek(const Call& call,
     }
     if (position != page->content().end_offset() || position == page->attributes().size()) {
       co_return position;
-    }
-  }
-}
-
-Task<Result<ChunkFingerprint>> ContentReader::read_chunk_fingerprint(Call call, ObjectId file) {
-  for (ChunkFingerprint result;;) {
-    const auto page = co_await read_page(call, file, result.end_offset, kMaxFileBytes);
-    if (!page) co_return page.error();
-    const Timestamp change_time = protocol::decode_time(page->attributes().change_time());
-    if (result.end_offset > 0 && change_time != result.change_time) co_return Error::kWouldBlock;
-    result.change_time = change_time;
-    for (const proto::Extent& extent : page->content().extents()) {
-      if (extent.offset() != result.end_offset || !extent.has_slice()) co_return result;
-      const proto::ChunkId& chunk = extent.slice().chunk().id();
-      const std::array<std::uint64_t, 6> fields{
-          result.hash,     chunk.group(),           chunk.term(),
-          chunk.counter(), extent.slice().offset(), extent.length()};
-      result.hash = XXH3_64bits(fields.data(), sizeof fields);
-      result.end_offset = get_end_offset(extent);
-    }
-    if (page->content().extents().empty() || result.end_offset >= page->attributes().size()) {
-      co_return result;
     }
   }
 }

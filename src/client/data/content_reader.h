@@ -30,7 +30,6 @@ class ContentReader {
                                       const std::string& name);
   Task<Result<std::optional<std::uint64_t>>> seek(const Call& call, ObjectId file,
                                                   std::uint64_t offset, SeekTarget target);
-  Task<Result<ChunkFingerprint>> read_chunk_fingerprint(Call call, ObjectId file);
 
   // Returns the attributes of an open file and one page of its extents.
   Task<Result<proto::ReadReply>> read_page(const Call& call, ObjectId file, std::uint64_t offset,

@@ -245,8 +245,8 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
 Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
                                                    AttributeChanges changes, Via via) {
   if (changes.size) {
-    const std::uint64_t lease = get_lock_leases().get_write_lease(object);
-    co_return co_await mutate(call, object, resize(call, object, changes, via, lease));
+    const TruncationOptions options{.lease = get_lock_leases().get_write_lease(object)};
+    co_return co_await mutate(call, object, resize(call, object, changes, via, options));
   }
   const auto state = find(object);
   if (state && session_.is_feature_active(protocol::Feature::kWriteWithAttributes)) {
@@ -262,8 +262,17 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
                             client::set_attributes(session_, call, object, changes, via));
 }
 
+Task<Result<Attributes>> FileTable::truncate_empty_file(Call call, ObjectId file) {
+  const TruncationOptions options{
+      .lease = get_lock_leases().get_write_lease(file),
+      .requires_empty_file = session_.is_feature_active(protocol::Feature::kEmptyFileTruncation)};
+  const AttributeChanges changes{.size = 0};
+  co_return co_await mutate(call, file, resize(call, file, changes, Via::kDescriptor, options));
+}
+
 Task<Result<FileChange>> FileTable::resize(const Call& call, ObjectId file,
-                                           AttributeChanges changes, Via via, std::uint64_t lease) {
+                                           AttributeChanges changes, Via via,
+                                           TruncationOptions options) {
   const auto state = find(file);
   const std::uint64_t size = changes.size.value();
   const std::uint64_t error_count = state ? state->writer.get_errors().get_count() : 0;
@@ -274,8 +283,8 @@ Task<Result<FileChange>> FileTable::resize(const Call& call, ObjectId file,
   const absl::Cleanup finish_registration = [&] {
     if (update) state->writer.finish_registration(*update, change);
   };
-  change = co_await client::set_attributes(session_, call, file, changes, via, lease,
-                                           update ? &*update : nullptr);
+  if (update) options.writer = &*update;
+  change = co_await client::set_attributes(session_, call, file, changes, via, options);
   if (change && size == 0 && state) {
     state->writer.record_truncation(*change, error_count);
   } else if (change) {

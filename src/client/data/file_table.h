@@ -11,6 +11,7 @@
 
 #include "client/data/file_writer.h"
 #include "client/open_reporter.h"
+#include "client/operations/mutations.h"
 
 namespace tetherfs::client {
 
@@ -99,6 +100,7 @@ class FileTable {
                                          CreateOptions options);
   Task<Result<Attributes>> set_attributes(Call call, ObjectId object, AttributeChanges changes,
                                           Via via);
+  Task<Result<Attributes>> truncate_empty_file(Call call, ObjectId file);
 
  private:
   Task<void> run_writer(std::shared_ptr<FileState> state);
@@ -108,7 +110,7 @@ class FileTable {
   Task<void> release_unknown_creation(EntryOperand entry, Credentials credentials,
                                       proto::WriterUpdate update);
   Task<Result<FileChange>> resize(const Call& call, ObjectId file, AttributeChanges changes,
-                                  Via via, std::uint64_t lease);
+                                  Via via, TruncationOptions options);
 
   Session& session_;
   OpenReporter& open_reporter_;

@@ -20,6 +20,7 @@ struct Descriptor {
   std::uint64_t id = 0;
   std::uint64_t error_count_at_open = 0;  // As in DescriptorErrors.
   bool is_synchronous = false;            // As in WriteSource.
+  bool requires_hole = false;             // As in WriteSource.
 };
 
 // Stores one client's writes to one file, and holds its registration while any may be unstored.

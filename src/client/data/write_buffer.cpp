@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/logger.h"
 #include "base/probe.h"
 #include "client/data/change_merger.h"
+#include "client/operations/queries.h"
 
 namespace tetherfs::client {
 namespace {
@@ -20,6 +22,14 @@ constexpr std::size_t kMaxBlocksPerFile = 64;
 constexpr std::chrono::seconds kSealDelay{1};
 
 }  // namespace
+
+bool WriteBuffer::HoleRange::try_extend(HoleRange next) {
+  if (next.is_empty()) return true;
+  if (is_empty()) begin = end = next.begin;
+  if (end != next.begin) return false;
+  end = next.end;
+  return true;
+}
 
 void WriteBuffer::visit_range(
     std::uint64_t offset, std::uint64_t length,
@@ -91,10 +101,11 @@ std::size_t WriteBuffer::write(const WriteSource& source, std::uint64_t offset,
   const bool fits_baseline =
       baseline.empty() ? open_baseline_.empty()
                        : !open_baseline_.empty() && offset >= open_block_.get_end_offset();
+  const bool fits_hole = !source.requires_hole || open_hole_.is_empty() || offset == open_hole_.end;
   if (source.descriptor != open_source_.descriptor || source.lease != open_source_.lease ||
       source.credentials.uid != open_source_.credentials.uid ||
       source.sequence < open_source_.sequence ||
-      source.is_synchronous != open_source_.is_synchronous || !fits_baseline) {
+      source.is_synchronous != open_source_.is_synchronous || !fits_baseline || !fits_hole) {
     seal();
   }
   if (open_block_.is_empty()) {
@@ -104,6 +115,7 @@ std::size_t WriteBuffer::write(const WriteSource& source, std::uint64_t offset,
   data = data.substr(0, open_block_.get_free_bytes());
   const std::size_t old_byte_count = open_block_.get_byte_count();
   open_block_.write(offset, data);
+  if (source.requires_hole) open_hole_.try_extend({offset, offset + data.size()});
   open_baseline_ += baseline.substr(0, data.size());
   const std::size_t added_bytes = open_block_.get_byte_count() - old_byte_count;
   byte_count_ += added_bytes;
@@ -120,7 +132,8 @@ void WriteBuffer::seal() {
   seal_timer_.cancel();
   sealed_blocks_.push_back({.block = open_block_.take_block(),
                             .baseline = std::exchange(open_baseline_, {}),
-                            .source = open_source_});
+                            .source = open_source_,
+                            .hole = std::exchange(open_hole_, {})});
   uploads_.spawn(upload(sealed_blocks_.back()));
 }
 
@@ -154,7 +167,11 @@ Task<Result<FileChange>> WriteBuffer::commit_batch(WriteTarget target) {
     co_return uploaded.error();
   target.lease = first.source.lease;
   const std::size_t block_count = count_batch_blocks();
-  const auto change = co_await send_batch(block_count, target);
+  HoleRange hole;
+  for (std::size_t index = 0; index < block_count; ++index)
+    hole.try_extend(sealed_blocks_[index].hole);
+  const auto change = co_await (hole.is_empty() ? send_batch(block_count, target)
+                                                : send_batch_into_hole(block_count, target, hole));
   if (!change) co_return change;
   for (std::size_t index = 0; index < block_count; ++index) {
     for (const WriteBlock::Range& range : sealed_blocks_[index].block.ranges)
@@ -195,6 +212,7 @@ std::size_t WriteBuffer::count_batch_blocks() const {
   std::size_t block_count = 0;
   std::size_t extent_count = 0;
   std::size_t inline_bytes = 0;
+  HoleRange hole;
   for (const SealedBlock& sealed : sealed_blocks_) {
     extent_count += sealed.block.ranges.size();
     if (sealed.block.is_inline()) inline_bytes += sealed.block.data.size();
@@ -202,7 +220,8 @@ std::size_t WriteBuffer::count_batch_blocks() const {
         sealed.source.lease != first.source.lease ||
         sealed.source.sequence < first.source.sequence ||
         sealed.source.credentials.uid != first.source.credentials.uid ||
-        extent_count > kMaxExtentsPerWrite || inline_bytes > kMaxInlineBytes) {
+        extent_count > kMaxExtentsPerWrite || inline_bytes > kMaxInlineBytes ||
+        !hole.try_extend(sealed.hole)) {
       break;
     }
     ++block_count;
@@ -234,6 +253,27 @@ Task<Result<FileChange>> WriteBuffer::send_batch(std::size_t block_count, WriteT
     changes->may_be_applied = false;
   }
   co_return co_await commit_blocks(session_, call, target, batch);
+}
+
+// Only an append must be detected, and it changes the size. One that follows `hole` is harmless.
+Task<Result<FileChange>> WriteBuffer::send_batch_into_hole(std::size_t block_count,
+                                                           WriteTarget target, HoleRange hole) {
+  const Call call;
+  for (target.expected_size = hole.begin;;) {
+    const auto change = co_await send_batch(block_count, target);
+    if (!change.has_error(Error::kWouldBlock) || !target.expected_size) co_return change;
+    const auto page = co_await read_extents(session_, call, file_, hole.begin,
+                                            hole.end - hole.begin, Via::kDescriptor);
+    if (!page) co_return page.error();
+    if (!page->content().extents().empty()) {
+      get_logger().warn(
+          "a write to object {} may be an append, and another client has written at its offset {}",
+          to_underlying(file_), hole.begin);
+      co_return Error::kWriteLost;
+    }
+    target.expected_size = page->attributes().size();
+    if (*target.expected_size >= hole.end) target.expected_size.reset();
+  }
 }
 
 void WriteBuffer::remove_blocks(std::size_t block_count) {

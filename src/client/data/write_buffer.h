@@ -23,8 +23,9 @@ struct WriteSource {
   Credentials credentials;
   std::uint64_t lease = 0;     // As in WriteRequest.
   std::uint64_t sequence = 0;  // As in Call.
-  bool is_synchronous =
-      false;  // Its caller waits for the commit, and so has not been told of success.
+  // Its caller waits for the commit, and so has not been told of success.
+  bool is_synchronous = false;
+  bool requires_hole = false;  // See ExtendedFile::write_into_hole.
 };
 
 // Attribute changes that may share the mutation of a buffered block.
@@ -101,10 +102,21 @@ class WriteBuffer {
   std::vector<WriteBlock::Range> discard_blocks();
 
  private:
+  // The bytes of consecutive writes with WriteSource::requires_hole.
+  struct HoleRange {
+    [[nodiscard]] bool is_empty() const { return begin == end; }
+    // Returns false, and changes nothing, unless `next` continues this range.
+    bool try_extend(HoleRange next);
+
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+  };
+
   struct SealedBlock {
     WriteBlock block;
     std::string baseline;  // If not empty, only the changes against it are stored.
     WriteSource source;    // Of its first write, which has the lowest sequence.
+    HoleRange hole;
     std::optional<Result<void>> upload_status{};
     std::weak_ptr<AttachedChanges> changes{};
   };
@@ -115,6 +127,8 @@ class WriteBuffer {
   Task<void> upload(SealedBlock& sealed);
   [[nodiscard]] std::size_t count_batch_blocks() const;
   Task<Result<FileChange>> send_batch(std::size_t block_count, WriteTarget target);
+  Task<Result<FileChange>> send_batch_into_hole(std::size_t block_count, WriteTarget target,
+                                                HoleRange hole);
   void remove_blocks(std::size_t block_count);
 
   WriteServices& services_;
@@ -126,6 +140,7 @@ class WriteBuffer {
   DirtyRanges open_block_;
   std::string open_baseline_;
   WriteSource open_source_;
+  HoleRange open_hole_;
   runtime::Timer seal_timer_{session_.get_loop()};
 
   std::deque<SealedBlock> sealed_blocks_;

@@ -192,13 +192,15 @@ proto::SetAttributesRequest make_attribute_request(ObjectId object, const Attrib
 }
 
 Task<Result<FileChange>> set_attributes(Session& session, Call call, ObjectId object,
-                                        AttributeChanges changes, Via via, std::uint64_t lease,
-                                        const proto::WriterUpdate* writer) {
+                                        AttributeChanges changes, Via via,
+                                        TruncationOptions options) {
   proto::Mutation mutation;
   *mutation.mutable_set_attributes() = make_attribute_request(object, changes, via);
   if (!changes.size) co_return co_await mutate_metadata(session, call, object, std::move(mutation));
-  mutation.mutable_set_attributes()->set_lease(lease);
-  if (writer != nullptr) *mutation.mutable_set_attributes()->mutable_writer() = *writer;
+  proto::SetAttributesRequest& request = *mutation.mutable_set_attributes();
+  request.set_lease(options.lease);
+  request.set_requires_empty_file(options.requires_empty_file);
+  if (options.writer != nullptr) *request.mutable_writer() = *options.writer;
   co_return co_await mutate_file(session, call, object, std::move(mutation));
 }
 

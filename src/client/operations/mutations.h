@@ -32,10 +32,15 @@ Task<Result<FileChange>> clear_privilege_bits(Session& session, Call call, Objec
 [[nodiscard]] proto::SetAttributesRequest make_attribute_request(ObjectId object,
                                                                  const AttributeChanges& changes,
                                                                  Via via);
-// A truncation requires `lease`, as in WriteRequest.
+// The fields of a SetAttributesRequest that only a truncation has.
+struct TruncationOptions {
+  std::uint64_t lease = 0;
+  const proto::WriterUpdate* writer = nullptr;
+  bool requires_empty_file = false;
+};
 Task<Result<FileChange>> set_attributes(Session& session, Call call, ObjectId object,
-                                        AttributeChanges changes, Via via, std::uint64_t lease = 0,
-                                        const proto::WriterUpdate* writer = nullptr);
+                                        AttributeChanges changes, Via via,
+                                        TruncationOptions options = {});
 
 // Sends `mutation` to the partition of `home`, and returns the attributes in the reply.
 Task<Result<Attributes>> mutate_object(Session& session, const Call& call, ObjectId home,

@@ -60,6 +60,7 @@ Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
   const auto permitted = check_permissions(request, view.get_caller(), *object);
   if (!permitted) return permitted.error();
   if (const auto status = mutation.check_lease(request.lease()); !status) return status.error();
+  if (request.requires_empty_file() && object->size != 0) return Error::kWouldBlock;
   if (request.has_writer()) {
     const auto status =
         check_writer_update(mutation.state, *object, request.writer(), /*changes_content=*/true);
