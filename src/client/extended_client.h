@@ -44,6 +44,8 @@ class ExtendedClient : public Client {
   [[nodiscard]] virtual std::unique_ptr<ExtendedFile> open_descriptor(
       const Attributes& file, DescriptorOptions options) = 0;
 
+  // Waits until the buffered writes of all files are committed or lost. Evicts no cache.
+  virtual Task<void> drain_buffers() = 0;
   // Returns when no server accepts a delayed request of an already cancelled mutation any longer.
   virtual Task<void> wait_for_cancelled_mutations() = 0;
 

@@ -255,6 +255,7 @@ class ClusterClient final : public ExtendedClient {
   }
 
   [[nodiscard]] MetadataCache& get_cache() override { return session_.get_cache(); }
+  Task<void> drain_buffers() override { return files_.drain_buffers(); }
   Task<Result<Attributes>> wait_for_writers(Context context, Attributes file) override {
     return files_.wait_for_writers(start_call(context), file);
   }

@@ -103,8 +103,11 @@ Task<void> log_io_error(const Upcall& upcall, Operand operand, Error error) {
   std::string_view reason = state.files.take_failure_reason(operand.node);
   if (reason.empty() || error != Error::kUnavailable) reason = get_message(error);
   const std::string file = co_await describe_operand(state, std::move(operand));
-  spdlog::warn("{} of {} fails with EIO: {}", find_operation(upcall.get_header().opcode).name, file,
-               reason);
+  log_io_error(find_operation(upcall.get_header().opcode).name, file, reason);
+}
+
+void log_io_error(std::string_view operation, std::string_view file, std::string_view reason) {
+  spdlog::warn("{} of {} fails with EIO: {}", operation, file, reason);
 }
 
 }  // namespace tetherfs::mount

@@ -16,7 +16,7 @@ class Upcall;
 // is the source.
 struct Operand {
   fuse_ino_t node = 0;
-  std::string name;
+  std::string name{};
 };
 
 // `upcall` is a whole request from the kernel.
@@ -25,5 +25,7 @@ struct Operand {
 // Await this before `upcall` is answered with `error`, which becomes EIO. Names
 // the file by its inode number if its path is not resolved within a short time.
 Task<void> log_io_error(const Upcall& upcall, Operand operand, Error error);
+// For an error of no single file.
+void log_io_error(std::string_view operation, std::string_view file, std::string_view reason);
 
 }  // namespace tetherfs::mount

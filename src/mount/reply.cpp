@@ -1,6 +1,8 @@
 #include "mount/reply.h"
 
+#include <array>
 #include <cerrno>
+#include <tuple>
 
 #include "mount/kernel_types.h"
 
@@ -56,6 +58,14 @@ struct ReplySender {
 
 void write_reply(fuse_req_t request, const Reply& reply) {
   std::visit(ReplySender{request}, reply);
+}
+
+void write_raw_reply(fuse_session& session, const fuse_in_header& request, int error,
+                     iovec results) {
+  fuse_out_header header{.error = -error, .unique = request.unique};
+  header.len = sizeof header + results.iov_len;
+  const std::array parts{iovec{&header, sizeof header}, results};
+  std::ignore = writev(fuse_session_fd(&session), parts.data(), parts.size());
 }
 
 }  // namespace tetherfs::mount

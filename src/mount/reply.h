@@ -1,7 +1,9 @@
 #pragma once
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 
 #include <cstddef>
 #include <optional>
@@ -50,5 +52,8 @@ using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse
 
 // Ends `request`. Thread-safe.
 void write_reply(fuse_req_t request, const Reply& reply);
+// For a request that libfuse has not seen. `error` is 0 or an errno value.
+void write_raw_reply(fuse_session& session, const fuse_in_header& request, int error,
+                     iovec results = {});
 
 }  // namespace tetherfs::mount

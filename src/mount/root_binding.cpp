@@ -16,20 +16,13 @@
 #include <tuple>
 
 #include "mount/mountpoint.h"
+#include "mount/reply.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::mount {
 namespace {
 
 namespace fs = std::filesystem;
-
-void write_raw_reply(fuse_session& session, const fuse_in_header& request, int error,
-                     iovec results = {}) {
-  fuse_out_header header{.error = -error, .unique = request.unique};
-  header.len = sizeof header + results.iov_len;
-  const std::array parts{iovec{&header, sizeof header}, results};
-  std::ignore = writev(fuse_session_fd(&session), parts.data(), parts.size());
-}
 
 // No reply has a timeout, so no later call uses these attributes for a permission check.
 void answer_setup_upcall(fuse_session& session, const fuse_in_header& request, BoundRoot root) {

@@ -113,8 +113,14 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
   const InodePointer inode = services.inodes.get_or_add_inode(node, file);
   if (!is_known) inode->is_forgotten = true;
   record_return(*inode, request.thread);
+  const bool has_writers = inode->writable_descriptor_count > 0;
   auto descriptor = std::make_unique<OpenFile>(services, inode, file, request);
   std::ignore = co_await synchronize_size(services, inode, file.size, request.thread);
+  if (has_writers) {
+    co_await prepare_later_writes(services, inode, request.thread);
+  } else if (inode->writable_descriptor_count <= 1) {
+    inode->size.clear_replaced_sizes();
+  }
   co_await refresh_pages(services, inode, file.content_version);
   descriptor->finish_open();
   parts_->size_poller.start_polling();
@@ -156,6 +162,7 @@ Task<Result<void>> FileSystem::sync(Context context, ThreadId thread, OpenFile& 
   const auto file = co_await services.query_attributes(inode->file);
   if (!file) co_return file.error();
   std::ignore = co_await synchronize_size(services, inode, file->size, thread);
+  inode->size.clear_replaced_sizes();
   co_await refresh_pages(services, inode, file->content_version);
   co_return {};
 }

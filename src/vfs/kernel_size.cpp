@@ -1,14 +1,15 @@
 #include "vfs/kernel_size.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace tetherfs::vfs {
 namespace {
 
 using Type = PendingReply::Type;
 
-// Only sizes that are older than kMaxWriteDelay count against this.
-constexpr std::size_t kMaxReplacedSizeCount = 64;
+// Only an unreachable inode or a starved holder of its lock gets this many.
+constexpr std::size_t kMaxReplacedSizeCount = 4096;
 
 }  // namespace
 
@@ -20,13 +21,12 @@ void KernelSize::set_recorded(std::uint64_t size) {
   for (PendingReply& reply : replies_) reply.is_superseded = true;
 }
 
-void KernelSize::record_replacement(ThreadId thread, runtime::MonotonicTime time) {
-  replaced_sizes_.push_back({size_, thread, time, ++sequence_});
-  if (max_size_ != size_) replaced_sizes_.push_back({max_size_, thread, time, sequence_});
-  while (replaced_sizes_.size() > kMaxReplacedSizeCount &&
-         replaced_sizes_.front().time < time - kMaxWriteDelay) {
-    replaced_sizes_.pop_front();
-  }
+void KernelSize::record_replacement(ThreadId thread) {
+  replaced_sizes_.push_back({size_, thread, ++sequence_});
+  if (max_size_ != size_) replaced_sizes_.push_back({max_size_, thread, sequence_});
+  // The oldest is kept, because a starved caller has read it.
+  while (replaced_sizes_.size() > kMaxReplacedSizeCount)
+    replaced_sizes_.erase(std::next(replaced_sizes_.begin()));
 }
 
 void KernelSize::limit_min(std::uint64_t size) {
@@ -127,10 +127,10 @@ std::uint64_t KernelSize::take_pending_write() {
 }
 
 bool KernelSize::may_have_had(std::uint64_t size, ThreadId thread,
-                              runtime::MonotonicTime min_time) const {
+                              std::uint64_t min_sequence) const {
   return size == size_ || size == max_size_ ||
          std::ranges::any_of(replaced_sizes_, [&](const ReplacedSize& replaced) {
-           return replaced.size == size && replaced.time > min_time &&
+           return replaced.size == size && replaced.sequence > min_sequence &&
                   (thread == 0 || replaced.thread != thread);
          });
 }

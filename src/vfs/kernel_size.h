@@ -54,12 +54,8 @@ class KernelSize {
   struct ReplacedSize {
     std::uint64_t size = 0;
     ThreadId thread = 0;  // The one whose upcall caused the change.
-    runtime::MonotonicTime time;
     std::uint64_t sequence = 0;
   };
-
-  // The time from a caller's read of i_size until its WRITE arrives.
-  static constexpr std::chrono::seconds kMaxWriteDelay{2};
 
   explicit KernelSize(std::uint64_t size) : size_(size), min_size_(size), max_size_(size) {}
 
@@ -74,7 +70,7 @@ class KernelSize {
 
   void set_recorded(std::uint64_t size);
   // Call before set_recorded, unless `thread` holds the inode's lock.
-  void record_replacement(ThreadId thread, runtime::MonotonicTime time);
+  void record_replacement(ThreadId thread);
   // Lowers the lower bound ahead of set_recorded.
   void limit_min(std::uint64_t size);
   // Each returns the bound that holds once i_size has been raised or lowered to the recorded size.
@@ -108,9 +104,9 @@ class KernelSize {
   // Replaced sizes
 
   // Returns whether the holder of the inode's lock may have read `size` from i_size. Ignores the
-  // sizes that were replaced before `min_time`, or for `thread`.
-  [[nodiscard]] bool may_have_had(std::uint64_t size, ThreadId thread,
-                                  runtime::MonotonicTime min_time) const;
+  // sizes that were replaced for `thread`, or before get_sequence returned `min_sequence`.
+  [[nodiscard]] bool may_have_had(std::uint64_t size, ThreadId thread = 0,
+                                  std::uint64_t min_sequence = 0) const;
   // Considers those that were replaced before get_sequence returned `sequence`.
   [[nodiscard]] bool has_replaced_sizes(std::uint64_t sequence = UINT64_MAX) const {
     return !replaced_sizes_.empty() && replaced_sizes_.front().sequence <= sequence;

@@ -7,6 +7,7 @@
 
 #include "base/limits.h"
 #include "vfs/page_cache.h"
+#include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 
 namespace tetherfs::vfs {
@@ -45,7 +46,7 @@ Task<void> refresh_after_lock(Services& services, ObjectId id) {
   if (!file) co_return;
   co_await synchronize_open_inodes(services, *file);
   for (const InodePointer& inode : services.inodes.list_open_inodes(id))
-    inode->size.clear_replaced_sizes();
+    co_await prepare_later_writes(services, inode, /*caller=*/0);
 }
 
 }  // namespace
@@ -55,14 +56,12 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
     : services_(services),
       inode_(std::move(inode)),
       credentials_(request.credentials),
-      open_time_(services.get_time()),
-      open_sequence_(inode_->size.get_sequence()),
       is_writable_((request.flags & O_ACCMODE) != O_RDONLY),
       can_modify_pages_((request.flags & O_ACCMODE) == O_RDWR),
       uses_direct_io_(should_use_direct_io(services, file, request)) {
   ++inode_->descriptor_count;
   if (is_writable_) ++inode_->writable_descriptor_count;
-  inode_->open_time = open_time_;
+  inode_->open_time = services.get_time();
   services.inodes.update_open_state(inode_);
   if (can_modify_pages_) {
     // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
@@ -89,7 +88,7 @@ OpenFile::~OpenFile() {
   inode_->changed.notify_all();
   if (can_modify_pages_ && --inode_->mappable_descriptor_count == 0)
     drop_baselines(services_, *inode_);
-  if (is_writable_) --inode_->writable_descriptor_count;
+  if (is_writable_ && --inode_->writable_descriptor_count == 0) inode_->size.clear_replaced_sizes();
   if (--inode_->descriptor_count == 0) {
     inode_->readers.clear();
     inode_->has_unobservable_reader = inode_->is_read = false;

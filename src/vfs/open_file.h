@@ -27,9 +27,8 @@ class OpenFile {
     return {.credentials = credentials_, .timeout = std::nullopt};
   }
   // Call right before the reply to the open.
-  void finish_open() { open_time_ = services_.get_time(); }
-  [[nodiscard]] runtime::MonotonicTime get_open_time() const { return open_time_; }
-  // Returns KernelSize::get_sequence at the open.
+  void finish_open() { open_sequence_ = inode_->size.get_sequence(); }
+  // Returns KernelSize::get_sequence at that time.
   [[nodiscard]] std::uint64_t get_open_sequence() const { return open_sequence_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }
   [[nodiscard]] bool uses_direct_io() const { return uses_direct_io_; }
@@ -42,11 +41,10 @@ class OpenFile {
   Services& services_;
   const InodePointer inode_;
   const Credentials credentials_;
-  runtime::MonotonicTime open_time_;
-  const std::uint64_t open_sequence_;
   const bool is_writable_;
   const bool can_modify_pages_;
   const bool uses_direct_io_;
+  std::uint64_t open_sequence_ = 0;
   std::uint64_t write_back_count_ = 0;   // Of those in progress.
   std::uint64_t single_page_count_ = 0;  // Of consecutive write-backs, each alone and of one page.
   std::unique_ptr<client::ExtendedFile> file_;

@@ -115,7 +115,8 @@ Task<bool> retire_replaced_sizes(Services& services, InodePointer inode, ThreadI
 }
 
 Task<void> prepare_later_writes(Services& services, InodePointer inode, ThreadId caller) {
-  if (inode->writable_descriptor_count == 0 || services.kernel.can_observe(caller)) co_return;
+  if (!inode->size.has_replaced_sizes()) co_return;
+  if (services.kernel.can_observe(caller)) co_return start_lock_barrier(services, inode, caller);
   co_await retire_replaced_sizes(services, inode, caller, services.get_time() + kRetirementTimeout);
 }
 

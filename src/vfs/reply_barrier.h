@@ -29,8 +29,9 @@ Task<bool> wait_for_replies(Services& services, InodePointer inode, std::uint64_
 // Waits until no caller can use a size that has been replaced. Returns false if that is unknown.
 Task<bool> retire_replaced_sizes(Services& services, InodePointer inode, ThreadId caller,
                                  runtime::MonotonicTime deadline);
-// Call after a resize that `caller` has requested without the inode's lock. Keeps the later writes
-// of a caller that /proc does not show from being taken for appends at a replaced size.
+// Call after a resize that `caller` has requested without the inode's lock. Keeps later writes from
+// being taken for appends at a replaced size. Waits for that only if /proc does not show `caller`,
+// whose writes are all unidentified.
 Task<void> prepare_later_writes(Services& services, InodePointer inode, ThreadId caller);
 
 }  // namespace tetherfs::vfs

@@ -56,8 +56,10 @@ Task<bool> record_size(Services& services, InodePointer inode, std::uint64_t siz
     if (!co_await drain_padding(services, inode)) co_return false;
   }
   size = std::max(size, inode->cached_write_end_offset);
-  if (size != sizes.get_recorded() || size != sizes.get_max())
-    sizes.record_replacement(caller, services.get_time());
+  if (inode->writable_descriptor_count > 0 &&
+      (size != sizes.get_recorded() || size != sizes.get_max())) {
+    sizes.record_replacement(caller);
+  }
   sizes.set_recorded(size);
   co_return true;
 }

@@ -81,7 +81,11 @@ void SizePoller::compare_size(const InodePointer& inode, const Result<Attributes
   if (!file || inode->descriptor_count == 0) return;
   if (file->change_time < services_.loop.get_wall_time() - kMinIdleTime)
     idle_nodes_.insert(inode->node);
-  if (file->size != inode->size.get_recorded() && refreshing_nodes_.insert(inode->node).second)
+  // The caller of a pending reply may have restored an old size.
+  const KernelSize& sizes = inode->size;
+  const bool is_current = file->size == sizes.get_recorded() && !sizes.has_conflict(file->size) &&
+                          !sizes.has_replaced_sizes();
+  if (!is_current && refreshing_nodes_.insert(inode->node).second)
     refreshes.spawn(refresh_size(inode, file->size));
 }
 

@@ -24,8 +24,7 @@ Task<Result<Action>> choose_action(Services& services, InodePointer inode, Threa
                                    std::uint64_t size) {
   const bool has_capability_read = std::exchange(inode->has_capability_read, false);
   const bool is_size_refreshed = inode->is_size_refreshed;
-  if (!inode->size.may_have_had(size, /*thread=*/0, runtime::MonotonicTime::min()))
-    co_return Action::kTruncate;
+  if (!inode->size.may_have_had(size)) co_return Action::kTruncate;
   const CallType call = co_await services.kernel.identify_call(thread);
   if (call != CallType::kUnknown && call != CallType::kAsyncIo) co_return Action::kTruncate;
   const auto file = co_await services.query_attributes(inode->file);

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
 #include <utility>
 
 #include "vfs/resize.h"
@@ -96,9 +95,8 @@ Task<Result<void>> buffer_at_end(Services& services, Context context, OpenFile& 
 Task<WritePosition> find_write_position(Services& services, const OpenFile& descriptor,
                                         const WriteRequest& request) {
   const Inode& inode = *descriptor.get_inode();
-  const bool is_at_end = inode.size.may_have_had(
-      request.offset, request.thread,
-      std::max(descriptor.get_open_time(), services.get_time() - KernelSize::kMaxWriteDelay));
+  const bool is_at_end =
+      inode.size.may_have_had(request.offset, request.thread, descriptor.get_open_sequence());
   const auto flags =
       co_await services.kernel.read_write_flags(request.thread, inode.file, request.flags);
   if ((flags.value_or(request.flags) & O_APPEND) != 0) co_return WritePosition::kEnd;

@@ -10,7 +10,7 @@
 #include <array>
 #include <atomic>
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include "base/limits.h"
 #include "cluster/io_uring_calls.h"
@@ -23,7 +23,6 @@ namespace tetherfs::cluster_test {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::ElementsAre;
 
 // Sends no upcall. The position of `file` must be 0.
 std::size_t get_kernel_size(const FileDescriptor& file) {
@@ -58,19 +57,6 @@ TEST_F(KnownIssueMountDataTest, AsyncReadEndsBeforeARemoteAppend) {
   std::vector<char> buffer(1);
   const auto results = run_async_io(IOCB_CMD_PREAD, open_before_append(), buffer, {1});
   expect_known_race(results.at(0) == 0, "an AIO read misses a remote append");
-}
-
-class KnownIssueUnnamedWriterTest : public KnownIssueMountDataTest {
- protected:
-  KnownIssueUnnamedWriterTest() { pid_namespace = PidNamespace::kOwn; }
-};
-
-TEST_F(KnownIssueUnnamedWriterTest, AppendFlagOverwritesARecentRemoteAppend) {
-  ASSERT_THAT(
-      run_async_io(IOCB_CMD_PWRITE, open_before_append(), std::string("c"), {0}, RWF_APPEND),
-      ElementsAre(1));
-  expect_known_race(read_content(a / "f") == "ac",
-                    "RWF_APPEND from another PID namespace overwrites a remote append");
 }
 
 TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain) {

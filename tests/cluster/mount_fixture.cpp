@@ -107,14 +107,22 @@ TestMount::TestMount(const TestCluster& cluster, const std::string& name, const 
 }
 
 TestMount::~TestMount() {
+  if (!is_stopped_) stop_daemon();
+}
+
+std::string TestMount::stop_daemon() {
+  is_stopped_ = true;
+  std::string log;
   kill(get_pid(), SIGCONT);
   // Unmounting would not end the daemon if another mount namespace had copied the mount.
   kill(get_pid(), SIGTERM);
   EXPECT_NO_THROW({
     const CommandResult result = daemon_.wait_for_exit();
     EXPECT_EQ(result.exit_status, expected_exit_status_) << result;
+    log = result.output + result.error_output;
   });
   if (is_mounted(path_)) run_command({"fusermount3", "-uz", path_});
+  return log;
 }
 
 void TestMount::kill_daemon() {

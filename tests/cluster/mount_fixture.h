@@ -52,12 +52,15 @@ class TestMount {
 
   // Sends SIGKILL and returns when the daemon has exited.
   void kill_daemon();
+  // Unmounts as the destructor does, and returns the daemon's log.
+  std::string stop_daemon();
 
  private:
   std::filesystem::path path_;
   Process daemon_;
   Process watchdog_;
   int expected_exit_status_ = 0;
+  bool is_stopped_ = false;
 };
 
 // Three servers and the mounts `a` and `b`. Skips the test where FUSE is unavailable.

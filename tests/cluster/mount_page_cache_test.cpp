@@ -324,6 +324,35 @@ TEST_F(MountPageCacheTest, PagesSurviveChangesOfMetadataButNotOfData) {
       compare_bytes(read_content(b / "renamed"), content.replace(0, kMebibyte, kMebibyte, 'x')));
 }
 
+// MPI-IO orders a read after a write in this way.
+TEST_F(MountPageCacheTest, ReaderSeesARemoteOverwriteAfterItsOwnFsync) {
+  write_text_file(a / "f", std::string(kMebibyte, 'a'));
+  const FileDescriptor writer = open_file(a / "f", O_WRONLY);
+  const std::array readers{open_cached_reader(b / "f"), open_file(b / "f", O_RDWR)};
+  char expected_byte = 'a';
+  for (const FileDescriptor& reader : readers) {
+    ASSERT_EQ(follow_file(reader, 4096, kMebibyte / 2), std::string(kMebibyte / 2, expected_byte));
+    const std::string content(kMebibyte, ++expected_byte);
+    ASSERT_EQ(pwrite(writer.get(), content.data(), content.size(), 0), content.size());
+    ASSERT_EQ(get_errno(fsync(writer.get())), 0);
+    ASSERT_EQ(get_errno(fsync(reader.get())), 0);
+    EXPECT_TRUE(
+        compare_bytes(follow_file(reader, 4096, kMebibyte / 2), content.substr(kMebibyte / 2)));
+  }
+}
+
+TEST_F(MountPageCacheTest, PagesSurviveTheirOwnMsync) {
+  write_text_file(a / "f", std::string(kMebibyte, 'a'));
+  const SharedMapping mapping(open_file(a / "f", O_RDWR), kMebibyte);
+  for (const char* text : {"b", "c"}) {
+    mapping.store(text);
+    ASSERT_EQ(mapping.sync(), 0);
+    unsigned char page_flags = 0;
+    ASSERT_EQ(get_errno(mincore(mapping.get_address(), 1, &page_flags)), 0);
+    EXPECT_EQ(page_flags, 1);
+  }
+}
+
 TEST_F(MountPageCacheTest, MsyncKeepsAnAdjacentByteFromAnotherMount) {
   write_text_file(a / "f", "....");
   const SharedMapping mapping(open_file(a / "f", O_RDWR), 4);

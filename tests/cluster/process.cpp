@@ -30,6 +30,8 @@ std::array<int, 2> create_pipe() {
   if (pipe2(descriptors.data(), O_CLOEXEC) != 0) {
     throw std::system_error(errno, std::generic_category(), "pipe2");
   }
+  // Nothing reads a daemon's log until it exits.
+  fcntl(descriptors[0], F_SETPIPE_SZ, 1 << 20);
   return descriptors;
 }
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "mount/operations/syncfs.h"
 #include "mount/root_binding.h"
 
 namespace tetherfs::mount {
@@ -55,6 +56,10 @@ void DeviceReader::read_upcalls() {
     const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
     const fuse_ino_t root_node = state_.nodes.get_kernel_node(FUSE_ROOT_ID);
     if (!translate_root_node(state_.session, root_node, buffer_)) continue;
+    if (header.opcode == FUSE_SYNCFS) {
+      state_.upcalls.spawn(serve_syncfs(state_, header));
+      continue;
+    }
     if (has_waiting_caller(header) &&
         (std::exchange(last_thread, header.pid) != header.pid || header.pid == kUnknownThread) &&
         ++caller_count >= kMinBacklogCallerCount) {
