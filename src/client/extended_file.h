@@ -43,8 +43,9 @@ class ExtendedFile : public File {
 
   // File::write for bytes that must replace none of another client. If the range is neither a hole
   // nor beyond the end at the commit, the buffered writes are lost with Error::kWriteLost.
+  // With `is_synchronous`, it is otherwise like write_synchronously.
   virtual Task<Result<void>> write_into_hole(Context context, std::uint64_t offset,
-                                             std::string data) = 0;
+                                             std::string data, bool is_synchronous) = 0;
 
   // File::flush for close(2). It reports only a loss that happened while this File was open, and
   // leaves it to be reported by the first File::flush too. If no unstored byte can be from this

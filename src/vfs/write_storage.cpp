@@ -12,17 +12,16 @@ namespace {
 // Before Feature::kExpectedSize, an overwrite of another part of the file is a conflict too.
 constexpr int kMaxConditionalWriteAttempts = 64;
 
-Task<Result<void>> store_at_offset(Context context, OpenFile& descriptor, WriteRequest request,
-                                   bool requires_hole = false) {
+// O_SYNC includes the bit of O_DSYNC.
+bool is_synchronous(const WriteRequest& request) {
+  return (request.flags & (O_DSYNC | O_DIRECT)) != 0;
+}
+
+Task<Result<void>> store_at_offset(Context context, OpenFile& descriptor, WriteRequest request) {
   client::ExtendedFile& file = descriptor.get_file();
-  Task<Result<void>> write =
-      requires_hole ? file.write_into_hole(context, request.offset, std::move(request.data))
-                    : file.write(context, request.offset, std::move(request.data));
-  auto status = co_await write;
-  // O_SYNC includes the bit of O_DSYNC.
-  if (status && (request.flags & (O_DSYNC | O_DIRECT)) != 0)
-    status = co_await file.commit_writes(std::move(context));
-  co_return status;
+  if (is_synchronous(request))
+    return file.write_synchronously(std::move(context), request.offset, std::move(request.data));
+  return file.write(std::move(context), request.offset, std::move(request.data));
 }
 
 // Lets the repetition of the write find `file_size`.
@@ -86,8 +85,8 @@ Task<Result<void>> buffer_at_end(Services& services, Context context, OpenFile& 
         co_return co_await refuse_write(services, descriptor, file->size, request.thread);
     }
   }
-  co_return co_await store_at_offset(std::move(context), descriptor, std::move(request),
-                                     /*requires_hole=*/true);
+  co_return co_await descriptor.get_file().write_into_hole(
+      std::move(context), request.offset, std::move(request.data), is_synchronous(request));
 }
 
 }  // namespace

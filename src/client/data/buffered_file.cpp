@@ -152,10 +152,12 @@ class BufferedFile final : public ExtendedFile {
       std::ignore = co_await writer_.drain_with_later_writes(call.deadline);
   }
 
-  Task<Result<void>> write_into_hole(Context context, std::uint64_t offset,
-                                     std::string data) override {
-    return buffer(std::move(context), offset, std::move(data), /*baseline=*/{},
-                  /*is_synchronous=*/false, /*requires_hole=*/true);
+  Task<Result<void>> write_into_hole(Context context, std::uint64_t offset, std::string data,
+                                     bool is_synchronous) override {
+    const auto status = co_await buffer(context, offset, std::move(data), /*baseline=*/{},
+                                        is_synchronous, /*requires_hole=*/true);
+    if (!status || !is_synchronous) co_return status;
+    co_return co_await commit_writes(std::move(context));
   }
 
   Task<Result<void>> commit_writes(Context context) override {

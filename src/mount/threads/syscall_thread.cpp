@@ -100,7 +100,10 @@ SyscallThread::SyscallThread(SyscallThreadPool& pool) : pool_(pool) {
   asio::post(thread_, asio::use_future(initialize)).get();
 }
 
-Task<int> SyscallThread::run(Function function) { co_return co_await post(std::move(function)); }
+Task<int> SyscallThread::run(Function function) {
+  if (pool_.is_stopping_) co_return -ENOTCONN;  // Its upcalls might never be answered.
+  co_return co_await post(std::move(function));
+}
 
 Task<void> SyscallThread::close_descriptors() { co_await post(close_private_descriptors); }
 

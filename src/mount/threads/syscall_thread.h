@@ -48,6 +48,7 @@ class SyscallThread {
   }
 
   // Returns the result of `function`, which runs to its end even if the Task is destroyed.
+  // After SyscallThreadPool::stop, returns -ENOTCONN instead.
   Task<int> run(Function function);
   // A descriptor on the mount makes umount(2) fail with EBUSY.
   Task<void> close_descriptors();
