@@ -20,7 +20,7 @@ file had that size. Refusing the ambiguous call was rejected, because it would f
 A tester found that such an `ftruncate(fd, 0)` then kept the record of a crashed writer, so the rerun could not publish. It is now a
 real truncation if the file is empty (`TruncationOfAnEmptyFileClearsACrashedWriter`).
 
-**Open.** A failed write of such a caller can erase the first append to an empty file, within that truncation's round trip. Before Linux 6.6, each `write` reads the attribute, so the second rule is off. It is also off if the refresh
+**Later.** [Rule K8](kernel-rules.md) has replaced the filter, and closed these gaps. A failed write of such a caller can erase the first append to an empty file, within that truncation's round trip. Before Linux 6.6, each `write` reads the attribute, so the second rule is off. It is also off if the refresh
 [waits 20 ms for the inode's lock](bug-restored-old-size.md), which a `chown` or `fallocate` holds itself. Refusing the truncation then
 failed real ones (`ConcurrentTruncationsAndAllocationsSucceed`).
 

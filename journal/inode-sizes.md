@@ -1,5 +1,7 @@
 # The daemon decides the size of each kernel inode
 
+[The kernel rules](kernel-rules.md) have since replaced `InodeSizes`.
+
 Sources read: `fs/fuse/{file,inode,dir}.c` and `mm/{filemap,truncate}.c` of Linux 6.12, and `fs/fuse/{file,notify}.c` of the FUSE
 maintainer's later tree. Experiments ran on Linux 7.3 with three local servers, at a load average of 35 to 95 on 32 cores.
 

@@ -22,8 +22,8 @@ TEST_F(KnownIssueInodeLockTest, SetxattrIsDelayedAfterChmodAndARemoteAppend) {
   ASSERT_EQ(try_write(appender, "x"), 0);
   const auto start_time = std::chrono::steady_clock::now();
   ASSERT_EQ(get_errno(fsetxattr(file.get(), "user.a", "1", 1, 0)), 0);
-  expect_known_race(std::chrono::steady_clock::now() - start_time >= std::chrono::milliseconds(500),
-                    "fsetxattr takes 500 ms");
+  expect_known_race(std::chrono::steady_clock::now() - start_time >= std::chrono::milliseconds(100),
+                    "fsetxattr takes 100 ms");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cluster/mount_data_calls.h"
 
+#include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -26,6 +27,13 @@ FileDescriptor open_cached_reader(const fs::path& path) {
   set_old_modification_time(path);
   FileDescriptor file = open_file(path, O_RDONLY);
   fs::resize_file(path, size);
+  return file;
+}
+
+FileDescriptor open_registered_writer(const std::filesystem::path& path) {
+  FileDescriptor file = open_file(path, O_RDWR);
+  EXPECT_NE(SharedMapping(file, 1).get_bytes(), std::string(1, '\0'));
+  EXPECT_EQ(posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
   return file;
 }
 

@@ -17,6 +17,9 @@ namespace tetherfs::cluster_test {
 void set_old_modification_time(const std::filesystem::path& path);
 // Returns a descriptor that reads through the page cache: `path` is large and old during the open.
 [[nodiscard]] FileDescriptor open_cached_reader(const std::filesystem::path& path);
+// Returns a descriptor whose writes need no server, and leaves no page cached. `path` must not be
+// empty. A page fill keeps the mount registered as a writer until the descriptor is closed.
+[[nodiscard]] FileDescriptor open_registered_writer(const std::filesystem::path& path);
 
 // Submits one AIO request for `buffer` per offset, and returns their results: a byte count or a
 // negative errno value. `opcode` is IOCB_CMD_PREAD or IOCB_CMD_PWRITE, and `flags` are those of

@@ -70,7 +70,7 @@ TEST_F(MountMappedBufferTest, BlockedPageFaultDelaysNoLinkedFileThatHasPageReads
   write_text_file(a / "f", std::string(size, 'x'));
   const SharedMapping input_mapping(open_file(a / "input", O_RDWR), 1);
   const SharedMapping linked_mapping(open_file(a / "f", O_RDWR), 1);
-  const FileDescriptor file = open_file(a / "f", O_WRONLY);
+  const FileDescriptor file = open_registered_writer(a / "f");
   std::atomic<pid_t> linker_id = 0;
   const std::jthread linker([&] {
     fs::create_hard_link(a / "f", a / "link");

@@ -203,7 +203,9 @@ TEST_F(MountMappedStoreTest, BlockedEvictionsDelayNoOtherFile) {
 TEST_F(MountMappedStoreTest, BlockedPageFaultDelaysNoFileThatItsThreadHasLinked) {
   write_text_file(a / "input", "x");
   const SharedMapping mapping(open_file(a / "input", O_RDWR), 1);
-  const FileDescriptor file = open_file(a / "f", O_CREAT | O_WRONLY);
+  write_text_file(a / "f", std::string(getpagesize(), 'x'));
+  const FileDescriptor file = open_registered_writer(a / "f");
+  ASSERT_EQ(lseek(file.get(), 0, SEEK_END), getpagesize());
   std::atomic<pid_t> reader_id = 0;
   const std::jthread reader([&] {
     fs::create_hard_link(a / "f", a / "link");

@@ -111,7 +111,7 @@ Task<Result<void>> WalIndexGuard::admit_io(ObjectId file) {
     co_return Error::kOutcomeUnknown;
   }
   // A mapping of the database must not outlast the valid pages of its index.
-  co_await page_cache_.evict(indexes_.at(file).database_files.front());
+  co_await file_system_.evict_pages(indexes_.at(file).database_files.front());
   co_return {};
 }
 

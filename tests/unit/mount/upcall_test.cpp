@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <sys/mman.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include <gtest/gtest.h>
 
 #include "mount/operations/operations.h"
+#include "mount/operations/syncfs.h"
 #include "unit/client/client_fixture.h"
 
 namespace tetherfs::mount {
@@ -30,7 +32,7 @@ struct SessionData {
 };
 
 // Passes upcalls to libfuse without a mount, so a test decides when the event loop runs. Replies
-// are discarded.
+// are appended to a file.
 class UpcallTest : public client::ClientTest {
  protected:
   UpcallTest() {
@@ -47,7 +49,7 @@ class UpcallTest : public client::ClientTest {
     const fuse_custom_io io{.writev = [](int device, iovec* parts, int count,
                                          void*) { return writev(device, parts, count); },
                             .read = [](int, void*, std::size_t, void*) { return ssize_t{0}; }};
-    fuse_session_custom_io(session_.get(), &io, open("/dev/null", O_WRONLY | O_CLOEXEC));
+    fuse_session_custom_io(session_.get(), &io, memfd_create("replies", MFD_CLOEXEC));
     state = std::make_unique<MountState>(client_process.get_loop(), *client, *session_);
     session_data.state = state.get();
     process_upcall(FUSE_INIT, 0, fuse_init_in{.major = 7, .minor = 31});
@@ -89,6 +91,32 @@ TEST_F(UpcallTest, ForgetBeforeAReplyKeepsTheAliasAndThePinOfThatReply) {
 
   process_upcall(FUSE_FORGET, alias, fuse_forget_in{.nlookup = 1});
   EXPECT_EQ(state->nodes.get_node_count(), 0);
+}
+
+// No kernel of the test hosts sends SYNCFS.
+TEST_F(UpcallTest, SyncfsWaitsForBufferedWritesAndReportsTheirLossOnce) {
+  const int device = fuse_session_fd(&state->session);
+  const auto find_reply = [&](std::uint64_t unique) {
+    fuse_out_header reply{};
+    const off_t offset = lseek(device, 0, SEEK_CUR) - static_cast<off_t>(sizeof reply);
+    EXPECT_EQ(pread(device, &reply, sizeof reply, offset), sizeof reply);
+    return reply.unique == unique ? std::optional(-reply.error) : std::nullopt;
+  };
+  answer = [](const proto::Request&) { return client::make_error(Error::kOverloaded); };
+  const auto file = client->open_descriptor({.id = kFile, .size = 1}, {.is_writable = true});
+  runtime::TaskScope upcalls;
+  upcalls.spawn(file->write_back({}, /*offset=*/0, /*baseline=*/"a", /*data=*/"b"));
+  simulation.run_for(std::chrono::seconds(1));
+  upcalls.spawn(serve_syncfs(*state, {.opcode = FUSE_SYNCFS, .unique = 1}));
+  simulation.run_for(std::chrono::seconds(5));
+  EXPECT_EQ(find_reply(1), std::nullopt);
+
+  answer = [](const proto::Request&) { return client::make_error(Error::kNoSpace); };
+  simulation.run_for(std::chrono::seconds(5));
+  EXPECT_EQ(find_reply(1), EIO);
+  upcalls.spawn(serve_syncfs(*state, {.opcode = FUSE_SYNCFS, .unique = 2}));
+  simulation.run_for(std::chrono::seconds(5));
+  EXPECT_EQ(find_reply(2), 0);
 }
 
 class SizePollerTest : public UpcallTest {

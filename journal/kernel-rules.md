@@ -1,0 +1,72 @@
+# Rules for the kernel's sizes and pages
+
+Sources read: `fs/fuse/{file,inode,dev}.c`, `mm/{filemap,truncate}.c` and `fs/{read_write,ioctl,sync}.c` of Debian's Linux 6.12.124.
+`tests/kernel_contract` checks the same behaviors on the running kernel. Experiments ran on Linux 7.3, on a loaded machine.
+
+## Problem
+
+The kernel keeps one size per inode, `i_size`, and destroys what it caches beyond it. A caller applies the size in its reply whenever it
+next runs. [The previous rules](inode-sizes.md) had three defects:
+
+- They were tied to libfuse and `/proc`, so the simulator ran none of them.
+- They ended waits by timeouts, after which a late reply could drop modified pages, and a failed AIO write could erase appends.
+- They told a change of content from a `chmod` by hashing chunk ids, and could not tell this mount's commits from those of others.
+
+## Design
+
+`src/vfs` has the rules, behind `vfs::FileSystem`. It reaches the kernel only through `vfs::Kernel`, which `FuseKernel` and the
+simulator's model implement. Per inode, `KernelSize` holds a **recorded size**, bounds on `i_size`, and the **pending replies** that
+could still change it. One invariant carries everything:
+
+> A page gets data only below the lower bound, and padding only while both bounds equal the recorded size.
+
+A timeout therefore never permits damage. If the daemon cannot prove that a reply has been applied, it resizes anyway, the bounds stay apart,
+and the pages that the reply would destroy are not filled. Their `READ`s wait, and then fail.
+
+| Rule | Statement | Kernel code | File |
+| --- | --- | --- | --- |
+| K1 | `LOOKUP`, `LINK` and `SETATTR` replies carry the recorded size. A `LOOKUP` or `GETATTR` reply that could change `i_size` is discarded with `INVAL_INODE` at offset -1 | `fuse_change_attributes_i` | `attributes` |
+| K2 | The daemon changes `i_size` itself. Before growth it evicts the padded pages, if possible while nothing references them, and waits for their readers. Before shrinking it detaches the new last page | `mapping_evict_folio`, `filemap_read`, `fuse_notify_store` | `resize`, `padding` |
+| K3 | The next holder of the inode's lock proves that earlier replies are applied. If no caller takes it, the daemon does, with a `fchownat` that it refuses | `fuse_do_setattr` | `reply_barrier` |
+| K4 | `open` and `fsync` evict the pages unless they have the file's content version. This mount's commits advance that version. A lock always evicts | `invalidate_inode_pages2` | `page_cache` |
+| K5 | A page-filling `READ` that would end below the recorded size waits for K2. After about 500 ms it gives `EIO` | `fuse_short_read` | `reads` |
+| K6 | If a page has padding, an extending `WRITE` runs K2 before its reply | `fuse_write_update_attr` | `writes` |
+| K7 | `LINK` and `SETATTR` run K2 themselves. A truncation aborts an eviction that it blocks, and its reply installs the size | `fuse_set_nowrite` | `attributes`, `truncation` |
+| K8 | An unidentified truncation to a size that the inode may have had changes no byte | `fuse_direct_IO` | `truncation` |
+| K9 | An unidentified write at such a size may be `RWF_APPEND`, so it must replace no byte of another client | `fuse_write_flags` | `write_storage` |
+| K10 | A `CREATE` that finds an inode which the kernel has gives `ESTALE`, unless `/proc` shows its caller | `fuse_create_open` | `file_system` |
+
+## Options that were rejected
+
+These were decided from the source, without measurements, unless a test is named.
+
+| Option | Why not |
+| --- | --- |
+| Grow through the daemon's own `statx` | Every reply that changes the size calls `truncate_pagecache` afterwards, without a lock, and is discarded during an `fallocate`. A failed `FUSE_NOTIFY_STORE` has neither problem |
+| Hold the inode's lock during the whole resize | Not needed, because a `SETATTR` that overtakes the resize performs it |
+| After 5 ms, answer a `GETATTR` without a resize | `lseek` holds the inode's lock and returns `i_size`, so it would give an old size. The inexact resize gives the right one |
+| K8 as "refuse the truncation after a failed `WRITE`" | A write that fails on its buffer sends no `WRITE` (`WriteOfAnUnreadableBufferKeepsARemoteAppend`), and a program's own rollback would fail |
+| K9 by storing each ambiguous write before it returns | Every sequential write from another PID namespace is ambiguous. [Synchronous writes](bug-syncfs-stores-nothing.md) of 4 KiB were 70 times slower. It is used only for io_uring |
+| K9 by refusing any write at a changed size | Writers of disjoint ranges would fail (`WritersOfDisjointRangesSucceed`) |
+| `ESTALE` from `open` for an unreachable inode | The retry finds the same inode, so the file could never be opened. Its direct reads are right anyway |
+| `FUSE_HANDLE_KILLPRIV_V2` | The kernel would stop reading `security.capability` before each cached write, but no rule needs that |
+
+K9 checks the first write into an empty buffer at once, and refuses it with `EAGAIN`. The commit of a buffered one requires the expected size, or
+else a hole. A conflict then loses the buffer, which `close` reports and which blocks publication. The cost is that two unsynchronized writers of the same
+new bytes get an error in another PID namespace, where the later one used to win.
+
+K8 has one real truncation: `ftruncate(fd, 0)` of an empty file must clear a crashed writer's mark. The servers apply it only if the file is still empty.
+
+## What went wrong
+
+| Mistake | Found by | Repair |
+| --- | --- | --- |
+| A callback stored pages with `fsync`, which needs the inode's lock that the `RENAME` holds | The simulator | Write-back without that lock |
+| A shutdown waited for the daemon's threads between two of their calls, and the second never returned | `DirectReadRaisesTheSize` | A stopping pool starts no call |
+| A replaced size counted as a possible append offset for 2 s | Review | It counts until the inode's lock has been free |
+| An early patch had `FUSE_HAS_SYNCFS` at bit 43 | The maintainer's tree | Bit 44, from protocol 7.47 |
+
+## What remains
+
+Four cases can be neither right nor an error: [reads into mappings](limit-pinned-pages.md), [`syncfs`](limit-syncfs.md),
+[calls that stop at `i_size`](limit-old-size.md) and [zeros in a cached read](limit-cached-zeros.md).

@@ -1,0 +1,28 @@
+# Zeros in a cached read can be neither prevented nor reported
+
+Source: Debian's Linux 6.12.124.
+
+**Case.** A reader uses the page cache, and is preempted while the file's last page is removed and the file grows. It returns that page's padding as data.
+
+**Kernel.**
+
+1. `filemap_read` and `filemap_splice_read` take references to pages, then read `i_size`, then copy. They hold no lock, and do not check that a page is still in the cache.
+   A comment there calls the zeros after a concurrent extension desired.
+2. The last page is up to date only with its padding.
+3. `truncate_inode_folio` and `invalidate_complete_folio2` remove a page whatever its reference count. The kernel calls them by itself for a smaller size, for a direct write to
+   that page, and for an `mmap` of a descriptor with direct I/O.
+4. A read of cached pages sends no upcall, except a `GETATTR` before step 1 if `read` ends beyond `i_size`.
+
+**Proof.** Let the padded page be removed as in 3. In one execution no reader has a reference to it, and in another a reader is preempted before it reads `i_size`. By 4, the daemon
+receives the same upcalls in both. `cachestat`, `mincore` and `POSIX_FADV_DONTNEED` see only pages in the cache. `/proc` shows the reader only if it has sent an upcall and is in the
+daemon's PID namespace, and then shows that it sleeps or runs, not where. So the daemon acts alike in both executions. If it ever raises `i_size`, the second reader gets zeros, and
+sends no further upcall that could fail. If it never does, no append is visible after a truncation.
+
+A page that is still cached has the same problem if it is mapped or in a pipe: its reference count is raised for any time, so the wait for a reader needs a timeout.
+
+Refusing to cache a partial page would fail every mapping and every `sendfile` of a file whose size is not a multiple of the page size.
+
+**What is done.** [Rule K2](kernel-rules.md) evicts the padded page at a moment without references where it can, and waits for each reader that `/proc` shows. From Linux 6.6, `read` bypasses
+the cache for small or recently changed files and for callers in another PID namespace.
+
+**Tests.** `SpliceGetsZerosDuringAppendsAndRemoteTruncations`, `TwoReadersGetZerosAfterRemoteTruncations`, and in `tests/kernel_contract`, `ShrinkingDropsReferencedPagesBeyondSize`.
