@@ -54,8 +54,8 @@ class TransferBuffer {
   TransferBuffer& operator=(const TransferBuffer&) = delete;
   ~TransferBuffer() {
     if (!memory_) return;
-    const std::scoped_lock lock(pool_mutex_);
-    pool_.push_back(std::move(memory_));
+    const std::scoped_lock lock(pool_mutex);
+    pool.push_back(std::move(memory_));
   }
 
   // Returns `byte_count` bytes, rounded up to whole blocks, or none if that size belongs in the
@@ -67,9 +67,9 @@ class TransferBuffer {
 
   static std::unique_ptr<Memory> take_memory() {
     std::unique_ptr<Memory> memory;
-    if (const std::scoped_lock lock(pool_mutex_); !pool_.empty()) {
-      memory = std::move(pool_.back());
-      pool_.pop_back();
+    if (const std::scoped_lock lock(pool_mutex); !pool.empty()) {
+      memory = std::move(pool.back());
+      pool.pop_back();
       return memory;
     }
     memory = std::make_unique_for_overwrite<Memory>();
@@ -77,8 +77,8 @@ class TransferBuffer {
     return memory;
   }
 
-  static inline std::mutex pool_mutex_;
-  static inline std::vector<std::unique_ptr<Memory>> pool_;
+  static inline std::mutex pool_mutex;
+  static inline std::vector<std::unique_ptr<Memory>> pool;
   std::unique_ptr<Memory> memory_;
   std::span<char> blocks_;
 };

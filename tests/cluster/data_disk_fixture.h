@@ -8,6 +8,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/limits.h"
 #include "cluster/cluster_access.h"
 #include "cluster/loop_disk.h"
 
@@ -37,7 +38,7 @@ class DataDiskTest : public testing::Test {
   [[nodiscard]] bool wait_for_problem(const std::string& text) const;
 
   // Writes `file_count` more files of `byte_count` bytes, and stops at the first error.
-  Result<void> write_files(int file_count, std::size_t byte_count = 64 * 1024);
+  Result<void> write_files(int file_count, std::size_t byte_count = 64 * kKibibyte);
   // Expects that every such file reads back, and that fsck is clean.
   void expect_intact_files() const;
   // Waits until `disks` together have exactly one file per chunk of the cluster.
