@@ -61,7 +61,8 @@ K8 has one real truncation: `ftruncate(fd, 0)` of an empty file must clear a cra
 
 | Mistake | Found by | Repair |
 | --- | --- | --- |
-| A callback stored pages with `fsync`, which needs the inode's lock that the `RENAME` holds | The simulator | Write-back without that lock |
+| A callback stored pages with `fsync`, which needs the inode's lock that the `RENAME` holds | The simulator | An eviction takes over if no `WRITE` arrives for 50 ms |
+| A page fault got `SIGBUS`: its `READ` waited for a local truncation, which waited for a lowering, which waited for that page | `PageFaultsSucceedWhileTwoMountsTruncateTheFile` | A page fault gets the padded page after about 100 ms, also during a truncation |
 | A shutdown waited for the daemon's threads between two of their calls, and the second never returned | `DirectReadRaisesTheSize` | A stopping pool starts no call |
 | A replaced size counted as a possible append offset for 2 s | Review | It counts until the inode's lock has been free |
 | An early patch had `FUSE_HAS_SYNCFS` at bit 43 | The maintainer's tree | Bit 44, from protocol 7.47 |

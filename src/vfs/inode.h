@@ -93,7 +93,8 @@ struct Inode {
   runtime::FifoMutex eviction_mutex;
   std::uint64_t started_eviction_count = 0;
   std::uint64_t finished_eviction_number = 0;
-  PageBaselines baselines;  // Empty without a descriptor that can modify pages.
+  std::uint64_t write_back_count = 0;  // Of the WRITEs of modified pages that have arrived.
+  PageBaselines baselines;             // Empty without a descriptor that can modify pages.
 };
 
 using InodePointer = std::shared_ptr<Inode>;

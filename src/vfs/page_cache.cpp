@@ -8,6 +8,8 @@
 namespace tetherfs::vfs {
 namespace {
 
+constexpr std::chrono::milliseconds kStoreTimeout{50};
+
 Task<void> evict_baselines(Services& services, InodePointer inode) {
   const std::uint64_t generation = inode->baselines.start_eviction();
   co_await services.kernel.evict_pages(inode->node, /*offset=*/0, /*length=*/0);
@@ -37,6 +39,28 @@ Task<bool> evict_around_readers(Services& services, InodePointer inode) {
   const runtime::FifoMutex::Guard guard = co_await inode->size_mutex.lock();
   const bool is_drained = co_await drain_padding(services, inode);
   co_return is_drained && inode->size.is_exact();
+}
+
+Task<void> store_and_notify(Services& services, NodeId node, std::optional<bool>& is_stored,
+                            runtime::Notifier& finished) {
+  is_stored = co_await services.kernel.store_pages(node);
+  finished.notify_all();
+}
+
+// fsync(2) needs the inode's lock, which a RENAME or a LINK may hold while it waits for this. An
+// eviction needs no lock, and takes over if no WRITE arrives.
+Task<void> write_back_inode(Services& services, InodePointer inode) {
+  std::optional<bool> is_stored;
+  runtime::Notifier finished(services.loop);
+  runtime::TaskScope scope;
+  scope.spawn(store_and_notify(services, inode->node, is_stored, finished));
+  while (!is_stored) {
+    const std::uint64_t count = inode->write_back_count;
+    co_await finished.wait(services.get_time() + kStoreTimeout);
+    if (inode->write_back_count == count) break;
+  }
+  if (is_stored != true)
+    co_await services.kernel.evict_pages(inode->node, /*offset=*/0, /*length=*/0);
 }
 
 }  // namespace
@@ -119,9 +143,7 @@ Task<void> evict_range(Services& services, ObjectId file, std::uint64_t offset,
 
 Task<void> write_back_file(Services& services, ObjectId file) {
   for (const InodePointer& inode : services.inodes.list_open_inodes(file)) {
-    if (!may_be_modified(*inode)) continue;
-    if (!co_await services.kernel.store_pages(inode->node))
-      co_await services.kernel.evict_pages(inode->node, /*offset=*/0, /*length=*/0);
+    if (may_be_modified(*inode)) co_await write_back_inode(services, inode);
   }
 }
 

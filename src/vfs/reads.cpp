@@ -41,7 +41,8 @@ class PageRead {
     // A drain counts this READ as an eviction, so bytes from before it must not be the reply.
     const bool is_outdated = reaches_end && inode_->drain_count != drain_count;
     if (!data || (!is_outdated && try_fill(*data, can_pad()))) co_return data;
-    for (int attempt = 0; attempt < kMaxAttempts;) {
+    // A truncation may wait for servers, or for a lowering that waits for this READ.
+    for (int attempt = 0, failure_count = 0; failure_count < kMaxAttempts;) {
       Guard guard = co_await lock_unless_beyond_end();
       std::string no_data;
       if (!guard && try_fill(no_data, /*may_pad=*/true)) co_return no_data;
@@ -50,7 +51,8 @@ class PageRead {
       if (attempt >= kMaxPageFaultAttempts) may_pad_anyway = co_await can_pad_for_mapping();
       data = co_await read_and_resize(std::move(guard), may_pad_anyway);
       if (!data.has_error(Error::kWouldBlock)) co_return data;
-      if (!inode_->is_truncating) ++attempt;
+      ++attempt;
+      if (!inode_->is_truncating) ++failure_count;
       co_await runtime::sleep_for(services_.loop,
                                   kRetryInterval * (1 << std::min(attempt, kMaxBackoffExponent)));
     }

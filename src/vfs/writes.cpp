@@ -29,6 +29,7 @@ constexpr int kMaxReaderPollCount = 50;
 // and FSYNC. After an error here, close(2) would send no FLUSH, and so would release no lock.
 Task<void> write_back_pages(Services& services, OpenFile& descriptor, WriteRequest request) {
   Inode& inode = *descriptor.get_inode();
+  ++inode.write_back_count;
   // An eviction writes one page at a time, which would take a commit per page.
   if (descriptor.start_write_back(request.data.size() <= services.get_page_bytes()))
     services.background.spawn(services.kernel.start_write_back(inode.node));

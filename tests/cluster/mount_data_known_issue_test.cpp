@@ -105,16 +105,15 @@ TEST_F(KnownIssueMountDataTest, PageFaultFailsAfterARemoteTruncationAndExtension
                     "a mapping ends at the size that the last poll has seen");
 }
 
-// Also requires that every call ends, and that no stored byte is damaged.
-TEST_F(KnownIssueMountDataTest, PageReadFailsWhileTwoMountsResizeTheFile) {
+using MountConcurrentResizeTest = MountTest;
+
+TEST_F(MountConcurrentResizeTest, PageReadsEndWithDataOrAnErrorAndDamageNoByte) {
   constexpr off_t kMinSize = 100;
   write_text_file(a / "f", std::string(kMinSize, 'x'));
   const std::array readers{open_cached_reader(a / "f"), open_cached_reader(b / "f")};
-  std::atomic<bool> has_failed = false;
-  const auto record_result = [&](long result, int expected_error) {
+  const auto record_result = [](long result, int expected_error) {
     if (result >= 0) return;
     EXPECT_EQ(errno, expected_error);
-    has_failed = true;
   };
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
   run_concurrently(2, [&](int index) {
@@ -134,7 +133,6 @@ TEST_F(KnownIssueMountDataTest, PageReadFailsWhileTwoMountsResizeTheFile) {
     }
   });
   EXPECT_EQ(read_content(a / "f").substr(1), std::string(kMinSize - 1, 'x'));
-  expect_known_race(has_failed, "a system call that reads a page fails during concurrent resizes");
 }
 
 TEST_F(KnownIssueMountDataTest, PageFaultInAnUnlinkedFileFailsWithoutCapDacReadSearch) {

@@ -341,6 +341,21 @@ TEST_F(MountPageCacheTest, ReaderSeesARemoteOverwriteAfterItsOwnFsync) {
   }
 }
 
+// Each link(2) holds the inode's lock on its mount while the other mount writes its pages back.
+TEST_F(MountPageCacheTest, TwoMountsLinkAFileThatBothHaveModified) {
+  write_text_file(a / "f", "..");
+  const std::array mounts{a, b};
+  run_concurrently(2, [&](int index) {
+    const SharedMapping mapping(open_file(mounts.at(index) / "f", O_RDWR), 2);
+    for (int round = 0; round < 10; ++round) {
+      mapping.store(std::to_string(round), index);
+      fs::create_hard_link(mounts.at(index) / "f",
+                           mounts.at(index) / fmt::format("{}.{}", index, round));
+    }
+  });
+  EXPECT_EQ(read_content(a / "f"), "99");
+}
+
 TEST_F(MountPageCacheTest, PagesSurviveTheirOwnMsync) {
   write_text_file(a / "f", std::string(kMebibyte, 'a'));
   const SharedMapping mapping(open_file(a / "f", O_RDWR), kMebibyte);
