@@ -14,8 +14,8 @@ next runs. [The previous rules](inode-sizes.md) had three defects:
 
 ## Design
 
-`src/vfs` has the rules, behind `vfs::FileSystem`. It reaches the kernel only through `vfs::Kernel`, which `FuseKernel` and the
-simulator's model implement. Per inode, `KernelSize` holds a **recorded size**, bounds on `i_size`, and the **pending replies** that
+`src/vfs` has the rules, behind `vfs::FileSystem`. It reaches the kernel only through `vfs::Kernel`, which `FuseKernel` implements, and which
+the model in `tests/simulation/kernel` is written for. Per inode, `KernelSize` holds a **recorded size**, bounds on `i_size`, and the **pending replies** that
 could still change it. One invariant carries everything:
 
 > A page gets data only below the lower bound, and padding only while both bounds equal the recorded size.
@@ -63,6 +63,7 @@ K8 has one real truncation: `ftruncate(fd, 0)` of an empty file must clear a cra
 | --- | --- | --- |
 | A callback stored pages with `fsync`, which needs the inode's lock that the `RENAME` holds | The simulator | An eviction takes over if no `WRITE` arrives for 50 ms |
 | A page fault got `SIGBUS`: its `READ` waited for a local truncation, which waited for a lowering, which waited for that page | `PageFaultsSucceedWhileTwoMountsTruncateTheFile` | A page fault gets the padded page after about 100 ms, also during a truncation |
+| A `LINK` or an `lseek` held the inode's lock while a `READ` waited for it, and a cached write did not wait for readers | The simulator | A `LINK` counts as the holder from its arrival, the eviction in a `GETATTR` has a timeout, and the write waits |
 | A shutdown waited for the daemon's threads between two of their calls, and the second never returned | `DirectReadRaisesTheSize` | A stopping pool starts no call |
 | A replaced size counted as a possible append offset for 2 s | Review | It counts until the inode's lock has been free |
 | An early patch had `FUSE_HAS_SYNCFS` at bit 43 | The maintainer's tree | Bit 44, from protocol 7.47 |

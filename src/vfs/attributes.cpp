@@ -15,6 +15,22 @@ namespace {
 constexpr std::chrono::milliseconds kStatusLockTimeout{100};
 constexpr std::chrono::milliseconds kSeekLockTimeout{500};
 
+Task<void> evict_and_notify(Services& services, InodePointer inode,
+                            runtime::Promise<bool> finished) {
+  co_await evict_all_pages(services, inode);
+  finished.set_value(true);
+}
+
+// The eviction waits for READs, and those may wait for a pending reply's proof: the inode's lock.
+Task<void> evict_after_growth(Services& services, InodePointer inode) {
+  const runtime::Promise<bool> finished(services.loop);
+  runtime::Timer timeout(services.loop);
+  if (std::ranges::any_of(inode->size.get_replies(), &PendingReply::has_inode_lock))
+    timeout.start_after(kStatusLockTimeout, [finished] { finished.set_value(false); });
+  services.background.spawn(evict_and_notify(services, inode, finished));
+  co_await finished.get_future();
+}
+
 }  // namespace
 
 void prepare_conditional_reply(Services& services, Inode& inode, Caller caller,
@@ -65,7 +81,7 @@ Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer i
     co_await prepare_later_writes(services, inode, caller.thread);
   }
   // Another client may have replaced the whole content.
-  if (inode->has_grown && inode->descriptor_count > 0) co_await evict_all_pages(services, inode);
+  if (inode->has_grown && inode->descriptor_count > 0) co_await evict_after_growth(services, inode);
   if (descriptor != nullptr && !descriptor->uses_direct_io())
     record_reader(services, *inode, caller.thread, /*reaches_end=*/true);
   // tar(1) takes a file without blocks for a hole, but a mapping may have stores.

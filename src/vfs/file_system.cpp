@@ -37,10 +37,15 @@ std::uint64_t FileSystem::look_up(Caller caller, NodeId node, const Attributes& 
   return inode->size.get_recorded();
 }
 
-Task<std::uint64_t> FileSystem::link(Caller caller, NodeId node, Attributes file) {
-  const InodePointer inode = parts_->services.inodes.get_or_add_inode(node, file);
+void FileSystem::start_link(Caller caller, NodeId node) {
+  const InodePointer inode = parts_->services.inodes.find_inode(node);
+  if (!inode) return;
   record_lock_holder(*inode);
   record_return(*inode, caller.thread);
+}
+
+Task<std::uint64_t> FileSystem::link(Caller caller, NodeId node, Attributes file) {
+  const InodePointer inode = parts_->services.inodes.get_or_add_inode(node, file);
   return prepare_locked_reply(parts_->services, inode, caller.thread, file.size, nullptr);
 }
 

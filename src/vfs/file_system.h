@@ -37,6 +37,8 @@ class FileSystem {
 
   // LOOKUP, or an entry of READDIRPLUS.
   [[nodiscard]] std::uint64_t look_up(Caller caller, NodeId node, const Attributes& file);
+  // Call when a LINK arrives. Its write barrier may wait for a READ that needs to know of it.
+  void start_link(Caller caller, NodeId node);
   // LINK. The reply must name `node`, the source, because the caller holds the lock of that inode.
   Task<std::uint64_t> link(Caller caller, NodeId node, Attributes file);
   // CREATE, after `open` has returned `descriptor`, or MKNOD with null. Unless Kernel::can_observe

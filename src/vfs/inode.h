@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <cstdint>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <string_view>
-#include <vector>
 
 #include "runtime/fifo_mutex.h"
 #include "runtime/notifier.h"
@@ -76,7 +76,10 @@ struct Inode {
   std::set<std::uint64_t> padded_pages;  // Indexes. Such a page may be gone and still referenced.
   std::uint64_t held_page_count = 0;     // The READs of that many first pages get no padding.
   std::uint64_t drain_count = 0;
-  std::vector<ThreadId> readers;  // Each may have a reference to a page with padding.
+  bool is_extending_through_pages = false;  // No READ then gets padding.
+  // Each may have a reference to a padded page. The value is `reader_count` at its last reply.
+  std::map<ThreadId, std::uint64_t> readers;
+  std::uint64_t reader_count = 0;
   bool has_unobservable_reader = false;
 
   // page_reads

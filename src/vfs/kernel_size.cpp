@@ -90,6 +90,11 @@ void KernelSize::confirm_replies(Predicate is_applied) {
   if (is_settled && has_max_size) max_size_ = size_;
 }
 
+void KernelSize::record_page_wait(std::uint64_t sequence) {
+  const auto reply = std::ranges::find(replies_, sequence, &PendingReply::sequence);
+  if (reply != replies_.end() && reply->type != Type::kWrite) reply->has_set_size = true;
+}
+
 void KernelSize::confirm_reply(std::uint64_t sequence) {
   confirm_replies([=](const PendingReply& reply) { return reply.sequence == sequence; });
 }

@@ -28,7 +28,7 @@ struct PendingReply {
     return type == Type::kWrite ? UINT64_MAX : size;
   }
   [[nodiscard]] std::uint64_t get_lower_limit() const {
-    return type == Type::kGetAttributes ? 0 : size;
+    return type == Type::kGetAttributes || has_set_size ? 0 : size;
   }
   [[nodiscard]] bool conflicts_with(std::uint64_t new_size) const {
     return new_size < get_lower_limit() || new_size > get_upper_limit();
@@ -40,6 +40,7 @@ struct PendingReply {
   const OpenFile* descriptor = nullptr;  // That of the call. It is only compared.
   std::uint64_t sequence = 0;            // Set by KernelSize.
   bool is_superseded = false;            // The recorded size has changed since.
+  bool has_set_size = false;             // The caller may still be dropping pages.
   bool is_watched = false;               // A task waits for `thread`.
 };
 
@@ -88,6 +89,8 @@ class KernelSize {
   [[nodiscard]] const PendingReply* find_reply(std::uint64_t sequence) const;
   [[nodiscard]] bool has_conflict(std::uint64_t new_size) const;
 
+  // The caller waits for a page. It has then set i_size, unless the reply is that to a write.
+  void record_page_wait(std::uint64_t sequence);
   // Each records that the matching replies have been applied.
   void confirm_reply(std::uint64_t sequence);
   void confirm_thread(ThreadId thread);

@@ -17,9 +17,10 @@ constexpr std::chrono::milliseconds kUnobservableReferenceTimeout{200};
 constexpr std::size_t kMaxReaderCount = 256;
 
 void add_reader(Inode& inode, ThreadId thread) {
-  std::erase(inode.readers, thread);
-  if (inode.readers.size() == kMaxReaderCount) inode.readers.erase(inode.readers.begin());
-  inode.readers.push_back(thread);
+  inode.readers[thread] = ++inode.reader_count;
+  if (inode.readers.size() <= kMaxReaderCount) return;
+  inode.readers.erase(
+      std::ranges::min_element(inode.readers, {}, [](const auto& entry) { return entry.second; }));
 }
 
 bool is_eviction_blocked(const Services& services, const Inode& inode, std::uint64_t index) {
@@ -50,17 +51,21 @@ Task<bool> drain_page(Services& services, InodePointer inode, std::uint64_t inde
   co_return co_await detach_page(services, inode, index);
 }
 
-// The kernel also evicts referenced pages, as before a direct write, so the absence of a page does
-// not prove that its readers have finished. A reader that slept may be yet to reach the last page.
+}  // namespace
+
+// A reader that slept may be yet to reach the last page.
 Task<void> wait_for_readers(Services& services, InodePointer inode) {
   if (inode->readers.empty()) co_return;
-  std::vector<ThreadId> readers = std::exchange(inode->readers, {});
+  const std::uint64_t reader_count = inode->reader_count;
+  std::vector<ThreadId> readers;
+  readers.reserve(inode->readers.size());
+  for (const auto& [thread, count] : inode->readers) readers.push_back(thread);
   const std::vector<ThreadId> sleeping_readers =
       co_await services.kernel.wait_for_threads(std::move(readers));
-  for (const ThreadId thread : sleeping_readers) add_reader(*inode, thread);
+  std::erase_if(inode->readers, [&](const auto& entry) {
+    return entry.second <= reader_count && std::ranges::count(sleeping_readers, entry.first) == 0;
+  });
 }
-
-}  // namespace
 
 void record_reader(Services& services, Inode& inode, ThreadId thread, bool reaches_end) {
   if (services.kernel.can_observe(thread)) {

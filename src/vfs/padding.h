@@ -18,6 +18,10 @@ namespace tetherfs::vfs {
 // be a read(2) of the last page.
 void record_reader(Services& services, Inode& inode, ThreadId thread, bool reaches_end);
 
+// Waits until the recorded readers have dropped their references. The kernel also evicts referenced
+// pages, as before a direct write, so the absence of a page does not prove that.
+Task<void> wait_for_readers(Services& services, InodePointer inode);
+
 // Evicts the padded pages, and waits for their readers. Requires Inode::size_mutex. READs add new
 // padding once the caller suspends, unless it has made the size inexact.
 Task<bool> drain_padding(Services& services, InodePointer inode);

@@ -66,7 +66,7 @@ class PageRead {
   }
 
   [[nodiscard]] bool can_pad() const {
-    return inode_->size.is_exact() &&
+    return inode_->size.is_exact() && !inode_->is_extending_through_pages &&
            request_.offset / services_.get_page_bytes() >= inode_->held_page_count;
   }
 

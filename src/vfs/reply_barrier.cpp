@@ -36,6 +36,8 @@ Task<void> watch_caller(Services& services, InodePointer inode, PendingReply rep
   for (int idle_count = 0; idle_count < kMaxIdlePollCount;) {
     if (inode->size.find_reply(reply.sequence) == nullptr) co_return;
     if (co_await services.kernel.wait_for_return(reply.thread)) break;
+    inode->size.record_page_wait(reply.sequence);
+    inode->changed.notify_all();
     co_await runtime::sleep_for(services.loop, kRetryInterval);
     // The write-back of a modified page can take any time too.
     const bool is_idle =

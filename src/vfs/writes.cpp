@@ -42,6 +42,15 @@ Task<void> write_back_pages(Services& services, OpenFile& descriptor, WriteReque
 // The writer may keep its last page locked, so this must not wait for a resize.
 Task<void> extend_through_pages(Services& services, InodePointer inode, std::uint64_t offset,
                                 std::uint64_t end_offset) {
+  // A reader may have a padded page that was evicted, and that this write therefore did not change.
+  if (end_offset > inode->size.get_recorded() && !inode->padded_pages.empty()) {
+    inode->is_extending_through_pages = true;
+    const absl::Cleanup finish_wait = [&] {
+      inode->is_extending_through_pages = false;
+      inode->changed.notify_all();
+    };
+    co_await wait_for_readers(services, inode);
+  }
   inode->cached_write_end_offset = std::max(inode->cached_write_end_offset, end_offset);
   const std::uint64_t size = inode->size.get_recorded();
   if (end_offset <= size) co_return;

@@ -52,6 +52,7 @@ Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std:
   MountState& state = upcall.get_state();
   const ObjectId object = state.nodes.get_object(node);
   const bool was_refused = state.operands.start_link(upcall.get_thread()) == object;
+  state.files.start_link(upcall.get_caller(), node);
   const auto linked = co_await link_node(upcall, node, directory, name);
   if (linked && linked->type == ObjectType::kFile)
     co_return upcall.make_mutation_reply(linked, node);
