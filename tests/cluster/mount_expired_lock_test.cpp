@@ -231,7 +231,7 @@ TEST_F(MountExpiredLockTest, StoreThatAReadersExpiredLockRefusesBlocksPublicatio
   reader.wait();
 }
 
-TEST_F(MountExpiredLockTest, StoreUnderAnExpiredLockOnTheFileDoesNotOverwriteTheRerun) {
+TEST_F(MountExpiredLockTest, StoreUnderAnExpiredLockOnTheFileDoesNotBlockTheRerun) {
   write_text_file(a / "out.tmp", "old");
   const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
@@ -242,7 +242,8 @@ TEST_F(MountExpiredLockTest, StoreUnderAnExpiredLockOnTheFileDoesNotOverwriteThe
   write_text_file(b / "out.tmp", "two");
   kill(mount_a->get_pid(), SIGCONT);
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
-  EXPECT_EQ(read_content(b / "out.tmp"), "two");
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
+  EXPECT_EQ(read_content(b / "out"), "two");
 }
 
 TEST_F(MountExpiredLockTest, FsyncOfALaterDescriptorReportsALossThatOnlyCloseHasReturned) {
