@@ -158,7 +158,7 @@ Task<Result<void>> FileSystem::flush(Context context, ThreadId thread, OpenFile&
 // MPI-IO readers call fsync(2) to see what another host has synced.
 Task<Result<void>> FileSystem::sync(Context context, ThreadId thread, OpenFile& descriptor) {
   Services& services = parts_->services;
-  const InodePointer inode = descriptor.get_inode();
+  const InodePointer& inode = descriptor.get_inode();
   record_lock_holder(*inode);
   record_return(*inode, thread);
   const auto status = co_await descriptor.get_file().flush(std::move(context));
@@ -180,7 +180,7 @@ Task<Result<void>> FileSystem::allocate(Context context, OpenFile& descriptor,
 Task<Result<std::optional<std::uint64_t>>> FileSystem::seek(OpenFile& descriptor,
                                                             std::uint64_t offset,
                                                             SeekTarget target) {
-  const InodePointer inode = descriptor.get_inode();
+  const InodePointer& inode = descriptor.get_inode();
   record_lock_holder(*inode);
   // A store through a mapping may have filled a hole.
   if (may_be_modified(*inode))

@@ -27,7 +27,7 @@ Task<Result<void>> store_at_offset(Context context, OpenFile& descriptor, WriteR
 // Lets the repetition of the write find `file_size`.
 Task<Result<void>> refuse_write(Services& services, OpenFile& descriptor, std::uint64_t file_size,
                                 ThreadId thread) {
-  const InodePointer inode = descriptor.get_inode();
+  const InodePointer& inode = descriptor.get_inode();
   Result<void> status;
   if (descriptor.uses_direct_io()) {
     status = co_await synchronize_size(services, inode, file_size, thread);

@@ -238,6 +238,7 @@ Task<Result<FileChange>> WriteBuffer::send_batch(std::size_t block_count, WriteT
                                       first.baseline);
   }
   std::vector<WriteBlock*> batch;
+  batch.reserve(block_count);
   for (std::size_t index = 0; index < block_count; ++index)
     batch.push_back(&sealed_blocks_[index].block);
   if (const auto changes = sealed_blocks_[block_count - 1].changes.lock()) {
