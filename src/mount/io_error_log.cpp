@@ -6,8 +6,10 @@
 #include <array>
 #include <cstring>
 #include <optional>
+#include <utility>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -19,6 +21,8 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::milliseconds kPathTimeout{200};
+// Read-ahead can fail tens of thousands of READs at once.
+constexpr std::uint64_t kMaxLinesPerSecond = 1000;
 
 struct OperationRow {
   fuse_opcode opcode;
@@ -85,6 +89,15 @@ Task<std::string> describe_operand(MountState& state, Operand operand) {
   co_return operand.name.empty() ? inode : fmt::format("{} in {}", quote_path(operand.name), inode);
 }
 
+Task<void> count_errors_for_a_second(MountState& state) {
+  const absl::Cleanup log_count = [&state] {
+    const std::uint64_t count = std::exchange(state.recent_io_error_count, 0);
+    if (count > kMaxLinesPerSecond)
+      spdlog::warn("{} further calls failed with EIO within a second", count - kMaxLinesPerSecond);
+  };
+  co_await runtime::sleep_for(state.loop, std::chrono::seconds(1));
+}
+
 }  // namespace
 
 Operand parse_operand(std::string_view upcall) {
@@ -101,6 +114,8 @@ Operand parse_operand(std::string_view upcall) {
 Task<void> log_io_error(const Upcall& upcall, Operand operand, Error error) {
   MountState& state = upcall.get_state();
   std::string_view reason = state.files.take_failure_reason(operand.node);
+  if (state.recent_io_error_count++ == 0) state.upcalls.spawn(count_errors_for_a_second(state));
+  if (state.recent_io_error_count > kMaxLinesPerSecond) co_return;
   if (reason.empty() || error != Error::kUnavailable) reason = get_message(error);
   const std::string file = co_await describe_operand(state, std::move(operand));
   log_io_error(find_operation(upcall.get_header().opcode).name, file, reason);

@@ -81,6 +81,7 @@ struct MountState {
   UpcallHeader current_header{};              // Of the upcall that libfuse is dispatching.
   std::string_view current_upcall{};          // Its bytes. Empty between dispatches.
   std::uint64_t synced_lost_write_count = 0;  // That of the client at the last SYNCFS.
+  std::uint64_t recent_io_error_count = 0;    // See io_error_log.h.
   // READ then fails with ENOTCONN, so that no page is mapped again after its last write-back.
   bool is_draining = false;
   bool is_stopping = false;  // Every upcall then fails with ENOTCONN.
