@@ -12,6 +12,7 @@
 #include <ctime>
 #include <fstream>
 #include <mutex>
+#include <thread>
 #include <utility>
 
 #include <fmt/core.h>
@@ -24,6 +25,21 @@
 
 namespace tetherfs::metrics {
 namespace {
+
+// The daemon of a mount keeps its port for up to 2 s after umount has returned.
+constexpr std::chrono::seconds kPortReleaseTimeout{4};
+
+// Returns an errno, or 0.
+int try_bind(const runtime::SocketAddress& address) {
+  const runtime::FileDescriptor probe(
+      socket(address.get_data()->sa_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int enabled = 1;
+  const bool is_bound =
+      probe.is_open() &&
+      setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) == 0 &&
+      bind(probe.get(), address.get_data(), address.get_size()) == 0;
+  return is_bound ? 0 : errno;
+}
 
 class Collector final : public prometheus::Collectable {
  public:
@@ -71,12 +87,12 @@ std::string validate_listen_address(const std::string& address) {
       lookup.socket_addresses, {},
       [](const runtime::SocketAddress& item) { return item.get_data()->sa_family != AF_INET; });
   const int family = chosen.get_data()->sa_family;
-  const runtime::FileDescriptor probe(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int enabled = 1;
-  if (!probe.is_open() ||
-      setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) != 0 ||
-      bind(probe.get(), chosen.get_data(), chosen.get_size()) != 0) {
-    throw SetupError(fmt::format("cannot listen on {}: {}", address, std::strerror(errno)));
+  const auto deadline = std::chrono::steady_clock::now() + kPortReleaseTimeout;
+  while (const int error = try_bind(chosen)) {
+    if (error != EADDRINUSE || std::chrono::steady_clock::now() > deadline) {
+      throw SetupError(fmt::format("cannot listen on {}: {}", address, std::strerror(error)));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
   std::array<char, NI_MAXHOST> host{};
   getnameinfo(chosen.get_data(), chosen.get_size(), host.data(), host.size(), nullptr, 0,

@@ -14,7 +14,8 @@ class Exposer;
 namespace tetherfs::metrics {
 
 // Returns `address` in numeric form. It is HOST:PORT, [IPV6]:PORT, or :PORT or PORT for loopback.
-// Throws a SetupError with the cause unless this process can listen there now. Starts no thread.
+// Throws a SetupError with the cause unless this process can listen there within a few seconds.
+// Starts no thread.
 [[nodiscard]] std::string validate_listen_address(const std::string& address);
 
 // Serves GET /metrics on threads of its own, which inherit the caller's signal mask.

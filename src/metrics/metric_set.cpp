@@ -8,16 +8,6 @@ namespace tetherfs::metrics {
 
 using prometheus::MetricType;
 
-void MetricSet::add_counter(const std::string& name, const char* help, double value,
-                            const Labels& labels) {
-  get_metric(name, help, MetricType::Counter, labels).counter.value += value;
-}
-
-void MetricSet::add_gauge(const std::string& name, const char* help, double value,
-                          const Labels& labels) {
-  get_metric(name, help, MetricType::Gauge, labels).gauge.value += value;
-}
-
 void MetricSet::add_histogram(const std::string& name, const char* help,
                               const runtime::LatencyHistogram::Totals& totals,
                               const Labels& labels) {

@@ -15,10 +15,18 @@ using Labels = std::vector<prometheus::ClientMetric::Label>;
 // The values of one scrape. Values with the same name and labels are added up.
 class MetricSet {
  public:
-  void add_counter(const std::string& name, const char* help, double value,
-                   const Labels& labels = {});
-  void add_gauge(const std::string& name, const char* help, double value,
-                 const Labels& labels = {});
+  template <typename Number>
+  void add_counter(const std::string& name, const char* help, Number value,
+                   const Labels& labels = {}) {
+    get_metric(name, help, prometheus::MetricType::Counter, labels).counter.value +=
+        static_cast<double>(value);
+  }
+  template <typename Number>
+  void add_gauge(const std::string& name, const char* help, Number value,
+                 const Labels& labels = {}) {
+    get_metric(name, help, prometheus::MetricType::Gauge, labels).gauge.value +=
+        static_cast<double>(value);
+  }
   // Omits an empty histogram. Call once per name and labels.
   void add_histogram(const std::string& name, const char* help,
                      const runtime::LatencyHistogram::Totals& totals, const Labels& labels);

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <csignal>
 #include <map>
 #include <regex>
 #include <thread>
@@ -223,6 +224,14 @@ TEST_F(MetricsTest, ErrorNamesTheOptionAndTheCause) {
                               address, cluster.get_server_directory(1)}),
                 has_failure(1, "--metrics-address: " + cause));
   }
+}
+
+TEST_F(MetricsTest, NewMountTakesThePortOfAnExitingDaemon) {
+  std::ignore = scrape_metrics(kMountIndex);
+  kill(mount->get_pid(), SIGTERM);
+  const TestMount successor(cluster, "successor", {"--metrics-address", get_address(kMountIndex)});
+  fs::create_directory(successor.get_path() / "directory");
+  EXPECT_THAT(scrape_metrics(kMountIndex), testing::HasSubstr(R"(operation="mkdir")"));
 }
 
 TEST_F(MetricsTest, AddressWithoutAHostListensOnlyOnLoopback) {

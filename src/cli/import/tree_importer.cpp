@@ -218,8 +218,8 @@ void TreeImporter::enter_directory(SharedDirectory parent, std::string path, Sou
                    client.create_directory(target.directory, target.name, {.mode = S_IRWXU}))
              : make_writable(state_, client, *target.existing);
   if (parent) ++parent->pending_count;
-  add_jobs({{SharedDirectory(new Directory{std::move(parent), std::move(path), std::move(source),
-                                           object.id, is_new}),
+  add_jobs({{std::make_shared<Directory>(std::move(parent), std::move(path), std::move(source),
+                                         object.id, is_new),
              ""}});
 }
 
