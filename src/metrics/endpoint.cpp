@@ -26,7 +26,7 @@
 namespace tetherfs::metrics {
 namespace {
 
-// The daemon of a mount keeps its port for up to 2 s after umount has returned.
+// The daemon of a mount is still exiting when umount returns.
 constexpr std::chrono::seconds kPortReleaseTimeout{4};
 
 // Returns an errno, or 0.
