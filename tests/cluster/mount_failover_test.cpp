@@ -76,8 +76,8 @@ TEST_F(MountFailoverTest, DescriptorSurvivesARestartOfAllServers) {
   for (const int server : {1, 2, 3}) cluster->kill_server(server);
   // The command inherits the descriptor, and closes it while the write is buffered.
   cluster->start();
+  EXPECT_EQ(try_write(file, "after"), 0);  // Needs a quorum to renew the registration.
   for (const int server : {1, 2}) cluster->pause_server(server);
-  EXPECT_EQ(try_write(file, "after"), 0);
   auto result = std::async(std::launch::async, [&] { return get_errno(close(dup(file.get()))); });
   EXPECT_EQ(result.wait_for(3s), std::future_status::timeout);
   auto sync_result = std::async(std::launch::async, [&] { return get_errno(fsync(file.get())); });

@@ -19,6 +19,12 @@ void DescriptorTable::remove(std::uint64_t descriptor) {
   client_.release(object);
 }
 
+void DescriptorTable::record_writer(std::uint64_t descriptor, std::uint64_t lock_owner) {
+  constexpr std::size_t kMaxWriterCount = 64;
+  auto& writers = descriptors_.at(descriptor).writers;
+  writers.insert(writers.size() < kMaxWriterCount ? lock_owner : 0);
+}
+
 absl::btree_set<ObjectId> DescriptorTable::list_objects(std::uint64_t last_descriptor,
                                                         ObjectId cursor,
                                                         std::size_t max_count) const {

@@ -48,6 +48,13 @@ class DescriptorTable {
   [[nodiscard]] std::uint32_t get_mode_at_open(std::uint64_t descriptor) const {
     return descriptors_.at(descriptor).mode;
   }
+  // `lock_owner` identifies the descriptor table of a writer. 0 stands for
+  // an unknown one, and for one that was killed.
+  void record_writer(std::uint64_t descriptor, std::uint64_t lock_owner);
+  [[nodiscard]] bool may_have_written(std::uint64_t descriptor, std::uint64_t lock_owner) const {
+    const auto& writers = descriptors_.at(descriptor).writers;
+    return writers.empty() || writers.contains(lock_owner) || writers.contains(0);
+  }
   // The reference is valid until `descriptor` is removed.
   [[nodiscard]] DirectoryStream& get_stream(std::uint64_t descriptor) {
     return descriptors_.at(descriptor).stream;
@@ -58,6 +65,7 @@ class DescriptorTable {
     ObjectId object{};
     vfs::OpenFile* file = nullptr;
     std::uint32_t mode = 0;
+    absl::btree_set<std::uint64_t> writers;
     DirectoryStream stream;
   };
 

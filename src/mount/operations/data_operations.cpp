@@ -12,6 +12,8 @@
 namespace tetherfs::mount {
 namespace {
 
+constexpr std::chrono::seconds kInheritedCloseTimeout{2};
+
 vfs::OpenFile& get_open_file(const Upcall& upcall, std::uint64_t descriptor) {
   return *upcall.get_state().descriptors.find_open_file(descriptor);
 }
@@ -49,6 +51,7 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
   if (byte_count >= LargeWriteQueue::kMinWriteBytes)
     co_await state.large_writes.wait_for_iteration();
   if (!file.writepage) {
+    state.descriptors.record_writer(file.fh, file.lock_owner);
     if (state.permissions.is_refreshing(node)) co_await state.permissions.delay_write();
     const auto admitted = co_await state.wal_indexes.admit_io(state.nodes.get_object(node));
     if (!admitted) co_return admitted.error();
@@ -70,10 +73,21 @@ Task<Reply> close_file(Upcall upcall, ObjectId id, fuse_file_info file) {
   const absl::Cleanup record_flush = [&locks = upcall.get_state().locks, id, &file] {
     locks.record_flush(id, file.fh);
   };
+  DescriptorTable& descriptors = upcall.get_state().descriptors;
+  const bool is_writer = descriptors.may_have_written(file.fh, file.lock_owner);
+  absl::Cleanup record_kill = [&] {
+    if (is_writer) descriptors.record_writer(file.fh, /*lock_owner=*/0);
+  };
   const auto unlocked =
       co_await upcall.get_state().locks.release_process_locks(id, file.lock_owner);
-  const auto closed = co_await upcall.get_state().files.flush(
-      upcall.get_context_without_groups(), upcall.get_thread(), get_open_file(upcall, file.fh));
+  // A child closes the descriptors that it inherited, and may be the program that restarts the
+  // servers. The writers still wait in their own close.
+  Context context = upcall.get_context_without_groups();
+  if (!is_writer) context.timeout = kInheritedCloseTimeout;
+  auto closed = co_await upcall.get_state().files.flush(std::move(context), upcall.get_thread(),
+                                                        get_open_file(upcall, file.fh));
+  if (!is_writer && closed.has_error(Error::kUnavailable)) closed = {};
+  std::move(record_kill).Cancel();
   co_return make_empty_reply(closed ? unlocked : closed);
 }
 
