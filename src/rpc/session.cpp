@@ -42,6 +42,13 @@ bool is_lock_wait(const proto::Request& request) {
   return request.query().test_file_lock().waits();
 }
 
+// Such a request keeps a client's locks or its registration as a writer. One connection may forward
+// those of any number of clients, and a writer's poll is active most of the time. So only the
+// limits of the shard apply to them, and they take none of the connection's max_active_requests.
+bool is_heartbeat(const proto::Request& request) {
+  return request.has_renew_lease() || request.has_poll_writer_callbacks();
+}
+
 bool is_bulk_request(const proto::Request& request) {
   return request.has_scan() || protocol::is_bulk_query(request.query());
 }
@@ -244,6 +251,8 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
   server.active_request_bytes_ += shard_bytes;
   const std::size_t wait_count = is_lock_wait(request) ? 1 : 0;
   session->lock_wait_count_ += wait_count;
+  const std::size_t heartbeat_count = is_heartbeat(request) ? 1 : 0;
+  session->heartbeat_count_ += heartbeat_count;
   const runtime::MonotonicTime start_time = session->frame_time_;
   const std::size_t bulk_bytes = is_bulk_request(request) ? charged_bytes : 0;
   if (session->active_bulk_bytes_ == 0) session->bulk_progress_time_ = start_time;
@@ -266,6 +275,7 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
   }
   session->active_bulk_bytes_ -= bulk_bytes;
   session->lock_wait_count_ -= wait_count;
+  session->heartbeat_count_ -= heartbeat_count;
   server.active_request_bytes_ -= shard_bytes;
   session->active_request_bytes_ -= charged_bytes;
   session->active_call_ids_.erase(request.call_id());
@@ -331,7 +341,8 @@ bool Session::has_capacity_for(const proto::Request& request, std::size_t charge
       charged_bytes <= kSmallRequestBytes ||
       server_.active_request_bytes_ < server_.options_.max_active_request_bytes_per_shard;
   const bool must_shed = sender_ && is_queue_full();
-  return active_count < shard_limit && has_memory && !must_shed && !has_too_many_requests();
+  return active_count < shard_limit && has_memory && !must_shed &&
+         (is_heartbeat(request) || !has_too_many_requests());
 }
 
 // Queries that are blocked on one object must not exclude those of other objects.
@@ -356,7 +367,8 @@ bool Session::exceeds_fair_share() const {
 }
 
 bool Session::has_too_many_requests() const {
-  if (active_call_ids_.size() >= server_.options_.max_active_requests) return true;
+  if (active_call_ids_.size() - heartbeat_count_ >= server_.options_.max_active_requests)
+    return true;
   const std::size_t max_bytes = server_.options_.max_active_request_bytes;
   if (active_request_bytes_ < max_bytes) return false;
   // Listings that wait for an unavailable partition must not delay the connection's other requests.

@@ -80,6 +80,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   runtime::MonotonicTime bulk_progress_time_;  // When the first started, or the latest succeeded.
   absl::flat_hash_map<std::uint64_t, std::size_t> bulk_query_counts_;  // Active ones, by object.
   std::size_t lock_wait_count_ = 0;
+  std::size_t heartbeat_count_ = 0;
   std::size_t buffer_bytes_ = 0;  // As last measured.
   bool is_waiting_for_turn_ = false;
 };

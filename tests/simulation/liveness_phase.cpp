@@ -319,7 +319,18 @@ class LivenessPhase {
     }
   }
 
+  // The lock of a dead client remains until its file is freed or another client requests it, and
+  // the root is never freed.
+  void expire_lapsed_root_locks() {
+    Client& client = testbed_.clients.front().get_unrecorded_session().client;
+    for (const LockKind kind : {LockKind::kFcntl, LockKind::kFlock}) {
+      std::ignore = require_success(
+          "test_lock", client.test_lock(context_, kRootId, {.kind = kind}, {LockMode::kExclusive}));
+    }
+  }
+
   void check_leaks() {
+    expire_lapsed_root_locks();
     if (poll_until([&] { return find_leaks(testbed_.cluster).empty(); })) return;
     throw SeedFailure(Outcome::kViolation, "space was not freed:\n" + find_leaks(testbed_.cluster));
   }

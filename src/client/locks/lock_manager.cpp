@@ -280,7 +280,6 @@ Task<void> LockManager::write_back_caches() {
 // An unlock of a lock that has expired, or whose file was freed, succeeds.
 Task<Result<void>> LockManager::store_range(LockedFile& file, LockOwner owner, LockRange range) {
   const bool is_unlock = range.mode == LockMode::kUnlocked;
-  bool is_freed_under_lease = false;
   if (file.lease != kExpiredLease) {
     const auto lease = co_await send_range(file.id, owner, range);
     if (lease.has_error(Error::kWouldBlock)) {
@@ -290,9 +289,9 @@ Task<Result<void>> LockManager::store_range(LockedFile& file, LockOwner owner, L
       if (!held) co_return held;
     }
     if (!lease && !(is_unlock && lease.error() == Error::kStale)) co_return lease.error();
-    is_freed_under_lease = !lease && files_.get_lock_leases().is_lease_renewed(file.id);
+    const bool is_freed_under_lease = !lease && files_.get_lock_leases().is_lease_renewed(file.id);
     const bool is_same_lease = lease && (file.lease == 0 || file.lease == *lease);
-    set_lease(file, is_same_lease ? *lease : kExpiredLease);
+    if (!is_freed_under_lease) set_lease(file, is_same_lease ? *lease : kExpiredLease);
     // A new lease would hide that the file's other locks are gone.
     if (!is_same_lease && !is_unlock) {
       hit_probe<"client.lock_under_new_lease_released">();
@@ -300,7 +299,7 @@ Task<Result<void>> LockManager::store_range(LockedFile& file, LockOwner owner, L
     }
   }
   if (file.lease == kExpiredLease && !is_unlock) co_return Error::kLockLost;
-  record_range(file, owner, range, file.lease == kExpiredLease && !is_freed_under_lease);
+  record_range(file, owner, range, file.lease == kExpiredLease);
   co_return {};
 }
 
@@ -310,8 +309,10 @@ Task<Result<std::uint64_t>> LockManager::send_range(ObjectId file, LockOwner own
                                                     LockRange range) {
   proto::Mutation mutation;
   encode_request(session_, file, owner, range, *mutation.mutable_set_file_lock());
+  const bool is_downgrade =
+      range.mode == LockMode::kShared && find_file(file)->running_change->is_started_downgrade;
   const Call call;
-  while (true) {
+  for (bool is_resent = false;; is_resent = true) {
     const runtime::MonotonicTime send_time = session_.get_loop().get_monotonic_time();
     const Timestamp wall_send_time = session_.get_loop().get_wall_time();
     const auto reply = co_await session_.send_mutation(call, get_partition(file), mutation);
@@ -325,6 +326,9 @@ Task<Result<std::uint64_t>> LockManager::send_range(ObjectId file, LockOwner own
         continue;
       co_return reply->lease();
     }
+    // An earlier copy may have admitted other clients before the file was freed.
+    if (is_downgrade && is_resent && reply.error() == Error::kStale)
+      co_return Error::kOutcomeUnknown;
     if (reply.error() != Error::kOutcomeUnknown) co_return reply.error();
     hit_probe<"client.lock_request_sent_again">();
     co_await runtime::sleep_for(session_.get_loop(), kResendDelay);

@@ -244,6 +244,23 @@ TEST_F(RpcServerTest, LockWaitsLeaveCapacityForALeaseRenewal) {
               ElementsAre(answers_with(Error::kOverloaded), answers_with(Error::kOverloaded)));
 }
 
+TEST_F(RpcServerTest, ForwardedHeartbeatsAreExemptFromTheConnectionLimit) {
+  ScriptedHandler& handler = start_server(1, {.rpc = {.max_active_requests = 2}});
+  handler.delay = 1h;
+  reset_pool(kServerIdentity);
+  proto::Request poll;
+  poll.mutable_poll_writer_callbacks();
+  proto::Request renewal;
+  renewal.mutable_renew_lease();
+  for (int index = 0; index < 3; ++index) start_call(poll);
+  for (int index = 0; index < 3; ++index) start_call();
+  start_call(renewal);
+  simulation.run_for(10ms);
+  ASSERT_EQ(handler.requests.size(), 6);
+  EXPECT_TRUE(handler.requests.back().has_renew_lease());
+  EXPECT_THAT(results, ElementsAre(answers_with(Error::kOverloaded)));
+}
+
 TEST_F(RpcServerTest, TransactionMessagesHaveTwiceTheShardLimit) {
   ScriptedHandler& handler = start_server(1, {.rpc = {.max_active_requests_per_shard = 2}});
   handler.delay = 1h;
