@@ -40,6 +40,13 @@ void prepare_applications(Testbed& testbed) {
   testbed.applications.start(directory->id, counter, create_file("guarded"));
 }
 
+// A drift accumulates, so the clocks can differ by more than a session timeout without any jump.
+void record_clock_errors(Testbed& testbed) {
+  for (ServerNode& node : testbed.cluster.get_nodes()) {
+    if (node.is_running()) testbed.applications.record_server_clock_offset(node.get_clock_error());
+  }
+}
+
 // A fault strikes during a burst of operations. Smaller bursts follow while it lasts.
 void run_round(Testbed& testbed) {
   Random& random = testbed.random;
@@ -58,6 +65,7 @@ void run_round(Testbed& testbed) {
   for (int burst_count = random.generate_between(1, 6); burst_count > 0; --burst_count) {
     testbed.simulation.run_for(random.generate_duration({20ms, 400ms}));
     testbed.membership.update_servers();
+    record_clock_errors(testbed);
     testbed.queue_scenarios(random.generate_between(1, 4));
     if (random.generate_bool(0.3)) testbed.start_applications();
   }

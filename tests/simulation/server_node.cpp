@@ -123,6 +123,11 @@ void ServerNode::resume() {
   process_->resume();
 }
 
+Duration ServerNode::get_clock_error() {
+  return process_->get_clock().get_wall_time() - SimulatedClock::kWallEpoch -
+         simulation_.get_time();
+}
+
 void ServerNode::set_wall_offset(Duration offset) {
   wall_offset_ = offset;
   if (process_) process_->get_clock().set_wall_offset(offset);

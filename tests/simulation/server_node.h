@@ -75,6 +75,8 @@ class ServerNode {
   // Ends a pause and a stall.
   void resume();
   void set_wall_offset(Duration offset);
+  // Returns the error of the wall clock, from jumps and drift together. Requires is_running.
+  [[nodiscard]] Duration get_clock_error();
   void set_executor_latency(DurationRange latency);
 
   // Adds the counters of every run of the server.

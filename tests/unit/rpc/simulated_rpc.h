@@ -106,7 +106,7 @@ class SimulatedRpcTest : public testing::Test {
                                       : runtime::Principal{});
   }
 
-  void reset_pool(Identity identity, PoolOptions options = {}) {
+  void reset_pool(const Identity& identity, PoolOptions options = {}) {
     authenticate_as(identity);
     pool = std::make_unique<ConnectionPool>(loop, client.get_network(), identity, options);
     for (const auto& [id, server] : servers) pool->set_address(ServerId{id}, get_address(id));
