@@ -256,7 +256,7 @@ TEST_F(FullDiskTest, LostWriteReachesFsyncCloseAndRenameAndIsNeverPublished) {
 
   EXPECT_EQ(get_errno(fsync(file.get())), ENOSPC);
   EXPECT_EQ(try_rename(a / "staging/f", a / "final"), ENOSPC);
-  EXPECT_EQ(try_rename(a / "staging", a / "final"), ENOSPC);
+  EXPECT_EQ(try_rename(a / "staging", a / "final"), EIO);
   EXPECT_EQ(try_stat(b / "final"), ENOENT);
   EXPECT_EQ(try_rename(a / "unrelated", a / "moved"), 0);
   EXPECT_EQ(get_errno(ftruncate(file.get(), 0)), 0);
@@ -539,7 +539,7 @@ TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantineBlocksARecoveryAfterAForcedRe
 
 using KnownIssueFullDiskTest = FullDiskTest;
 
-TEST_F(KnownIssueFullDiskTest, FsyncOfACompleteRerunRepeatsTheErrorOfAClose) {
+TEST_F(FullDiskTest, FsyncOfACompleteRerunDoesNotRepeatTheErrorOfAClose) {
   const std::string content = make_content(0, kMebibyte);
   {
     const FileDescriptor file = open_file(a / "download", O_WRONLY | O_CREAT | O_CLOEXEC);
@@ -548,14 +548,16 @@ TEST_F(KnownIssueFullDiskTest, FsyncOfACompleteRerunRepeatsTheErrorOfAClose) {
     ASSERT_EQ(get_errno(close(dup(file.get()))), ENOSPC);
   }
   fs::remove(disk_ / "filler");
-  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "download", content) == 0; }));
+  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", content) == 0; }));
+  // The partition of the file accepts writes too.
+  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "download", "probe") == 0; }));
   const FileDescriptor file = open_file(a / "download", O_WRONLY);
-  expect_known_issue(
-      get_errno(fsync(file.get())) == ENOSPC && read_text_file(b / "download") == content,
-      "fsync of a complete file gives ENOSPC");
+  ASSERT_EQ(try_write(file, content), 0);
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_TRUE(read_text_file(b / "download") == content);
 }
 
-TEST_F(KnownIssueFullDiskTest, ErrorOfAnotherWriteHidesALossFromALaterDescriptor) {
+TEST_F(FullDiskTest, ErrorOfAnotherWriteDoesNotHideALossFromALaterDescriptor) {
   {
     const FileDescriptor file = open_file(a / "table", O_WRONLY | O_CREAT | O_CLOEXEC);
     ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
@@ -563,11 +565,10 @@ TEST_F(KnownIssueFullDiskTest, ErrorOfAnotherWriteHidesALossFromALaterDescriptor
   }
   ASSERT_EQ(try_write(open_file(a / "table", O_WRONLY | O_SYNC), make_content(1, kMebibyte)),
             ENOSPC);
-  expect_known_race(fsync(open_file(a / "table", O_WRONLY).get()) == 0,
-                    "fsync succeeds although the first writer never saw its loss");
+  EXPECT_EQ(get_errno(fsync(open_file(a / "table", O_WRONLY).get())), ENOSPC);
 }
 
-TEST_F(KnownIssueFullDiskTest, ShortWriteHidesItsLossFromALaterDescriptor) {
+TEST_F(FullDiskTest, LossOfAShortWriteReachesALaterDescriptor) {
   const std::string content = make_content(0, 100 * kMebibyte);  // Exceeds the write buffer.
   {
     const FileDescriptor file = open_file(a / "table", O_WRONLY | O_CREAT | O_CLOEXEC);
@@ -577,8 +578,7 @@ TEST_F(KnownIssueFullDiskTest, ShortWriteHidesItsLossFromALaterDescriptor) {
     ASSERT_LT(byte_count, std::ssize(content));
     ASSERT_LT(fs::file_size(b / "table"), byte_count);
   }
-  expect_known_race(fsync(open_file(a / "table", O_WRONLY).get()) == 0,
-                    "fsync succeeds although the bytes of a short write are lost");
+  EXPECT_EQ(get_errno(fsync(open_file(a / "table", O_WRONLY).get())), ENOSPC);
 }
 
 TEST_F(KnownIssueFullDiskTest, WriterDuringEachStartTakesTheBallast) {

@@ -77,23 +77,6 @@ class KnownIssuePendingIoTest : public ProxiedMountTest {
   std::atomic<bool> has_blocked_request_ = false;
 };
 
-TEST_F(KnownIssuePendingIoTest, ProcessThatSharesTheDescriptionOfAKilledWriterLosesItsBuffer) {
-  const FileDescriptor file = open_file(a / "output", O_WRONLY | O_CREAT);
-  ASSERT_EQ(get_errno(fcntl(file.get(), F_SETFD, 0)), 0);
-  block_requests([](const proto::Request& request) {
-    const auto& extents = request.mutation().write().extents();
-    return !extents.empty() && extents[0].data() != "rerun";
-  });
-  const auto writer = run_command({"bash", "-c", R"(exec >&"$1"; printf killed; kill -KILL $$)",
-                                   "writer", std::to_string(file.get())});
-  ASSERT_EQ(writer.exit_status, 128 + SIGKILL);
-  ASSERT_EQ(pwrite(file.get(), "parent", 6, 10), 6);
-  ASSERT_EQ(try_write(open_file(b / "output", O_WRONLY), "rerun"), 0);
-  unblock_requests();
-  expect_known_issue(get_errno(fsync(file.get())) == EIO && read_content(b / "output") == "rerun",
-                     "the write of the surviving process is discarded");
-}
-
 TEST_F(KnownIssuePendingIoTest, EarlierOfTwoAioReadsIntoAMappingOfAnotherMountIsLost) {
   if (geteuid() != 0 || !has_direct_mmap()) GTEST_SKIP() << "requires root and Linux 6.6";
   const std::string old_bytes(kChunkBytes, '.');

@@ -8,7 +8,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "cluster/expired_lock_fixture.h"
-#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/run_as.h"
 #include "cluster/shared_mapping.h"
@@ -349,17 +348,15 @@ TEST_F(MountUnidentifiedHolderTest, HolderIsFencedUnderAnotherUid) {
   EXPECT_EQ(read_content(b / "data"), "");
 }
 
-using KnownIssueKilledMountTest = MountTest;
+using MountKilledDaemonTest = MountTest;
 
-TEST_F(KnownIssueKilledMountTest, FileWithLostMappedStoresIsPublished) {
+TEST_F(MountKilledDaemonTest, FileWithLostMappedStoresIsNotPublished) {
   write_text_file(a / "out.tmp", "old");
   const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
   const SharedMapping mapping(file, 3);
   mapping.store("new");
   mount_a->kill_daemon();
-  // The kernel may write the page back at any time.
-  expect_known_race(try_rename(b / "out.tmp", b / "out") == 0 && read_content(b / "out") == "old",
-                    "another mount publishes the file without its mapped stores");
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
 }
 
 }  // namespace

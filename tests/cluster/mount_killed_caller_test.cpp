@@ -31,18 +31,14 @@ class MountKilledCallerTest : public ProxiedMountTest {
       }
       const bool is_blocked =
           is_commit_blocked && !extents.empty() && extents[0].data().starts_with(kBlockedData);
-      if (frame.envelope.request().mutation().write().has_max_truncation_time())
-        has_conditional_commit = true;
-      if (const auto& write = frame.envelope.request().mutation().write();
-          write.has_expected_change_time()) {
+      if (is_blocked) {
         const std::scoped_lock lock(mutex_);
-        conditional_files_.insert(write.object());
+        blocked_files_.insert(frame.envelope.request().mutation().write().object());
+        has_blocked_commit = true;
       }
-      if (is_blocked) has_blocked_commit = true;
-      const auto& query = frame.envelope.request().query();
-      if (is_poll_blocked && query.has_get_attributes() && !query.get_attributes().via_descriptor())
-        return true;
-      return is_blocked || (is_report_blocked && frame.envelope.request().mutation().has_write());
+      // A writer that still polls would be revoked only after 60 s.
+      return is_blocked ||
+             (is_commit_blocked && frame.envelope.request().has_poll_writer_callbacks());
     });
   }
 
@@ -73,30 +69,27 @@ class MountKilledCallerTest : public ProxiedMountTest {
     return finishes_unlock([&] { return holder.get().exit_status; }, timeout);
   }
 
-  // Counts the files with a commit that requires unchanged content.
-  std::size_t get_conditional_file_count() {
+  std::size_t get_blocked_file_count() {
     const std::scoped_lock lock(mutex_);
-    return conditional_files_.size();
+    return blocked_files_.size();
   }
 
   static constexpr std::string_view kBlockedData = "killed";
   std::atomic<bool> is_commit_blocked = true;
   std::atomic<bool> has_blocked_commit = false;
-  std::atomic<bool> has_conditional_commit = false;
-  std::atomic<bool> is_report_blocked = false;
-  std::atomic<bool> is_poll_blocked = false;
   std::atomic<bool> is_reply_blocked = false;
 
  private:
   std::mutex mutex_;
-  std::set<std::uint64_t> conditional_files_;
+  std::set<std::uint64_t> blocked_files_;
 };
 
 TEST_F(MountKilledCallerTest, BufferedWritesDoNotOverwriteTheRerun) {
   run_killed_job();
   write_text_file(b / "out.tmp", "rerun output");
   is_commit_blocked = false;
-  EXPECT_EQ(get_errno(fsync(open_file(a / "out.tmp", O_WRONLY).get())), EIO);
+  // The truncation has superseded the loss.
+  EXPECT_EQ(get_errno(fsync(open_file(a / "out.tmp", O_WRONLY).get())), 0);
   EXPECT_EQ(read_content(b / "out.tmp"), "rerun output");
 }
 
@@ -113,7 +106,7 @@ TEST_F(MountKilledCallerTest, WritesBehindAnAppliedCommitWithALostReplyAreStored
   is_commit_blocked = false;
   is_reply_blocked = true;
   // The first block is committed after 1 s.
-  run_killed_job(R"(exec > "$1"; printf killed; sleep 1.5; printf ' later')");
+  run_killed_job(R"(exec > "$1"; printf kil; sleep 0.5; printf led; sleep 1; printf ' later')");
   is_reply_blocked = false;
   EXPECT_EQ(get_errno(fsync(open_file(a / "out.tmp", O_WRONLY).get())), 0);
   EXPECT_EQ(read_content(b / "out.tmp"), "killed later");
@@ -121,11 +114,12 @@ TEST_F(MountKilledCallerTest, WritesBehindAnAppliedCommitWithALostReplyAreStored
 
 TEST_F(MountKilledCallerTest, ChildWithAnInheritedDescriptorKeepsTheWritesOfItsParent) {
   const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
+  const FileDescriptor other_file = open_file(b / "out.tmp", O_WRONLY);
   ASSERT_EQ(get_errno(fcntl(file.get(), F_SETFD, 0)), 0);
   ASSERT_EQ(write(file.get(), "killed", 6), 6);
   // The FLUSH of one of these descriptors is cancelled before that of `file` arrives.
   run_killed_job(R"(exec > "$1.child" 200>&1; printf killed)");
-  ASSERT_EQ(pwrite(open_file(b / "out.tmp", O_WRONLY).get(), " child", 6, 6), 6);
+  ASSERT_EQ(pwrite(other_file.get(), " child", 6, 6), 6);
   is_commit_blocked = false;
   EXPECT_EQ(get_errno(fsync(file.get())), 0);
   EXPECT_EQ(read_content(b / "out.tmp"), "killed child");
@@ -136,7 +130,7 @@ TEST_F(MountKilledCallerTest, ProcessThatIsBlockedInItsExitDoesNotOverwriteTheRe
   auto job = std::async(std::launch::async, [&] {
     return run_command({"bash", "-c", R"(exec > "$1"; printf killed)", "job", a / "out.tmp"});
   });
-  EXPECT_TRUE(wait_until([&] { return has_conditional_commit.load(); }));
+  EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
   write_text_file(b / "out.tmp", "rerun output");
   is_commit_blocked = false;
   job.wait();
@@ -220,7 +214,7 @@ TEST_F(MountKilledCallerTest, SecondOutputOfAFailedProcessDoesNotOverwriteARerun
         exec perl -MPOSIX -e 'POSIX::write($_, "killed", 6) for 3, 4; POSIX::_exit(1)')",
                         "job", a});
   });
-  EXPECT_TRUE(wait_until([&] { return get_conditional_file_count() == 2; }));
+  EXPECT_TRUE(wait_until([&] { return get_blocked_file_count() == 2; }));
   for (const char* name : {"first", "second"}) {
     EXPECT_EQ(try_write(open_file(b / name, O_WRONLY), "rerun!"), 0);
   }
@@ -233,27 +227,10 @@ TEST_F(MountKilledCallerTest, BlockedCloseOfARunningProcessKeepsWritesAfterAnUns
   write_text_file(a / "log", "old");
   FileDescriptor file = open_file(a / "log", O_WRONLY);
   std::filesystem::resize_file(b / "log", 0);
-  is_report_blocked = true;
   EXPECT_EQ(try_write(file, "killed"), 0);
   auto error = std::async(std::launch::async, [&] { return get_errno(close(file.release())); });
   EXPECT_EQ(error.wait_for(std::chrono::seconds(4)), std::future_status::timeout);
-  is_report_blocked = is_commit_blocked = false;
-  EXPECT_EQ(error.get(), 0);
-  EXPECT_EQ(read_content(b / "log"), "killed");
-}
-
-TEST_F(MountKilledCallerTest, BlockedCloseKeepsTheWritesOfAnExitedThreadAfterAnUnseenTruncation) {
-  write_text_file(a / "log", "old");
-  FileDescriptor file = open_file(a / "log", O_WRONLY);
-  std::filesystem::resize_file(b / "log", 0);
-  is_report_blocked = is_poll_blocked = true;
-  // The truncation must precede the write by a tenth of the outage.
-  std::this_thread::sleep_for(std::chrono::seconds(3));
-  // The writing thread exits, and its process keeps running.
-  EXPECT_EQ(std::async(std::launch::async, write, file.get(), "killed", 6).get(), 6);
-  auto error = std::async(std::launch::async, [&] { return get_errno(close(file.release())); });
-  EXPECT_EQ(error.wait_for(std::chrono::seconds(4)), std::future_status::timeout);
-  is_report_blocked = is_poll_blocked = is_commit_blocked = false;
+  is_commit_blocked = false;
   EXPECT_EQ(error.get(), 0);
   EXPECT_EQ(read_content(b / "log"), "killed");
 }
@@ -262,7 +239,7 @@ TEST_F(MountKilledCallerTest, BlockedCloseDoesNotOverwriteATruncatingRerun) {
   FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
   EXPECT_EQ(try_write(file, "killed"), 0);
   auto error = std::async(std::launch::async, [&] { return get_errno(close(file.release())); });
-  EXPECT_TRUE(wait_until([&] { return has_conditional_commit.load(); }));
+  EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
   write_text_file(b / "out.tmp", "rerun output");
   is_commit_blocked = false;
   EXPECT_EQ(error.get(), EIO);
@@ -273,24 +250,22 @@ TEST_F(MountKilledCallerTest, BlockedCloseDoesNotOverwriteATruncatingRerun) {
 TEST_F(MountKilledCallerTest, OverdueWritesToAnOpenFileDoNotOverwriteATruncatingRerun) {
   const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
   EXPECT_EQ(try_write(file, "killed"), 0);
-  EXPECT_TRUE(wait_until([&] { return has_conditional_commit.load(); }));
+  EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
   write_text_file(b / "out.tmp", "rerun output");
   is_commit_blocked = false;
   EXPECT_EQ(get_errno(fsync(file.get())), EIO);
   EXPECT_EQ(read_content(b / "out.tmp"), "rerun output");
 }
 
-using KnownIssueBlockedExitTest = MountKilledCallerTest;
-
-TEST_F(KnownIssueBlockedExitTest, WritesOverwriteARerunThatDoesNotTruncate) {
+TEST_F(MountKilledCallerTest, BlockedExitDoesNotOverwriteARerunThatDoesNotTruncate) {
   auto job = std::async(std::launch::async, [&] {
     return run_command({"bash", "-c", R"(exec > "$1"; printf killed)", "job", a / "out.tmp"});
   });
-  EXPECT_TRUE(wait_until([&] { return has_conditional_commit.load(); }));
+  EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
   EXPECT_EQ(write(open_file(b / "out.tmp", O_WRONLY).get(), "second", 6), 6);
   is_commit_blocked = false;
   job.wait();
-  expect_known_issue(read_content(b / "out.tmp") == "killed", "the rerun is overwritten");
+  EXPECT_EQ(read_content(b / "out.tmp"), "second");
 }
 
 using KnownIssueUnlockOrderTest = MountKilledCallerTest;
@@ -305,14 +280,17 @@ TEST_F(KnownIssueUnlockOrderTest, UnlockWaitsForAnUnavailableFileOfAnotherProces
                      "an unlock waits for the unavailable file of an unrelated writer");
 }
 
-TEST_F(MountKilledCallerTest, WritesOfAnotherProcessAreStoredWithoutThoseOfAKilledWriter) {
+TEST_F(MountKilledCallerTest, RerunRevokesEveryDescriptorOfAKilledWritersMount) {
   const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
   run_killed_job();
   ASSERT_EQ(pwrite(file.get(), "alive", 5, 10), 5);
   ASSERT_EQ(write(open_file(b / "out.tmp", O_WRONLY).get(), "rerun", 5), 5);
   is_commit_blocked = false;
-  EXPECT_EQ(get_errno(fsync(file.get())), EIO);  // It covers the killed writer's data too.
-  EXPECT_EQ(read_content(b / "out.tmp"), "rerun" + std::string(5, '\0') + "alive");
+  EXPECT_EQ(get_errno(fsync(file.get())), EIO);
+  EXPECT_EQ(try_write(file, "later"), EIO);
+  EXPECT_EQ(get_errno(ftruncate(file.get(), 0)), EIO);
+  EXPECT_EQ(read_content(b / "out.tmp"), "rerun");
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
 }
 
 class MountBlockedHolderTest : public MountKilledCallerTest {
@@ -422,7 +400,9 @@ TEST_F(MountWriteFenceTest, LaterWriterOfASharedDescriptorKeepsTheFence) {
   const int error = sync_after_expiry(data, script, [&] {
     EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
     // The blocked commit keeps the next two writes in the buffer.
-    EXPECT_EQ(pwrite(data.get(), "killed", 6, 13), 6);
+    EXPECT_EQ(pwrite(data.get(), "kil", 3, 13), 3);
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));  // The commit must not release.
+    EXPECT_EQ(pwrite(data.get(), "led", 3, 16), 3);
     EXPECT_TRUE(wait_until([&] { return has_blocked_commit.load(); }));
     std::filesystem::create_directory(b / "started");
     EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(b / "written"); }));

@@ -2,7 +2,6 @@
 #include <future>
 #include <thread>
 
-#include "cluster/known_issue.h"
 #include "cluster/mount_calls.h"
 #include "cluster/proxied_mount_fixture.h"
 #include "cluster/shared_mapping.h"
@@ -15,6 +14,11 @@ using MountUnseenTruncationTest = ProxiedMountTest;
 bool is_poll(const ClusterProxy::Frame& frame) {
   const auto& query = frame.envelope.request().query();
   return query.has_get_attributes() && !query.get_attributes().via_descriptor();
+}
+
+bool is_of_writer(const ClusterProxy::Frame& frame) {
+  const proto::Request& request = frame.envelope.request();
+  return request.mutation().has_write() || request.has_poll_writer_callbacks();
 }
 
 TEST_F(MountUnseenTruncationTest, TruncationBeforeTheFirstPageFaultDoesNotRefuseAWriteBack) {
@@ -43,9 +47,7 @@ TEST_F(MountUnseenTruncationTest, MsyncReportsARefusedWriteBackOfAnotherDescript
   ASSERT_EQ(mapping.sync(), 0);
   // The kernel sends each write-back with the descriptor of the latest mapping.
   const SharedMapping latest_mapping(open_file(a / "out", O_RDWR), 5);
-  proxy->discard_frames([](const ClusterProxy::Frame& frame) {
-    return frame.envelope.request().mutation().has_write();
-  });
+  proxy->discard_frames(is_of_writer);
   mapping.store("store");
   auto error = std::async(std::launch::async, [&] { return mapping.sync(); });
   EXPECT_EQ(error.wait_for(std::chrono::seconds(6)), std::future_status::timeout);
@@ -59,11 +61,8 @@ TEST_F(MountUnseenTruncationTest, MsyncReportsARefusedWriteBackOfAnotherDescript
 
 TEST_F(MountUnseenTruncationTest, FsyncOfALaterDescriptorIgnoresALossBeforeATruncation) {
   const FileDescriptor file = open_file(a / "out", O_WRONLY | O_CREAT);
-  proxy->discard_frames([](const ClusterProxy::Frame& frame) {
-    return frame.envelope.request().mutation().has_write();
-  });
+  proxy->discard_frames(is_of_writer);
   ASSERT_EQ(write(file.get(), "first", 5), 5);
-  std::this_thread::sleep_for(std::chrono::seconds(6));  // Makes the buffered write overdue.
   std::filesystem::resize_file(b / "out", 0);
   proxy->heal();
   ASSERT_EQ(get_errno(close(dup(file.get()))), EIO);
@@ -111,19 +110,17 @@ TEST_F(MountUnseenTruncationTest, OwnTruncationCausesNoLaterEviction) {
   EXPECT_EQ(page_flags & 1, 1);
 }
 
-using KnownIssueUnseenTruncationTest = ProxiedMountTest;
-
-TEST_F(KnownIssueUnseenTruncationTest, SynchronousWriteFailsAfterATruncationDuringItsOutage) {
+TEST_F(MountUnseenTruncationTest, WriteThatAnOutageBlocksNeitherChangesNorBlocksTheRerun) {
   write_text_file(a / "out", "empty");
   const FileDescriptor file = open_file(a / "out", O_WRONLY | O_SYNC);
-  proxy->discard_frames([](const ClusterProxy::Frame& frame) {
-    return frame.envelope.request().mutation().has_write();
-  });
+  proxy->discard_frames(is_of_writer);
   auto error = std::async(std::launch::async, [&] { return try_write(file, "first"); });
   EXPECT_EQ(error.wait_for(std::chrono::seconds(6)), std::future_status::timeout);
   std::filesystem::resize_file(b / "out", 0);
   proxy->heal();
-  expect_known_race(error.get() == EIO, "a write that could follow the truncation is refused");
+  EXPECT_EQ(error.get(), EIO);
+  EXPECT_EQ(try_rename(b / "out", b / "done"), 0);
+  EXPECT_EQ(read_content(b / "done"), "");
 }
 
 }  // namespace

@@ -47,10 +47,9 @@ std::optional<Attributes> find_named_attributes(const proto::ReadRequest& reques
 
 Result<void> read_file(const proto::ReadRequest& request, View& view, proto::ReadReply& reply) {
   const bool has_required_name = request.required_directory() != 0;
-  // The mode that a file got after losing the required name must not mask Error::kNotFound.
-  const auto file =
-      view.read_file(ObjectId{request.object()}, get_via(request),
-                     has_required_name && !request.via_descriptor() ? 0 : kAccessRead);
+  // The mode that a file got after losing the required name does not count.
+  const auto file = view.read_file(ObjectId{request.object()}, get_via(request),
+                                   has_required_name ? 0 : kAccessRead);
   if (!file) return file.error();
   const auto attributes = find_named_attributes(request, view.get_state(), *file);
   if (!attributes) return Error::kNotFound;

@@ -192,11 +192,11 @@ TEST(ReadFileRaceTest, SlowReaderIsNotDeniedByTheModeOfAReplacedFile) {
   EXPECT_EQ(read_during_mode_changes(context, 0604, 0600).value().attributes.mode, 0604);
 }
 
-TEST(KnownIssueReadFileRaceTest, RootSquashedReaderIsDeniedByTheModeOfAReplacedFile) {
+TEST(ReadFileRaceTest, RootSquashedReaderIsJudgedByThePublishedMode) {
   const Context context{.credentials = {.uid = 4321, .gid = 4321}};
-  EXPECT_TRUE(read_during_mode_changes(context, 0644, 0600, /*squashes_root=*/true)
-                  .has_error(Error::kAccessDenied))
-      << "the known issue is gone: replace this test and its README entry";
+  EXPECT_TRUE(read_during_mode_changes(context, 0644, 0600, /*squashes_root=*/true));
+  EXPECT_TRUE(read_during_mode_changes({}, 0600, 0644, /*squashes_root=*/true)
+                  .has_error(Error::kAccessDenied));
 }
 
 TEST(ReadFileRaceTest, SlowReaderIsDeniedByThePublishedMode) {
