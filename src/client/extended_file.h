@@ -12,6 +12,7 @@ namespace tetherfs::client {
 // Describes a descriptor of the mount.
 struct DescriptorOptions {
   bool is_writable = false;
+  Credentials credentials{};  // Of the open.
   // The kernel's page cache, which all descriptors of a file share. The client calls the functions
   // of only one of them. `cache.is_writable` means that this one can modify pages.
   ExternalCache cache{};

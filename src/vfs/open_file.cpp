@@ -68,7 +68,7 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
     if (inode_->mappable_descriptor_count++ == 0 && !services.has_direct_mmap())
       reset_page_version(*inode_);
   }
-  client::DescriptorOptions options{.is_writable = is_writable_};
+  client::DescriptorOptions options{.is_writable = is_writable_, .credentials = credentials_};
   options.cache.is_writable = can_modify_pages_;
   options.cache.evict = [&services, id = file.id] { return evict_file(services, id); };
   options.cache.refresh = [&services, id = file.id] { return refresh_after_lock(services, id); };

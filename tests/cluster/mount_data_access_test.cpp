@@ -1,3 +1,4 @@
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -33,6 +34,27 @@ TEST_F(MountDataAccessTest, GroupMemberUsesAFileOfRootWithRootSquash) {
     SharedMapping(file, 3).store("m", 1);
   });
   EXPECT_EQ(read_content(a / "f"), "wm.");
+}
+
+TEST_F(MountDataAccessTest, ReaderWithRootSquashFillsThePagesOfAnotherUsersWritableDescriptor) {
+  if (geteuid() != 0) GTEST_SKIP() << "changing credentials requires root";
+  constexpr gid_t kGroup = 3000;
+  write_text_file(a / "f", "...");
+  ASSERT_EQ(get_errno(chown((a / "f").c_str(), 0, kGroup)), 0);
+  ASSERT_EQ(get_errno(chmod((a / "f").c_str(), 0664)), 0);
+  const auto config =
+      write_config_for_key(*cluster, issue_key(*cluster, "squashed", {"--root-squash"}));
+  const TestMount squashed_mount(*cluster, "c", {"--config", config});
+  const auto path = squashed_mount.get_path() / "f";
+  FileDescriptor writer;
+  run_as({.uid = 1000, .gid = kGroup}, [&] { writer = open_file(path, O_RDWR); });
+  run_as({.uid = 1001, .gid = 1001}, [&] {
+    const FileDescriptor reader = open_file(path, O_RDONLY);
+    void* const address = mmap(nullptr, 3, PROT_READ, MAP_PRIVATE, reader.get(), 0);
+    ASSERT_NE(address, MAP_FAILED);
+    EXPECT_EQ(get_errno(mlock(address, 3)), 0);  // Fails where an access would give SIGBUS.
+    munmap(address, 3);
+  });
 }
 
 TEST_F(MountDataAccessTest, TruncationSucceedsWhileItsNameIsReplaced) {

@@ -59,6 +59,7 @@ class BufferedFile final : public ExtendedFile {
     offset = std::min(offset, kMaxFileBytes);
     const Call call = start_call(context);
     if (has_private_cache_ && !is_revoked()) {
+      writer_.record_credentials(call.credentials);
       auto status = co_await follow_other_writers(call);
       if (status) status = co_await writer_.prepare_fill(call.deadline);
       if (!status) co_return status.error();
@@ -308,6 +309,8 @@ std::unique_ptr<ExtendedFile> open_descriptor(Session& session, FileTable& files
   ExternalCaches::Entry entry{.cache = std::move(options.cache),
                               .is_page_cache = true,
                               .on_change = std::move(options.on_change)};
+  const auto state = files.open(file);
+  if (options.is_writable) state->writer.record_credentials(options.credentials);
   return std::make_unique<BufferedFile>(session, files, content, file, std::move(entry),
                                         options.is_writable);
 }

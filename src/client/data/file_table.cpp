@@ -323,7 +323,7 @@ Task<void> FileTable::release_unknown_creation(EntryOperand entry, Credentials c
   if (!file || file->type != ObjectType::kFile) co_return;
   update.set_action(proto::WriterUpdate::RELEASE);
   update.clear_host();
-  std::ignore = co_await send_writer_update(session_, file->id, update);
+  std::ignore = co_await send_writer_update(session_, call.credentials, file->id, update);
 }
 
 }  // namespace tetherfs::client

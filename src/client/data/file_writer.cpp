@@ -152,6 +152,7 @@ Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descrip
                                             std::string_view baseline, bool is_write_back) {
   if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
     co_return loaded;
+  record_credentials(call.credentials);
   // The bytes of an external cache may be older than an unlock request.
   LockLeases& leases = session_.get_lock_leases();
   const WriteSource source{

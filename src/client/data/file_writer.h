@@ -81,6 +81,11 @@ class FileWriter {
 
   // The registration
 
+  // Call with the credentials of each writer. Updates of the registration carry them, but a held
+  // registration keeps those that the servers have accepted.
+  void record_credentials(const Credentials& credentials) {
+    if (!credentials_ || !registration_.is_held()) credentials_ = credentials;
+  }
   // Returns whether the servers may have revoked it without this client having noticed.
   [[nodiscard]] bool is_unconfirmed() const;
   // Waits until each revocation so far has failed the open Files. Fails only at the deadline.
@@ -117,6 +122,7 @@ class FileWriter {
 
   // In file_writer_loop.cpp: the steps of `run`, and the failures.
   void wake();
+  [[nodiscard]] Credentials get_credentials() const { return credentials_.value_or(Credentials{}); }
   [[nodiscard]] bool has_work() const;
   [[nodiscard]] bool needs_registration() const;
   [[nodiscard]] bool can_release() const;
@@ -150,6 +156,7 @@ class FileWriter {
   std::uint64_t requested_block_number_ = 0;  // Sealed as soon as no earlier block remains.
 
   Registration registration_{loop_, services_.poller, file_};
+  std::optional<Credentials> credentials_;
   std::size_t waiter_count_ = 0;  // Of the writes and fills that have yet to use it.
   bool has_writes_ = false;       // Under this registration.
   bool is_release_requested_ = false;

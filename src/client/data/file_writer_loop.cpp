@@ -128,7 +128,7 @@ Task<void> FileWriter::commit_batch() {
 Task<Result<FileChange>> FileWriter::send_update(Update::Action action) {
   const Update update = registration_.start_update(action);
   const std::uint64_t start_sequence = services_.history.get_sequence();
-  const auto result = co_await send_writer_update(session_, file_, update);
+  const auto result = co_await send_writer_update(session_, get_credentials(), file_, update);
   registration_.finish_update(update, result);
   if (result) {
     cache_.update_attributes(result->attributes, start_sequence);
@@ -182,12 +182,13 @@ Task<void> FileWriter::report_loss() {
 
 Task<Result<void>> FileWriter::send_report() {
   if (!can_register())
-    co_return co_await send_loss_report(session_, file_, cache_.get_attributes().change_time);
+    co_return co_await send_loss_report(session_, get_credentials(), file_,
+                                        cache_.get_attributes().change_time);
   // Only the bytes of a revoked writer may be older than a truncation that it has not seen.
   if (registration_.is_absent() &&
       (unreported_loss_ != Error::kWriterRevoked || !registration_.has_number())) {
-    const auto state =
-        co_await read_writer_state(session_, services_.poller, runtime::kNoDeadline, file_);
+    const Call call{.credentials = get_credentials()};
+    const auto state = co_await read_writer_state(session_, services_.poller, call, file_);
     if (!state) co_return state.error();
     registration_.set_truncation_time(state->truncation_time);
   }

@@ -133,7 +133,7 @@ Task<Result<LostWrites::Rerun>> LostWrites::find_rerun(const Call& call, ObjectI
   const std::optional<Timestamp> truncation_time = records_.at(file).truncation_time;
   if (!truncation_time || !session_.is_feature_active(protocol::Feature::kRegisteredWriters))
     co_return Rerun::kNone;
-  const auto state = co_await read_writer_state(session_, poller_, call.deadline, file);
+  const auto state = co_await read_writer_state(session_, poller_, call, file);
   if (!state && state.error() != Error::kStale) co_return state.error();
   if (state && state->truncation_time <= *truncation_time) co_return Rerun::kNone;
   if (state && !state->is_published) co_return Rerun::kTruncated;

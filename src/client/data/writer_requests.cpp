@@ -16,23 +16,23 @@ proto::Mutation make_empty_write(ObjectId file) {
 
 }  // namespace
 
-Task<Result<FileChange>> send_writer_update(Session& session, ObjectId file,
-                                            const proto::WriterUpdate& update) {
+Task<Result<FileChange>> send_writer_update(Session& session, Credentials credentials,
+                                            ObjectId file, const proto::WriterUpdate& update) {
   proto::Mutation mutation = make_empty_write(file);
   *mutation.mutable_write()->mutable_writer() = update;
-  const Call call;
+  const Call call{.credentials = std::move(credentials)};
   co_return co_await mutate_file(session, call, file, std::move(mutation));
 }
 
-Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& poller,
-                                           runtime::MonotonicTime deadline, ObjectId file) {
+Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& poller, Call call,
+                                           ObjectId file) {
   proto::Mutation mutation = make_empty_write(file);
   // The release of a number that was never registered changes nothing.
   proto::WriterUpdate& update = *mutation.mutable_write()->mutable_writer();
   update = poller.make_registration();
   update.set_action(proto::WriterUpdate::RELEASE);
   update.clear_host();
-  const Call call{.deadline = deadline};
+  call.sequence = 0;
   const auto state = co_await mutate_file(session, call, file, std::move(mutation));
   if (state.has_error(Error::kOutcomeUnknown)) co_return Error::kUnavailable;
   co_return state;
@@ -48,14 +48,15 @@ Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
   co_return {};
 }
 
-Task<Result<void>> send_loss_report(Session& session, ObjectId file, Timestamp change_time) {
+Task<Result<void>> send_loss_report(Session& session, Credentials credentials, ObjectId file,
+                                    Timestamp change_time) {
   if (!session.is_feature_active(protocol::Feature::kBufferReports)) co_return {};
   proto::Mutation mutation = make_empty_write(file);
   proto::BufferReport& report = *mutation.mutable_write()->mutable_buffer_report();
   report.set_client(session.get_client_id());
   report.set_state(proto::BufferReport::LOST);
   report.set_base_change_time(protocol::encode_time(change_time));
-  const Call call;
+  const Call call{.credentials = std::move(credentials)};
   const auto change = co_await mutate_file(session, call, file, std::move(mutation));
   if (!change) co_return change.error();
   co_return {};

@@ -5,15 +5,16 @@
 #include "client/session.h"
 
 // Requests about the writers of a file that change none of its bytes, and depend on no lock.
+// With a root-squashed key, their credentials need write permission for a file of root.
 namespace tetherfs::client {
 
 // Waits without limit for servers.
-Task<Result<FileChange>> send_writer_update(Session& session, ObjectId file,
-                                            const proto::WriterUpdate& update);
+Task<Result<FileChange>> send_writer_update(Session& session, Credentials credentials,
+                                            ObjectId file, const proto::WriterUpdate& update);
 
 // Returns the file's FileChange::truncation_time and FileChange::is_published.
-Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& poller,
-                                           runtime::MonotonicTime deadline, ObjectId file);
+Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& poller, Call call,
+                                           ObjectId file);
 
 // Runs the barrier of a writable open.
 Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
@@ -21,6 +22,7 @@ Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
 
 // Reports a loss before Feature::kRegisteredWriters, unless the file was truncated to zero after it
 // had `change_time`. Does nothing before Feature::kBufferReports.
-Task<Result<void>> send_loss_report(Session& session, ObjectId file, Timestamp change_time);
+Task<Result<void>> send_loss_report(Session& session, Credentials credentials, ObjectId file,
+                                    Timestamp change_time);
 
 }  // namespace tetherfs::client
