@@ -199,17 +199,6 @@ TEST_F(MountExpiredLockTest, RefusedStoreOfAProcessWithoutALockBlocksPublication
   EXPECT_EQ(holder.get().exit_status, 0);
 }
 
-// Hides the intermediate size 0 of `path` from the daemon `daemon_pid`. A poll that sees it drops
-// even an mlocked page, and the next page fault gives SIGBUS under an expired lock.
-void rewrite_file_between_polls(pid_t daemon_pid, const std::filesystem::path& path,
-                                const std::string& content) {
-  std::this_thread::sleep_for(std::chrono::seconds(2));  // Lets a poll end the preceding outage.
-  kill(daemon_pid, SIGSTOP);
-  std::this_thread::sleep_for(std::chrono::milliseconds(200));  // Lets the server answer a poll.
-  write_text_file(path, content);
-  kill(daemon_pid, SIGCONT);
-}
-
 TEST_F(MountExpiredLockTest, StoreThatAReadersExpiredLockRefusesBlocksPublication) {
   write_text_file(a / "out.tmp", "old");
   auto reader = std::async(std::launch::async, [&] {
@@ -222,7 +211,6 @@ TEST_F(MountExpiredLockTest, StoreThatAReadersExpiredLockRefusesBlocksPublicatio
   const SharedMapping mapping(open_file(a / "out.tmp", O_RDWR), 3);
   ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);  // A later page fault would fail.
   expire_lock_of_a("out.tmp");
-  rewrite_file_between_polls(mount_a->get_pid(), b / "out.tmp", "two");
   mapping.store("new");
   ASSERT_EQ(mapping.sync(), EIO);
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
@@ -311,17 +299,22 @@ TEST_F(MountExpiredLockTest, MappedStoreBeforeTheUnlockDoesNotOverwriteTheRerun)
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);  // The lost store followed the truncation.
 }
 
-TEST_F(MountExpiredLockTest, LostStoreOfTheOnlyWriterBlocksARemoteRename) {
+TEST_F(MountExpiredLockTest, LostStoreOfARevokedWriterBlocksOnlyItsOwnRenameOfTheRerun) {
   write_text_file(a / "out.tmp", "old");
   const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
   const SharedMapping mapping(file, 3);
   ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);  // A later page fault would fail.
   expire_lock_of_a("out.tmp");
-  rewrite_file_between_polls(mount_a->get_pid(), b / "out.tmp", "two");
-  mapping.store("new");
+  kill(mount_a->get_pid(), SIGSTOP);
+  write_text_file(b / "out.tmp", "two");  // Revokes the registration of `a`.
+  mapping.store("new");  // Precedes the eviction of the page, after which it would give SIGBUS.
+  kill(mount_a->get_pid(), SIGCONT);
   ASSERT_EQ(mapping.sync(), EIO);
-  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
+  ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
+  EXPECT_EQ(try_rename(a / "out.tmp", a / "out"), EIO);
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
+  EXPECT_EQ(read_content(b / "out"), "two");
 }
 
 class MountUnidentifiedHolderTest : public MountExpiredLockTest {
