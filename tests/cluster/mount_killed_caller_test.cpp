@@ -105,8 +105,11 @@ TEST_F(MountKilledCallerTest, BufferedWritesAreStoredIfOnlyTheModeHasChanged) {
 TEST_F(MountKilledCallerTest, WritesBehindAnAppliedCommitWithALostReplyAreStored) {
   is_commit_blocked = false;
   is_reply_blocked = true;
-  // The first block is committed after 1 s.
-  run_killed_job(R"(exec > "$1"; printf kil; sleep 0.5; printf led; sleep 1; printf ' later')");
+  // The first block is committed after 1 s. The second write keeps that commit from releasing the
+  // registration, which the exit of a child such as sleep(1) would also do.
+  run_killed_job(
+      R"(exec > "$1"; exec perl -e '$| = 1; sub pause { select undef, undef, undef, shift }
+      print "kil"; pause 0.5; print "led"; pause 1; print " later"; kill KILL => $$')");
   is_reply_blocked = false;
   EXPECT_EQ(get_errno(fsync(open_file(a / "out.tmp", O_WRONLY).get())), 0);
   EXPECT_EQ(read_content(b / "out.tmp"), "killed later");
@@ -283,9 +286,12 @@ TEST_F(KnownIssueUnlockOrderTest, UnlockWaitsForAnUnavailableFileOfAnotherProces
 TEST_F(MountKilledCallerTest, RerunRevokesEveryDescriptorOfAKilledWritersMount) {
   const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT);
   run_killed_job();
-  ASSERT_EQ(pwrite(file.get(), "alive", 5, 10), 5);
-  ASSERT_EQ(write(open_file(b / "out.tmp", O_WRONLY).get(), "rerun", 5), 5);
+  // The blocked commit releases the registration, so this write waits for its outcome.
+  auto error =
+      std::async(std::launch::async, [&] { return get_errno(pwrite(file.get(), "alive", 5, 10)); });
+  EXPECT_EQ(write(open_file(b / "out.tmp", O_WRONLY).get(), "rerun", 5), 5);
   is_commit_blocked = false;
+  EXPECT_EQ(error.get(), EIO);
   EXPECT_EQ(get_errno(fsync(file.get())), EIO);
   EXPECT_EQ(try_write(file, "later"), EIO);
   EXPECT_EQ(get_errno(ftruncate(file.get(), 0)), EIO);
