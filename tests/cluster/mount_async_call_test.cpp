@@ -10,7 +10,6 @@
 #include "base/limits.h"
 #include "cluster/cluster_access.h"
 #include "cluster/io_uring_calls.h"
-#include "cluster/known_issue.h"
 #include "cluster/mount_data_calls.h"
 #include "cluster/mount_fixture.h"
 #include "cluster/random_bytes.h"
@@ -155,16 +154,19 @@ TEST_F(MountAsyncCallTest, PollFindsARemoteTruncation) {
   }));
 }
 
-using KnownIssueAsyncCallTest = MountAsyncCallTest;
-
-TEST_F(KnownIssueAsyncCallTest, IoUringOverwriteAtARecentSizeGivesEagain) {
+// The write may be taken for an append until the daemon has had the inode's lock.
+TEST_F(MountAsyncCallTest, IoUringOverwriteAtAnEarlierSizeSucceedsByTheSecondAttempt) {
   if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
-  const FileDescriptor file = open_file(b / "f", O_CREAT | O_WRONLY);
+  const FileDescriptor file = open_file(b / "f", O_CREAT | O_WRONLY | O_DSYNC);
   write_text_file(a / "f", "aa");
   ASSERT_EQ(std::filesystem::file_size(b / "f"), 2);
-  const int result =
-      run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, 0, /*uses_worker=*/true);
-  expect_known_race(result == -EAGAIN, "the write at offset 0 gives EAGAIN");
+  const auto overwrite_byte = [&] {
+    return run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, 0, /*uses_worker=*/true);
+  };
+  int result = overwrite_byte();
+  if (result == -EAGAIN) result = overwrite_byte();
+  EXPECT_EQ(result, 1);
+  EXPECT_EQ(read_content(a / "f"), "ba");
 }
 
 TEST_F(MountAsyncCallTest, IoUringWriteBelowTheBytesOfAnotherMountSucceeds) {
