@@ -330,8 +330,11 @@ class LivenessPhase {
   }
 
   void check_leaks() {
-    expire_lapsed_root_locks();
-    if (poll_until([&] { return find_leaks(testbed_.cluster).empty(); })) return;
+    const bool is_freed = poll_until([&] {
+      expire_lapsed_root_locks();  // A new leader starts every lease period again.
+      return find_leaks(testbed_.cluster).empty();
+    });
+    if (is_freed) return;
     throw SeedFailure(Outcome::kViolation, "space was not freed:\n" + find_leaks(testbed_.cluster));
   }
 
