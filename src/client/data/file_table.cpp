@@ -53,11 +53,7 @@ Task<Result<void>> wait_for_all(runtime::EventLoop& loop, DrainTasks tasks) {
 FileTable::FileTable(Session& session, ContentReader& content, OpenReporter& open_reporter)
     : session_(session),
       open_reporter_(open_reporter),
-      inputs_(session.get_loop(),
-              [this](ObjectId file, runtime::MonotonicTime deadline) -> Task<void> {
-                const Call call{.deadline = deadline};
-                std::ignore = co_await drain(call, file);
-              }),
+      inputs_(session.get_loop(), std::bind_front(&FileTable::drain_input, this)),
       poller_(session, std::bind_front(&FileTable::handle_callback, this)),
       services_{session, content, poller_, lost_writes_, inputs_, history_} {}
 
@@ -298,6 +294,11 @@ Task<void> FileTable::run_writer(std::shared_ptr<FileState> state) {
   running_files_.emplace(id, state);
   const absl::Cleanup finish_run = [this, id] { running_files_.erase(id); };
   co_await state->writer.run();
+}
+
+Task<void> FileTable::drain_input(ObjectId file, runtime::MonotonicTime deadline) const {
+  const Call call{.deadline = deadline};
+  std::ignore = co_await drain(call, file);
 }
 
 Task<void> FileTable::handle_callback(ObjectId file, bool includes_pages) const {

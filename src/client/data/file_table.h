@@ -104,6 +104,7 @@ class FileTable {
 
  private:
   Task<void> run_writer(std::shared_ptr<FileState> state);
+  Task<void> drain_input(ObjectId file, runtime::MonotonicTime deadline) const;
   Task<void> handle_callback(ObjectId file, bool includes_pages) const;
   Task<void> revalidate_cache(std::shared_ptr<FileState> state);
   [[nodiscard]] bool should_register_early() const;
