@@ -230,8 +230,8 @@ TEST_P(RevokedClientTest, ChunkWritesAndReadsFailInsteadOfRetrying) {
   if (GetParam()) cluster.kill_server(3);
   ASSERT_TRUE(wait_until([&] { return client.get_space_usage().has_error(Error::kIncompatible); }));
   EXPECT_TRUE(reader.read(900'000, 1).has_error(Error::kIncompatible));
-  get_value(writer.write(0, data));
-  EXPECT_TRUE(writer.flush().has_error(Error::kIncompatible));
+  EXPECT_TRUE(client.write(file.id, 0, data).has_error(Error::kIncompatible));
+  EXPECT_TRUE(writer.write(0, data).has_error(Error::kIncompatible));  // It cannot register.
 }
 
 }  // namespace
