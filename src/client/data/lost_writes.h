@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "client/data/callback_poller.h"
 #include "client/data/content_writer.h"
@@ -47,9 +48,9 @@ class LostWrites {
 
   // Fails with the error of the loss if the servers would not stop a wrong publication of `file`.
   Task<Result<void>> check_publication(const Call& call, ObjectId file);
-  // Before Feature::kRegisteredWriters, servers do not look below a moved directory. This then
+  // The same for each file that may be below `directory`. Before Feature::kRegisteredWriters, this
   // fails if any file with a loss still has a name.
-  Task<Result<void>> check_directory_publication(const Call& call);
+  Task<Result<void>> check_directory_publication(const Call& call, ObjectId directory);
   // Returns the cause of a loss in `file` in place of Error::kWriteLost, and otherwise `error`.
   [[nodiscard]] Error explain_error(ObjectId file, Error error) const;
 
@@ -67,6 +68,9 @@ class LostWrites {
   enum class Rerun : std::uint8_t { kNone, kTruncated, kPublished };
 
   void limit_record_count();
+  // Returns the recorded files below `directory`, and those whose names are not all known.
+  Task<Result<std::vector<ObjectId>>> list_files_below(runtime::MonotonicTime deadline,
+                                                       ObjectId directory);
   // Erases the record of a file that is published or freed.
   Task<Result<Rerun>> find_rerun(const Call& call, ObjectId file);
 

@@ -47,9 +47,9 @@ Task<Result<std::vector<DirectoryEntry>>> find_objects(Session& session, const C
   co_return objects;
 }
 
-Task<Result<void>> prepare_directory(FileTable& files, const Call& call) {
+Task<Result<void>> prepare_directory(FileTable& files, const Call& call, ObjectId directory) {
   if (const auto stored = co_await files.store_unregistered_writes(call); !stored) co_return stored;
-  co_return co_await files.get_lost_writes().check_directory_publication(call);
+  co_return co_await files.get_lost_writes().check_directory_publication(call, directory);
 }
 
 }  // namespace
@@ -67,7 +67,7 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
     if (!objects) co_return objects.error();
     for (const DirectoryEntry& object : *objects) {
       const auto status = co_await (object.type == ObjectType::kDirectory
-                                        ? prepare_directory(files, call)
+                                        ? prepare_directory(files, call, object.id)
                                         : files.prepare_publication(call, object.id));
       if (!status) co_return status;
     }
