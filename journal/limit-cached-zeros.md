@@ -20,6 +20,9 @@ sends no further upcall that could fail. If it never does, no append is visible 
 
 A page that is still cached has the same problem if it is mapped or in a pipe: its reference count is raised for any time, so the wait for a reader needs a timeout.
 
+A truncation on the same mount zeroes the end of the new last page in place, also while a reader copies it. The daemon first detaches that page, but cannot if it is
+modified, because the kernel blocks write-back during the `SETATTR`. A store sends no upcall, so each page counts as modified while an `O_RDWR` descriptor is open.
+
 Refusing to cache a partial page would fail every mapping and every `sendfile` of a file whose size is not a multiple of the page size.
 
 **What is done.** [Rule K2](kernel-rules.md) evicts the padded page at a moment without references where it can, and waits for each reader that `/proc` shows. From Linux 6.6, `read` bypasses

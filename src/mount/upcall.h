@@ -60,13 +60,15 @@ struct MountState {
   WorkerPool workers{loop};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   ReplyWriter replies{};
-  FuseKernel kernel{loop, session, workers, syscall_threads, permissions, replies};
+  DescriptorTable descriptors{client};
+  BackgroundBarrier background_barrier{loop, descriptors, syscall_threads};
+  FuseKernel kernel{loop,        session, workers,           syscall_threads,
+                    permissions, replies, background_barrier};
   vfs::FileSystem files{loop, client, kernel};
   ThreadMap<std::size_t> call_signatures{};  // See bind_saved_state.
-  DescriptorTable descriptors{client};
   // The kernel sends no OPEN for a FIFO, so each is retained until its FORGET.
   absl::flat_hash_map<fuse_ino_t, ObjectId> retained_fifos{};
-  KernelLocks locks{loop, client, descriptors, syscall_threads};
+  KernelLocks locks{loop, client, background_barrier};
   WalIndexGuard wal_indexes{loop, client, files, nodes};
   KilledCallers killed_callers{loop, client};
   ThreadTracker threads{};

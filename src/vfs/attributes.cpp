@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted_bug.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
@@ -36,6 +37,7 @@ Task<void> evict_after_growth(Services& services, InodePointer inode) {
 void prepare_conditional_reply(Services& services, Inode& inode, Caller caller,
                                std::uint64_t size) {
   if (inode.size.is_exact() && size == inode.size.get_recorded()) return;
+  if (!caller.is_daemon && is_planted(PlantedBug::kNoReplyDiscard)) return;
   // The daemon's threads repeat their calls until the kernel accepts a reply.
   if (!caller.is_daemon || (inode.size_mutex.is_locked() && !inode.is_lowering)) {
     services.kernel.discard_replies(inode.node);
@@ -49,6 +51,7 @@ void prepare_conditional_reply(Services& services, Inode& inode, Caller caller,
 // The resize happens here, because consecutive calls would starve one that waits for their replies.
 Task<std::uint64_t> prepare_locked_reply(Services& services, InodePointer inode, ThreadId thread,
                                          std::uint64_t file_size, const OpenFile* descriptor) {
+  if (is_planted(PlantedBug::kLockedReplySkipsResize)) co_return file_size;
   if (file_size != inode->size.get_recorded() || inode->size_mutex.is_locked())
     std::ignore = co_await synchronize_size(services, inode, file_size, thread);
   inode->size.clear_replaced_sizes();
@@ -82,8 +85,10 @@ Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer i
   }
   // Another client may have replaced the whole content.
   if (inode->has_grown && inode->descriptor_count > 0) co_await evict_after_growth(services, inode);
-  if (descriptor != nullptr && !descriptor->uses_direct_io())
+  if (descriptor != nullptr && !descriptor->uses_direct_io()) {
+    inode->is_read = true;  // A read(2) at the end sends no READ.
     record_reader(services, *inode, caller.thread, /*reaches_end=*/true);
+  }
   // tar(1) takes a file without blocks for a hole, but a mapping may have stores.
   if (file.allocated_bytes == 0 && may_be_modified(*inode))
     file.allocated_bytes = std::min<std::uint64_t>(file.size, 1);

@@ -6,6 +6,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/planted_bug.h"
 #include "vfs/attributes.h"
 #include "vfs/open_file.h"
 #include "vfs/page_cache.h"
@@ -24,8 +25,9 @@ struct FileSystem::Parts {
   absl::flat_hash_map<const OpenFile*, std::unique_ptr<OpenFile>> descriptors{};
 };
 
-FileSystem::FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel)
-    : parts_(new Parts{{loop, client, kernel}}) {}
+FileSystem::FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel,
+                       const CachePolicy& cache_policy)
+    : parts_(new Parts{{loop, client, kernel, cache_policy}}) {}
 
 FileSystem::~FileSystem() { stop(); }
 
@@ -64,7 +66,8 @@ std::uint64_t FileSystem::create(Caller caller, NodeId node, const Attributes& f
 
 // Rule K10. The kernel applies the reply unconditionally, and without the inode's lock.
 bool FileSystem::can_create_existing(Caller caller, NodeId node) const {
-  return !contains(node) || parts_->services.kernel.can_observe(caller.thread);
+  return !contains(node) || is_planted(PlantedBug::kCreateReusesInode) ||
+         parts_->services.kernel.can_observe(caller.thread);
 }
 
 void FileSystem::forget(NodeId node) { parts_->services.inodes.remove_inode(node); }
@@ -120,13 +123,15 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
   record_return(*inode, request.thread);
   const bool has_writers = inode->writable_descriptor_count > 0;
   auto descriptor = std::make_unique<OpenFile>(services, inode, file, request);
-  std::ignore = co_await synchronize_size(services, inode, file.size, request.thread);
+  if (!is_planted(PlantedBug::kOpenKeepsOldSize))
+    std::ignore = co_await synchronize_size(services, inode, file.size, request.thread);
   if (has_writers) {
     co_await prepare_later_writes(services, inode, request.thread);
   } else if (inode->writable_descriptor_count <= 1) {
     inode->size.clear_replaced_sizes();
   }
-  co_await refresh_pages(services, inode, file.content_version);
+  if (!is_planted(PlantedBug::kOpenKeepsOldPages))
+    co_await refresh_pages(services, inode, file.content_version);
   descriptor->finish_open();
   parts_->size_poller.start_polling();
   OpenFile* const pointer = descriptor.get();

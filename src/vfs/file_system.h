@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "client/extended_client.h"
+#include "vfs/cache_policy.h"
 #include "vfs/kernel.h"
 #include "vfs/requests.h"
 
@@ -28,7 +29,8 @@ class OpenFile;
 class FileSystem {
  public:
   // The references must outlive it.
-  FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel);
+  FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel,
+             const CachePolicy& cache_policy = {});
   FileSystem(const FileSystem&) = delete;
   FileSystem& operator=(const FileSystem&) = delete;
   ~FileSystem();

@@ -96,8 +96,9 @@ struct Inode {
   runtime::FifoMutex eviction_mutex;
   std::uint64_t started_eviction_count = 0;
   std::uint64_t finished_eviction_number = 0;
-  std::uint64_t write_back_count = 0;  // Of the WRITEs of modified pages that have arrived.
-  PageBaselines baselines;             // Empty without a descriptor that can modify pages.
+  std::uint64_t write_back_count = 0;
+  std::set<std::uint64_t> running_write_backs;  // The values of that count before their arrival.
+  PageBaselines baselines;                      // Empty without a descriptor that can modify pages.
 };
 
 using InodePointer = std::shared_ptr<Inode>;

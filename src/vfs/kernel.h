@@ -87,11 +87,13 @@ class Kernel {
   // fchownat(2) without changes, whose SETATTR is refused when the result is destroyed. Waits for
   // the lock. Returns null for an unreachable inode.
   virtual Task<std::unique_ptr<InodeLock>> lock_inode(NodeId node, ThreadId caller) = 0;
-  // sync_file_range(2): starts the write-back of all modified pages, in large WRITEs.
-  virtual Task<void> start_write_back(NodeId node) = 0;
-  // fsync(2): also waits for those WRITEs and for the inode's lock. Returns false for an
-  // unreachable inode.
-  virtual Task<bool> store_pages(NodeId node) = 0;
+  // sync_file_range(2): writes all modified pages back, in large WRITEs. Returns once those have
+  // arrived, unless the holder of the inode's lock delays them, as a truncation, an fsync(2) and a
+  // close(2) do before Linux 6.16. Never waits for that lock. False means an unreachable inode.
+  virtual Task<bool> send_pages(NodeId node) = 0;
+  // An O_DIRECT read into an invalid buffer. Like fsync(2), it writes the modified pages back and
+  // waits for every write-back, but it takes the inode's lock only if one is unanswered.
+  virtual Task<void> wait_for_write_backs(NodeId node) = 0;
 
   // Callers
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/planted_bug.h"
+
 namespace tetherfs::vfs {
 namespace {
 
@@ -10,6 +12,7 @@ using Type = PendingReply::Type;
 
 // Only an unreachable inode or a starved holder of its lock gets this many.
 constexpr std::size_t kMaxReplacedSizeCount = 4096;
+constexpr std::uint64_t kUnfinishedSequence = UINT64_MAX;
 
 }  // namespace
 
@@ -22,11 +25,22 @@ void KernelSize::set_recorded(std::uint64_t size) {
 }
 
 void KernelSize::record_replacement(ThreadId thread) {
-  replaced_sizes_.push_back({size_, thread, ++sequence_});
-  if (max_size_ != size_) replaced_sizes_.push_back({max_size_, thread, sequence_});
+  replaced_sizes_.push_back({size_, thread, kUnfinishedSequence});
+  if (max_size_ != size_) replaced_sizes_.push_back({max_size_, thread, kUnfinishedSequence});
   // The oldest is kept, because a starved caller has read it.
   while (replaced_sizes_.size() > kMaxReplacedSizeCount)
     replaced_sizes_.erase(std::next(replaced_sizes_.begin()));
+}
+
+void KernelSize::finish_replacement() {
+  for (ReplacedSize& size : replaced_sizes_) {
+    if (size.sequence == kUnfinishedSequence) size.sequence = ++sequence_;
+  }
+}
+
+void KernelSize::clear_replaced_sizes() {
+  std::erase_if(replaced_sizes_,
+                [](const auto& size) { return size.sequence != kUnfinishedSequence; });
 }
 
 void KernelSize::limit_min(std::uint64_t size) {
@@ -58,7 +72,8 @@ void KernelSize::finish_lowering(std::uint64_t max_size) {
 std::uint64_t KernelSize::add_reply(PendingReply reply) {
   reply.sequence = ++sequence_;
   max_size_ = std::max(max_size_, reply.size);
-  replies_.push_back(reply);
+  if (!reply.has_inode_lock() || !is_planted(PlantedBug::kNoReplyBarrier))
+    replies_.push_back(reply);
   return reply.sequence;
 }
 

@@ -72,6 +72,9 @@ class KernelSize {
   void set_recorded(std::uint64_t size);
   // Call before set_recorded, unless `thread` holds the inode's lock.
   void record_replacement(ThreadId thread);
+  // Call when that resize has ended. Until then callers can still read the replaced size, so it is
+  // neither retired nor cleared.
+  void finish_replacement();
   // Lowers the lower bound ahead of set_recorded.
   void limit_min(std::uint64_t size);
   // Each returns the bound that holds once i_size has been raised or lowered to the recorded size.
@@ -114,7 +117,7 @@ class KernelSize {
   [[nodiscard]] bool has_replaced_sizes(std::uint64_t sequence = UINT64_MAX) const {
     return !replaced_sizes_.empty() && replaced_sizes_.front().sequence <= sequence;
   }
-  void clear_replaced_sizes() { replaced_sizes_.clear(); }
+  void clear_replaced_sizes();
 
  private:
   template <typename Predicate>

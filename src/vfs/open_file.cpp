@@ -5,7 +5,6 @@
 
 #include <utility>
 
-#include "base/limits.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
@@ -13,10 +12,6 @@
 namespace tetherfs::vfs {
 namespace {
 
-// The client caches the inline data of a smaller file, so its direct reads need no request.
-constexpr std::uint64_t kMinCachedFileBytes = kMaxInlineBytes + 1;
-// A file that was modified more recently may be growing, and each growth drops its pages.
-constexpr std::chrono::minutes kMinCachedFileAge{1};
 constexpr std::uint64_t kMaxSinglePageCount = 16;
 
 bool can_cache_reads(const Services& services, const Attributes& file, const OpenRequest& request) {
@@ -24,8 +19,9 @@ bool can_cache_reads(const Services& services, const Attributes& file, const Ope
   if (!services.kernel.can_observe(request.thread)) return false;
   // O_DIRECT copies no page, and with direct I/O its asynchronous reads would not refresh the size.
   if ((request.flags & O_DIRECT) != 0) return true;
-  return file.size >= kMinCachedFileBytes &&
-         file.modification_time <= services.loop.get_wall_time() - kMinCachedFileAge;
+  return file.size >= services.cache_policy.min_file_bytes &&
+         file.modification_time <=
+             services.loop.get_wall_time() - services.cache_policy.min_file_age;
 }
 
 // Writing is better off without the page cache: the kernel would split writes at page boundaries,

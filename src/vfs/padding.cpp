@@ -6,6 +6,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/planted_bug.h"
+
 namespace tetherfs::vfs {
 namespace {
 
@@ -55,7 +57,7 @@ Task<bool> drain_page(Services& services, InodePointer inode, std::uint64_t inde
 
 // A reader that slept may be yet to reach the last page.
 Task<void> wait_for_readers(Services& services, InodePointer inode) {
-  if (inode->readers.empty()) co_return;
+  if (inode->readers.empty() || is_planted(PlantedBug::kNoReaderWait)) co_return;
   const std::uint64_t reader_count = inode->reader_count;
   std::vector<ThreadId> readers;
   readers.reserve(inode->readers.size());

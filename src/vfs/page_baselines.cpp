@@ -4,6 +4,8 @@
 #include <functional>
 #include <span>
 
+#include "base/planted_bug.h"
+
 namespace tetherfs::vfs {
 
 void PageBaselines::record_read(std::uint64_t offset, std::size_t length, std::string_view data) {
@@ -20,7 +22,8 @@ std::string PageBaselines::exchange(std::uint64_t offset, std::string_view data)
   for (std::span<char> rest = result; !rest.empty();) {
     const std::size_t page_offset = offset % page_bytes_;
     const std::span<char> part = rest.first(std::min(rest.size(), page_bytes_ - page_offset));
-    if (const auto page = pages_.find(offset / page_bytes_); page != pages_.end()) {
+    if (const auto page = pages_.find(offset / page_bytes_);
+        page != pages_.end() && !is_planted(PlantedBug::kNoPageBaselines)) {
       std::ranges::swap_ranges(part, std::span(page->second.bytes).subspan(page_offset));
     } else {
       std::ranges::transform(part, part.begin(), std::bit_not<char>());

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/planted_bug.h"
 #include "vfs/padding.h"
 
 namespace tetherfs::vfs {
 namespace {
 
-constexpr std::chrono::milliseconds kStoreTimeout{50};
+constexpr std::chrono::milliseconds kMinWriteBackTimeout{2};
+constexpr std::chrono::seconds kMaxWriteBackTimeout{1};
 
 Task<void> evict_baselines(Services& services, InodePointer inode) {
   const std::uint64_t generation = inode->baselines.start_eviction();
@@ -31,36 +33,53 @@ void limit_baseline_memory(Services& services) {
 }
 
 // A forced eviction would hide the readers of the padded page from the next growth. Returns false
-// if pages may remain.
-Task<bool> evict_around_readers(Services& services, InodePointer inode) {
+// if pages from `offset` on may remain.
+Task<bool> evict_around_readers(Services& services, InodePointer inode, std::uint64_t offset) {
+  if (!inode->has_unobservable_reader) co_return false;
+  const bool was_exact = inode->size.is_exact();
   const std::uint64_t size = inode->size.get_recorded();
-  const std::uint64_t length = size - size % services.get_page_bytes();
-  if (length > 0) co_await services.kernel.evict_pages(inode->node, /*offset=*/0, length);
+  const std::uint64_t last_page_offset = size - size % services.get_page_bytes();
+  if (was_exact && offset < last_page_offset)
+    co_await services.kernel.evict_pages(inode->node, offset, last_page_offset - offset);
   const runtime::FifoMutex::Guard guard = co_await inode->size_mutex.lock();
   const bool is_drained = co_await drain_padding(services, inode);
-  co_return is_drained && inode->size.is_exact();
+  co_return is_drained&& was_exact && inode->size.is_exact();
 }
 
-Task<void> store_and_notify(Services& services, NodeId node, std::optional<bool>& is_stored,
-                            runtime::Notifier& finished) {
-  is_stored = co_await services.kernel.store_pages(node);
+Task<void> wait_for_arrived_write_backs(Inode& inode) {
+  const std::uint64_t count = inode.write_back_count;
+  while (!inode.running_write_backs.empty() && *inode.running_write_backs.begin() < count)
+    co_await inode.changed.wait();
+}
+
+Task<void> wait_and_notify(Services& services, NodeId node, bool& is_finished,
+                           runtime::Notifier& finished) {
+  co_await services.kernel.wait_for_write_backs(node);
+  is_finished = true;
   finished.notify_all();
 }
 
-// fsync(2) needs the inode's lock, which a RENAME or a LINK may hold while it waits for this. An
-// eviction needs no lock, and takes over if no WRITE arrives.
+// A RENAME or a LINK holds the inode's lock while it waits for this, so fsync(2) would deadlock.
+// A wait that has found an unanswered WRITE blocks on that lock too, and is therefore repeated.
 Task<void> write_back_inode(Services& services, InodePointer inode) {
-  std::optional<bool> is_stored;
-  runtime::Notifier finished(services.loop);
-  runtime::TaskScope scope;
-  scope.spawn(store_and_notify(services, inode->node, is_stored, finished));
-  while (!is_stored) {
-    const std::uint64_t count = inode->write_back_count;
-    co_await finished.wait(services.get_time() + kStoreTimeout);
-    if (inode->write_back_count == count) break;
-  }
-  if (is_stored != true)
+  if (!co_await services.kernel.send_pages(inode->node))
     co_await services.kernel.evict_pages(inode->node, /*offset=*/0, /*length=*/0);
+  const std::uint64_t initial_count = inode->write_back_count;
+  bool is_finished = false;
+  runtime::Notifier finished(services.loop);
+  runtime::TaskScope waits;
+  for (runtime::Duration timeout = kMinWriteBackTimeout; !is_finished;
+       timeout = std::min<runtime::Duration>(2 * timeout, kMaxWriteBackTimeout)) {
+    co_await wait_for_arrived_write_backs(*inode);
+    // The kernel sends all delayed WRITEs at once. Continuous stores would block every wait.
+    if (inode->write_back_count != initial_count) {
+      std::ignore = co_await services.kernel.send_pages(inode->node);
+      co_return co_await wait_for_arrived_write_backs(*inode);
+    }
+    if (!is_finished && !inode->is_truncating)
+      waits.spawn(wait_and_notify(services, inode->node, is_finished, finished));
+    if (!is_finished) co_await finished.wait(services.get_time() + timeout);
+  }
 }
 
 }  // namespace
@@ -119,10 +138,8 @@ Task<void> evict_all_pages(Services& services, InodePointer inode) {
   const std::uint64_t number = ++inode->started_eviction_count;
   const std::uint64_t fill_count = inode->fill_count;
   const std::uint64_t query_number = inode->query_count;
-  bool is_evicted = false;
-  if (inode->has_unobservable_reader && inode->size.is_exact())
-    is_evicted = co_await evict_around_readers(services, inode);
-  if (!is_evicted) co_await services.kernel.evict_pages(inode->node, /*offset=*/0, /*length=*/0);
+  if (!co_await evict_around_readers(services, inode, /*offset=*/0))
+    co_await services.kernel.evict_pages(inode->node, /*offset=*/0, /*length=*/0);
   inode->finished_eviction_number = number;
   if (inode->query_count == query_number) inode->has_grown = false;
   if (inode->fill_count == fill_count && inode->page_reads.empty()) inode->may_have_pages = false;
@@ -137,13 +154,19 @@ Task<void> evict_file(Services& services, ObjectId file) {
 Task<void> evict_range(Services& services, ObjectId file, std::uint64_t offset,
                        std::uint64_t length) {
   for (const InodePointer& inode : services.inodes.list_open_inodes(file)) {
-    if (inode->may_have_pages) co_await services.kernel.evict_pages(inode->node, offset, length);
+    if (!inode->may_have_pages) continue;
+    const bool has_padding =
+        !inode->padded_pages.empty() &&
+        offset + length > *inode->padded_pages.begin() * services.get_page_bytes();
+    if (has_padding && co_await evict_around_readers(services, inode, offset)) continue;
+    co_await services.kernel.evict_pages(inode->node, offset, length);
   }
 }
 
 Task<void> write_back_file(Services& services, ObjectId file) {
   for (const InodePointer& inode : services.inodes.list_open_inodes(file)) {
-    if (may_be_modified(*inode)) co_await write_back_inode(services, inode);
+    if (may_be_modified(*inode) && !is_planted(PlantedBug::kBarrierSkipsPages))
+      co_await write_back_inode(services, inode);
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/planted_bug.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
@@ -78,6 +79,7 @@ class PageRead {
   // Returns whether `data` may be the reply, and then cuts it to the recorded size.
   bool try_fill(std::string& data, bool may_pad) {
     if (data.size() == request_.length && end_offset_ <= inode_->size.get_min()) return true;
+    if (is_planted(PlantedBug::kShortReadIsPadded)) data.resize(request_.length);
     if (!may_pad || data.size() < get_required_byte_count()) return false;
     data.resize(get_required_byte_count());
     const std::uint64_t page_bytes = services_.get_page_bytes();

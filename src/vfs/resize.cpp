@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/planted_bug.h"
 #include "vfs/padding.h"
 #include "vfs/reply_barrier.h"
 
@@ -48,11 +49,13 @@ Task<bool> record_size(Services& services, InodePointer inode, std::uint64_t siz
   if (size < sizes.get_max() && size != sizes.get_recorded()) {
     sizes.limit_min(size);
     // The kernel would zero the end of this page while a reader copies it.
-    if (inode->may_have_pages && size % page_bytes != 0) {
+    if (inode->may_have_pages && size % page_bytes != 0 &&
+        !is_planted(PlantedBug::kNoDetachBeforeShrink)) {
       if (!co_await detach_page(services, inode, size / page_bytes)) co_return false;
     }
   }
-  if (size > sizes.get_recorded() && !inode->padded_pages.empty()) {
+  if (size > sizes.get_recorded() && !inode->padded_pages.empty() &&
+      !is_planted(PlantedBug::kNoPaddingDrain)) {
     if (!co_await drain_padding(services, inode)) co_return false;
   }
   size = std::max(size, inode->cached_write_end_offset);
@@ -75,6 +78,7 @@ Task<ResizeStatus> run_resize(Services& services, InodePointer inode, std::uint6
     co_await services.kernel.raise_size(inode->node, sizes.get_recorded());
     sizes.finish_raise(min_size);
   }
+  sizes.finish_replacement();
   co_return status;
 }
 

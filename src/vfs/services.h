@@ -6,6 +6,7 @@
 
 #include "client/extended_client.h"
 #include "runtime/task_scope.h"
+#include "vfs/cache_policy.h"
 #include "vfs/inode_table.h"
 #include "vfs/kernel.h"
 
@@ -26,6 +27,7 @@ struct Services {
   runtime::EventLoop& loop;
   client::ExtendedClient& client;
   Kernel& kernel;
+  CachePolicy cache_policy;
   InodeTable inodes{loop, kernel};
   std::size_t baseline_bytes = 0;  // Of all inodes.
   bool is_evicting_baselines = false;

@@ -4,6 +4,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/planted_bug.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
@@ -25,6 +26,7 @@ Task<Result<Action>> choose_action(Services& services, InodePointer inode, Threa
   const bool has_capability_read = std::exchange(inode->has_capability_read, false);
   const bool is_size_refreshed = inode->is_size_refreshed;
   if (!inode->size.may_have_had(size)) co_return Action::kTruncate;
+  if (is_planted(PlantedBug::kKernelTruncationIsApplied)) co_return Action::kTruncate;
   const CallType call = co_await services.kernel.identify_call(thread);
   if (call != CallType::kUnknown && call != CallType::kAsyncIo) co_return Action::kTruncate;
   const auto file = co_await services.query_attributes(inode->file);

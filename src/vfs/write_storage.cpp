@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/planted_bug.h"
 #include "vfs/resize.h"
 
 namespace tetherfs::vfs {
@@ -56,8 +57,14 @@ Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& d
     if (file->size > request.offset) {
       const auto is_free = co_await is_hole(descriptor, request.offset, request.data.size());
       if (!is_free) co_return is_free.error();
-      request.flags |= O_DSYNC;
-      if (*is_free) co_return co_await store_at_offset(context, descriptor, std::move(request));
+      if (*is_free) {
+        // The range also has no data if a truncation has followed the first query.
+        const auto current = co_await services.query_attributes(file->id);
+        if (!current) co_return current.error();
+        if (current->size <= request.offset) continue;
+        request.flags |= O_DSYNC;
+        co_return co_await store_at_offset(context, descriptor, std::move(request));
+      }
     }
     // After another client's truncation, an append at the offset would follow zeros.
     if (file->size != request.offset)
@@ -99,7 +106,8 @@ Task<WritePosition> find_write_position(Services& services, const OpenFile& desc
   const auto flags =
       co_await services.kernel.read_write_flags(request.thread, inode.file, request.flags);
   if ((flags.value_or(request.flags) & O_APPEND) != 0) co_return WritePosition::kEnd;
-  if (flags || !is_at_end) co_return WritePosition::kOffset;
+  if (flags || !is_at_end || is_planted(PlantedBug::kAmbiguousWriteOverwrites))
+    co_return WritePosition::kOffset;
   if (!descriptor.uses_direct_io()) co_return WritePosition::kAmbiguous;
   const CallType call = co_await services.kernel.identify_call(request.thread);
   co_return call == CallType::kAsyncIo ? WritePosition::kAmbiguousAsync : WritePosition::kAmbiguous;

@@ -7,6 +7,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/planted_bug.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
@@ -25,15 +26,24 @@ constexpr std::chrono::milliseconds kLockedPageTimeout{20};
 // Limits the delay of an append while READs of its file keep arriving.
 constexpr int kMaxReaderPollCount = 50;
 
+Task<void> send_remaining_pages(Services& services, NodeId node) {
+  std::ignore = co_await services.kernel.send_pages(node);
+}
+
 // No upcall follows a munmap(2), so the client commits each write-back, and reports a loss in FLUSH
 // and FSYNC. After an error here, close(2) would send no FLUSH, and so would release no lock.
 Task<void> write_back_pages(Services& services, OpenFile& descriptor, WriteRequest request) {
   Inode& inode = *descriptor.get_inode();
-  ++inode.write_back_count;
   // An eviction writes one page at a time, which would take a commit per page.
   if (descriptor.start_write_back(request.data.size() <= services.get_page_bytes()))
-    services.background.spawn(services.kernel.start_write_back(inode.node));
-  const absl::Cleanup finish_write_back = [&] { descriptor.finish_write_back(); };
+    services.background.spawn(send_remaining_pages(services, inode.node));
+  const std::uint64_t index = inode.write_back_count++;
+  inode.running_write_backs.insert(index);
+  const absl::Cleanup finish_write_back = [&] {
+    descriptor.finish_write_back();
+    inode.running_write_backs.erase(index);
+    inode.changed.notify_all();
+  };
   std::string baseline = inode.baselines.exchange(request.offset, request.data);
   co_await descriptor.get_file().write_back(descriptor.get_context(), request.offset,
                                             std::move(baseline), std::move(request.data));
@@ -103,7 +113,7 @@ Task<void> extend_directly(Services& services, InodePointer inode, std::uint64_t
     guard = co_await lock_for_growth(services, inode, end_offset, runtime::kNoDeadline);
   }
   if (end_offset <= sizes.get_recorded()) co_return;
-  if (!inode->padded_pages.empty())
+  if (!inode->padded_pages.empty() && !is_planted(PlantedBug::kDirectWriteSkipsResize))
     co_await resize_inode(services, inode, end_offset, thread, guard);
   sizes.set_recorded(end_offset);
 }
@@ -130,8 +140,13 @@ Task<Result<void>> write_directly(Services& services, Context context, OpenFile&
   const std::uint64_t length = request.data.size();
   const ThreadId thread = request.thread;
   // Such a kernel does not first write back earlier stores to the same bytes.
-  if (!services.has_direct_mmap() && may_be_modified(*inode))
-    co_await services.kernel.evict_pages(inode->node, offset, length);
+  if (!services.has_direct_mmap() && may_be_modified(*inode)) {
+    // The eviction is cheaper, but would hide such a reader of the padded page.
+    Task<void> write_back = inode->has_unobservable_reader
+                                ? write_back_file(services, inode->file)
+                                : services.kernel.evict_pages(inode->node, offset, length);
+    co_await write_back;
+  }
   const auto status =
       co_await store_write(services, std::move(context), descriptor, std::move(request), position);
   if (!status) {

@@ -1,3 +1,4 @@
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include "kernel_contract/contract_fixture.h"
@@ -92,6 +93,34 @@ TEST_F(KernelContractTest, TruncationBlocksEvictionOfModifiedPage) {
   daemon->send_reply(upcall);
   EXPECT_TRUE(wait_for_call(invalidation));
   EXPECT_EQ(daemon->get_content()[0], 'b');
+}
+
+TEST_F(KernelContractTest, DirectReadIntoInvalidBufferWaitsForWriteBackAndSendsNoRead) {
+  const int direct_file = open_file(O_RDONLY | O_DIRECT);
+  map_file()[0] = 'b';
+  const std::size_t read_count = daemon->list_upcalls(FUSE_READ).size();
+  const auto [call, upcall] = start_held_call(
+      FUSE_WRITE, [&] { return syscall(SYS_pread64, direct_file, nullptr, initial_size, 0); });
+  EXPECT_TRUE(is_blocked(call));
+  daemon->send_reply(upcall);
+  EXPECT_EQ(call.get(), -EFAULT);
+  EXPECT_EQ(daemon->list_upcalls(FUSE_READ).size(), read_count);
+}
+
+TEST_F(KernelContractTest, LinkBlocksFsyncButNotRangeSyncOrDirectRead) {
+  const int direct_file = open_file(O_RDONLY | O_DIRECT);
+  map_file()[0] = 'b';
+  const auto [call, upcall] = start_held_call(
+      FUSE_LINK, [this] { return link(get_path().c_str(), get_path("absent").c_str()); });
+  EXPECT_TRUE(wait_for_call(start_call([this] {
+    return sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+  })));
+  EXPECT_TRUE(cluster_test::wait_until([this] { return daemon->get_content()[0] == 'b'; }));
+  EXPECT_TRUE(is_blocked(start_call([this] { return fsync(file); })));
+  EXPECT_TRUE(wait_for_call(
+      start_call([&] { return syscall(SYS_pread64, direct_file, nullptr, initial_size, 0); })));
+  daemon->send_error(upcall, EIO);
+  EXPECT_EQ(call.get(), -EIO);
 }
 
 TEST_F(KernelContractTest, SmallerSizeInReplyDiscardsModifiedPages) {

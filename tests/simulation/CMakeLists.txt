@@ -59,8 +59,8 @@ if(TETHERFS_PLANTED_BUGS)
               read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait
               certificate-passes-recall disk-loss-ignored disk-removed-before-empty only-locked-file-fenced unlock-skips-other-files
               lock-expires-without-conflict)
-    add_simulation_test(detects_${bug} tetherfs_simulator --planted-bug ${bug} --seeds 400
-                        --expect-violations 3)
+    add_simulation_test(detects_${bug} tetherfs_simulator --workload library --planted-bug ${bug}
+                        --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug no-ancestry-check no-history-span no-diverged-rebuild no-serial-range

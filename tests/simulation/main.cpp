@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstdlib>
+#include <functional>
 #include <map>
 #include <string>
 #include <thread>
@@ -11,6 +12,7 @@
 
 #include "base/probe.h"
 #include "cli/planted_bug_option.h"
+#include "simulation/mounts/run_mounts.h"
 #include "simulation/restores/restore_seed.h"
 #include "simulation/run_seed.h"
 #include "simulation/seed_pool.h"
@@ -64,8 +66,9 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->excludes(seed);
   app.add_option("--jobs", arguments.job_count, "Seeds that run at once (default: one per core)")
       ->check(CLI::PositiveNumber);
-  app.add_option("--workload", arguments.workload, "Run this workload instead of the default one")
-      ->check(CLI::IsMember({"restores"}));
+  app.add_option("--workload", arguments.workload,
+                 "Run only this workload (default: library and mounts)")
+      ->check(CLI::IsMember({"library", "mounts", "restores"}));
   app.add_flag("--verbose", arguments.is_verbose, "Print the whole log and history of each seed");
   CLI::Option* coverage = app.add_flag("--require-coverage", arguments.is_coverage_required,
                                        "Fail unless the seeds together hit each probe");
@@ -78,6 +81,19 @@ void add_options(CLI::App& app, Arguments& arguments) {
                  "Succeed as soon as this many seeds have a violation, and fail if fewer do")
       ->needs(bug);
 #endif
+}
+
+// Each workload has a cluster of its own, and gives the same result without the other.
+SeedResult run_workloads(const Arguments& arguments, std::uint64_t seed) {
+  if (arguments.workload == "restores") return run_restore_seed(seed, arguments.is_verbose);
+  if (arguments.workload == "mounts") return mounts::run_mounts(seed, arguments.is_verbose);
+  SeedResult library_result = run_seed(seed, arguments.is_verbose);
+  if (arguments.workload == "library" || library_result.outcome != Outcome::kPassed)
+    return library_result;
+  SeedResult result = mounts::run_mounts(seed, arguments.is_verbose);
+  result.trace_hash += library_result.trace_hash;
+  for (const auto& [name, count] : library_result.counters) result.counters[name] += count;
+  return result;
 }
 
 void report_seed(const Arguments& arguments, const FinishedSeed& finished, Totals& totals) {
@@ -127,10 +143,7 @@ bool run_seeds(const Arguments& arguments) {
     return arguments.expected_violation_count > 0 &&
            totals.seed_counts[Outcome::kViolation] >= arguments.expected_violation_count;
   };
-  SeedPool pool([&](std::uint64_t seed) {
-    if (arguments.workload == "restores") return run_restore_seed(seed, arguments.is_verbose);
-    return run_seed(seed, arguments.is_verbose);
-  });
+  SeedPool pool(std::bind_front(run_workloads, std::cref(arguments)));
   std::uint64_t started_count = 0;
   do {
     while (started_count < arguments.seed_count && pool.get_running_count() < arguments.job_count) {

@@ -129,7 +129,8 @@ void count_operations(const verify::History& history, Counters& counters) {
 SeedResult run_seed(std::uint64_t seed, bool is_verbose) {
   Simulation simulation(seed);
   Trace trace(simulation, is_verbose);
-  Testbed testbed(simulation, trace.get_recorder());
+  Testbed testbed(simulation, trace.get_recorder(),
+                  generate_configuration(simulation.get_random()));
   spdlog::info(format_configuration(testbed.configuration));
   const std::optional<SeedFailure> run_failure = run_phases(testbed);
 

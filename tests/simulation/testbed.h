@@ -15,8 +15,11 @@ namespace tetherfs::simulation {
 // Everything that one seed runs.
 struct Testbed {
   // The references must outlive the testbed.
-  Testbed(Simulation& scheduler, verify::HistoryRecorder& history_recorder)
-      : simulation(scheduler), recorder(history_recorder) {
+  Testbed(Simulation& scheduler, verify::HistoryRecorder& history_recorder,
+          Configuration seed_configuration)
+      : simulation(scheduler),
+        recorder(history_recorder),
+        configuration(std::move(seed_configuration)) {
     for (std::uint32_t index = 0; index < configuration.workload.client_count; ++index) {
       clients.emplace_back(simulation, configuration, workload, recorder, index);
     }
@@ -46,7 +49,7 @@ struct Testbed {
   Simulation& simulation;
   verify::HistoryRecorder& recorder;
   Random& random = simulation.get_random();
-  const Configuration configuration = generate_configuration(random);
+  const Configuration configuration;
   Counters counters;
   Workload workload{random, configuration};
   ApplicationWorkload applications{random, configuration, counters};

@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
@@ -36,16 +39,32 @@ vfs::PagePresence query_page(int file, std::uint64_t offset, std::uint64_t page_
   return counts[0] > 0 ? vfs::PagePresence::kPresent : vfs::PagePresence::kAbsent;
 }
 
+// The kernel waits for the write-backs of a range before it pins the buffer, which then fails. It
+// sends no READ.
+int read_into_invalid_buffer(int file) {
+  constexpr off_t kRangeBytes = off_t{1} << 30;
+  struct statx status{};
+  if (fcntl(file, F_SETFL, O_DIRECT) != 0 ||
+      statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) {
+    return -1;
+  }
+  const auto size = static_cast<off_t>(status.stx_size);
+  for (off_t offset = 0; offset < size; offset += kRangeBytes)
+    syscall(SYS_pread64, file, /*buffer=*/nullptr, std::min(kRangeBytes, size - offset), offset);
+  return 0;
+}
+
 }  // namespace
 
 // The copies of pages may use an eighth of the physical memory.
 FuseKernel::FuseKernel(runtime::EventLoop& loop, fuse_session& session, WorkerPool& workers,
                        SyscallThreadPool& threads, PermissionRefresher& refresher,
-                       const ReplyWriter& replies)
+                       const ReplyWriter& replies, BackgroundBarrier& background_barrier)
     : loop_(loop),
       session_(session),
       workers_(workers),
       threads_(threads),
+      background_barrier_(background_barrier),
       features_{.page_bytes = static_cast<std::uint64_t>(getpagesize()),
                 .max_baseline_bytes =
                     static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES) / 8 * getpagesize())},
@@ -113,16 +132,20 @@ Task<vfs::PagePresence> FuseKernel::try_evict_page(vfs::NodeId node, std::uint64
   co_return is_present ? vfs::PagePresence::kPresent : vfs::PagePresence::kUnknown;
 }
 
-Task<void> FuseKernel::start_write_back(vfs::NodeId node) {
+Task<bool> FuseKernel::send_pages(vfs::NodeId node) {
   const auto write_pages = [](int file) {
-    return sync_file_range(file, /*offset=*/0, /*count=*/0, SYNC_FILE_RANGE_WRITE);
+    return sync_file_range(
+        file, /*offset=*/0, /*count=*/0,
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
   };
-  co_await calls_.call_with_descriptor(node, write_pages);
+  if (co_await calls_.call_with_descriptor(node, write_pages) != 0) co_return false;
+  co_await background_barrier_.wait_for_queued_upcalls();
+  co_return true;
 }
 
-Task<bool> FuseKernel::store_pages(vfs::NodeId node) {
-  const InodeCalls::FileFunction sync_file = fsync;
-  co_return co_await calls_.call_with_descriptor(node, sync_file) == 0;
+Task<void> FuseKernel::wait_for_write_backs(vfs::NodeId node) {
+  const InodeCalls::FileFunction read_file = read_into_invalid_buffer;
+  co_await calls_.call_with_descriptor(node, read_file);
 }
 
 // mincore(2) needs a mapping, whose removal waits for write-backs while it locks the daemon's

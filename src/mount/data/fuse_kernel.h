@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "mount/data/inode_calls.h"
+#include "mount/locks/background_barrier.h"
 #include "mount/threads/caller_inspector.h"
 #include "vfs/kernel.h"
 
@@ -23,8 +24,8 @@ class FuseKernel final : public vfs::Kernel {
  public:
   // The references must outlive it.
   FuseKernel(runtime::EventLoop& loop, fuse_session& session, WorkerPool& workers,
-             SyscallThreadPool& threads, PermissionRefresher& refresher,
-             const ReplyWriter& replies);
+             SyscallThreadPool& threads, PermissionRefresher& refresher, const ReplyWriter& replies,
+             BackgroundBarrier& background_barrier);
 
   // Call before the first upcall, if the connection has FUSE_DIRECT_IO_ALLOW_MMAP.
   void set_direct_mmap() { features_.has_direct_mmap = true; }
@@ -47,8 +48,8 @@ class FuseKernel final : public vfs::Kernel {
                                                    vfs::ThreadId caller) override {
     return calls_.lock_inode(node, caller);
   }
-  Task<void> start_write_back(vfs::NodeId node) override;
-  Task<bool> store_pages(vfs::NodeId node) override;
+  Task<bool> send_pages(vfs::NodeId node) override;
+  Task<void> wait_for_write_backs(vfs::NodeId node) override;
 
   [[nodiscard]] bool can_observe(vfs::ThreadId thread) const override {
     return callers_.can_observe(thread);
@@ -82,6 +83,7 @@ class FuseKernel final : public vfs::Kernel {
   fuse_session& session_;
   WorkerPool& workers_;
   SyscallThreadPool& threads_;
+  BackgroundBarrier& background_barrier_;
   vfs::KernelFeatures features_;
   InodeCalls calls_;
   CallerInspector callers_;

@@ -84,8 +84,8 @@ struct KernelLocks::LockingDescriptor {
 };
 
 KernelLocks::KernelLocks(runtime::EventLoop& loop, client::ExtendedClient& client,
-                         const DescriptorTable& descriptors, SyscallThreadPool& threads)
-    : loop_(loop), client_(client), barrier_(loop, descriptors, threads) {
+                         BackgroundBarrier& barrier)
+    : loop_(loop), client_(client), barrier_(barrier) {
   client_.get_lock_fence().set_close_waiter([this](ObjectId file) {
     return wait_for_closed_descriptors(file, loop_.get_monotonic_time() + kFenceCloseTimeout);
   });

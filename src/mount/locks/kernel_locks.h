@@ -42,8 +42,7 @@ class KernelLocks {
     runtime::MonotonicTime start_time_;
   };
 
-  KernelLocks(runtime::EventLoop& loop, client::ExtendedClient& client,
-              const DescriptorTable& descriptors, SyscallThreadPool& threads);
+  KernelLocks(runtime::EventLoop& loop, client::ExtendedClient& client, BackgroundBarrier& barrier);
   KernelLocks(const KernelLocks&) = delete;
   KernelLocks& operator=(const KernelLocks&) = delete;
   ~KernelLocks();
@@ -78,7 +77,7 @@ class KernelLocks {
 
   runtime::EventLoop& loop_;
   client::ExtendedClient& client_;
-  BackgroundBarrier barrier_;
+  BackgroundBarrier& barrier_;
   // By file and fcntl owner: the descriptor of its latest request. The kernel reuses the owner of a
   // closed descriptor before its RELEASE arrives, which must then leave the new locks alone.
   absl::btree_map<std::pair<ObjectId, std::uint64_t>, std::uint64_t> latest_descriptors_;

@@ -11,7 +11,8 @@ namespace {
 
 constexpr auto kOpcodeNames = std::to_array<std::string_view>(
     {"LOOKUP", "FORGET", "GETATTR", "SETATTR", "GETXATTR", "CREATE", "OPEN", "READ", "WRITE",
-     "FALLOCATE", "FLUSH", "FSYNC", "RELEASE", "SETLKW", "SETLK", "LINK", "RENAME", "UNLINK"});
+     "FALLOCATE", "FLUSH", "FSYNC", "RELEASE", "SETLKW", "SETLK", "LINK", "RENAME", "UNLINK",
+     "MKDIR"});
 
 std::string format_request(const Request& request) {
   std::string text(kOpcodeNames.at(static_cast<std::size_t>(request.opcode)));
@@ -50,11 +51,12 @@ void Connection::send_in_background(const Thread* thread, Request request, Reply
   if (!receiver_) return;
   if (thread != nullptr) {
     request.is_from_daemon = thread->is_daemon();
-    if (request.is_from_daemon || options_.identifies_callers) request.thread = thread->get_id();
+    if (thread->is_identified()) request.thread = thread->get_id();
   }
   if (spdlog::should_log(spdlog::level::debug)) {
     const std::uint64_t number = ++request_count_;
-    spdlog::debug("{} thread {} sends #{} {}", host_name_, thread != nullptr ? thread->get_id() : 0,
+    spdlog::debug("{} {}thread {} sends #{} {}", host_name_,
+                  request.is_from_daemon ? "daemon " : "", thread != nullptr ? thread->get_id() : 0,
                   number, format_request(request));
     on_reply = [this, number, handler = std::move(on_reply)](Result<Reply> reply) {
       spdlog::debug("{} reply #{}: {}", host_name_, number, format_reply(reply));

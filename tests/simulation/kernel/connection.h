@@ -29,6 +29,7 @@ enum class Opcode : std::uint8_t {
   kLink,
   kRename,
   kUnlink,
+  kMakeDirectory,
 };
 
 // The fields of all FUSE requests. Each opcode uses those that it has in the protocol.

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "simulation/kernel/attributes.h"
 #include "simulation/kernel/descriptors.h"
 
@@ -13,11 +15,11 @@ Directory::~Directory() {
 }
 
 Task<Result<Directory::InodePointer>> Directory::lookup_name(Thread& thread, std::string name) {
-  const std::uint64_t version = connection_.get_attribute_version();
-  Request request{.opcode = Opcode::kLookup, .name = std::move(name)};
-  const auto reply = co_await connection_.send(thread, std::move(request));
-  if (!reply) co_return reply.error();
-  co_return co_await install_entry(thread, *reply, version);
+  if (cached_names_.contains(name)) co_return co_await send_lookup(thread, std::move(name));
+  co_await lock_.lock(thread);
+  auto inode = co_await send_lookup(thread, std::move(name));
+  lock_.unlock();
+  co_return inode;
 }
 
 Task<Directory::InodePointer> Directory::open_handle(Thread& thread, std::uint64_t node) {
@@ -51,6 +53,17 @@ Task<Result<void>> Directory::unlink_name(Thread& thread, std::string name) {
   return change_name(thread, {.opcode = Opcode::kUnlink, .name = std::move(name)});
 }
 
+Task<Result<void>> Directory::create_directory(Thread& thread, std::string name) {
+  return change_directory(thread, {.opcode = Opcode::kMakeDirectory, .name = std::move(name)});
+}
+
+Task<Result<void>> Directory::rename_directory(Thread& thread, std::string name,
+                                               std::string new_name) {
+  return change_directory(
+      thread,
+      {.opcode = Opcode::kRename, .name = std::move(name), .new_name = std::move(new_name)});
+}
+
 Directory::InodePointer Directory::find_inode(std::uint64_t node) const {
   const auto entry = inodes_.find(node);
   return entry != inodes_.end() ? entry->second : nullptr;
@@ -74,6 +87,19 @@ void Directory::evict_unused_inodes() {
   });
 }
 
+Task<Result<Directory::InodePointer>> Directory::send_lookup(Thread& thread, std::string name) {
+  const std::uint64_t version = connection_.get_attribute_version();
+  Request request{.opcode = Opcode::kLookup, .name = name};
+  const auto reply = co_await connection_.send(thread, std::move(request));
+  if (!reply) {
+    cached_names_.erase(name);
+    co_return reply.error();
+  }
+  InodePointer inode = co_await install_entry(thread, *reply, version);
+  cached_names_.insert(std::move(name));
+  co_return inode;
+}
+
 // fuse_iget. A new inode takes the size of the reply, however old that is.
 Task<Directory::InodePointer> Directory::install_entry(Thread& thread, Reply reply,
                                                        std::uint64_t request_version) {
@@ -90,9 +116,13 @@ Task<Directory::InodePointer> Directory::install_entry(Thread& thread, Reply rep
 // fuse_atomic_open, may_open with fuse_permission, and handle_truncate.
 Task<Result<std::shared_ptr<File>>> Directory::try_open(Thread& thread, std::string name,
                                                         int flags) {
-  const auto inode = co_await lookup_name(thread, name);
-  if (inode.has_error(Error::kNotFound) && (flags & O_CREAT) != 0)
-    co_return co_await create_file(thread, name, flags);
+  auto inode = co_await lookup_name(thread, name);
+  if (inode.has_error(Error::kNotFound) && (flags & O_CREAT) != 0) {
+    co_await lock_.lock(thread);
+    const absl::Cleanup unlock = [this] { lock_.unlock(); };
+    inode = co_await send_lookup(thread, name);
+    if (inode.has_error(Error::kNotFound)) co_return co_await create_file(thread, name, flags);
+  }
   if (!inode) co_return inode.error();
   const auto size = co_await get_attributes(thread, **inode, nullptr);
   if (!size) co_return size.error();
@@ -112,6 +142,12 @@ Task<Result<std::shared_ptr<File>>> Directory::create_file(Thread& thread, std::
   if (!reply) co_return reply.error();
   const InodePointer inode = co_await install_entry(thread, *reply, kUnconditionalVersion);
   co_return co_await finish_open(thread, *inode, flags, *reply);
+}
+
+Task<Result<void>> Directory::change_directory(Thread& thread, Request request) {
+  const auto reply = co_await connection_.send(thread, std::move(request));
+  if (!reply) co_return reply.error();
+  co_return {};
 }
 
 Task<Result<void>> Directory::change_name(Thread& thread, Request request) {

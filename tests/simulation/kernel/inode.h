@@ -35,8 +35,11 @@ struct Page {
   std::set<std::uint64_t> mappings;
   std::set<std::uint64_t> writable_mappings;
   WaitQueue queue{WaitQueue::Kind::kPage};
-  // Not kernel state: the size at which truncate_inode_pages_range removed the page, if it did.
-  std::optional<std::uint64_t> size_at_truncation;
+
+  // The remaining fields are not kernel state. They explain the zeros that a reader gets.
+  std::optional<std::uint64_t> size_at_truncation;  // At which a truncation removed the page.
+  std::optional<std::uint64_t> size_at_eviction;    // At which an application's call removed it.
+  bool is_zeroed_by_application = false;  // Through a truncation, with an O_RDWR descriptor open.
 };
 using PagePointer = std::shared_ptr<Page>;
 
@@ -76,6 +79,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool is_size_unstable = false;  // FUSE_I_SIZE_UNSTABLE.
   InodeLock lock;
   std::map<std::uint64_t, PagePointer> pages;
+  std::uint64_t read_write_file_count = 0;
   std::uint64_t mapping_count = 0;  // Gives each mapping its id.
 
   std::vector<std::weak_ptr<File>> mapped_writable_files;  // write_files.

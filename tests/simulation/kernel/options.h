@@ -5,7 +5,7 @@
 
 #include "simulation/runtime/random.h"
 
-// A model of the Linux FUSE client's inodes and page cache, for regular files of one directory.
+// A model of the Linux FUSE client's inodes and page cache, for regular files.
 // Each function names the kernel function that it models. The mount options are those of TetherFS:
 // no write-back cache, no automatic invalidation, no atomic O_TRUNC, and no timeouts of entries or
 // attributes. tests/kernel_contract confirms the behaviors on the running kernel.

@@ -1,5 +1,7 @@
 #include "simulation/kernel/reads.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "simulation/kernel/attributes.h"
@@ -113,11 +115,14 @@ Task<Result<ReadResult>> read_pages(Thread& thread, File& file, std::uint64_t of
     for (const PagePointer& page : *batch) {
       if (size > page->size_at_truncation.value_or(size))
         result.has_crossed_truncation_and_growth = true;
+      if (size > page->size_at_eviction.value_or(size))
+        result.has_crossed_eviction_and_growth = true;
     }
     co_await thread.allow_preemption(PreemptionPoint::kCopy);
     for (const PagePointer& page : *batch) {
       const std::uint64_t copy_end = std::min({end_offset, size, (page->index + 1) * page_size});
       if (offset >= copy_end) break;
+      if (page->is_zeroed_by_application) result.has_crossed_local_truncation = true;
       result.data.append(page->bytes, offset % page_size, copy_end - offset);
       offset = copy_end;
     }
@@ -138,6 +143,22 @@ Task<Result<ReadResult>> read_directly(Thread& thread, File& file, std::uint64_t
   co_return ReadResult{std::move(reply->data)};
 }
 
+// generic_file_read_iter and fuse_direct_IO, for O_DIRECT on a descriptor that the daemon has not
+// made direct. The page cache continues a read that ends below the kernel's size.
+Task<Result<ReadResult>> read_around_pages(Thread& thread, File& file, std::uint64_t offset,
+                                           std::uint64_t length) {
+  Inode& inode = *file.inode;
+  co_await write_and_wait(thread, inode, offset / inode.get_page_size(),
+                          (offset + length - 1) / inode.get_page_size());
+  if (offset >= inode.size) co_return ReadResult{};
+  const auto prefix = co_await read_directly(thread, file, offset, length);
+  if (!prefix) co_return prefix;
+  const std::uint64_t count = prefix->data.size();
+  auto result = co_await read_pages(thread, file, offset + count, length - count);
+  if (result) result->data.insert(0, prefix->data);
+  co_return result;
+}
+
 }  // namespace
 
 // fuse_cache_read_iter asks for the size only if the range ends beyond the kernel's.
@@ -149,6 +170,8 @@ Task<Result<ReadResult>> read_file(Thread& thread, File& file, std::uint64_t off
     if (!size) co_return size.error();
   }
   co_await thread.allow_preemption(PreemptionPoint::kSizeChanged);
+  if ((file.flags & O_DIRECT) != 0)
+    co_return co_await read_around_pages(thread, file, offset, length);
   co_return co_await read_pages(thread, file, offset, length);
 }
 

@@ -7,9 +7,11 @@ namespace tetherfs::simulation::kernel {
 
 struct ReadResult {
   std::string data;
-  // Not visible to the caller: the kernel truncated a page to which the reader had a reference, and
-  // its size covered that page again at the reader's size check.
-  bool has_crossed_truncation_and_growth = false;
+  // The remaining fields are not visible to the caller. Each tells what happened to a page while
+  // the reader had a reference to it.
+  bool has_crossed_truncation_and_growth = false;  // It was dropped, and the size then rose.
+  bool has_crossed_eviction_and_growth = false;    // The same for an eviction by an application.
+  bool has_crossed_local_truncation = false;       // See Page::is_zeroed_by_application.
 };
 
 // fuse_file_read_iter.

@@ -32,6 +32,7 @@ class Thread {
 
   [[nodiscard]] std::int32_t get_id() const { return id_; }
   [[nodiscard]] bool is_daemon() const { return owner_ == Owner::kDaemon; }
+  [[nodiscard]] bool is_identified() const { return is_daemon() || options_.identifies_callers; }
 
   // Returns at once, or after a random time in which the thread stays runnable.
   Task<void> allow_preemption(PreemptionPoint point);

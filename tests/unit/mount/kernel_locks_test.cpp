@@ -42,7 +42,8 @@ class KernelLocksTest : public client::ClientTest, public testing::WithParamInte
   runtime::Duration release_time{};
   DescriptorTable descriptors{*client};
   SyscallThreadPool threads{client_process.get_loop(), {}};
-  KernelLocks locks{client_process.get_loop(), *client, descriptors, threads};
+  BackgroundBarrier barrier{client_process.get_loop(), descriptors, threads};
+  KernelLocks locks{client_process.get_loop(), *client, barrier};
 };
 
 INSTANTIATE_TEST_SUITE_P(, KernelLocksTest, testing::Values(LockKind::kFlock, LockKind::kFcntl));

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/task_scope.h"
+#include "simulation/kernel/connection.h"
+#include "vfs/file_system.h"
+
+namespace tetherfs::simulation::mounts {
+
+// Passes the requests of a model kernel to the production vfs::FileSystem and client, as src/mount
+// does for libfuse. It serves one directory tree, for root, and makes no decision about sizes or
+// pages.
+class Daemon {
+ public:
+  // The references must outlive the daemon.
+  Daemon(runtime::EventLoop& loop, client::ExtendedClient& client, vfs::Kernel& kernel,
+         ObjectId directory, const vfs::CachePolicy& cache_policy)
+      : loop_(loop),
+        client_(client),
+        directory_(directory),
+        file_system_(loop, client, kernel, cache_policy) {}
+  Daemon(const Daemon&) = delete;
+  Daemon& operator=(const Daemon&) = delete;
+  ~Daemon();
+
+  // Call it on the daemon's loop.
+  void start_request(kernel::Request request, kernel::ReplyHandler on_reply);
+
+ private:
+  using Request = kernel::Request;
+  using Reply = kernel::Reply;
+
+  Task<void> serve_request(Request request, kernel::ReplyHandler on_reply);
+  Task<Result<ObjectId>> resolve_parent(Request& request);
+  Task<Result<Reply>> dispatch_request(Request request);
+  Task<Result<Reply>> lookup_name(Request request, ObjectId parent);
+  Task<Result<Reply>> create_file(Request request, ObjectId parent);
+  Task<Result<Reply>> create_directory(Request request, ObjectId parent);
+  Task<Result<Reply>> open_file(Request request);
+  Task<Result<Reply>> link_file(Request request);
+  Task<Result<Reply>> get_attributes(Request request);
+  Task<Result<Reply>> set_attributes(Request request);
+  Task<Result<Reply>> read_file(Request request);
+  Task<Result<void>> release_file(Request request);
+  // For the requests whose reply has only a status.
+  Task<Result<void>> execute_command(Request request);
+  Task<Result<Reply>> add_descriptor(Request request, Attributes file, bool is_created);
+  void forget_node(vfs::NodeId node, std::uint64_t lookup_count);
+  [[nodiscard]] vfs::OpenFile* find_descriptor(const Request& request) const;
+
+  runtime::EventLoop& loop_;
+  client::ExtendedClient& client_;
+  const ObjectId directory_;
+  vfs::FileSystem file_system_;
+  std::map<vfs::NodeId, std::uint64_t> lookup_counts_;
+  std::map<std::uint64_t, vfs::OpenFile*> descriptors_;
+  std::uint64_t descriptor_count_ = 0;
+  runtime::TaskScope requests_;
+};
+
+}  // namespace tetherfs::simulation::mounts

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "simulation/mounts/scenario.h"
+
+namespace tetherfs::simulation::mounts {
+
+// Threads append records to one file at the same time, with O_APPEND or RWF_APPEND, while others
+// follow it. In some scenarios they also truncate it to zero. Unless a write is lost, the file has
+// no hole, so no read may return a zero. In the end it consists of whole records, and has each
+// acknowledged one that no truncation followed exactly once. Without truncations, every read is a
+// part of that content.
+class LogScenario final : public Scenario {
+ public:
+  LogScenario(Environment& environment, std::string name);
+
+  Task<void> run_thread(Application application) override;
+  Task<void> check_final_state(Application application) override;
+
+ private:
+  struct Record {
+    EventIndex started_at = 0;
+    bool is_stored = false;
+  };
+  struct Observation {
+    std::uint64_t offset = 0;
+    std::string data;
+  };
+
+  Task<void> append_records(Application application);
+  Task<void> follow_file(Application application);
+  Task<void> truncate_file(Application application);
+  [[nodiscard]] bool is_expected_loss(const Result<void>& status);
+  // After a loss, i_size is too large, so an unidentified RWF_APPEND equals a write beyond the end.
+  [[nodiscard]] bool may_have_hole() const {
+    return has_lost_write_ || (may_lose_writes_ && are_faults_active());
+  }
+  void check_records(const Application& application, std::string_view content);
+
+  const bool has_truncations_;
+  const bool has_append_flag_;
+  bool may_lose_writes_ = false;  // An unidentified RWF_APPEND has been made.
+  bool has_lost_write_ = false;
+  std::optional<std::uint64_t> zero_offset_;
+  int remaining_record_count_;
+  int remaining_read_count_ = 400;
+  std::map<std::string, Record> records_;  // By their bytes, of which the first is the length.
+  std::uint64_t stored_byte_count_ = 0;
+  int running_truncation_count_ = 0;  // Includes those with an unknown outcome.
+  EventIndex last_truncation_at_ = 0;
+  std::vector<Observation> observations_;
+};
+
+}  // namespace tetherfs::simulation::mounts

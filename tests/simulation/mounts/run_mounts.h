@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+#include "simulation/outcome.h"
+
+namespace tetherfs::simulation::mounts {
+
+// Runs scenarios on several hosts with model kernels, first without faults and then with them. The
+// result depends only on `seed` and the planted bug. Prints why a seed failed, and with
+// `is_verbose` every call, upcall and change of the kernels' caches.
+[[nodiscard]] SeedResult run_mounts(std::uint64_t seed, bool is_verbose);
+
+}  // namespace tetherfs::simulation::mounts

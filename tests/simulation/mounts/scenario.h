@@ -1,0 +1,98 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "simulation/mounts/application.h"
+#include "simulation/mounts/file_history.h"
+#include "simulation/outcome.h"
+
+namespace tetherfs::simulation::mounts {
+
+// What all scenarios of a seed share.
+struct Environment {
+  Random& random;
+  Counters& counters;
+  std::uint64_t page_size = 0;
+  bool are_faults_active = false;
+  EventIndex event_count = 0;
+  EventIndex last_host_fault_at = 0;
+  // The host of the last write that may be unstored. A fault has the most effect there.
+  std::optional<std::size_t> writer_host_index{};
+};
+
+// A short program that several threads of several hosts run on files of their own, and its checker.
+// Without faults, every error is a violation unless the scenario expects it.
+class Scenario {
+ public:
+  // `environment` must outlive the scenario. `name` is the prefix of its files' names.
+  Scenario(Environment& environment, std::string name)
+      : environment_(environment), name_(std::move(name)) {}
+  Scenario(const Scenario&) = delete;
+  Scenario& operator=(const Scenario&) = delete;
+  virtual ~Scenario() = default;
+
+  // The task is destroyed if the daemon of its host is killed.
+  virtual Task<void> run_thread(Application application) = 0;
+  // Runs on each host, after the threads and the faults have ended.
+  virtual Task<void> check_final_state(Application application) = 0;
+  // Call after check_final_state. Throws SeedFailure.
+  void check_results() const;
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+
+ protected:
+  [[nodiscard]] Random& get_random() const { return environment_.random; }
+  [[nodiscard]] std::uint64_t get_page_size() const { return environment_.page_size; }
+  [[nodiscard]] bool are_faults_active() const { return environment_.are_faults_active; }
+  [[nodiscard]] EventIndex record_event() const { return ++environment_.event_count; }
+  [[nodiscard]] EventIndex get_last_host_fault() const { return environment_.last_host_fault_at; }
+  void record_unstored_write(const Application& application) const {
+    environment_.writer_host_index = application.get_host_index();
+  }
+  // The bytes are never zero.
+  [[nodiscard]] std::string generate_data(std::uint64_t length) const;
+  [[nodiscard]] Duration generate_pause() const;
+
+  // Counts the call, and returns whether it succeeded.
+  template <typename T>
+  bool check_status(const Application& application, std::string_view call_name,
+                    const Result<T>& result) {
+    record_call(application, call_name, result ? std::nullopt : std::optional(result.error()));
+    return result.has_value();
+  }
+  // For a call that may fill pages. Rule K5 fails a READ if the kernel does not accept a smaller
+  // size in time, which requires that the file has been truncated.
+  template <typename T>
+  bool check_read_status(const Application& application, std::string_view call_name,
+                         const Result<T>& result) {
+    if (!result.has_error(Error::kUnavailable) || !is_truncated_ || are_faults_active())
+      return check_status(application, call_name, result);
+    count_refusal(call_name);
+    return false;
+  }
+  // Rule K9 fails an unidentified write at the kernel's size rather than overwrite another host's
+  // bytes. If it was buffered, later calls give Error::kWriteLost.
+  void record_unidentified_write() { may_refuse_buffered_write_ = true; }
+  void record_truncation() { is_truncated_ = true; }
+  // For an error that the scenario expects, and that has no effect.
+  void count_refusal(std::string_view call_name);
+  void report_violation(const Application& application, std::string_view message);
+  // Results from this event on are not checked, because a change has an unknown outcome.
+  [[nodiscard]] virtual EventIndex find_first_uncertain_event() const { return kNever; }
+
+ private:
+  void record_call(const Application& application, std::string_view call_name,
+                   std::optional<Error> error);
+
+  Environment& environment_;
+  const std::string name_;
+  bool may_refuse_buffered_write_ = false;
+  bool is_truncated_ = false;
+  std::optional<std::string> first_violation_;
+  EventIndex first_violation_at_ = kNever;
+  std::optional<std::string> first_unexpected_error_;
+};
+
+}  // namespace tetherfs::simulation::mounts

@@ -1,0 +1,162 @@
+#include <fcntl.h>
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/mounts/limits.h"
+#include "simulation/mounts/shared_file_scenario.h"
+
+// The operations of SharedFileScenario that do not change the content.
+namespace tetherfs::simulation::mounts {
+
+namespace {
+
+// A call that asks for the size must see every change that was stored before it began.
+View refresh_view(View view) {
+  view.synchronized_at = view.started_at;
+  return view;
+}
+
+}  // namespace
+
+Task<void> SharedFileScenario::read_random_range(Descriptor& descriptor) {
+  return read_range(descriptor, generate_range(get_random().choose_value(
+                                    {get_page_size() / 4, get_page_size(), 3 * get_page_size()})));
+}
+
+Task<void> SharedFileScenario::read_range(Descriptor& descriptor, ByteRange range) {
+  if ((descriptor.file->flags & O_ACCMODE) == O_WRONLY) co_return;
+  Application& application = descriptor.application;
+  const std::string call = fmt::format("read of {}+{}", range.begin, range.end - range.begin);
+  spdlog::debug("{}: {}", application.format_name(), call);
+  const View view = start_view(descriptor);
+  // A cached read asks for the size only if it ends beyond the kernel's.
+  const bool queries_size =
+      descriptor.file->uses_direct_io || range.end > descriptor.file->inode->size;
+  const View size_view = queries_size ? refresh_view(view) : view;
+  const auto result =
+      co_await application.read_file(*descriptor.file, range.begin, range.end - range.begin);
+  if (!check_read_status(application,
+                         descriptor.file->uses_direct_io ? "direct_read" : "cached_read", result)) {
+    co_return;
+  }
+  descriptor.has_read = true;
+  std::uint64_t offset = range.begin;
+  for (const char byte : result->data) {
+    if (!history_.may_have_byte(view, offset, byte) &&
+        (byte != '\0' || !may_have_padding(application, *result))) {
+      co_return report_violation(
+          application, fmt::format("{} gives {:#04x}. {}", call, static_cast<std::uint8_t>(byte),
+                                   history_.format_candidates(view, offset)));
+    }
+    ++offset;
+  }
+  if (offset < range.end && !history_.may_have_byte(size_view, offset, std::nullopt)) {
+    report_violation(application, fmt::format("{} ends early. {}", call,
+                                              history_.format_candidates(size_view, offset)));
+  }
+}
+
+// A byte beyond the end reads as zero, or gives SIGBUS. After fstat, that needs a later truncation.
+Task<void> SharedFileScenario::load_random_range(Descriptor& descriptor) {
+  if (!co_await ensure_mapping(descriptor)) co_return;
+  Application& application = descriptor.application;
+  const View view = start_view(descriptor);
+  View size_view = view;
+  if (get_random().generate_bool(0.5)) {
+    const auto size = co_await application.stat_file(*descriptor.file);
+    if (check_status(application, "fstat", size)) size_view = refresh_view(view);
+  }
+  const std::uint64_t begin = generate_range(1).begin;
+  const std::uint64_t length = get_page_size() - begin % get_page_size();
+  spdlog::debug("{}: load of {}+{}", application.format_name(), begin, length);
+  const auto bytes = co_await application.load_bytes(*descriptor.mapping, begin, length);
+  const bool is_beyond_end = bytes.has_error(Error::kInvalidArgument);
+  if (!is_beyond_end && !check_read_status(application, "load", bytes)) co_return;
+  for (std::uint64_t offset = begin; offset < begin + length; ++offset) {
+    const char byte = is_beyond_end ? '\0' : (*bytes)[offset - begin];
+    if (!is_beyond_end && history_.may_have_byte(view, offset, byte)) continue;
+    if (byte == '\0' && history_.may_have_byte(size_view, offset, std::nullopt)) continue;
+    co_return report_violation(
+        application,
+        fmt::format(
+            "load gives {}. {}",
+            is_beyond_end ? "SIGBUS" : fmt::format("{:#04x}", static_cast<std::uint8_t>(byte)),
+            history_.format_candidates(byte == '\0' ? size_view : view, offset)));
+  }
+}
+
+Task<bool> SharedFileScenario::ensure_mapping(Descriptor& descriptor) {
+  if (!descriptor.mapping && (descriptor.file->flags & O_ACCMODE) != O_WRONLY) {
+    auto mapping = co_await descriptor.application.map_file(*descriptor.file);
+    if (mapping) descriptor.mapping = std::move(*mapping);
+  }
+  co_return descriptor.mapping.has_value();
+}
+
+Task<void> SharedFileScenario::query_size(Descriptor& descriptor) {
+  Application& application = descriptor.application;
+  const std::string_view call_name = get_random().choose_value({"fstat", "stat", "lseek"});
+  spdlog::debug("{}: {}", application.format_name(), call_name);
+  const View view = refresh_view(start_view(descriptor));
+  Task<Result<std::uint64_t>> call = call_name == "fstat" ? application.stat_file(*descriptor.file)
+                                     : call_name == "stat"
+                                         ? application.stat_name(get_name())
+                                         : application.seek_to_end(*descriptor.file);
+  const auto size = co_await call;
+  if (check_status(application, call_name, size)) check_size(descriptor, call_name, view, *size);
+}
+
+Task<void> SharedFileScenario::change_mode(Descriptor& descriptor) {
+  const auto status = co_await descriptor.application.change_mode(
+      *descriptor.file, get_random().choose_value({0600, 0644}));
+  check_status(descriptor.application, "chmod", status);
+}
+
+Task<void> SharedFileScenario::link_and_unlink(Descriptor& descriptor) {
+  Application& application = descriptor.application;
+  const std::string link_name = fmt::format("{}.link-{}", get_name(), ++link_count_);
+  auto status = co_await application.link_name(get_name(), link_name);
+  if (!check_status(application, "link", status)) co_return;
+  status = co_await application.unlink_name(link_name);
+  check_status(application, "unlink", status);
+}
+
+// A lock shows what an open would, and an unlock stores the changes.
+Task<void> SharedFileScenario::run_locked_operations(Descriptor& descriptor) {
+  if (descriptor.has_lock) co_return;
+  Application& application = descriptor.application;
+  const View view = refresh_view(start_view(descriptor));
+  auto status = co_await application.lock_file(*descriptor.file);
+  if (!check_status(application, "lock", status)) co_return;
+  descriptor.view = view;
+  descriptor.has_lock = true;
+  check_kernel_size(descriptor, "i_size after lock");
+  for (int count = get_random().generate_between(1, 3); count > 0; --count) {
+    co_await run_operation(descriptor);
+  }
+  descriptor.has_lock = false;
+  status = co_await application.unlock_file(*descriptor.file);
+  // After a fault, an unlock that succeeds may only be acknowledging the loss of the lock.
+  const bool is_unlocked = check_status(application, "unlock", status);
+  if (!is_unlocked || !are_faults_active()) record_storage(descriptor, is_unlocked);
+}
+
+// Page faults and copy_file_range(2) use the kernel's size without an upcall. A concurrent append
+// may raise it too far, which their READs correct.
+void SharedFileScenario::check_kernel_size(const Descriptor& descriptor,
+                                           std::string_view call_name) {
+  const std::uint64_t size = descriptor.file->inode->size;
+  if (size > history_.get_content().size() && history_.has_concurrent_append(descriptor.view))
+    return;
+  check_size(descriptor, call_name, descriptor.view, size);
+}
+
+void SharedFileScenario::check_size(const Descriptor& descriptor, std::string_view call_name,
+                                    View view, std::uint64_t size) {
+  if (history_.may_have_size(view, size)) return;
+  const std::uint64_t offset = std::min<std::uint64_t>(size, history_.get_content().size());
+  report_violation(descriptor.application, fmt::format("{} gives the size {}. {}", call_name, size,
+                                                       history_.format_candidates(view, offset)));
+}
+
+}  // namespace tetherfs::simulation::mounts
