@@ -43,6 +43,7 @@ void ClientNode::restart() {
 }
 
 void ClientNode::queue_scenarios(std::uint32_t count) {
+  if (configuration_.workload.worker_count == 0) return;
   queued_count_ = count;
   process_->get_loop().post([this] {
     while (queued_count_ > 0 && workers_.get_task_count() < configuration_.workload.worker_count) {

@@ -21,9 +21,11 @@ target_link_libraries(server_test PRIVATE tetherfs_client)
 # Presets without planted bugs define this target so that clang-tidy finds its compile commands.
 add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                metadata/partition_fixture.cpp metadata/writer_barrier_test.cpp
-               metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp)
-target_link_libraries(writer_detection_test PRIVATE tetherfs_metadata tetherfs_simulated_runtime
-                      GTest::gmock)
+               metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp
+               server/simulated_cluster.cpp server/page_writer_test.cpp
+               server/unstored_writes_test.cpp)
+target_link_libraries(writer_detection_test PRIVATE tetherfs_server tetherfs_client
+                      tetherfs_simulated_runtime GTest::gmock)
 
 # `test` must fail with `bug`.
 function(add_writer_detection_test bug test)
@@ -46,4 +48,7 @@ if(TETHERFS_PLANTED_BUGS)
   add_writer_detection_test(no-directory-barrier RenameWaitsForAWriterBelowTheDirectory)
   add_writer_detection_test(subtree-ignores-intents FileWhoseMoveIsNotYetResolvedIsFound)
   add_writer_detection_test(subtree-is-not-confirmed FileThatMovesBetweenTwoReadsOfTheWalkIsFound)
+  add_writer_detection_test(loss-reported-late LossIsReportedBeforeTheFlushReturns)
+  add_writer_detection_test(release-with-cached-pages
+                            RegistrationLastsFromTheFirstFillToTheLastDescriptor)
 endif()

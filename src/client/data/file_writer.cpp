@@ -297,7 +297,8 @@ Task<Result<void>> FileWriter::wait_for_blocks(runtime::MonotonicTime deadline,
                                                bool awaits_release) {
   const std::uint64_t block_number = buffer_.get_last_block_number();
   while (!buffer_.has_removed(block_number) || (awaits_release && is_release_requested_) ||
-         (unreported_loss_ && !update_error_ && !is_planted(PlantedBug::kLossReportedLate))) {
+         (unreported_loss_ && !update_error_)) {
+    if (unreported_loss_ && is_planted(PlantedBug::kLossReportedLate)) break;
     if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
   }
   co_return {};

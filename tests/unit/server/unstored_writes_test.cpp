@@ -123,6 +123,15 @@ TEST_F(UnstoredWritesTest, LostWriteBlocksPublicationByEveryClientUntilTruncatio
   EXPECT_TRUE(publish_file());
 }
 
+TEST_F(UnstoredWritesTest, LossIsReportedBeforeTheFlushReturns) {
+  lose_write_at_lock_expiry();
+  ASSERT_TRUE(reconnect_and_flush().has_error(Error::kLockLost));
+  disconnect_writer();
+  // Discards the frames in flight.
+  simulation_.get_network().reset_connections(writer_.get_process().get_address());
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+}
+
 TEST_F(UnstoredWritesTest, WriteAfterAnUnlockRequestSurvivesTheExpiry) {
   ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kShared},
                                          OnLockConflict::kFail)));
