@@ -132,8 +132,8 @@ Task<Result<FileChange>> FileWriter::send_update(Update::Action action) {
   registration_.finish_update(update, result);
   if (result) {
     cache_.update_attributes(result->attributes, start_sequence);
-  } else if (result.error() != Error::kWriterRevoked &&
-             (result.error() != Error::kOutcomeUnknown || action != Update::REGISTER)) {
+  } else if (result.error() != Error::kWriterRevoked && result.error() != Error::kOutcomeUnknown) {
+    // An unknown outcome is no refusal: the loop repeats the update, and no write fails for it.
     update_error_ = result.error();
     retry_time_ = loop_.get_monotonic_time() + kRetryDelay;
   }
@@ -165,6 +165,7 @@ Task<void> FileWriter::release_registration() {
 Task<void> FileWriter::report_loss() {
   const std::uint64_t error_count = errors_.get_count();
   const auto status = co_await send_report();
+  if (status.has_error(Error::kOutcomeUnknown)) co_return;
   if (!status && status.error() != Error::kStale) {
     update_error_ = status.error();
     retry_time_ = loop_.get_monotonic_time() + kRetryDelay;
