@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <functional>
 #include <thread>
 
@@ -354,6 +355,26 @@ TEST_F(MountPageCacheTest, TwoMountsLinkAFileThatBothHaveModified) {
     }
   });
   EXPECT_EQ(read_content(a / "f"), "99");
+}
+
+// Each close(2) of the reader writes the modified page back.
+TEST_F(MountPageCacheTest, LinkFinishesDuringContinuousStoresAndWriteBacks) {
+  write_text_file(a / "f", ".");
+  const SharedMapping mapping(open_file(a / "f", O_RDWR), 1);
+  std::atomic<bool> is_linked = false;
+  std::jthread linker;  // Outlives the loops, whose end would release it.
+  const std::jthread storer = start_loop([&, count = 0]() mutable {
+    mapping.store(std::to_string(++count % 10));
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  });
+  const auto read_file = [&] { EXPECT_EQ(read_content(a / "f").size(), 1); };
+  const std::array readers{start_loop(read_file), start_loop(read_file)};
+  linker = std::jthread([&] {
+    for (int index = 0; index < 10; ++index)
+      fs::create_hard_link(a / "f", a / std::to_string(index));
+    is_linked = true;
+  });
+  EXPECT_TRUE(wait_until([&] { return is_linked.load(); }, std::chrono::seconds(20)));
 }
 
 TEST_F(MountPageCacheTest, PagesSurviveTheirOwnMsync) {
