@@ -33,6 +33,7 @@ All 60 first seeds failed.
 | Zeros for a reader in another PID namespace | An overwrite or a hole evicted the padded page by force, which hid its reader from the next growth | Such evictions first wait for the references |
 | An unidentified `RWF_APPEND` silently overwrote another host's record | A refused call cleared the replaced sizes while the daemon was still raising `i_size`, and the next call read the old one | A size counts as replaced only when its resize has ended |
 | An asynchronous append left zeros | A truncation between two queries made its range look like a hole | A third query confirms the size |
+| Zeros after a local extension | The padding hid another host's bytes, and the page counted as modified, so only the kernel evicted it, after it had raised `i_size` | The eviction is attempted for 100 ms. A page that really is modified remains a limit, which the checker does not accept |
 | `SIGBUS` after `fsync` | A cached read at the end sends no `READ`, so the descriptor did not count as a reader | Its `GETATTR` counts |
 
 Several failures were mistakes of the checker: it trusted an `fsync` after another had reported the loss, expected a barrier from a truncation that rule K8

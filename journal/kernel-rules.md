@@ -15,7 +15,7 @@ next runs. [The previous rules](inode-sizes.md) had three defects:
 ## Design
 
 `src/vfs` has the rules, behind `vfs::FileSystem`. It reaches the kernel only through `vfs::Kernel`, which `FuseKernel` implements, and which
-the model in `tests/simulation/kernel` is written for. Per inode, `KernelSize` holds a **recorded size**, bounds on `i_size`, and the **pending replies** that
+the [model](kernel-model.md) in `tests/simulation/kernel` implements too. Per inode, `KernelSize` holds a **recorded size**, bounds on `i_size`, and the **pending replies** that
 could still change it. One invariant carries everything:
 
 > A page gets data only below the lower bound, and padding only while both bounds equal the recorded size.

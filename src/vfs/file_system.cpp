@@ -35,6 +35,7 @@ std::uint64_t FileSystem::look_up(Caller caller, NodeId node, const Attributes& 
   const InodePointer inode = parts_->services.inodes.get_or_add_inode(node, file);
   inode->is_forgotten = false;
   record_return(*inode, caller.thread);
+  if (is_planted(PlantedBug::kNoReplyDiscard) && !caller.is_daemon) return file.size;
   prepare_conditional_reply(parts_->services, *inode, caller, inode->size.get_recorded());
   return inode->size.get_recorded();
 }

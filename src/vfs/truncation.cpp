@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/planted_bug.h"
+#include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
@@ -18,6 +19,7 @@ using Guard = runtime::FifoMutex::Guard;
 constexpr std::chrono::milliseconds kCapabilityLockTimeout{200};
 // During a truncation the kernel writes back no page, for which a pending reply may wait.
 constexpr std::chrono::seconds kPendingReplyTimeout{2};
+constexpr std::chrono::milliseconds kModifiedPageTimeout{100};
 
 enum class Action : std::uint8_t { kTruncate, kTruncateIfEmpty, kUpdateTimes, kIgnore };
 
@@ -57,9 +59,15 @@ Task<Result<Attributes>> keep_size(Services& services, InodePointer inode, Conte
   co_return file;
 }
 
+Task<void> evict_tail(Services& services, NodeId node, std::uint64_t offset,
+                      runtime::Promise<bool> finished) {
+  co_await services.kernel.evict_pages(node, offset, /*length=*/0);
+  finished.set_value(true);
+}
+
 // A page that may be modified cannot be evicted now. Its padding may stay if the file has zeros
-// there, as when a program extends its own mapping. Otherwise the kernel evicts all pages when the
-// reply changes i_size.
+// there, as when a program extends its own mapping. Otherwise the eviction is attempted, since
+// the page may be clean. The kernel evicts all pages only after the reply has changed i_size.
 Task<void> extend_modified_page(Services& services, InodePointer inode, Attributes file,
                                 ThreadId thread, Guard guard) {
   const std::unique_ptr<File> content = services.client.open_file(file, /*cache=*/std::nullopt);
@@ -68,7 +76,16 @@ Task<void> extend_modified_page(Services& services, InodePointer inode, Attribut
       co_await content->seek(context, inode->size.get_recorded(), SeekTarget::kData);
   if (!data_offset || inode->padded_pages.empty()) co_return;
   const std::uint64_t page_bytes = services.get_page_bytes();
-  if (data_offset->value_or(UINT64_MAX) / page_bytes <= *inode->padded_pages.rbegin()) co_return;
+  if (data_offset->value_or(UINT64_MAX) / page_bytes <= *inode->padded_pages.rbegin()) {
+    const std::uint64_t old_size = inode->size.get_recorded();
+    inode->size.set_recorded(file.size);  // No READ adds padding from now on.
+    const runtime::Promise<bool> finished(services.loop);
+    runtime::Timer timeout(services.loop);
+    timeout.start_after(kModifiedPageTimeout, [finished] { finished.set_value(false); });
+    services.background.spawn(evict_tail(services, inode->node, old_size, finished));
+    if (co_await finished.get_future()) co_await wait_for_readers(services, inode);
+    co_return;
+  }
   std::set<std::uint64_t> padded_pages = std::exchange(inode->padded_pages, {});
   padded_pages.erase(padded_pages.begin(), padded_pages.lower_bound(file.size / page_bytes));
   const absl::Cleanup restore_padding = [&] { inode->padded_pages.merge(padded_pages); };

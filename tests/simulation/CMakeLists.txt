@@ -81,4 +81,15 @@ if(TETHERFS_PLANTED_BUGS)
                         --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
+  foreach(bug no-reply-discard no-padding-drain no-reader-wait no-detach-before-shrink
+              no-reply-barrier open-keeps-old-size open-keeps-old-pages short-read-is-padded
+              direct-write-skips-resize locked-reply-skips-resize kernel-truncation-is-applied
+              ambiguous-write-overwrites barrier-skips-pages no-page-baselines
+              no-local-writer-barrier no-remote-writer-barrier no-open-barrier no-truncation-barrier
+              no-directory-barrier earlier-callback-ends-barrier revoked-writer-commits
+              no-abandoned-mark loss-report-ignored)
+    add_simulation_test(mounts_detect_${bug} tetherfs_simulator --workload mounts
+                        --planted-bug ${bug} --seeds 1000 --expect-violations 1)
+    set_tests_properties(simulation.mounts_detect_${bug} PROPERTIES LABELS planted)
+  endforeach()
 endif()

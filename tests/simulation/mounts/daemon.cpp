@@ -53,7 +53,7 @@ Task<Result<ObjectId>> Daemon::resolve_parent(Request& request) {
   co_return parent;
 }
 
-// Only a LOOKUP, a CREATE and a MKDIR may name a path.
+// The name of an UNLINK and every new name must be in the top directory.
 Task<Result<kernel::Reply>> Daemon::dispatch_request(Request request) {
   const auto parent = co_await resolve_parent(request);
   if (!parent) co_return parent.error();
@@ -64,6 +64,8 @@ Task<Result<kernel::Reply>> Daemon::dispatch_request(Request request) {
       co_return co_await create_file(std::move(request), *parent);
     case Opcode::kMakeDirectory:
       co_return co_await create_directory(std::move(request), *parent);
+    case Opcode::kRename:
+      co_return co_await rename_entry(std::move(request), *parent);
     case Opcode::kOpen:
       co_return co_await open_file(std::move(request));
     case Opcode::kLink:
@@ -127,6 +129,13 @@ Task<Result<kernel::Reply>> Daemon::create_directory(Request request, ObjectId p
   const DirectoryOptions options{.partition = static_cast<std::uint16_t>(loop_.generate_random())};
   const auto directory = co_await client_.create_directory(kContext, parent, request.name, options);
   if (!directory) co_return directory.error();
+  co_return Reply{};
+}
+
+Task<Result<kernel::Reply>> Daemon::rename_entry(Request request, ObjectId parent) {
+  const auto status = co_await client_.rename(kContext, parent, request.name, directory_,
+                                              request.new_name, RenameMode::kReplace);
+  if (!status) co_return status.error();
   co_return Reply{};
 }
 
@@ -217,9 +226,6 @@ Task<Result<void>> Daemon::execute_command(Request request) {
           kContext, ObjectId{request.node}, LockOwner{*request.descriptor, LockKind::kFlock},
           {.mode = request.opcode == Opcode::kLock ? LockMode::kExclusive : LockMode::kUnlocked},
           OnLockConflict::kWait);
-    case Opcode::kRename:
-      return client_.rename(kContext, directory_, request.name, directory_, request.new_name,
-                            RenameMode::kReplace);
     default:
       return client_.unlink(kContext, directory_, request.name);
   }

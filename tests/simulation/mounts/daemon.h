@@ -37,6 +37,7 @@ class Daemon {
   Task<Result<Reply>> lookup_name(Request request, ObjectId parent);
   Task<Result<Reply>> create_file(Request request, ObjectId parent);
   Task<Result<Reply>> create_directory(Request request, ObjectId parent);
+  Task<Result<Reply>> rename_entry(Request request, ObjectId parent);
   Task<Result<Reply>> open_file(Request request);
   Task<Result<Reply>> link_file(Request request);
   Task<Result<Reply>> get_attributes(Request request);

@@ -51,6 +51,11 @@ Task<void> PublicationScenario::create_output(Application application) {
   Output& output = outputs_.emplace_back(Output{fmt::format("{}.{}", get_name(), outputs_.size())});
   std::vector<std::string> directories;
   switch (get_random().generate_below(4)) {
+    case 1:
+      directories = {""};
+      output.files = {{""}};
+      output.is_staged = true;
+      break;
     case 2:
       directories = {""};
       output.files = {{"/first"}, {"/second"}};
@@ -63,7 +68,7 @@ Task<void> PublicationScenario::create_output(Application application) {
       output.files = {{""}};
   }
   for (const std::string& suffix : directories) {
-    const auto status = co_await application.create_directory(output.get_temporary_name() + suffix);
+    const auto status = co_await application.create_directory(output.name + ".tmp" + suffix);
     if (!check_status(application, "mkdir", status)) co_return;
   }
   output.state = State::kTemporary;

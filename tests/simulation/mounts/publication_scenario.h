@@ -38,10 +38,13 @@ class PublicationScenario final : public Scenario {
   enum class State : std::uint8_t { kCreating, kTemporary, kPublishing, kPublished };
   struct Output {
     [[nodiscard]] bool is_directory() const { return !files.front().suffix.empty(); }
-    [[nodiscard]] std::string get_temporary_name() const { return name + ".tmp"; }
+    [[nodiscard]] std::string get_temporary_name() const {
+      return name + (is_staged ? ".tmp/file" : ".tmp");
+    }
 
     std::string name;
     std::vector<OutputFile> files{};
+    bool is_staged = false;  // A single file in a directory of its own, often in another partition.
     State state = State::kCreating;  // Stays kPublishing if the outcome is unknown.
   };
 

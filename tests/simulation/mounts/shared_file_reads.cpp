@@ -115,10 +115,21 @@ Task<void> SharedFileScenario::change_mode(Descriptor& descriptor) {
 Task<void> SharedFileScenario::link_and_unlink(Descriptor& descriptor) {
   Application& application = descriptor.application;
   const std::string link_name = fmt::format("{}.link-{}", get_name(), ++link_count_);
+  pending_link_name_ = link_name;
   auto status = co_await application.link_name(get_name(), link_name);
+  if (pending_link_name_ == link_name) pending_link_name_.reset();
+  if (status.has_error(Error::kExists)) co_return;  // See open_pending_link.
   if (!check_status(application, "link", status)) co_return;
   status = co_await application.unlink_name(link_name);
   check_status(application, "unlink", status);
+}
+
+// For rule K10: the CREATE may find the new link, whose inode the kernel already has.
+Task<void> SharedFileScenario::open_pending_link(Descriptor& descriptor) {
+  if (!pending_link_name_) co_return;
+  const auto file =
+      co_await descriptor.application.open_file(*pending_link_name_, O_RDONLY | O_CREAT);
+  check_status(descriptor.application, "open_of_link", file);
 }
 
 // A lock shows what an open would, and an unlock stores the changes.

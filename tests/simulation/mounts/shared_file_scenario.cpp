@@ -28,6 +28,11 @@ SharedFileScenario::SharedFileScenario(Environment& environment, std::string nam
       get_random(),
       {&Self::read_random_range, &Self::load_random_range, &Self::query_size, &Self::query_size,
        &Self::change_mode, &Self::link_and_unlink, &Self::run_locked_operations, &Self::sync_file});
+  if (get_random().generate_bool(0.3)) {
+    read_operations_.insert(
+        read_operations_.end(),
+        {&Self::link_and_unlink, &Self::open_pending_link, &Self::open_pending_link});
+  }
   read_operations_.insert(read_operations_.end(), 4, &Self::read_random_range);
   change_operations_ = generate_mix<Operation>(
       get_random(), {&Self::write_random_range, &Self::append_bytes, &Self::store_random_range,

@@ -47,6 +47,7 @@ class SharedFileScenario final : public Scenario {
   Task<void> query_size(Descriptor& descriptor);
   Task<void> change_mode(Descriptor& descriptor);
   Task<void> link_and_unlink(Descriptor& descriptor);
+  Task<void> open_pending_link(Descriptor& descriptor);
   Task<void> run_locked_operations(Descriptor& descriptor);
   void check_kernel_size(const Descriptor& descriptor, std::string_view call_name);
   void check_size(const Descriptor& descriptor, std::string_view call_name, View view,
@@ -77,6 +78,7 @@ class SharedFileScenario final : public Scenario {
   bool is_change_running_ = false;
   std::uint64_t descriptor_count_ = 0;
   std::uint64_t link_count_ = 0;
+  std::optional<std::string> pending_link_name_;  // Of the latest link(2), while it runs.
 };
 
 }  // namespace tetherfs::simulation::mounts
