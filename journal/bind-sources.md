@@ -25,4 +25,5 @@ with a rename then ends with a new lookup.
 ## Limits
 
 A bind mount is not found if it is covered, or if its namespace has no process that the daemon may inspect. Its `open` then gives `ESTALE`
-as before. `open_by_handle_at` stays stale for a removed source.
+as before. The first version also walked to mountpoints inside TetherFS. That looked up the old names of moved directories, which detached the
+mounts in them, and four `MountPollingTest` cases hung. Such bind mounts are now skipped. `open_by_handle_at` stays stale for a removed source.

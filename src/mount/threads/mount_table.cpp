@@ -21,6 +21,7 @@ namespace {
 struct MountRecord {
   int parent_id = 0;
   bool has_device = false;
+  bool is_tetherfs = false;
   std::string root;
   std::string mountpoint;
 };
@@ -36,6 +37,7 @@ std::map<int, MountRecord> read_mount_table(dev_t device, const std::filesystem:
     if (std::istringstream(line) >> id >> mount.parent_id >> number >> root >> mountpoint &&
         absl::CUnescape(root, &mount.root) && absl::CUnescape(mountpoint, &mount.mountpoint)) {
       mount.has_device = number == device_number;
+      mount.is_tetherfs = line.find(" - fuse.tetherfs ") != std::string::npos;
       if (mount.root.starts_with(kBoundRootPath)) mount.root.erase(0, kBoundRootPath.size());
       if (mount.root.empty()) mount.root = "/";
       mounts.emplace(id, std::move(mount));
@@ -48,6 +50,17 @@ std::map<int, MountRecord> read_mount_table(dev_t device, const std::filesystem:
 std::filesystem::path get_covered_path(const MountRecord& mount, const MountRecord& parent) {
   return parent.root /
          std::filesystem::path(mount.mountpoint).lexically_relative(parent.mountpoint);
+}
+
+// Returns whether the path of the mountpoint of `mount` passes through any TetherFS mount.
+bool is_inside_tetherfs(const std::map<int, MountRecord>& mounts, const MountRecord& mount) {
+  auto ancestor = mounts.find(mount.parent_id);
+  // The root of a namespace may be its own parent.
+  for (std::size_t depth = 0; ancestor != mounts.end() && depth < mounts.size(); ++depth) {
+    if (ancestor->second.is_tetherfs) return true;
+    ancestor = mounts.find(ancestor->second.parent_id);
+  }
+  return false;
 }
 
 bool shows_mount_below(const std::filesystem::path& process, dev_t device,
@@ -110,8 +123,9 @@ std::vector<std::string> list_covered_paths(dev_t device) {
 std::vector<std::string> list_bind_mounts(dev_t device) {
   std::vector<std::string> paths;
   for (const std::filesystem::path& process : list_namespace_processes()) {
-    for (const auto& [id, mount] : read_mount_table(device, process)) {
-      if (mount.has_device && mount.root != "/") {
+    const std::map<int, MountRecord> mounts = read_mount_table(device, process);
+    for (const auto& [id, mount] : mounts) {
+      if (mount.has_device && mount.root != "/" && !is_inside_tetherfs(mounts, mount)) {
         paths.push_back((process / "root").string() + mount.mountpoint);
       }
     }

@@ -14,6 +14,7 @@ namespace tetherfs::mount {
 [[nodiscard]] std::vector<std::string> list_covered_paths(dev_t device);
 
 // Returns a path through /proc to each mount of a part of `device`, in every mount namespace.
+// Omits those inside a TetherFS mount: the lookup of a moved ancestor's old name would detach them.
 [[nodiscard]] std::vector<std::string> list_bind_mounts(dev_t device);
 
 // Returns whether anything is mounted on or below `directory`, a path from the root of `device`.
