@@ -1,6 +1,6 @@
 # Frequent leader changes postpone the collection of orphans
 
-**Found by** reading the code. Open.
+**Found by** reading the code. [Fixed since](orphans-across-leaders.md).
 
 **Symptom.** A deleted file's space returns only once its partition has kept one leader for 1.75 orphan grace periods.
 
