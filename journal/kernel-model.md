@@ -63,3 +63,9 @@ If a further `WRITE` arrives instead, the kernel has sent its whole queue, which
 | Zeros after the new end, if the read overlaps a truncation on its mount while an `O_RDWR` descriptor is open | The same for a modified page. For a clean one this is a choice: an attempt to evict it would delay every such truncation of a modified page by a timeout. On ext4, a loop of truncations and writes gave zeros in 17 of 4.3 million reads |
 | A hole before an unidentified `RWF_APPEND`, after a truncation or a reported loss | Its `WRITE` equals that of a `pwrite` at the old size, which must leave a hole. The log scenario does not combine such appends with truncations, and accepts zeros only after one of them and a reported loss or a fault |
 | A partial file that its own host publishes after a reboot | Intended, as on a local file system |
+
+## Open
+
+- About one seed in 450 fails. The one that was traced has an unidentified reader on a kernel without `cachestat`. A page whose `READ` is answered but whose reader has not yet run
+  looks absent there, so the daemon evicts it by force, and the reader keeps the padding. The checker does not accept this.
+- An earlier mix of scenarios detected `create-reuses-inode` in 2 of 200 seeds, and the present one in none of 400. Rule K10 needs a scenario of its own.
