@@ -132,7 +132,7 @@ class SubtreeSearchTest : public SubtreeBarrierTest, public testing::WithParamIn
   SubtreeSearchTest() {
     if (GetParam()) make_subtree_too_deep();
   }
-  ~SubtreeSearchTest() override { EXPECT_EQ(get_counter("writer_scans") > 0, GetParam()); }
+  void TearDown() override { EXPECT_EQ(get_counter("writer_scans") > 0, GetParam()); }
 };
 
 TEST_P(SubtreeSearchTest, RenameWaitsForAWriterAcrossAFailover) {
@@ -181,8 +181,8 @@ INSTANTIATE_TEST_SUITE_P(WalkAndScan, SubtreeSearchTest, testing::Bool());
 
 TEST_F(SubtreeBarrierTest, ConcurrentRenamesShareTheirScans) {
   make_subtree_too_deep();
-  std::vector<const Call*> renames;
-  for (int index = 0; index < 20; ++index) renames.push_back(&start(make_directory_rename()));
+  std::vector<const Call*> renames(20);
+  for (const Call*& rename : renames) rename = &start(make_directory_rename());
   int success_count = 0;
   for (const Call* rename : renames) success_count += wait_for(*rename) ? 1 : 0;
   EXPECT_EQ(success_count, 1);

@@ -78,15 +78,23 @@ class UnstoredWritesTest : public testing::Test {
                                            OnLockConflict::kFail)));
     ASSERT_TRUE(run_task(writer_->lookup({}, kRootId, "out")));
     disconnect_writer();
-    const auto lock_and_heal = [this]() -> Task<void> {
-      EXPECT_TRUE(co_await other_->set_lock({}, attributes_.id, {}, {LockMode::kExclusive},
-                                            OnLockConflict::kWait));
-      simulation_.get_network().heal_partitions();
-    };
     runtime::TaskScope scope;
     scope.spawn(lock_and_heal());
     EXPECT_FALSE(run_task(publication({.timeout = std::nullopt})));
     EXPECT_TRUE(run_task(other_->lookup({}, kRootId, "done")).has_error(Error::kNotFound));
+  }
+
+  Task<void> lock_and_heal() {
+    EXPECT_TRUE(co_await other_->set_lock({}, attributes_.id, {}, {LockMode::kExclusive},
+                                          OnLockConflict::kWait));
+    simulation_.get_network().heal_partitions();
+  }
+
+  Task<void> rerun_and_heal() {
+    co_await runtime::sleep_for(cluster_.get_client_loop(), 5s);
+    EXPECT_TRUE(co_await other_->set_attributes({}, attributes_.id, {.size = 0}, Via::kHandle));
+    EXPECT_TRUE(co_await other_->write({}, attributes_.id, 0, "rerun", Via::kHandle));
+    simulation_.get_network().heal_partitions();
   }
 
   Task<void> write_repeatedly() {
@@ -368,12 +376,6 @@ TEST_F(UnstoredWritesTest, UnseenEarlierTruncationDoesNotDiscardAWriteInALongOut
 TEST_F(UnstoredWritesTest, WriteThatWaitsForItsRegistrationDuringARerunFails) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "first")) && run_task(file_->flush({})));
   disconnect_writer();
-  const auto rerun_and_heal = [this]() -> Task<void> {
-    co_await runtime::sleep_for(cluster_.get_client_loop(), 5s);
-    EXPECT_TRUE(co_await other_->set_attributes({}, attributes_.id, {.size = 0}, Via::kHandle));
-    EXPECT_TRUE(co_await other_->write({}, attributes_.id, 0, "rerun", Via::kHandle));
-    simulation_.get_network().heal_partitions();
-  };
   scope_.spawn(rerun_and_heal());
   EXPECT_TRUE(run_task(file_->write({}, 5, "stale")).has_error(Error::kWriterRevoked));
   EXPECT_TRUE(publish_file());
