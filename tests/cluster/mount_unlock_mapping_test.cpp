@@ -98,8 +98,9 @@ TEST_F(MountUnlockMappingTest, ConcurrentUnlocksShareTheirWriteBacks) {
   }
   const std::uint64_t initial_count = read_write_call_count(mount_a->get_pid());
   if (initial_count == 0) GTEST_SKIP() << "/proc/PID/io of the daemon is not readable";
-  mappings.clear();
+  // Each close waits for the daemon, but munmap does not, so this order makes the unlocks overlap.
   files.clear();
+  mappings.clear();
   for (std::uint64_t index = 0; index < kFileCount; ++index)
     ASSERT_EQ(get_errno(flock(open_file(b / std::to_string(index), O_RDONLY).get(), LOCK_EX)), 0);
   EXPECT_LT(read_write_call_count(mount_a->get_pid()) - initial_count, 100 * kFileCount);
