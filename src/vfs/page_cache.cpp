@@ -9,7 +9,8 @@
 namespace tetherfs::vfs {
 namespace {
 
-constexpr std::chrono::milliseconds kMinWriteBackTimeout{2};
+// With many files, a wait also takes this long for a thread, and a repetition would add to that.
+constexpr std::chrono::milliseconds kMinWriteBackTimeout{200};
 constexpr std::chrono::seconds kMaxWriteBackTimeout{1};
 
 Task<void> evict_baselines(Services& services, InodePointer inode) {
