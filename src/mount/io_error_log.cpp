@@ -22,7 +22,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kPathTimeout{200};
 // Read-ahead can fail tens of thousands of READs at once.
-constexpr std::uint64_t kMaxLinesPerSecond = 1000;
+constexpr std::uint64_t kMaxLinesPerSecond = 100;
 
 struct OperationRow {
   fuse_opcode opcode;

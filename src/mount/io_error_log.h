@@ -23,7 +23,7 @@ struct Operand {
 [[nodiscard]] Operand parse_operand(std::string_view upcall);
 
 // Await this before `upcall` is answered with `error`, which becomes EIO. Names
-// the file by its inode number if its path is not resolved within a short time. Beyond 1,000 errors
+// the file by its inode number if its path is not resolved within a short time. Beyond 100 errors
 // in a second, only their number is logged.
 Task<void> log_io_error(const Upcall& upcall, Operand operand, Error error);
 // For an error of no single file.
