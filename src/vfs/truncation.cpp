@@ -30,10 +30,12 @@ Task<Result<Action>> choose_action(Services& services, InodePointer inode, Threa
   if (!inode->size.may_have_had(size)) co_return Action::kTruncate;
   if (is_planted(PlantedBug::kKernelTruncationIsApplied)) co_return Action::kTruncate;
   const CallType call = co_await services.kernel.identify_call(thread);
-  if (call != CallType::kUnknown && call != CallType::kAsyncIo) co_return Action::kTruncate;
+  // Through the page cache, a failed synchronous O_DIRECT write causes this SETATTR too.
+  if (call == CallType::kPageFault) co_return Action::kIgnore;
+  if (call == CallType::kOther && has_capability_read) co_return Action::kTruncate;
   const auto file = co_await services.query_attributes(inode->file);
   if (!file) co_return file.error();
-  if (file->size != size && !is_size_refreshed) {
+  if (file->size != size && (!is_size_refreshed || call == CallType::kOther)) {
     inode->size.clear_replaced_sizes();
     start_synchronization(services, inode, file->size);
     co_return Error::kWouldBlock;
