@@ -47,6 +47,17 @@ std::vector<DataDisks::Disk*> DataDisks::list_healthy_disks() {
   return disks;
 }
 
+DataDisks::Images DataDisks::capture_images() {
+  Images images;
+  for (Disk& disk : disks_) images.push_back(disk.files.capture_image());
+  return images;
+}
+
+void DataDisks::restore_images(const Images& images) {
+  for (std::size_t index = 0; index < disks_.size(); ++index)
+    disks_[index].files.restore_image(images.at(index));
+}
+
 void DataDisks::free_space() {
   for (Disk& disk : disks_) disk.is_full = false;
 }

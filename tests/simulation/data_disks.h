@@ -39,6 +39,11 @@ class DataDisks {
   [[nodiscard]] std::vector<Disk*> list_healthy_disks();
   void free_space();
 
+  using Images = std::vector<SimulatedDisk::Image>;
+  [[nodiscard]] Images capture_images();
+  // The server must have crashed, and no disk may have been added since the capture of `images`.
+  void restore_images(const Images& images);
+
   // Attaches and detaches the disks of a running server. Throws SeedFailure if one of its replicas
   // claims to have every chunk but lacks one that has left with a disk.
   void update_disks(Process& process, server::Server& server);

@@ -97,6 +97,7 @@ void ServerNode::restart_on_image(const Image& image, std::string evidence) {
   crash(CrashKind::kPowerLoss);
   if (server_) destroy_server();
   disk_.restore_image(image.files);
+  if (image.data_disks) data_disks_.restore_images(*image.data_disks);
   store_.restore_contents(image.store_contents);
   old_disk_evidence_ = std::move(evidence);
   ensure_running();

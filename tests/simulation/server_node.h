@@ -22,6 +22,7 @@ class ServerNode {
   struct Image {
     SimulatedDisk::Image files;
     SimulatedKeyValueStore::Contents store_contents;
+    std::optional<DataDisks::Images> data_disks{};  // Without them, the data disks stay unchanged.
   };
 
   // The references must outlive the node. The server is stopped until

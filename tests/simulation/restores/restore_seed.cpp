@@ -111,6 +111,7 @@ class RestoreScenario {
       server::write_message_file(node.get_disk(), server::kClusterMapFileName,
                                  node.get_backup_map());
       backup.disks.push_back(node.capture_image());
+      backup.disks.back().data_disks = node.get_data_disks().capture_images();
       backup.backup_files.push_back(node.get_backup_file());
     }
     backups_.push_back(std::move(backup));
