@@ -92,7 +92,7 @@ bool accept_reply(proto::ReadChunkReply& reply, proto::ReadChunkRequest& read, s
 
 ClusterChunkClient::ClusterChunkClient(runtime::EventLoop& loop, runtime::Network& network,
                                        Identity identity, Router& router, PoolOptions options)
-    : loop_(loop), router_(router), pool_(loop, network, identity, options) {}
+    : loop_(loop), router_(router), pool_(loop, network, std::move(identity), options) {}
 
 Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId owner,
                                                                     SharedBytes data,

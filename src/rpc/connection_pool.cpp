@@ -19,7 +19,7 @@ Task<Result<proto::Response>> fail_as_unavailable() { co_return Error::kUnavaila
 
 ConnectionPool::ConnectionPool(runtime::EventLoop& loop, runtime::Network& network,
                                Identity identity, PoolOptions options)
-    : loop_(loop), network_(network), identity_(identity), options_(options) {
+    : loop_(loop), network_(network), identity_(std::move(identity)), options_(options) {
   constexpr ShardIndex kShardLimit = 1U << 16;
   if (options_.shares_connections)
     shared_shard_ = kShardLimit + loop_.generate_random() % kShardLimit;
