@@ -65,6 +65,7 @@ K8 has one real truncation: `ftruncate(fd, 0)` of an empty file must clear a cra
 | A page fault got `SIGBUS`: its `READ` waited for a local truncation, which waited for a lowering, which waited for that page | `PageFaultsSucceedWhileTwoMountsTruncateTheFile` | A page fault gets the padded page after about 100 ms, also during a truncation |
 | A `LINK` or an `lseek` held the inode's lock while a `READ` waited for it, and a cached write did not wait for readers | The simulator | A `LINK` counts as the holder from its arrival, the eviction in a `GETATTR` has a timeout, and the write waits |
 | K8 trusted every identified synchronous call, so a failed `O_DIRECT` `write` through the page cache truncated the file, and cleared its lost write | The simulator | A truncation also needs the preceding `GETXATTR`, and a call that is not a write |
+| A `FLUSH` counted as a release of the inode's lock, as in Linux 6.12, so on 7.3 a late reply restored an old size | `DelayedCallerOfUtimensatDoesNotRestoreAnOldSize`, under load | It no longer counts |
 | A shutdown waited for the daemon's threads between two of their calls, and the second never returned | `DirectReadRaisesTheSize` | A stopping pool starts no call |
 | A replaced size counted as a possible append offset for 2 s | Review | It counts until the inode's lock has been free |
 | An early patch had `FUSE_HAS_SYNCFS` at bit 43 | The maintainer's tree | Bit 44, from protocol 7.47 |

@@ -152,10 +152,9 @@ Task<Result<void>> FileSystem::write(Context context, OpenFile& descriptor, Writ
   return serve_write(parts_->services, std::move(context), descriptor, std::move(request));
 }
 
-// The kernel takes and releases the inode's lock before a FLUSH.
+// A FLUSH proves nothing about other callers: recent kernels do not take the inode's lock for it.
 Task<Result<void>> FileSystem::flush(Context context, ThreadId thread, OpenFile& descriptor) {
   Inode& inode = *descriptor.get_inode();
-  inode.size.confirm_lock_release(descriptor.get_open_sequence());
   record_return(inode, thread);
   if (!descriptor.is_writable()) co_return {};
   co_return co_await descriptor.get_file().commit_writes(std::move(context));
