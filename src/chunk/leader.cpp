@@ -76,7 +76,8 @@ Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest
 Result<void> Leader::check_writable() const {
   if (!replica_.get_leader_term()) return Error::kNotLeader;
   if (are_writes_paused_) return Error::kUnavailable;
-  for (const std::uint32_t voter : replica_.get_applied_membership().voters()) {
+  const auto membership = replica_.get_applied_membership();
+  for (const std::uint32_t voter : membership.voters()) {
     if (shard_.full_servers.has_recent_refusal(ServerId{voter}, shard_.loop.get_monotonic_time())) {
       return Error::kNoSpace;
     }
