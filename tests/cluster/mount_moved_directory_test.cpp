@@ -307,16 +307,20 @@ TEST_P(MountMovedDirectoryTest, HandleOpensAfterALongWaitForAKernelLock) {
 
 class MountMovingDirectoryTest : public MountMovedDirectoryTest {
  protected:
-  // Returns the errno value of the first call that fails, or 0.
+  // Returns the errno value of the first publication that fails, or else ESTALE if a concurrent
+  // stat(2) of the directory gave that, or else 0.
   int publish_from_moving_directory() {
     int error = 0;
+    bool is_poll_stale = false;  // Read after the polling thread has been joined.
     int round = 0;
     for (const char* name : {"old/job", "new"}) fs::create_directories(b / name);
     run_in_directory(a / "old/job", [&] {
       const std::jthread moves = start_moves("old/job", "new/job");
-      const std::jthread polls = start_loop([this] {
+      const std::jthread polls = start_loop([&] {
         for (const char* path : {"old/job/.", "new/job/."}) {
-          EXPECT_THAT(try_stat(a / path), testing::AnyOf(0, ENOENT));
+          const int poll_error = try_stat(a / path);
+          EXPECT_THAT(poll_error, testing::AnyOf(0, ENOENT, ESTALE));
+          is_poll_stale |= poll_error == ESTALE;
         }
       });
       for (; round < kRoundCount; ++round) {
@@ -326,7 +330,7 @@ class MountMovingDirectoryTest : public MountMovedDirectoryTest {
       }
     });
     EXPECT_EQ(list_names(b / "old").size() + list_names(b / "new").size(), round + 1);
-    return error;
+    return error == 0 && is_poll_stale ? ESTALE : error;
   }
 };
 
