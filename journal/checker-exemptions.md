@@ -23,5 +23,5 @@ With forwarding past a cut link disabled, 10 of 40 seeds fail.
 | --- | --- |
 | Stalls during a cut, in 2 of 1,200 seeds | The test: it restarted a client that was pinned to a removed server, and pinned it to an end of the cut. The first guess, that each shard needs 700 ms to detect the cut, was wrong: with a limit of 5.6 s the stalls reached that. The limit stays 1.4 s |
 | A stale file without a gap in contact, in 2 seeds that delay frames by up to 2 s | Probably the test: a lookup's reply can be delayed past the grace period while other calls are answered. That delay now counts as a gap |
-| A lost snapshot, in 2 of 4 black-box runs | [A clock jump](bug-listing-lost-at-clock-jump.md) |
-| An early unknown outcome, in 1 seed | [The client's estimate of server time](bug-delayed-server-time.md) |
+| A lost snapshot, in 2 of 4 black-box runs | [A clock jump](bugs/listing-lost-at-clock-jump.md) |
+| An early unknown outcome, in 1 seed | [The client's estimate of server time](bugs/delayed-server-time.md) |

@@ -32,7 +32,7 @@ For a file, one lookup finds the object to flush. For a directory the options we
 | List the moved subtree | Costs its size on every rename |
 
 The barrier waits for the flush of every file, and lists the subtree only if one has failed. It first
-listed it after 100 ms too, to skip slow files elsewhere, which was [wrong](bugs-mount.md).
+listed it after 100 ms too, to skip slow files elsewhere, which was [wrong](bugs/summary-mount.md).
 The lookup and the rename are two steps. The first version missed a file that another client
 moved to the source name between them, so the rename now names the object that was flushed, and the
 client starts again if the partition finds another.

@@ -43,7 +43,7 @@ which is one round trip each. `status` counts none of the server's replicas as i
 
 ## Evidence
 
-[bug-restore-detection.md](bug-restore-detection.md) has since replaced the tolerance and the touched witness below.
+[bugs/restore-detection.md](bugs/restore-detection.md) has since replaced the tolerance and the touched witness below.
 
 | Candidate | Finding |
 | --- | --- |
@@ -133,11 +133,11 @@ seeds. Half of the disk losses now set that state up, and 21 of the first 100 se
 
 ## Remaining limits
 
-[bug-discarded-history.md](bug-discarded-history.md) has the later state of the last three.
+[bugs/discarded-history.md](bugs/discarded-history.md) has the later state of the last three.
 
 - The quarantined files are not read again, although one flipped byte leaves most of them intact. Chunk files that the surviving
   log does not list are deleted.
-- Lost servers that return with their data cannot affect a recovered group's log ([bugs-review.md](bugs-review.md)). But together they
+- Lost servers that return with their data cannot affect a recovered group's log ([bugs/summary-review.md](bugs/summary-review.md)). But together they
   serve the discarded history until they hear of the recovery, by a Raft message or by the new map. Nothing on their disks tells them
   of it, so only a rule that no majority serves without its absent members would close that gap.
 - `fsck` repairs nothing. Only a dangling entry can be removed.

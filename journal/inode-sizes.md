@@ -11,10 +11,10 @@ Six bugs had one cause: the daemon did not know the kernel's size of a file, and
 
 | The kernel | Effect |
 | --- | --- |
-| Discards a `GETATTR` or `LOOKUP` reply if the inode changed during the request | [Short copies](bug-short-copy.md), [old sizes](bug-old-size-in-stat.md), [also after a truncation](bug-old-size-after-truncation.md) |
-| Applies a `SETATTR` or `LINK` reply whenever its caller next runs | [Lost stores](bug-restored-old-size.md) |
-| Calls `truncate_pagecache` some time after a reply has changed the size | [Zeros in reads](bug-zeros-in-cached-reads.md) |
-| Zeroes a page beyond the size when it writes it back | [Erased appends](bug-mapped-store-erases-append.md) |
+| Discards a `GETATTR` or `LOOKUP` reply if the inode changed during the request | [Short copies](bugs/short-copy.md), [old sizes](bugs/old-size-in-stat.md), [also after a truncation](bugs/old-size-after-truncation.md) |
+| Applies a `SETATTR` or `LINK` reply whenever its caller next runs | [Lost stores](bugs/restored-old-size.md) |
+| Calls `truncate_pagecache` some time after a reply has changed the size | [Zeros in reads](bugs/zeros-in-cached-reads.md) |
+| Zeroes a page beyond the size when it writes it back | [Erased appends](bugs/mapped-store-erases-append.md) |
 
 ## Options
 
@@ -22,7 +22,7 @@ Six bugs had one cause: the daemon did not know the kernel's size of a file, and
 | --- | --- |
 | Raise the size at every `OPEN` and `GETATTR` | A tester's patch. Fixed three of the six |
 | Also let growth wait for the caller of a `SETATTR` | The same tester's. Lost 1 page instead of 5 |
-| Direct I/O for every descriptor | Not built. Ends the zeros for `read` only, and exposes every file to [lost reads into mappings](bug-read-into-mapping.md) and early ends of AIO reads |
+| Direct I/O for every descriptor | Not built. Ends the zeros for `read` only, and exposes every file to [lost reads into mappings](bugs/read-into-mapping.md) and early ends of AIO reads |
 | Set sizes with a `SETATTR` of the daemon | Not built. It needs the inode lock, which `lseek` and `write` hold during their upcalls |
 | One mutex per inode, and four rules (chosen) | All six reproductions pass |
 

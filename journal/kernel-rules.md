@@ -46,7 +46,7 @@ These were decided from the source, without measurements, unless a test is named
 | Hold the inode's lock during the whole resize | Not needed, because a `SETATTR` that overtakes the resize performs it |
 | After 5 ms, answer a `GETATTR` without a resize | `lseek` holds the inode's lock and returns `i_size`, so it would give an old size. The inexact resize gives the right one |
 | K8 as "refuse the truncation after a failed `WRITE`" | A write that fails on its buffer sends no `WRITE` (`WriteOfAnUnreadableBufferKeepsARemoteAppend`), and a program's own rollback would fail |
-| K9 by storing each ambiguous write before it returns | Every sequential write from another PID namespace is ambiguous. [Synchronous writes](bug-syncfs-stores-nothing.md) of 4 KiB were 70 times slower. It is used only for io_uring |
+| K9 by storing each ambiguous write before it returns | Every sequential write from another PID namespace is ambiguous. [Synchronous writes](bugs/syncfs-stores-nothing.md) of 4 KiB were 70 times slower. It is used only for io_uring |
 | K9 by refusing any write at a changed size | Writers of disjoint ranges would fail (`WritersOfDisjointRangesSucceed`) |
 | `ESTALE` from `open` for an unreachable inode | The retry finds the same inode, so the file could never be opened. Its direct reads are right anyway |
 | `FUSE_HANDLE_KILLPRIV_V2` | The kernel would stop reading `security.capability` before each cached write, but no rule needs that |

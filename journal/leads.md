@@ -8,13 +8,13 @@ Each was seen once or only read. Those that became fixes have a file of their ow
 | `create_link` checks no permission on the file | As on Linux with `fs.protected_hardlinks` off. That setting belongs to a host, and the mount applies it |
 | `open_existing` skips `fs.protected_regular` | No: `do_open` in `fs/namei.c` calls `may_create_in_sticky` also for a file that is reported as created. By reading, `O_TRUNC` has then already truncated a writable file that another mount created after the lookup. Not run, because the setting was off |
 | A paused leader stalls changes for 800 ms | Reproduced in 8 of 22 pauses 4 s apart; the others took 428 to 460 ms. With a new client for each pause, all 22 took 437 to 458 ms. A client that has found a server silent waits 800 ms for it during the next 10 s or so, to avoid retry storms under overload. Leases are not the cause |
-| Calls pinned to one server time out without a fault | Not reproduced: `bench identity-reuse` had no timeout in 269,027 pinned calls, in 60 s at a load average of about 90. The cause of the [earlier timeouts](bugs-scale.md) is unknown |
+| Calls pinned to one server time out without a fault | Not reproduced: `bench identity-reuse` had no timeout in 269,027 pinned calls, in 60 s at a load average of about 90. The cause of the [earlier timeouts](bugs/summary-scale.md) is unknown |
 | A pause that is hidden from both clocks gives a stale read | Reproduced in virtual time (`KnownIssueLeaseTest.PauseThatIsHiddenFromBothClocksGivesAStaleRead`). No fix keeps leases: a host without messages and with stopped clocks is in the same state as one for which no time has passed. So either each read asks a server, as with `--leases off`, or a change waits for ever for a silent client |
 | A cut-off server accepts a revoked key | Reproduced (`KnownIssueServerTest.IsolatedServerAcceptsARevokedKey`). Without a message it cannot know of the revocation, so it would have to refuse every key, and with them `status` and `force-recovery`. It learns from any server that it reaches. While it reaches none, it serves only its map, its status and chunks |
 | A server's request to abort an attempt that its home partition has committed stops that partition's replicas | True by reading. No release sends one, and a replica that continued would apply half of an operation |
 | A mutation that returned `kOutcomeUnknown` applies after a later read | True: a leader answers reads under its lease while an entry awaits its followers. That is linearizable, but the manual advised reading before calling again. It now advises calls without a timeout |
-| A process that is blocked in its exit loses its buffers when another process's lock expires | No. The entry predates [write origins](bug-fence-decided-at-commit.md), which identify a writer when its write is accepted (`ExpiryKeepsTheWritesOfAnotherProcessThatIsBlockedInItsExit`) |
+| A process that is blocked in its exit loses its buffers when another process's lock expires | No. The entry predates [write origins](bugs/fence-decided-at-commit.md), which identify a writer when its write is accepted (`ExpiryKeepsTheWritesOfAnotherProcessThatIsBlockedInItsExit`) |
 | An earlier release publishes a file with unstored writes | Reproduced with a mount of 41a3df7, as the writer and as the publisher. The suite runs no earlier release, so `KnownIssuePublicationTest` sends only its form of the rename |
-| An earlier release's root-squashed mount gets `EIO` during a `chmod` | Not reproduced in 3,016 reads on a mount of 41a3df7. It stays a known issue, because [the first case](bug-chmod-fails-squashed-read.md) failed only about one read in a thousand |
+| An earlier release's root-squashed mount gets `EIO` during a `chmod` | Not reproduced in 3,016 reads on a mount of 41a3df7. It stays a known issue, because [the first case](bugs/chmod-fails-squashed-read.md) failed only about one read in a thousand |
 | A paused opener of LMDB loses a commit if `lock.mdb` was empty | With LMDB's system calls, it maps old pages of the data file under its exclusive lock (`KnownIssueLmdbTest`). LMDB itself was not run |
 | A starved caller in another PID namespace restores an old size | Reproduced on a covered mount (`KnownIssueOldSizeTest`). The case after 2 s was not run: it needs a runnable thread that gets no processor for that long, which would starve other tests too |

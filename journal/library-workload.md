@@ -17,7 +17,7 @@ decide. The [history checker](history-checker.md) fails at several hundred unkno
 | Accepts a current answer from an isolated server | `minority-refusal` |
 | Ignores a listing that says that it is no snapshot | `snapshot-listing` |
 
-The audit also found [one rule that was too weak](bugs-library.md). `kNoSpace` is still accepted from any create, and counted.
+The audit also found [one rule that was too weak](bugs/summary-library.md). `kNoSpace` is still accepted from any create, and counted.
 
 ## Rounds
 

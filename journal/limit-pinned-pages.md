@@ -1,6 +1,6 @@
 # A read into a shared mapping can be neither right nor an error
 
-Source: Debian's Linux 6.12.124. [The bug's history](bug-read-into-mapping.md) has the measurements.
+Source: Debian's Linux 6.12.124. [The bug's history](bugs/read-into-mapping.md) has the measurements.
 
 **Case.** A process maps file F for writing, and reads into that mapping with `O_DIRECT` from another file system, or with a call that the
 daemon cannot identify. Meanwhile F's pages are evicted.

@@ -1,6 +1,6 @@
 # `syncfs` can be neither right nor an error without `FUSE_HAS_SYNCFS`
 
-Source: Debian's Linux 6.12.124. [An earlier attempt](bug-syncfs-stores-nothing.md) has the measurements.
+Source: Debian's Linux 6.12.124. [An earlier attempt](bugs/syncfs-stores-nothing.md) has the measurements.
 
 **Case.** A process writes, keeps the file open and calls `syncfs`. The call returns 0 while the bytes are in the daemon's buffer.
 

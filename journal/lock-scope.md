@@ -27,7 +27,7 @@ beyond 4,096 per partition, or when they have no lock left.
 ## What failed
 
 - An unlock once dropped the holder's pages of other files, which also made its next lock read current bytes. Dropping the pages of every process would
-  [corrupt unrelated direct I/O](bug-unlock-corrupts-detached-job.md), so an unlock now only writes back. A mapped counter under a separate lock file would then lose increments,
+  [corrupt unrelated direct I/O](bugs/unlock-corrupts-detached-job.md), so an unlock now only writes back. A mapped counter under a separate lock file would then lose increments,
   so a grant drops the writable pages of each file that has changed (`MappedCounterUnderASeparateLockFileLosesNoIncrement`).
 - The unlock of an expired lock first waited for all buffers, and hung behind a blocked upload. Those writes are refused anyway, so it waits only for the write-backs.
 - Exempting a refused write-back from blocking publication, if its own file's lock had expired, published a file without the store of a process that held no lock

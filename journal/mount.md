@@ -13,7 +13,7 @@ that added the mount tests.
 inode. If another client performs the same rename between the lookups, both succeed. Pipelines claim
 jobs this way. An exchange is lost in the same manner.
 
-The three tests in `tests/cluster/mount_race_test.cpp` that race claims and exchanges have 200 rounds
+The three tests in `tests/cluster/mount/names/race_test.cpp` that race claims and exchanges have 200 rounds
 each. Each ran three times per variant:
 
 | Reply to the target's lookup | Runs that failed | First bad round |
@@ -36,7 +36,7 @@ links, and if it were ever given to another call it would still name the right o
 
 A `LOOKUP` does not say that it is a rename's. The first version looked for two lookups of one thread
 without a `GETATTR` between them. Callers outside the daemon's PID namespace all have thread id 0, so
-[that failed](bugs-mount.md), and cached attributes would have broken it too. These replacements were
+[that failed](bugs/summary-mount.md), and cached attributes would have broken it too. These replacements were
 weighed from the source, and only the last was built:
 
 | Option | Fault |

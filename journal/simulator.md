@@ -146,13 +146,13 @@ virtual seconds, in which the servers exchange 90,000 peer batches and apply 11,
 
 Only the heap remains; its gain was not measured alone. The two optimized builds took 30 CPU minutes, and commit 9dc0797 has their script.
 Raising the probability of unusual options and overlapping faults in a scratch build found more per CPU second than any of these:
-it found each bug of [bugs-simulator.md](bugs-simulator.md) within 4,000 seeds.
+it found each bug of [bugs/summary-simulator.md](bugs/summary-simulator.md) within 4,000 seeds.
 
 ## A run of 50,000 seeds
 
 Seeds 3010001 to 3060000 ran with `--require-coverage` at commit `20c888eb54ce`, in 36 minutes on 20 cores, and hit all 131 probes. 49,999 passed.
 Seed 3033597 failed a check that was wrong, and passes the corrected one. Two earlier attempts each ended at a product bug, after about 11,000 and
-4,000 seeds. [bugs-simulator.md](bugs-simulator.md) has all three.
+4,000 seeds. [bugs/summary-simulator.md](bugs/summary-simulator.md) has all three.
 
 ## One leader per term
 

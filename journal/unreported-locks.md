@@ -30,7 +30,7 @@ Two mounts that each take the mutex thus send the upcalls of two mounts that onl
 | Option | Why it fails |
 | --- | --- |
 | Admit one mount at a time to the pages of a writable file | Fails those correct programs, such as ranks that fill one output |
-| Move a page between mounts at each fault | Nothing tells when a page is needed again without evicting it, and an eviction discards [direct I/O](bug-unlock-corrupts-detached-job.md) into it. A futex wait would also miss its remote wakeup |
+| Move a page between mounts at each fault | Nothing tells when a page is needed again without evicting it, and an eviction discards [direct I/O](bugs/unlock-corrupts-detached-job.md) into it. A futex wait would also miss its remote wakeup |
 | Refuse `MAP_SHARED` with direct descriptors | The mode is fixed at `open`, before the intent is known, and read-only mappings get `ENODEV` too |
 | Fail a write-back that conflicts with another mount's | The mutex leaves no difference, and both critical sections have ended by then |
 
@@ -42,4 +42,4 @@ Writing the whole page would be right for the first execution, and erase another
 ## What is an error
 
 SQLite and LMDB take an `fcntl` lock on a fixed byte before they use their mappings. That is an upcall, so a second mount is refused
-([SQLite](bug-wal-index-loses-stores.md), [LMDB](bug-lmdb-on-two-mounts.md)).
+([SQLite](bugs/wal-index-loses-stores.md), [LMDB](bugs/lmdb-on-two-mounts.md)).

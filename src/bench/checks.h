@@ -12,7 +12,7 @@
 
 #include <fmt/format.h>
 
-#include "bench/backend.h"
+#include "bench/backends/backend.h"
 
 namespace tetherfs::bench {
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
-#include "bench/backend.h"
+#include "bench/backends/backend.h"
 #include "protocol/cluster.pb.h"
 
 namespace tetherfs::bench {

@@ -12,9 +12,9 @@
 #include <vector>
 
 #include "base/limits.h"
-#include "bench/backend.h"
-#include "bench/client_pool.h"
-#include "rpc/router.h"
+#include "bench/backends/backend.h"
+#include "bench/backends/client_pool.h"
+#include "rpc/routing/router.h"
 
 namespace tetherfs::bench {
 

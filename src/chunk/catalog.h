@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "chunk/chunk_key.h"
+#include "chunk/files/chunk_key.h"
 #include "protocol/chunk.pb.h"
 #include "storage/row_store.h"
 

@@ -4,9 +4,9 @@
 #include <string_view>
 
 #include "chunk/catalog.h"
-#include "chunk/chunk_scrubber.h"
+#include "chunk/files/local_files.h"
 #include "chunk/leader.h"
-#include "chunk/local_files.h"
+#include "chunk/repair/chunk_scrubber.h"
 #include "chunk/shard_context.h"
 #include "chunk/squashed_reads.h"
 #include "protocol/rpc.pb.h"

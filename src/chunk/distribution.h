@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "chunk/local_files.h"
+#include "chunk/files/local_files.h"
 #include "chunk/shard_context.h"
 #include "protocol/raft.pb.h"
 #include "runtime/future.h"

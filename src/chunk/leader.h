@@ -6,7 +6,7 @@
 #include <absl/container/btree_set.h>
 
 #include "chunk/catalog.h"
-#include "chunk/local_files.h"
+#include "chunk/files/local_files.h"
 #include "chunk/shard_context.h"
 #include "replication/replica.h"
 #include "runtime/task_scope.h"

@@ -4,7 +4,7 @@
 
 #include "base/ids.h"
 #include "protocol/rpc.pb.h"
-#include "rpc/caller.h"
+#include "rpc/routing/caller.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
 

@@ -13,9 +13,9 @@
 #include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
-#include "chunk/chunk_directory.h"
+#include "chunk/files/chunk_directory.h"
 #include "protocol/cluster_map.h"
-#include "rpc/backoff.h"
+#include "rpc/routing/backoff.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::chunk {

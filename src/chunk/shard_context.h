@@ -9,17 +9,17 @@
 
 #include "chunk/disks/chunk_queue.h"
 #include "chunk/disks/disk_set.h"
-#include "chunk/fetch_window.h"
 #include "chunk/full_servers.h"
 #include "chunk/memory_budget.h"
 #include "chunk/options.h"
 #include "chunk/owner_queries.h"
 #include "chunk/read_history.h"
+#include "chunk/repair/fetch_window.h"
 #include "chunk/write_admission.h"
 #include "protocol/cluster.pb.h"
-#include "replication/transfer_limiter.h"
-#include "rpc/caller.h"
-#include "rpc/cluster_chunk_client.h"
+#include "replication/moves/transfer_limiter.h"
+#include "rpc/routing/caller.h"
+#include "rpc/routing/cluster_chunk_client.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::chunk {

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <utility>
 
-#include "rpc/chunk_client.h"
+#include "rpc/routing/chunk_client.h"
 
 namespace tetherfs::chunk {
 namespace {

@@ -5,10 +5,10 @@
 #include <utility>
 
 #include "client/config.h"
-#include "rpc/connection_pool.h"
+#include "rpc/connections/connection_pool.h"
 #include "runtime/epoll_event_loop.h"
+#include "runtime/net/tcp_network.h"
 #include "runtime/task_scope.h"
-#include "runtime/tcp_network.h"
 
 namespace tetherfs::cli {
 

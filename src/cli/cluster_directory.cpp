@@ -17,8 +17,8 @@
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "protocol/features.h"
-#include "runtime/key_authority.h"
-#include "runtime/posix_disk.h"
+#include "runtime/disk/posix_disk.h"
+#include "runtime/tls/key_authority.h"
 #include "server/message_file.h"
 
 namespace tetherfs::cli {

@@ -10,7 +10,7 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "cli/server_directory.h"
-#include "control/placement.h"
+#include "control/placement/placement.h"
 #include "protocol/cluster.pb.h"
 #include "runtime/file_descriptor.h"
 

@@ -14,7 +14,7 @@
 #include "cli/admin_connection.h"
 #include "cli/disk_report.h"
 #include "cli/options.h"
-#include "control/replica_planner.h"
+#include "control/placement/replica_planner.h"
 #include "protocol/cluster_map.h"
 #include "protocol/history.h"
 #include "protocol/map_consistency.h"

@@ -14,7 +14,7 @@
 #include "cli/server_process.h"
 #include "client/config.h"
 #include "protocol/cluster_map.h"
-#include "runtime/tcp_socket.h"
+#include "runtime/net/tcp_socket.h"
 #include "server/config.h"
 
 namespace tetherfs::cli {

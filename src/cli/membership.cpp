@@ -12,8 +12,8 @@
 #include "cli/admin_connection.h"
 #include "cli/options.h"
 #include "protocol/cluster_map.h"
-#include "rpc/router.h"
-#include "runtime/tcp_address.h"
+#include "rpc/routing/router.h"
+#include "runtime/net/tcp_address.h"
 
 namespace tetherfs::cli {
 namespace {

@@ -15,7 +15,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
-#include "cli/mount_command.h"
+#include "cli/commands/mount_command.h"
 #include "cli/options.h"
 #include "mount/mountpoint.h"
 

@@ -10,7 +10,7 @@
 #include "cli/membership.h"
 #include "cli/options.h"
 #include "protocol/features.h"
-#include "rpc/router.h"
+#include "rpc/routing/router.h"
 
 namespace tetherfs::cli {
 

@@ -10,7 +10,7 @@
 #include "cli/membership.h"
 #include "cli/trust_policy_client.h"
 #include "protocol/cluster_map.h"
-#include "runtime/posix_disk.h"
+#include "runtime/disk/posix_disk.h"
 #include "server/data_directory.h"
 
 namespace tetherfs::cli {

@@ -7,7 +7,7 @@
 #include "base/ids.h"
 #include "client/config.h"
 #include "protocol/cluster.pb.h"
-#include "runtime/key_authority.h"
+#include "runtime/tls/key_authority.h"
 #include "server/config.h"
 
 namespace tetherfs::cli {

@@ -17,7 +17,7 @@
 #include <fmt/format.h>
 #include <fmt/os.h>
 
-#include "runtime/posix_disk.h"
+#include "runtime/disk/posix_disk.h"
 #include "runtime/program_path.h"
 #include "server/data_directory.h"
 

@@ -3,7 +3,7 @@
 #include <cstdio>
 
 #include "client/config.h"
-#include "rpc/router.h"
+#include "rpc/routing/router.h"
 
 namespace tetherfs::cli {
 

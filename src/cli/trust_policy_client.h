@@ -7,8 +7,8 @@
 
 #include "client/config.h"
 #include "protocol/cluster.pb.h"
-#include "runtime/certificate.h"
-#include "runtime/key_authority.h"
+#include "runtime/tls/certificate.h"
+#include "runtime/tls/key_authority.h"
 
 namespace tetherfs::cli {
 

@@ -8,8 +8,8 @@
 
 #include "base/limits.h"
 #include "client/host_identity.h"
-#include "rpc/router.h"
-#include "runtime/tls_context.h"
+#include "rpc/routing/router.h"
+#include "runtime/tls/tls_context.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::client {

@@ -6,7 +6,7 @@
 #include "client/extended_client.h"
 #include "client/session.h"
 #include "runtime/event_loop.h"
-#include "runtime/network.h"
+#include "runtime/net/network.h"
 #include "tetherfs/client_options.h"
 
 namespace tetherfs::client {

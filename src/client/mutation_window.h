@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "rpc/call_queue.h"
+#include "rpc/connections/call_queue.h"
 #include "runtime/future.h"
 #include "runtime/timer.h"
 #include "tetherfs/task.h"

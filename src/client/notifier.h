@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/notifier.h"
+#include "runtime/threads/notifier.h"
 
 namespace tetherfs::client {
 

@@ -9,7 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/error_table.h"
-#include "control/topology.h"
+#include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
 #include "protocol/history.h"

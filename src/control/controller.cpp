@@ -8,7 +8,7 @@
 #include "control/control_group.h"
 #include "control/map_update.h"
 #include "control/membership_change.h"
-#include "control/planner.h"
+#include "control/placement/planner.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "protocol/features.h"

@@ -6,7 +6,7 @@
 #include "control/cluster_monitor.h"
 #include "control/options.h"
 #include "protocol/membership.pb.h"
-#include "rpc/connection_pool.h"
+#include "rpc/connections/connection_pool.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
 #include "runtime/timer.h"

@@ -12,12 +12,12 @@
 #include "base/ids.h"
 #include "control/disk_states.h"
 #include "control/lease_setting.h"
-#include "control/placement.h"
-#include "control/topology.h"
+#include "control/placement/placement.h"
+#include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
 #include "protocol/group_placement.h"
 #include "protocol/history.h"
-#include "runtime/tcp_address.h"
+#include "runtime/net/tcp_address.h"
 
 namespace tetherfs::control {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/probe.h"
-#include "control/topology.h"
+#include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
 
 namespace tetherfs::control {

@@ -6,7 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/ids.h"
-#include "rpc/caller.h"
+#include "rpc/routing/caller.h"
 #include "runtime/task_scope.h"
 #include "runtime/timer.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
-#include "replication/lease_timing.h"
+#include "replication/leadership/lease_timing.h"
 
 namespace tetherfs::metadata {
 namespace {

@@ -8,7 +8,7 @@
 #include "metadata/command_window.h"
 #include "metadata/leader/leader.h"
 #include "metadata/operations/validation.h"
-#include "metadata/path_resolver.h"
+#include "metadata/paths/path_resolver.h"
 #include "metadata/recent_truncations.h"
 #include "metadata/row_preloader.h"
 #include "metadata/state/cell_validation.h"

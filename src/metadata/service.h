@@ -7,12 +7,12 @@
 #include <memory>
 #include <string>
 
-#include "metadata/state/entry_history.h"
+#include "metadata/state/entries/entry_history.h"
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"
-#include "rpc/caller.h"
-#include "rpc/chunk_client.h"
 #include "rpc/notification.h"
+#include "rpc/routing/caller.h"
+#include "rpc/routing/chunk_client.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::metadata {

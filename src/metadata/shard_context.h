@@ -5,13 +5,13 @@
 #include <cstdint>
 #include <vector>
 
-#include "metadata/ancestor_search.h"
 #include "metadata/hybrid_clock.h"
-#include "metadata/move_admission.h"
 #include "metadata/partition_monitor.h"
+#include "metadata/paths/ancestor_search.h"
+#include "metadata/paths/move_admission.h"
 #include "metadata/read_scheduler.h"
 #include "metadata/service.h"
-#include "metadata/state/lock.h"
+#include "metadata/state/transactions/lock.h"
 #include "metadata/writers/writer_scanner.h"
 #include "protocol/conversions.h"
 #include "runtime/task_scope.h"

@@ -20,7 +20,7 @@
 #include <prometheus/exposer.h>
 
 #include "runtime/file_descriptor.h"
-#include "runtime/tcp_address.h"
+#include "runtime/net/tcp_address.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::metrics {

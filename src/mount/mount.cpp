@@ -29,8 +29,8 @@
 #include "mount/root_binding.h"
 #include "mount/upcall.h"
 #include "runtime/epoll_event_loop.h"
-#include "runtime/tcp_network.h"
-#include "runtime/termination_watcher.h"
+#include "runtime/net/tcp_network.h"
+#include "runtime/threads/termination_watcher.h"
 
 namespace tetherfs::mount {
 namespace {

@@ -13,7 +13,7 @@
 
 #include "base/ids.h"
 #include "protocol/raft.pb.h"
-#include "storage/write_ahead_log.h"
+#include "storage/log/write_ahead_log.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::replication {

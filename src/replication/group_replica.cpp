@@ -13,7 +13,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/group_placement.h"
 #include "protocol/history.h"
-#include "replication/stored_log.h"
+#include "replication/log/stored_log.h"
 #include "storage/effects.h"
 
 namespace tetherfs::replication {

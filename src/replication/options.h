@@ -7,7 +7,7 @@
 
 #include "base/limits.h"
 #include "raft/node.h"
-#include "replication/commit_policy.h"
+#include "replication/log/commit_policy.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::replication {

@@ -12,14 +12,14 @@
 #include "protocol/raft.pb.h"
 #include "replication/group_replica.h"
 #include "replication/options.h"
-#include "replication/peer_transport.h"
+#include "replication/peers/peer_transport.h"
 #include "replication/replica.h"
 #include "replication/shard_context.h"
 #include "rpc/endpoint.h"
 #include "runtime/event_loop.h"
 #include "runtime/timer.h"
+#include "storage/log/write_ahead_log.h"
 #include "storage/shard_store.h"
-#include "storage/write_ahead_log.h"
 
 namespace tetherfs::replication {
 

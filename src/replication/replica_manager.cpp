@@ -16,7 +16,7 @@
 #include "protocol/conversions.h"
 #include "protocol/features.h"
 #include "protocol/group_placement.h"
-#include "replication/stored_log.h"
+#include "replication/log/stored_log.h"
 #include "runtime/future.h"
 #include "runtime/timer.h"
 

@@ -2,7 +2,7 @@
 
 #include "base/ids.h"
 #include "raft/node.h"
-#include "replication/replica_placement.h"
+#include "replication/moves/replica_placement.h"
 #include "replication/shard_context.h"
 #include "storage/group_store.h"
 

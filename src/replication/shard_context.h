@@ -3,16 +3,16 @@
 #include <absl/functional/any_invocable.h>
 
 #include "base/ids.h"
-#include "replication/commit_scheduler.h"
 #include "replication/counters.h"
-#include "replication/disk_monitor.h"
+#include "replication/leadership/disk_monitor.h"
+#include "replication/log/commit_scheduler.h"
+#include "replication/moves/transfer_limiter.h"
 #include "replication/options.h"
-#include "replication/peer_links.h"
-#include "replication/transfer_limiter.h"
+#include "replication/peers/peer_links.h"
 #include "runtime/event_loop.h"
-#include "storage/log_batch.h"
+#include "storage/log/log_batch.h"
+#include "storage/log/write_ahead_log.h"
 #include "storage/shard_store.h"
-#include "storage/write_ahead_log.h"
 
 namespace tetherfs::replication {
 

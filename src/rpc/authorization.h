@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "protocol/rpc.pb.h"
-#include "runtime/key_identity.h"
+#include "runtime/tls/key_identity.h"
 
 namespace tetherfs::rpc {
 

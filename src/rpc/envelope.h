@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "protocol/rpc.pb.h"
-#include "runtime/network.h"
+#include "runtime/net/network.h"
 
 namespace tetherfs::rpc {
 

@@ -17,7 +17,7 @@
 #include "rpc/notification.h"
 #include "rpc/request_recorder.h"
 #include "runtime/event_loop.h"
-#include "runtime/network.h"
+#include "runtime/net/network.h"
 #include "runtime/task_scope.h"
 #include "runtime/timer.h"
 #include "tetherfs/task.h"

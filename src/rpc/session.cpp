@@ -7,8 +7,8 @@
 
 #include "protocol/request_cost.h"
 #include "rpc/authorization.h"
+#include "rpc/connections/handshake.h"
 #include "rpc/envelope.h"
-#include "rpc/handshake.h"
 #include "rpc/wire_clock.h"
 
 namespace tetherfs::rpc {

@@ -7,8 +7,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include "rpc/connections/silence_monitor.h"
 #include "rpc/rpc_server.h"
-#include "rpc/silence_monitor.h"
 #include "runtime/future.h"
 
 namespace tetherfs::rpc {

@@ -12,8 +12,8 @@
 
 #include "base/check.h"
 #include "runtime/descriptor_watcher.h"
-#include "runtime/processor_load.h"
-#include "runtime/thread_main.h"
+#include "runtime/threads/processor_load.h"
+#include "runtime/threads/thread_main.h"
 
 namespace tetherfs::runtime {
 namespace {

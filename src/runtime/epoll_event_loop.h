@@ -15,7 +15,7 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/file_descriptor.h"
-#include "runtime/response_pacer.h"
+#include "runtime/net/response_pacer.h"
 #include "runtime/timer_queue.h"
 
 namespace tetherfs::runtime {

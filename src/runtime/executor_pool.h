@@ -7,7 +7,7 @@
 
 #include <fmt/core.h>
 
-#include "runtime/thread_executor.h"
+#include "runtime/threads/thread_executor.h"
 
 namespace tetherfs::runtime {
 

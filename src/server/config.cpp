@@ -12,7 +12,7 @@
 #include "base/config_file.h"
 #include "base/limits.h"
 #include "chunk/disks/disk_set.h"
-#include "runtime/posix_disk.h"
+#include "runtime/disk/posix_disk.h"
 #include "server/memory_budget.h"
 
 namespace tetherfs::server {

@@ -9,7 +9,7 @@
 
 #include "base/ids.h"
 #include "server/options.h"
-#include "storage/rocksdb_store.h"
+#include "storage/store/rocksdb_store.h"
 
 namespace tetherfs::server {
 

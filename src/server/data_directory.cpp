@@ -19,10 +19,10 @@
 #include "control/lease_setting.h"
 #include "control/trust_policy.h"
 #include "protocol/cluster_map.h"
-#include "runtime/posix_disk.h"
+#include "runtime/disk/posix_disk.h"
 #include "server/disk_state_file.h"
 #include "server/message_file.h"
-#include "server/quarantine.h"
+#include "server/recovery/quarantine.h"
 #include "server/server.h"
 #include "tetherfs/result.h"
 

@@ -11,9 +11,9 @@
 
 #include "base/ids.h"
 #include "protocol/cluster.pb.h"
-#include "runtime/disk.h"
+#include "runtime/disk/disk.h"
 #include "runtime/file_descriptor.h"
-#include "server/restore_detection.h"
+#include "server/recovery/restore_detection.h"
 
 namespace tetherfs::server {
 

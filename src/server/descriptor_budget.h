@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-#include "runtime/tcp_listener.h"
+#include "runtime/net/tcp_listener.h"
 
 namespace tetherfs::server {
 

@@ -12,7 +12,7 @@
 #include "protocol/raft.pb.h"
 #include "replication/disk_versions.h"
 #include "runtime/timer.h"
-#include "storage/write_ahead_log.h"
+#include "storage/log/write_ahead_log.h"
 
 namespace tetherfs::server {
 

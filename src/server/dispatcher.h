@@ -10,12 +10,12 @@
 
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"
-#include "rpc/connection_pool.h"
-#include "rpc/retry_pacer.h"
-#include "rpc/router.h"
+#include "rpc/connections/connection_pool.h"
+#include "rpc/routing/retry_pacer.h"
+#include "rpc/routing/router.h"
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
-#include "server/offload_policy.h"
+#include "server/relay/offload_policy.h"
 
 namespace tetherfs::server {
 

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "rpc/caller.h"
+#include "rpc/routing/caller.h"
 #include "runtime/task_scope.h"
 #include "runtime/timer.h"
 

@@ -10,7 +10,7 @@
 
 #include "base/ids.h"
 #include "protocol/cluster.pb.h"
-#include "rpc/router.h"
+#include "rpc/routing/router.h"
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
 #include "tetherfs/task.h"

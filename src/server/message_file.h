@@ -4,7 +4,7 @@
 
 #include <google/protobuf/message_lite.h>
 
-#include "runtime/disk.h"
+#include "runtime/disk/disk.h"
 
 namespace tetherfs::server {
 

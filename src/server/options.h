@@ -8,12 +8,12 @@
 #include "metadata/service.h"
 #include "protocol/features.h"
 #include "replication/options.h"
-#include "rpc/cluster_chunk_client.h"
-#include "rpc/connection_pool.h"
+#include "rpc/connections/connection_pool.h"
+#include "rpc/routing/cluster_chunk_client.h"
 #include "rpc/rpc_server.h"
 #include "runtime/event_loop.h"
+#include "storage/log/write_ahead_log.h"
 #include "storage/shard_store.h"
-#include "storage/write_ahead_log.h"
 
 namespace tetherfs::server {
 

@@ -16,12 +16,12 @@
 #include "protocol/features.h"
 #include "protocol/history.h"
 #include "runtime/timer.h"
-#include "server/clock_correction.h"
-#include "server/damage_restart.h"
 #include "server/disks/disk_registry.h"
 #include "server/metrics/activity_report.h"
-#include "server/open_report_batch.h"
-#include "server/shard_recovery.h"
+#include "server/recovery/clock_correction.h"
+#include "server/recovery/damage_restart.h"
+#include "server/recovery/shard_recovery.h"
+#include "server/relay/open_report_batch.h"
 
 namespace tetherfs::server {
 namespace {

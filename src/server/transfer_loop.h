@@ -4,10 +4,10 @@
 #include <memory>
 #include <string_view>
 
-#include "rpc/cluster_chunk_client.h"
+#include "rpc/routing/cluster_chunk_client.h"
 #include "rpc/rpc_server.h"
 #include "rpc/shard_relay.h"
-#include "runtime/remote_tasks.h"
+#include "runtime/threads/remote_tasks.h"
 #include "server/options.h"
 #include "server/server.h"
 

@@ -9,11 +9,11 @@
 #include <string_view>
 
 #include "base/ids.h"
-#include "storage/log_types.h"
-#include "storage/merged_scan.h"
+#include "storage/cache/merged_scan.h"
+#include "storage/log/log_types.h"
 #include "storage/row_store.h"
 #include "storage/shard_store.h"
-#include "storage/snapshot_reader.h"
+#include "storage/store/snapshot_reader.h"
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
 

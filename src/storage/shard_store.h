@@ -11,10 +11,10 @@
 #include "base/limits.h"
 #include "runtime/event_loop.h"
 #include "runtime/timer.h"
-#include "storage/log_types.h"
-#include "storage/page_loader.h"
-#include "storage/row_cache.h"
-#include "storage/store_writer.h"
+#include "storage/cache/page_loader.h"
+#include "storage/cache/row_cache.h"
+#include "storage/log/log_types.h"
+#include "storage/store/store_writer.h"
 
 namespace tetherfs::storage {
 

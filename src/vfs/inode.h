@@ -10,7 +10,7 @@
 #include <string_view>
 
 #include "runtime/fifo_mutex.h"
-#include "runtime/notifier.h"
+#include "runtime/threads/notifier.h"
 #include "vfs/kernel_size.h"
 #include "vfs/page_baselines.h"
 

@@ -9,7 +9,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cluster/process.h"
+#include "cluster/support/process.h"
 
 namespace tetherfs::black_box {
 

@@ -8,7 +8,7 @@
 #include <fmt/core.h>
 
 #include "black_box/admin_client.h"
-#include "cluster/mount_fixture.h"
+#include "cluster/mount/support/mount_fixture.h"
 
 namespace tetherfs::black_box {
 

@@ -6,8 +6,8 @@
 #include <list>
 
 #include "black_box/options.h"
-#include "cluster/process.h"
-#include "cluster/test_cluster.h"
+#include "cluster/support/process.h"
+#include "cluster/support/test_cluster.h"
 
 namespace tetherfs::black_box {
 

@@ -6,8 +6,8 @@
 #include <fmt/core.h>
 
 #include "black_box/admin_client.h"
-#include "cluster/build_paths.h"
-#include "cluster/cluster_access.h"
+#include "cluster/support/build_paths.h"
+#include "cluster/support/cluster_access.h"
 
 namespace tetherfs::black_box {
 namespace {

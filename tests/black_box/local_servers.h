@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "black_box/options.h"
-#include "cluster/cluster_proxy.h"
-#include "cluster/process.h"
-#include "cluster/test_cluster.h"
+#include "cluster/support/cluster_proxy.h"
+#include "cluster/support/process.h"
+#include "cluster/support/test_cluster.h"
 
 namespace tetherfs::black_box {
 

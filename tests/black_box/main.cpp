@@ -19,7 +19,7 @@
 #include "black_box/options.h"
 #include "black_box/test_run.h"
 #include "cli/planted_bug_option.h"
-#include "cluster/mount_fixture.h"
+#include "cluster/mount/support/mount_fixture.h"
 #include "runtime/descriptor_limit.h"
 
 namespace tetherfs::black_box {

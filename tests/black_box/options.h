@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/build_paths.h"
+#include "cluster/support/build_paths.h"
 
 namespace tetherfs::black_box {
 

@@ -1,19 +1,20 @@
 # Starts, signals and partitions real processes. The black-box test uses it too.
-set(support_sources build_paths.cpp cluster_access.cpp cluster_proxy.cpp mount_fixture.cpp
-                    process.cpp test_cluster.cpp)
+set(support_sources support/build_paths.cpp support/cluster_access.cpp support/cluster_proxy.cpp mount/support/mount_fixture.cpp
+                    support/process.cpp support/test_cluster.cpp)
 add_library(tetherfs_cluster_support STATIC ${support_sources})
 target_link_libraries(tetherfs_cluster_support PUBLIC tetherfs_client GTest::gtest)
-set_property(SOURCE build_paths.cpp PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE support/build_paths.cpp PROPERTY COMPILE_DEFINITIONS
              TETHERFS_BINARY="$<TARGET_FILE:tetherfs>"
              EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples"
              FIXTURES_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/fixtures"
              PRELOAD_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}")
 
 # Tests on real processes. Each test has its own directory and ports, so they can run in parallel.
-file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
+list(FILTER sources EXCLUDE REGEX "^(planted|preload)/")
 list(REMOVE_ITEM sources ${support_sources})
 add_executable(cluster_test ${sources} ${PROJECT_SOURCE_DIR}/src/cli/loopback_ports.cpp)
-set_property(SOURCE metrics_test.cpp PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE cli/metrics_test.cpp PROPERTY COMPILE_DEFINITIONS
              MONITORING_DIRECTORY="${PROJECT_SOURCE_DIR}/packaging/monitoring")
 target_link_libraries(cluster_test PRIVATE tetherfs_bench tetherfs_server tetherfs_cluster_support
                       tetherfs_conflict_workload GTest::gmock GTest::gtest_main)
@@ -47,8 +48,8 @@ foreach(source ${preload_sources})
 endforeach()
 
 if(TETHERFS_PLANTED_BUGS)
-  add_executable(bench_detection_test planted/bench_detection_test.cpp bench_process.cpp
-                 build_paths.cpp process.cpp test_cluster.cpp)
+  add_executable(bench_detection_test planted/bench_detection_test.cpp bench/bench_process.cpp
+                 support/build_paths.cpp support/process.cpp support/test_cluster.cpp)
   target_link_libraries(bench_detection_test PRIVATE tetherfs_base GTest::gmock GTest::gtest_main)
   add_dependencies(bench_detection_test tetherfs)
   gtest_discover_tests(bench_detection_test DISCOVERY_MODE PRE_TEST

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/check.h"
-#include "chunk/chunk_file.h"
+#include "chunk/files/chunk_file.h"
 #include "fuzz/generators.h"
 #include "protocol/chunk_checksum.h"
 #include "simulation/runtime/simulated_disk.h"

@@ -13,7 +13,7 @@
 #include "base/error_table.h"
 #include "fuzz/generators.h"
 #include "protocol/chunk_checksum.h"
-#include "rpc/router.h"
+#include "rpc/routing/router.h"
 #include "unit/server/simulated_cluster.h"
 #include "verify/fsck.h"
 

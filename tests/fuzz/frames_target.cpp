@@ -8,8 +8,8 @@
 
 #include "base/check.h"
 #include "fuzz/generators.h"
-#include "runtime/receive_buffer.h"
-#include "runtime/tcp_format.h"
+#include "runtime/net/receive_buffer.h"
+#include "runtime/net/tcp_format.h"
 #include "simulation/runtime/random.h"
 
 namespace tetherfs::fuzz {

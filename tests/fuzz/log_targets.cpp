@@ -13,7 +13,7 @@
 #include "base/check.h"
 #include "fuzz/generators.h"
 #include "simulation/runtime/simulated_disk.h"
-#include "storage/segmented_log.h"
+#include "storage/log/segmented_log.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::fuzz {

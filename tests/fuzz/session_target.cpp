@@ -11,8 +11,8 @@
 
 #include "base/check.h"
 #include "fuzz/generators.h"
+#include "rpc/connections/handshake.h"
 #include "rpc/envelope.h"
-#include "rpc/handshake.h"
 #include "rpc/rpc_server.h"
 #include "simulation/runtime/process.h"
 

@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "fuzz/generators.h"
-#include "runtime/tls_session.h"
+#include "runtime/tls/tls_session.h"
 #include "unit/runtime/test_keys.h"
 
 namespace tetherfs::fuzz {

@@ -3,7 +3,7 @@
 #include <array>
 #include <system_error>
 
-#include "cluster/mount_fixture.h"
+#include "cluster/mount/support/mount_fixture.h"
 
 namespace tetherfs::kernel_contract {
 

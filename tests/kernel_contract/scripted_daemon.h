@@ -14,8 +14,8 @@
 #include <thread>
 #include <vector>
 
-#include "cluster/process.h"
-#include "cluster/test_cluster.h"
+#include "cluster/support/process.h"
+#include "cluster/support/test_cluster.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::kernel_contract {

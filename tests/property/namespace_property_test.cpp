@@ -12,7 +12,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "base/escape.h"
-#include "cluster/mount_fixture.h"
+#include "cluster/mount/support/mount_fixture.h"
 #include "property/call_generator.h"
 #include "property/library_differences.h"
 #include "verify/hash_fields.h"

@@ -17,7 +17,7 @@ gtest_discover_tests(simulated_runtime_test DISCOVERY_MODE PRE_TEST PROPERTIES L
 add_library(tetherfs_conflict_workload STATIC tree_hints.cpp workload.cpp workload_files.cpp)
 target_link_libraries(tetherfs_conflict_workload PUBLIC tetherfs_server)
 
-file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp mounts/*.cpp restores/*.cpp writers/*.cpp)
+file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp nodes/*.cpp mounts/*.cpp restores/*.cpp writers/*.cpp)
 list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload|workload_files)[.]cpp$")
 add_executable(tetherfs_simulator ${simulator_sources})
 target_link_libraries(tetherfs_simulator PRIVATE tetherfs_conflict_workload

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "simulation/server_node.h"
+#include "simulation/nodes/server_node.h"
 
 namespace tetherfs::simulation {
 

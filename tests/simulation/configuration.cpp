@@ -5,7 +5,7 @@
 #include <fmt/chrono.h>
 
 #include "base/limits.h"
-#include "control/placement.h"
+#include "control/placement/placement.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::simulation {

@@ -8,7 +8,7 @@
 
 #include "base/probe.h"
 #include "chunk/catalog.h"
-#include "chunk/chunk_file.h"
+#include "chunk/files/chunk_file.h"
 #include "simulation/outcome.h"
 
 namespace tetherfs::simulation {

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "simulation/application_workload.h"
-#include "simulation/client_node.h"
 #include "simulation/cluster.h"
 #include "simulation/membership_faults.h"
+#include "simulation/nodes/client_node.h"
 
 namespace tetherfs::simulation {
 

@@ -5,8 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "metadata/state/entries/undo_ring.h"
 #include "metadata/state/tables.h"
-#include "metadata/state/undo_ring.h"
 
 namespace tetherfs::simulation {
 

@@ -11,7 +11,7 @@
 
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
-#include "storage/segmented_log.h"
+#include "storage/log/segmented_log.h"
 
 namespace tetherfs::simulation {
 

@@ -5,9 +5,9 @@
 #include <set>
 #include <string>
 
-#include "simulation/admin_node.h"
-#include "simulation/client_node.h"
 #include "simulation/cluster.h"
+#include "simulation/nodes/admin_node.h"
+#include "simulation/nodes/client_node.h"
 
 namespace tetherfs::simulation {
 

@@ -5,10 +5,10 @@
 #include <deque>
 
 #include "simulation/application_workload.h"
-#include "simulation/client_node.h"
 #include "simulation/cluster.h"
 #include "simulation/fault_injector.h"
-#include "simulation/fsck_node.h"
+#include "simulation/nodes/client_node.h"
+#include "simulation/nodes/fsck_node.h"
 
 namespace tetherfs::simulation {
 

@@ -3,7 +3,7 @@ file(GLOB layers CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURREN
 list(REMOVE_ITEM layers CMakeLists.txt)
 
 foreach(layer ${layers})
-  file(GLOB sources CONFIGURE_DEPENDS ${layer}/*.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
   add_executable(${layer}_test ${sources})
   target_link_libraries(${layer}_test PRIVATE tetherfs_${layer} GTest::gmock GTest::gtest_main)
   if(TARGET tetherfs_simulated_runtime)
@@ -22,8 +22,8 @@ target_link_libraries(server_test PRIVATE tetherfs_client)
 add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                metadata/partition_fixture.cpp metadata/writer_barrier_test.cpp
                metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp
-               server/simulated_cluster.cpp server/page_writer_test.cpp
-               server/unstored_writes_test.cpp)
+               server/simulated_cluster.cpp server/client/page_writer_test.cpp
+               server/client/unstored_writes_test.cpp)
 target_link_libraries(writer_detection_test PRIVATE tetherfs_server tetherfs_client
                       tetherfs_simulated_runtime GTest::gmock)
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <string>
 
-#include "bench/backend.h"
+#include "bench/backends/backend.h"
 
 // Every publisher makes the same sequence of mutations, so the number that it has made determines
 // its names. For each serial s from 0, it creates temporary file s, renames it to result s, and

@@ -3,8 +3,8 @@
 #include <cstddef>
 #include <memory>
 
-#include "chunk/chunk_file.h"
 #include "chunk/disks/disk_call.h"
+#include "chunk/files/chunk_file.h"
 #include "chunk/shard_context.h"
 
 // The operations on the files of one chunk, on all disks of a server. Except for read_copy and

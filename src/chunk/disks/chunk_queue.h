@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "chunk/chunk_key.h"
+#include "chunk/files/chunk_key.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
 

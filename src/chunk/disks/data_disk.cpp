@@ -9,8 +9,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "chunk/chunk_file.h"
 #include "chunk/disks/repair_reserve.h"
+#include "chunk/files/chunk_file.h"
 
 namespace tetherfs::chunk {
 namespace {

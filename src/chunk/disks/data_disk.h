@@ -16,9 +16,9 @@
 #include "base/ids.h"
 #include "chunk/options.h"
 #include "protocol/disk.pb.h"
-#include "runtime/disk.h"
-#include "runtime/monitored_executor.h"
+#include "runtime/disk/disk.h"
 #include "runtime/rate_limiter.h"
+#include "runtime/threads/monitored_executor.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::chunk {

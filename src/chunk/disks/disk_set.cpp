@@ -18,7 +18,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
 #include "protocol/transfer_progress.h"
-#include "runtime/pinned_directory.h"
+#include "runtime/disk/pinned_directory.h"
 
 namespace tetherfs::chunk {
 namespace {

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "chunk/chunk_key.h"
 #include "chunk/disks/data_disk.h"
+#include "chunk/files/chunk_key.h"
 #include "protocol/cluster.pb.h"
 
 namespace tetherfs::chunk {

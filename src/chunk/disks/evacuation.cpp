@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/probe.h"
-#include "chunk/chunk_directory.h"
+#include "chunk/files/chunk_directory.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 

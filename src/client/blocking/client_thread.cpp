@@ -2,8 +2,8 @@
 
 #include "client/factory.h"
 #include "runtime/epoll_event_loop.h"
+#include "runtime/net/tcp_network.h"
 #include "runtime/task_scope.h"
-#include "runtime/tcp_network.h"
 
 namespace tetherfs {
 

@@ -9,7 +9,7 @@
 
 #include "client/cache/lease_extender.h"
 #include "client/cache/metadata_cache.h"
-#include "rpc/router.h"
+#include "rpc/routing/router.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::client {

@@ -8,8 +8,8 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/ids.h"
-#include "rpc/router.h"
-#include "runtime/notifier.h"
+#include "rpc/routing/router.h"
+#include "runtime/threads/notifier.h"
 
 namespace tetherfs::client {
 

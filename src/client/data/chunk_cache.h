@@ -12,7 +12,7 @@
 
 #include "client/data/transfer_window.h"
 #include "client/notifier.h"
-#include "rpc/chunk_client.h"
+#include "rpc/routing/chunk_client.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::client {

@@ -7,8 +7,8 @@
 #include "base/limits.h"
 #include "client/session.h"
 #include "runtime/epoll_event_loop.h"
-#include "runtime/remote_tasks.h"
-#include "runtime/tcp_network.h"
+#include "runtime/net/tcp_network.h"
+#include "runtime/threads/remote_tasks.h"
 
 namespace tetherfs::client {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "client/config.h"
-#include "rpc/cluster_chunk_client.h"
+#include "rpc/routing/cluster_chunk_client.h"
 
 namespace tetherfs::client {
 

@@ -11,7 +11,7 @@
 #include "base/error_table.h"
 #include "base/limits.h"
 #include "protocol/conversions.h"
-#include "rpc/backoff.h"
+#include "rpc/routing/backoff.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "protocol/namespace.pb.h"
-#include "runtime/spill_queue.h"
+#include "runtime/net/spill_queue.h"
 #include "tetherfs/directory_reader.h"
 
 namespace tetherfs::client {

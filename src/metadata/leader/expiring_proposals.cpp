@@ -5,7 +5,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "metadata/state/step.h"
+#include "metadata/state/transactions/step.h"
 
 namespace tetherfs::metadata {
 namespace {

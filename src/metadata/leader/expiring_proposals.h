@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
-#include "metadata/state/lock.h"
+#include "metadata/state/transactions/lock.h"
 #include "protocol/partition.pb.h"
-#include "runtime/notifier.h"
+#include "runtime/threads/notifier.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::metadata {

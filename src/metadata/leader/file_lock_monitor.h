@@ -10,7 +10,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "metadata/leader/leader_term.h"
-#include "runtime/notifier.h"
+#include "runtime/threads/notifier.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::metadata {

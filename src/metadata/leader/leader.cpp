@@ -11,7 +11,7 @@
 #include "metadata/leader/linearizable_read.h"
 #include "metadata/leader/session_expiry.h"
 #include "metadata/leader/space_reclamation.h"
-#include "metadata/leader/staging.h"
+#include "metadata/leader/transactions/staging.h"
 #include "metadata/operations/queries.h"
 #include "metadata/writers/report_indexer.h"
 #include "metadata/writers/subtree_reads.h"

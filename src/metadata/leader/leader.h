@@ -3,13 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "metadata/apply.h"
-#include "metadata/leader/attempt_registry.h"
-#include "metadata/leader/coordinator.h"
 #include "metadata/leader/directory_placement.h"
 #include "metadata/leader/file_lock_monitor.h"
 #include "metadata/leader/orphan_collector.h"
-#include "metadata/leader/participant.h"
-#include "metadata/leader/priority_table.h"
+#include "metadata/leader/transactions/attempt_registry.h"
+#include "metadata/leader/transactions/coordinator.h"
+#include "metadata/leader/transactions/participant.h"
+#include "metadata/leader/transactions/priority_table.h"
 
 namespace tetherfs::metadata {
 

@@ -8,7 +8,7 @@
 
 #include "metadata/identifier_skip.h"
 #include "metadata/leader/expiring_proposals.h"
-#include "metadata/leader/settlement_queue.h"
+#include "metadata/leader/transactions/settlement_queue.h"
 #include "metadata/leases/lease_issuer.h"
 #include "metadata/state/partition_state.h"
 #include "protocol/features.h"

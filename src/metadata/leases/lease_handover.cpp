@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/probe.h"
-#include "replication/lease_timing.h"
+#include "replication/leadership/lease_timing.h"
 
 namespace tetherfs::metadata {
 namespace {

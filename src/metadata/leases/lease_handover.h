@@ -8,7 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "metadata/leases/lease_sessions.h"
-#include "runtime/notifier.h"
+#include "runtime/threads/notifier.h"
 
 namespace tetherfs::metadata {
 

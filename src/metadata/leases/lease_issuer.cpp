@@ -7,7 +7,7 @@
 #include "base/probe.h"
 #include "metadata/leases/grant_selection.h"
 #include "protocol/features.h"
-#include "replication/lease_timing.h"
+#include "replication/leadership/lease_timing.h"
 
 namespace tetherfs::metadata {
 namespace {

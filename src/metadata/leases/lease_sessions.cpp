@@ -4,7 +4,7 @@
 #include <chrono>
 
 #include "base/probe.h"
-#include "replication/lease_timing.h"
+#include "replication/leadership/lease_timing.h"
 
 namespace tetherfs::metadata {
 namespace {

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "metadata/operations/changed_items.h"
-#include "runtime/notifier.h"
+#include "runtime/threads/notifier.h"
 
 namespace tetherfs::metadata {
 

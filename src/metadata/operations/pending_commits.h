@@ -5,8 +5,8 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "metadata/state/attempt_id.h"
-#include "metadata/state/step.h"
+#include "metadata/state/transactions/attempt_id.h"
+#include "metadata/state/transactions/step.h"
 
 namespace tetherfs::metadata {
 

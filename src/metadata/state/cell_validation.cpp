@@ -1,6 +1,6 @@
 #include "metadata/state/cell_validation.h"
 
-#include "metadata/state/entry_table.h"
+#include "metadata/state/entries/entry_table.h"
 #include "metadata/state/object.h"
 #include "metadata/state/session_table.h"
 #include "metadata/state/tables.h"

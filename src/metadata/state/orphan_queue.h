@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "metadata/state/trim_queue.h"
+#include "metadata/state/content/trim_queue.h"
 #include "metadata/writers/writer_table.h"
 
 namespace tetherfs::metadata {

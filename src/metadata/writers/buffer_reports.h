@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "metadata/state/object.h"
-#include "metadata/state/step.h"
+#include "metadata/state/transactions/step.h"
 #include "tetherfs/result.h"
 
 // The BufferReports with which clients of feature version 4 announce their unstored writes.

@@ -10,7 +10,7 @@
 #include "base/ids.h"
 #include "metadata/writers/session_activity.h"
 #include "protocol/writer.pb.h"
-#include "runtime/notifier.h"
+#include "runtime/threads/notifier.h"
 
 namespace tetherfs::metadata {
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "metadata/link_collector.h"
+#include "metadata/paths/link_collector.h"
 #include "metadata/shard_context.h"
 #include "runtime/when_all.h"
 

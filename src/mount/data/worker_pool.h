@@ -10,7 +10,7 @@
 
 #include "runtime/future.h"
 #include "runtime/log_throttle.h"
-#include "runtime/notifier.h"
+#include "runtime/threads/notifier.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::mount {

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <system_error>
 
-#include "runtime/processor_load.h"
+#include "runtime/threads/processor_load.h"
 
 namespace tetherfs::mount {
 namespace {

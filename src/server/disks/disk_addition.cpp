@@ -13,7 +13,7 @@
 
 #include "base/config_file.h"
 #include "chunk/disks/disk_set.h"
-#include "runtime/posix_disk.h"
+#include "runtime/disk/posix_disk.h"
 #include "server/data_directory.h"
 #include "server/disks/disk_directory.h"
 #include "server/disks/disk_registry.h"

@@ -10,8 +10,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/config_file.h"
-#include "runtime/pinned_directory.h"
-#include "runtime/thread_main.h"
+#include "runtime/disk/pinned_directory.h"
+#include "runtime/threads/thread_main.h"
 #include "server/disks/disk_directory.h"
 
 namespace tetherfs::server {

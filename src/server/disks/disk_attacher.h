@@ -12,7 +12,7 @@
 #include "chunk/disks/disk_set.h"
 #include "runtime/executor_pool.h"
 #include "server/config.h"
-#include "server/disk_reserve.h"
+#include "server/space/disk_reserve.h"
 
 namespace tetherfs::server {
 

@@ -17,11 +17,11 @@
 #include <fmt/format.h>
 
 #include "base/config_file.h"
-#include "runtime/pinned_directory.h"
-#include "runtime/posix_disk.h"
-#include "server/guarded_disk.h"
+#include "runtime/disk/pinned_directory.h"
+#include "runtime/disk/posix_disk.h"
 #include "server/message_file.h"
 #include "server/server.h"
+#include "server/space/guarded_disk.h"
 
 namespace tetherfs::server {
 namespace {

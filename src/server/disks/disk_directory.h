@@ -5,7 +5,7 @@
 
 #include "chunk/disks/data_disk.h"
 #include "server/config.h"
-#include "server/disk_reserve.h"
+#include "server/space/disk_reserve.h"
 
 // The directory of a data disk. docs/formats.md describes it. Every function blocks, and throws
 // SetupError or std::system_error with the path and the cause.

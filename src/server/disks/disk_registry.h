@@ -2,7 +2,7 @@
 
 #include "chunk/disks/disk_set.h"
 #include "protocol/disk.pb.h"
-#include "runtime/disk.h"
+#include "runtime/disk/disk.h"
 #include "runtime/event_loop.h"
 #include "tetherfs/task.h"
 

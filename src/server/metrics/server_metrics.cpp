@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/error_table.h"
-#include "control/topology.h"
+#include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
 #include "server/server.h"
 #include "server/shard.h"

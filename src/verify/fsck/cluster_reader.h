@@ -10,7 +10,7 @@
 
 #include "base/ids.h"
 #include "protocol/cluster.pb.h"
-#include "rpc/caller.h"
+#include "rpc/routing/caller.h"
 #include "runtime/event_loop.h"
 #include "tetherfs/types.h"
 

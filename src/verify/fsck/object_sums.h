@@ -7,7 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "runtime/spill_queue.h"
+#include "runtime/net/spill_queue.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::verify {

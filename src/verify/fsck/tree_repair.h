@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "protocol/cluster.pb.h"
-#include "rpc/caller.h"
+#include "rpc/routing/caller.h"
 #include "runtime/event_loop.h"
 #include "tetherfs/task.h"
 #include "verify/fsck.h"

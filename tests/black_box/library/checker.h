@@ -11,7 +11,7 @@
 
 #include "black_box/workload.h"
 #include "runtime/event_loop.h"
-#include "runtime/network.h"
+#include "runtime/net/network.h"
 #include "simulation/runtime/random.h"
 #include "tetherfs/client.h"
 

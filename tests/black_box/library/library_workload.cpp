@@ -9,8 +9,8 @@
 #include "black_box/library/promises.h"
 #include "client/factory.h"
 #include "runtime/epoll_event_loop.h"
-#include "runtime/tcp_network.h"
-#include "runtime/thread_executor.h"
+#include "runtime/net/tcp_network.h"
+#include "runtime/threads/thread_executor.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::black_box {

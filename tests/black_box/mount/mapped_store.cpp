@@ -13,7 +13,7 @@
 #include <asio/post.hpp>
 #include <fmt/format.h>
 
-#include "cluster/process.h"
+#include "cluster/support/process.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::black_box::mount {

@@ -6,8 +6,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "cluster/bench_process.h"
-#include "cluster/test_cluster.h"
+#include "cluster/bench/bench_process.h"
+#include "cluster/support/test_cluster.h"
 
 namespace tetherfs::cluster_test {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "base/limits.h"
 #include "base/probe.h"
-#include "control/placement.h"
+#include "control/placement/placement.h"
 #include "protocol/features.h"
 #include "server/message_file.h"
 #include "simulation/cluster.h"

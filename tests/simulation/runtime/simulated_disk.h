@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "runtime/disk.h"
+#include "runtime/disk/disk.h"
 #include "simulation/runtime/random.h"
 
 namespace tetherfs::simulation {

@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "storage/key_value_store.h"
+#include "storage/store/key_value_store.h"
 
 namespace tetherfs::simulation {
 

@@ -10,7 +10,7 @@
 #include <utility>
 #include <vector>
 
-#include "runtime/network.h"
+#include "runtime/net/network.h"
 #include "simulation/runtime/scheduler.h"
 
 namespace tetherfs::simulation {

@@ -9,7 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "runtime/notifier.h"
+#include "runtime/threads/notifier.h"
 
 namespace tetherfs::simulation::writers {
 

@@ -7,8 +7,8 @@
 #include <string_view>
 
 #include "base/check.h"
+#include "bench/backends/posix_backend.h"
 #include "bench/benchmark.h"
-#include "bench/posix_backend.h"
 
 namespace tetherfs::bench {
 

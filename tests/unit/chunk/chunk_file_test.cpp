@@ -1,4 +1,4 @@
-#include "chunk/chunk_file.h"
+#include "chunk/files/chunk_file.h"
 
 #include <system_error>
 
@@ -7,7 +7,7 @@
 #include "chunk_fixture.h"
 #include "protocol/chunk_checksum.h"
 #include "runtime/descriptor_limit.h"
-#include "runtime/posix_disk.h"
+#include "runtime/disk/posix_disk.h"
 
 namespace tetherfs::chunk {
 namespace {

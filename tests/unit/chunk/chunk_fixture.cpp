@@ -6,8 +6,8 @@
 
 #include <fmt/format.h>
 
-#include "chunk/chunk_file.h"
-#include "control/placement.h"
+#include "chunk/files/chunk_file.h"
+#include "control/placement/placement.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::chunk {

@@ -9,7 +9,7 @@
 
 #include <gtest/gtest.h>
 
-#include "rpc/cluster_chunk_client.h"
+#include "rpc/routing/cluster_chunk_client.h"
 #include "server/server.h"
 #include "simulation/runtime/process.h"
 #include "simulation/runtime/simulated_disk.h"

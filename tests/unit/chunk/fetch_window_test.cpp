@@ -1,4 +1,4 @@
-#include "chunk/fetch_window.h"
+#include "chunk/repair/fetch_window.h"
 
 #include <chrono>
 

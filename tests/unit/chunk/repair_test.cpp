@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "chunk/chunk_file.h"
+#include "chunk/files/chunk_file.h"
 #include "chunk_fixture.h"
 
 namespace tetherfs::chunk {

@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
-#include "control/topology.h"
+#include "control/placement/topology.h"
 #include "unit/control/model_cluster.h"
 
 namespace tetherfs::control {

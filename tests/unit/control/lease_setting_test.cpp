@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "control/membership_change.h"
-#include "control/planner.h"
+#include "control/placement/planner.h"
 #include "protocol/features.h"
 #include "unit/control/model_cluster.h"
 

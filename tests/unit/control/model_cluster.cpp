@@ -6,8 +6,8 @@
 #include <gtest/gtest.h>
 
 #include "control/map_update.h"
-#include "control/placement.h"
-#include "control/planner.h"
+#include "control/placement/placement.h"
+#include "control/placement/planner.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
 #include "protocol/group_placement.h"

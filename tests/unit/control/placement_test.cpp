@@ -1,4 +1,4 @@
-#include "control/placement.h"
+#include "control/placement/placement.h"
 
 #include <algorithm>
 #include <map>

@@ -1,4 +1,4 @@
-#include "control/planner.h"
+#include "control/placement/planner.h"
 
 #include <algorithm>
 #include <chrono>
@@ -8,7 +8,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "control/topology.h"
+#include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
 #include "unit/control/model_cluster.h"

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "control/planner.h"
+#include "control/placement/planner.h"
 #include "unit/control/model_cluster.h"
 
 namespace tetherfs::control {

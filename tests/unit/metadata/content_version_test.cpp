@@ -1,5 +1,5 @@
 #include "protocol/conversions.h"
-#include "unit/metadata/transaction_fixture.h"
+#include "unit/metadata/transactions/transaction_fixture.h"
 
 namespace tetherfs::metadata {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 #include "protocol/rpc.pb.h"
-#include "rpc/chunk_client.h"
+#include "rpc/routing/chunk_client.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::metadata {

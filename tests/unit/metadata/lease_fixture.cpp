@@ -3,7 +3,7 @@
 #include "metadata/apply.h"
 #include "metadata/shard_context.h"
 #include "metadata/state/partition_state.h"
-#include "replication/lease_timing.h"
+#include "replication/leadership/lease_timing.h"
 
 namespace tetherfs::metadata {
 namespace {

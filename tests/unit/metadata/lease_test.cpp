@@ -1,7 +1,7 @@
 #include <random>
 
 #include "base/limits.h"
-#include "metadata/state/extent_table.h"
+#include "metadata/state/content/extent_table.h"
 #include "metadata/state/tables.h"
 #include "protocol/partition.pb.h"
 #include "unit/metadata/lease_fixture.h"

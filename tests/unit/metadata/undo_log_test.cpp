@@ -1,4 +1,4 @@
-#include "metadata/state/undo_log.h"
+#include "metadata/state/entries/undo_log.h"
 
 #include <map>
 #include <random>

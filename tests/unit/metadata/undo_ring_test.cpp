@@ -1,4 +1,4 @@
-#include "metadata/state/undo_ring.h"
+#include "metadata/state/entries/undo_ring.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include "metadata/shard_context.h"
 #include "metadata/state/tables.h"
 #include "protocol/conversions.h"
-#include "unit/metadata/transaction_fixture.h"
+#include "unit/metadata/transactions/transaction_fixture.h"
 
 namespace tetherfs::metadata {
 

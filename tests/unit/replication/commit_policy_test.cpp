@@ -1,4 +1,4 @@
-#include "replication/commit_policy.h"
+#include "replication/log/commit_policy.h"
 
 #include "cluster_fixture.h"
 

@@ -1,5 +1,5 @@
 #include "cluster_fixture.h"
-#include "replication/lease_timing.h"
+#include "replication/leadership/lease_timing.h"
 
 namespace tetherfs::replication {
 namespace {

@@ -1,4 +1,4 @@
-#include "replication/move_plan.h"
+#include "replication/moves/move_plan.h"
 
 #include <cstdint>
 #include <set>

@@ -8,7 +8,7 @@
 
 #include "protocol/features.h"
 #include "protocol/group_placement.h"
-#include "replication/lease_timing.h"
+#include "replication/leadership/lease_timing.h"
 #include "replication/replica_manager.h"
 
 namespace tetherfs::replication {

@@ -10,7 +10,7 @@
 #include <utility>
 #include <vector>
 
-#include "replication/pool_transport.h"
+#include "replication/peers/pool_transport.h"
 #include "replication/replica_host.h"
 #include "rpc/rpc_server.h"
 #include "simulation/runtime/process.h"

@@ -1,7 +1,7 @@
 #include <set>
 
+#include "rpc/connections/handshake.h"
 #include "rpc/envelope.h"
-#include "rpc/handshake.h"
 #include "unit/rpc/simulated_rpc.h"
 
 namespace tetherfs::rpc {

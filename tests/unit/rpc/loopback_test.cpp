@@ -4,9 +4,9 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "rpc/router.h"
+#include "rpc/routing/router.h"
 #include "rpc/rpc_server.h"
-#include "runtime/tcp_listener.h"
+#include "runtime/net/tcp_listener.h"
 #include "unit/runtime/loop_runner.h"
 #include "unit/runtime/test_keys.h"
 

@@ -1,4 +1,4 @@
-#include "rpc/router.h"
+#include "rpc/routing/router.h"
 
 #include <algorithm>
 #include <optional>

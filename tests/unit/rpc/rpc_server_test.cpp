@@ -1,5 +1,5 @@
+#include "rpc/connections/handshake.h"
 #include "rpc/envelope.h"
-#include "rpc/handshake.h"
 #include "unit/rpc/simulated_rpc.h"
 
 namespace tetherfs::rpc {

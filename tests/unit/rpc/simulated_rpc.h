@@ -10,7 +10,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "rpc/connection_pool.h"
+#include "rpc/connections/connection_pool.h"
 #include "rpc/rpc_server.h"
 #include "runtime/timer.h"
 #include "simulation/runtime/process.h"

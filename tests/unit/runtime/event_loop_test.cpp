@@ -13,7 +13,7 @@
 
 #include "runtime/descriptor_watcher.h"
 #include "runtime/epoll_event_loop.h"
-#include "runtime/thread_executor.h"
+#include "runtime/threads/thread_executor.h"
 #include "runtime/timer.h"
 #include "unit/runtime/loop_runner.h"
 

@@ -1,4 +1,4 @@
-#include "runtime/posix_disk.h"
+#include "runtime/disk/posix_disk.h"
 
 #include <string>
 #include <system_error>

@@ -1,4 +1,4 @@
-#include "runtime/receive_buffer.h"
+#include "runtime/net/receive_buffer.h"
 
 #include <algorithm>
 #include <random>
@@ -7,7 +7,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/tcp_format.h"
+#include "runtime/net/tcp_format.h"
 
 namespace tetherfs::runtime {
 namespace {

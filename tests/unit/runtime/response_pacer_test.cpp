@@ -1,4 +1,4 @@
-#include "runtime/response_pacer.h"
+#include "runtime/net/response_pacer.h"
 
 #include <vector>
 

@@ -1,4 +1,4 @@
-#include "runtime/send_buffer.h"
+#include "runtime/net/send_buffer.h"
 
 #include <algorithm>
 #include <random>

@@ -1,4 +1,4 @@
-#include "runtime/tcp_network.h"
+#include "runtime/net/tcp_network.h"
 
 #include <fcntl.h>
 #include <sys/resource.h>
@@ -20,10 +20,10 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
-#include "runtime/tcp_address.h"
-#include "runtime/tcp_format.h"
-#include "runtime/tcp_listener.h"
-#include "runtime/tls_session.h"
+#include "runtime/net/tcp_address.h"
+#include "runtime/net/tcp_format.h"
+#include "runtime/net/tcp_listener.h"
+#include "runtime/tls/tls_session.h"
 #include "tetherfs/result.h"
 #include "unit/runtime/loop_runner.h"
 #include "unit/runtime/test_keys.h"

@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
-#include "runtime/key_authority.h"
-#include "runtime/tls_context.h"
+#include "runtime/tls/key_authority.h"
+#include "runtime/tls/tls_context.h"
 #include "unit/storage/scratch_directory.h"
 
 namespace tetherfs::runtime {

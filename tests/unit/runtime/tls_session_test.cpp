@@ -1,4 +1,4 @@
-#include "runtime/tls_session.h"
+#include "runtime/tls/tls_session.h"
 
 #include <algorithm>
 #include <string>

@@ -11,10 +11,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "runtime/posix_disk.h"
+#include "runtime/disk/posix_disk.h"
 #include "server/disk_state_file.h"
 #include "server/message_file.h"
-#include "server/quarantine.h"
+#include "server/recovery/quarantine.h"
 #include "tetherfs/result.h"
 #include "unit/storage/scratch_directory.h"
 

@@ -5,7 +5,7 @@
 
 #include <gtest/gtest.h>
 
-#include "control/placement.h"
+#include "control/placement/placement.h"
 #include "protocol/cluster_map.h"
 #include "simulated_cluster.h"
 

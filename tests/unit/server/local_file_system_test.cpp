@@ -11,7 +11,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/posix_disk.h"
+#include "runtime/disk/posix_disk.h"
 #include "server/data_directory.h"
 #include "server/disk_state_file.h"
 #include "unit/storage/scratch_directory.h"

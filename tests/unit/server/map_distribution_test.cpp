@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include "control/placement.h"
+#include "control/placement/placement.h"
 #include "protocol/map_update.h"
 #include "simulation/runtime/process.h"
 #include "simulation/runtime/simulation.h"

@@ -1,4 +1,4 @@
-#include "server/offload_policy.h"
+#include "server/relay/offload_policy.h"
 
 #include <array>
 

@@ -9,10 +9,10 @@
 #include <gtest/gtest.h>
 
 #include "base/error_table.h"
-#include "control/placement.h"
+#include "control/placement/placement.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
-#include "rpc/connection_pool.h"
+#include "rpc/connections/connection_pool.h"
 #include "server/message_file.h"
 #include "simulated_cluster.h"
 

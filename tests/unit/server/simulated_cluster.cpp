@@ -6,7 +6,7 @@
 
 #include <fmt/format.h>
 
-#include "control/placement.h"
+#include "control/placement/placement.h"
 #include "protocol/conversions.h"
 #include "server/message_file.h"
 

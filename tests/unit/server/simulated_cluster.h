@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "client/factory.h"
-#include "rpc/router.h"
+#include "rpc/routing/router.h"
 #include "server/server.h"
 #include "simulation/runtime/process.h"
 #include "simulation/runtime/simulated_disk.h"

@@ -8,7 +8,7 @@
 
 #include <gtest/gtest.h>
 
-#include "storage/rocksdb_store.h"
+#include "storage/store/rocksdb_store.h"
 
 namespace tetherfs::storage {
 namespace {

@@ -11,7 +11,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/runtime/simulated_key_value_store.h"
-#include "storage/rocksdb_store.h"
+#include "storage/store/rocksdb_store.h"
 #include "unit/storage/scratch_directory.h"
 #include "unit/storage/store_server.h"
 

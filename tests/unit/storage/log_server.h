@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "simulation/runtime/process.h"
 #include "simulation/runtime/simulated_disk.h"
-#include "storage/write_ahead_log.h"
+#include "storage/log/write_ahead_log.h"
 
 namespace tetherfs::storage {
 

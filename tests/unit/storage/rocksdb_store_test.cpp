@@ -1,4 +1,4 @@
-#include "storage/rocksdb_store.h"
+#include "storage/store/rocksdb_store.h"
 
 #include <filesystem>
 #include <fstream>
@@ -8,7 +8,7 @@
 
 #include <gmock/gmock.h>
 
-#include "storage/store_keys.h"
+#include "storage/store/store_keys.h"
 #include "tetherfs/result.h"
 #include "unit/storage/scratch_directory.h"
 

@@ -14,7 +14,7 @@
 #include <rocksdb/utilities/options_util.h>
 
 #include "protocol/storage.pb.h"
-#include "storage/rocksdb_store.h"
+#include "storage/store/rocksdb_store.h"
 #include "unit/storage/scratch_directory.h"
 #include "unit/storage/store_server.h"
 

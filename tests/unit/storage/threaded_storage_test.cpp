@@ -8,12 +8,12 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/disk/posix_disk.h"
 #include "runtime/epoll_event_loop.h"
-#include "runtime/posix_disk.h"
-#include "runtime/thread_executor.h"
+#include "runtime/threads/thread_executor.h"
 #include "storage/group_store.h"
-#include "storage/rocksdb_store.h"
-#include "storage/write_ahead_log.h"
+#include "storage/log/write_ahead_log.h"
+#include "storage/store/rocksdb_store.h"
 #include "unit/storage/scratch_directory.h"
 
 namespace tetherfs::storage {

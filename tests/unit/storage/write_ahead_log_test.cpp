@@ -1,4 +1,4 @@
-#include "storage/write_ahead_log.h"
+#include "storage/log/write_ahead_log.h"
 
 #include <string>
 #include <system_error>
@@ -7,7 +7,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "storage/log_segment.h"
+#include "storage/log/log_segment.h"
 #include "tetherfs/result.h"
 #include "unit/storage/log_server.h"
 

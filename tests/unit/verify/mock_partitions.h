@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "rpc/caller.h"
+#include "rpc/routing/caller.h"
 
 namespace tetherfs::verify {
 

@@ -1,16 +1,0 @@
-# A `stat` after a remote append discards an io_uring read into a mapping
-
-Found by reading the code, and reproduced on two mounts. Not fixed.
-
-**Symptom.** The read returns its full length, and the mapping keeps old bytes.
-
-**Cause.** After a remote growth, `stat` evicts all pages, also if [a poll](bug-calls-without-upcalls.md) has already raised the size.
-The kernel then copies into [the evicted pages](bug-read-into-mapping.md).
-
-**Rejected.** Removing the deferred eviction leaves the same loss when `stat` is the first to see the growth. Removing both gives readers
-the old bytes of a rewritten file at its new size.
-
-**Attempt.** Without the deferred eviction of files that have page baselines, the test lost no bytes in its one run. That was undone: the first
-loss above remains, and after a poll such a file would show its old bytes at the new size. Both follow from the code.
-
-**Test.** `IoUringReadIntoAMappingIsLostAtAStatAfterARemoteAppend`, an expected failure.

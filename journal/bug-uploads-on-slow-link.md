@@ -1,41 +1,0 @@
-# Uploads collapsed on a slow link
-
-Found by an independent tester (a model).
-
-**Symptom.** At 20 Mbit/s, 8 to 24 MiB of 275 MiB sent were committed in 120 s.
-
-**Cause.** All buffered blocks were sent at once. Each attempt timed out after 30 s, and its retry queued behind its
-bytes.
-
-**Fix.** A window limits the bytes in flight. It starts at 16 MiB, grows with each fast transfer, and halves after one
-that took over 4 s. Another limits prefetching and the parallel fetches of a read. No read waits for it, because a
-stalled disk would then stop all reads. A timeout that grows with the queue was rejected, because it would also delay
-leaving a stalled server.
-
-**Test.** `UploadsOverASlowLinkSendEachByteOnce`.
-
-**Cost.** The same load commits 248 of 274 MiB. On a fast link, not measured: the window takes a few round trips to
-grow.
-
-## At 1 and 2 Mbit/s
-
-This part is open: uploads do not finish. The changes below were tried and undone, because they
-[stalled uploads under packet loss](bug-upload-stalls-on-lossy-path.md). The first two causes turned 4 chunks into 10 competing transfers within 6 s.
-
-| Cause | Change tried |
-| --- | --- |
-| Among several flows, a TLS record or a TCP retransmission takes longer than the silence timeout | Once an upload has been arriving for longer than that timeout, the timeouts of its connection grow by that time, up to 5 s |
-| The bytes of an abandoned attempt stayed queued | A connection that has only such bytes is closed |
-| A chunk that took over 10 s was retransmitted | The interval starts at the server's last report of progress |
-| A chunk took longer than an attempt | An attempt may take twice as long as the previous one: 30 s to 4 minutes |
-
-**Test.** `KnownIssueSlowUploadTest`. One mount wrote a file and synced it through a `tbf` queue:
-
-| Link and queue | File | Without the changes | With them |
-| --- | --- | --- | --- |
-| 1 Mbit/s, 100 ms | 8 MiB | Nothing stored in 220 s | 102 s |
-| 2 Mbit/s, 100 ms | 20 MiB | Nothing stored in 220 s | 102 s |
-| 2 Mbit/s, 1 s | 20 MiB | 4 MiB stored in 220 s | 122 s |
-
-Even with the changes, an unbuffered write never committed if its upload outlasted one to two orphan grace periods: its first
-chunks were collected.

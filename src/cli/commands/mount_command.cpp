@@ -1,0 +1,167 @@
+#include "cli/commands/mount_command.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <thread>
+#include <tuple>
+#include <vector>
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <spdlog/sinks/syslog_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "base/ids.h"
+#include "cli/allocator.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/process_credentials.h"
+#include "client/config.h"
+#include "metrics/endpoint.h"
+#include "mount/fuse.h"
+#include "mount/mountpoint.h"
+#include "runtime/file_descriptor.h"
+#include "tetherfs/blocking_client.h"
+
+namespace tetherfs::cli {
+namespace {
+
+constexpr std::chrono::seconds kConfigLockTimeout{10};
+
+// Returns `path` with one leading slash and no empty or "." component.
+std::string normalize_subdirectory(const std::string& path) {
+  std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
+  std::erase(names, ".");
+  if (path.empty() || std::ranges::count(names, "..") > 0) {
+    throw SetupError(fmt::format(R"(subdir "{}": expected a path without "..")", path));
+  }
+  return '/' + absl::StrJoin(names, "/");
+}
+
+// The client's thread has ended on return, so the process may fork.
+Result<Handle> read_root(const MountArguments& arguments, const std::string& subdirectory) {
+  BlockingClient client(arguments.config_path,
+                        {.credentials = get_process_credentials(),
+                         .timeout = std::chrono::seconds(arguments.timeout_seconds)},
+                        {.cache_bytes = 0});
+  if (const auto root = client.get_attributes(kRootId); !root) return root.error();
+  const Result<Attributes> directory = client.lookup_path(subdirectory);
+  if (directory && directory->type == ObjectType::kDirectory)
+    return client.get_handle(directory->id);
+  const Error error = directory ? Error::kNotDirectory : directory.error();
+  if (error == Error::kUnavailable) return error;
+  throw SetupError(fmt::format("subdir {}: {}", subdirectory, get_message(error)));
+}
+
+// Serializes concurrent mounts of one config file until the result is closed.
+runtime::FileDescriptor lock_config_file(const std::filesystem::path& config_path) {
+  runtime::FileDescriptor file(open(config_path.c_str(), O_RDONLY | O_CLOEXEC));
+  // Any user who can read the file can hold its lock, so the wait is limited.
+  const auto deadline = std::chrono::steady_clock::now() + kConfigLockTimeout;
+  while (flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return file;
+}
+
+// Returns whether `mountpoint` has the requested mount. Throws if it has another working one.
+bool is_already_mounted(const std::filesystem::path& mountpoint,
+                        const mount::ExistingMount& requested) {
+  const auto existing = mount::find_mount(mountpoint);
+  if (!existing || mount::has_disconnected_mount(mountpoint)) return false;
+  if (existing->source == requested.source && existing->is_read_only == requested.is_read_only)
+    return true;
+  throw SetupError(fmt::format("{} is already mounted {} on {}; unmount it first", existing->source,
+                               existing->is_read_only ? "ro" : "rw", mountpoint.string()));
+}
+
+void validate_metrics_address(const std::string& address) {
+  try {
+    std::ignore = metrics::validate_listen_address(address);
+  } catch (const SetupError& error) {
+    throw SetupError(fmt::format("--metrics-address: {}", error.what()));
+  }
+}
+
+int report_unusable_cluster(const MountArguments& arguments, Error error) {
+  const std::string config_path = arguments.config_path.string();
+  if (error != Error::kUnavailable) {
+    print_error(fmt::format("{}: {}", config_path, get_message(error)));
+    return kExitFailure;
+  }
+  print_error(fmt::format("{}: the cluster is unavailable: no majority answered within {} s",
+                          config_path, arguments.timeout_seconds));
+  return kExitUnavailable;
+}
+
+}  // namespace
+
+int run_mount(const MountArguments& arguments) {
+  const client::ClientConfig config = client::load_client_config(arguments.config_path);
+  const std::filesystem::path mountpoint = mount::validate_mountpoint(arguments.mountpoint);
+  const std::string subdirectory = normalize_subdirectory(arguments.subdirectory);
+  mount::MountOptions options = arguments.options;
+  options.source = fmt::format("{:016x}:{}", to_underlying(config.file_system), subdirectory);
+  if (arguments.is_read_only) options.kernel_options.emplace_back("ro");
+  const auto is_done = [&] {
+    return arguments.is_idempotent &&
+           is_already_mounted(mountpoint, {options.source, arguments.is_read_only});
+  };
+  if (is_done()) return kExitSuccess;
+  if (!options.metrics_address.empty()) validate_metrics_address(options.metrics_address);
+  const auto root = read_root(arguments, subdirectory);
+  if (!root) return report_unusable_cluster(arguments, root.error());
+  // A caller that reads an inherited pipe to its end would otherwise wait for the daemon.
+  if (!arguments.is_foreground) closefrom(STDERR_FILENO + 1);
+  runtime::FileDescriptor config_lock = lock_config_file(arguments.config_path);
+  if (is_done()) return kExitSuccess;
+  mount::Mount mount(mountpoint, *root, options);
+  config_lock = {};
+  if (!arguments.is_foreground) {
+    if (fuse_daemonize(/*foreground=*/0) != 0) return kExitFailure;
+    spdlog::set_default_logger(spdlog::syslog_logger_mt("mount", "tetherfs", LOG_PID, LOG_DAEMON));
+  }
+  start_background_purging();
+  return mount.serve(config) ? kExitSuccess : kExitFailure;
+}
+
+void add_mount_command(CLI::App& app) {
+  const auto arguments = std::make_shared<MountArguments>();
+  CLI::App& command = *app.add_subcommand("mount", "Mount the file system; umount ends it");
+  add_config_option(command, arguments->config_path);
+  command.add_option("MOUNTPOINT", arguments->mountpoint, "An existing directory")->required();
+  command.add_flag("--read-only", arguments->is_read_only, "Refuse all changes with EROFS");
+  command
+      .add_option("--subdir", arguments->subdirectory, "Mount this directory instead of the root")
+      ->type_name("PATH");
+  command
+      .add_option("--metrics-address", arguments->options.metrics_address,
+                  "Serve /metrics for Prometheus; :PORT listens on loopback")
+      ->type_name("HOST:PORT");
+  command.add_flag("--foreground", arguments->is_foreground,
+                   "Run until unmounted, and log to standard error instead of syslog");
+  command.add_flag("--readdirplus", arguments->options.uses_readdirplus,
+                   "Give the kernel the attributes of listed entries");
+  command.add_option("--kernel-cache", "Has no effect: the kernel caches no names or attributes")
+      ->check(CLI::IsMember({"none", "names", "attributes"}));
+  command
+      .add_option("--timeout-seconds", arguments->timeout_seconds,
+                  "How long to wait for the cluster before mounting")
+      ->check(CLI::Range(1U, kMaxMountTimeoutSeconds).description(""))
+      ->capture_default_str();
+  set_examples(command,
+               {"tetherfs mount --config client.toml /mnt/tetherfs",
+                "mount -t tetherfs /etc/tetherfs/client.toml /data -o ro,subdir=/reference",
+                "umount /mnt/tetherfs    # fusermount3 -u, unless you are root"});
+  set_action(command, [arguments] { return run_mount(*arguments); });
+}
+
+}  // namespace tetherfs::cli

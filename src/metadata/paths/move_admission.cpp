@@ -1,0 +1,48 @@
+#include "metadata/paths/move_admission.h"
+
+#include <chrono>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "runtime/timer.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+constexpr runtime::Duration kMaxQueueTime = std::chrono::seconds(1);
+
+}  // namespace
+
+MoveAdmission::Slot::~Slot() {
+  if (!is_acquired_) return;
+  --admission_.move_count_;
+  admission_.admit_oldest_moves();
+}
+
+Task<void> MoveAdmission::Slot::acquire(Priority priority) {
+  const runtime::Promise<bool> wakeup(admission_.loop_);
+  const auto position = admission_.queue_.emplace(priority, QueuedMove{this, wakeup});
+  const absl::Cleanup leave_queue = [&] {
+    if (!is_acquired_) admission_.queue_.erase(position);
+  };
+  admission_.admit_oldest_moves();
+  if (is_acquired_) co_return;
+  runtime::Timer timeout(admission_.loop_);
+  timeout.start_after(kMaxQueueTime, [&] {
+    if (!is_acquired_) admission_.admit_move(position);
+  });
+  co_await wakeup.get_future();
+}
+
+void MoveAdmission::admit_move(Queue::iterator position) {
+  ++move_count_;
+  position->second.slot->is_acquired_ = true;
+  position->second.wakeup.set_value(true);
+  queue_.erase(position);
+}
+
+void MoveAdmission::admit_oldest_moves() {
+  while (move_count_ < max_move_count_ && !queue_.empty()) admit_move(queue_.begin());
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,145 @@
+#include "metadata/state/transactions/step.h"
+
+#include "base/error_table.h"
+#include "base/ids.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+template <typename Message>
+void encode_target(std::optional<EntryTarget> target, Message& message) {
+  if (!target) return;
+  message.set_target(to_underlying(target->id));
+  message.set_target_type(to_underlying(target->type));
+}
+
+template <typename Message>
+std::optional<EntryTarget> decode_target(const Message& message) {
+  if (message.target() == 0) return std::nullopt;
+  return EntryTarget{ObjectId{message.target()}, static_cast<ObjectType>(message.target_type())};
+}
+
+struct StepEncoder {
+  void operator()(std::monostate /*kind*/) const {}
+  void operator()(const Step::InspectEntry& inspection) const {
+    message.mutable_inspect_entry()->set_name(inspection.name);
+  }
+  void operator()(const Step::SetEntry& change) const {
+    message.mutable_set_entry()->set_name(change.name);
+    encode_target(change.target, *message.mutable_set_entry());
+  }
+  void operator()(const Step::AddLink& addition) const {
+    proto::Step::AddLink& body = *message.mutable_add_link();
+    encode(addition.link, *body.mutable_link());
+    if (addition.write_barrier_time) body.set_write_barrier_time(*addition.write_barrier_time);
+  }
+  void operator()(const Step::RemoveLink& removal) const {
+    encode(removal.link, *message.mutable_remove_link()->mutable_link());
+    message.mutable_remove_link()->set_requires_owner(removal.requires_owner);
+  }
+  void operator()(const Step::MoveLink& move) const {
+    proto::Step::MoveLink& body = *message.mutable_move_link();
+    encode(move.old_link, *body.mutable_old_link());
+    encode(move.new_link, *body.mutable_new_link());
+    body.set_requires_owner(move.requires_owner);
+    body.set_is_repair(move.is_repair);
+    if (move.expected_change_time) body.set_expected_change_time(*move.expected_change_time);
+    if (move.write_barrier_time) body.set_write_barrier_time(*move.write_barrier_time);
+  }
+  void operator()(const Step::CreateDirectory& creation) const {
+    proto::Step::CreateDirectory& body = *message.mutable_create_directory();
+    encode(creation.link, *body.mutable_link());
+    protocol::encode(creation.attributes, *body.mutable_attributes());
+    body.set_depth(creation.depth);
+  }
+
+  proto::Step& message;
+};
+
+Step::MoveLink decode_move(const proto::Step::MoveLink& body) {
+  return {
+      decode(body.old_link()),
+      decode(body.new_link()),
+      body.requires_owner(),
+      body.has_expected_change_time() ? std::optional(body.expected_change_time()) : std::nullopt,
+      get_write_barrier_time(body),
+      body.is_repair()};
+}
+
+}  // namespace
+
+const std::string* Step::get_entry_name() const {
+  if (const auto* inspection = get_if<InspectEntry>()) return &inspection->name;
+  if (const auto* change = get_if<SetEntry>()) return &change->name;
+  return nullptr;
+}
+
+Lock Step::get_lock() const {
+  if (const std::string* name = get_entry_name()) return {object, Lock::Scope::kEntry, *name};
+  const auto* move = get_if<MoveLink>();
+  const bool needs_only_links =
+      get_if<AddLink>() != nullptr || (move != nullptr && !move->expected_change_time);
+  return {object, needs_only_links ? Lock::Scope::kLinks : Lock::Scope::kObject, {}};
+}
+
+void encode(const Step& step, proto::Step& message) {
+  message.set_object(to_underlying(step.object));
+  std::visit(StepEncoder{message}, step.kind);
+}
+
+Step decode(const proto::Step& message) {
+  const ObjectId object{message.object()};
+  switch (message.kind_case()) {
+    case proto::Step::kInspectEntry:
+      return {object, Step::InspectEntry{message.inspect_entry().name()}};
+    case proto::Step::kSetEntry:
+      return {object,
+              Step::SetEntry{message.set_entry().name(), decode_target(message.set_entry())}};
+    case proto::Step::kAddLink:
+      return {object, Step::AddLink{decode(message.add_link().link()),
+                                    get_write_barrier_time(message.add_link())}};
+    case proto::Step::kRemoveLink:
+      return {object, Step::RemoveLink{decode(message.remove_link().link()),
+                                       message.remove_link().requires_owner()}};
+    case proto::Step::kMoveLink:
+      return {object, decode_move(message.move_link())};
+    case proto::Step::kCreateDirectory: {
+      const proto::Step::CreateDirectory& body = message.create_directory();
+      return {object, Step::CreateDirectory{decode(body.link()),
+                                            protocol::decode(body.attributes()), body.depth()}};
+    }
+    case proto::Step::KIND_NOT_SET:
+      break;
+  }
+  return {object, {}};
+}
+
+void encode(const Step& step, const Result<StepResult>& result, proto::StepResult& message) {
+  message.set_error(encode_status(result));
+  if (!result) return;
+  if (step.get_if<Step::AddLink>() != nullptr) {
+    protocol::encode(result->attributes, *message.mutable_attributes());
+  } else if (step.get_if<Step::CreateDirectory>() != nullptr) {
+    message.mutable_attributes()->set_id(to_underlying(result->attributes.id));
+  } else if (step.get_entry_name() != nullptr) {
+    proto::EntryState& entry = *message.mutable_entry();
+    encode_target(result->entry.target, entry);
+    entry.set_is_writable(result->entry.is_writable);
+    entry.set_requires_owner(result->entry.requires_owner);
+    if (result->entry.inherited_gid) entry.set_inherited_gid(*result->entry.inherited_gid);
+    entry.set_directory_depth(result->entry.directory_depth);
+  }
+}
+
+Result<StepResult> decode(const proto::StepResult& message) {
+  if (message.error() != 0) return decode_error(message.error());
+  const proto::EntryState& entry = message.entry();
+  return StepResult{
+      {decode_target(entry), entry.is_writable(), entry.requires_owner(),
+       entry.has_inherited_gid() ? std::optional(entry.inherited_gid()) : std::nullopt,
+       entry.directory_depth()},
+      protocol::decode(message.attributes())};
+}
+
+}  // namespace tetherfs::metadata

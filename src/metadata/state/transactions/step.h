@@ -1,0 +1,117 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include <absl/container/inlined_vector.h>
+
+#include "metadata/state/entries/undo_log.h"
+#include "metadata/state/object.h"
+#include "metadata/state/transactions/lock.h"
+#include "tetherfs/result.h"
+
+namespace tetherfs::metadata {
+
+// The part of a mutation that concerns one object. proto::Step describes the kinds and their
+// fields.
+struct Step {
+  struct InspectEntry {
+    std::string name;
+
+    bool operator==(const InspectEntry&) const = default;
+  };
+  struct SetEntry {
+    std::string name;
+    std::optional<EntryTarget> target;
+
+    bool operator==(const SetEntry&) const = default;
+  };
+  struct AddLink {
+    Link link;
+    std::optional<std::int64_t> write_barrier_time{};
+
+    bool operator==(const AddLink&) const = default;
+  };
+  struct RemoveLink {
+    Link link;
+    bool requires_owner;
+
+    bool operator==(const RemoveLink&) const = default;
+  };
+  struct MoveLink {
+    Link old_link;
+    Link new_link;
+    bool requires_owner;
+    std::optional<std::int64_t> expected_change_time;
+    std::optional<std::int64_t> write_barrier_time{};
+    bool is_repair = false;
+
+    bool operator==(const MoveLink&) const = default;
+  };
+  struct CreateDirectory {
+    Link link;
+    Attributes attributes;
+    std::uint32_t depth;
+
+    bool operator==(const CreateDirectory&) const = default;
+  };
+
+  // Returns null if the step is of another kind.
+  template <typename Kind>
+  [[nodiscard]] const Kind* get_if() const {
+    return std::get_if<Kind>(&kind);
+  }
+  // Returns null unless the step inspects or sets an entry.
+  [[nodiscard]] const std::string* get_entry_name() const;
+  [[nodiscard]] bool changes_links() const {
+    return get_if<AddLink>() != nullptr || get_if<RemoveLink>() != nullptr ||
+           get_if<MoveLink>() != nullptr;
+  }
+  // Returns whether the step gives its object a new name for a rename or a link.
+  [[nodiscard]] bool is_publication() const {
+    return get_if<AddLink>() != nullptr || get_if<MoveLink>() != nullptr;
+  }
+  // Returns the lock that an intent for the step holds.
+  [[nodiscard]] Lock get_lock() const;
+
+  bool operator==(const Step&) const = default;
+
+  ObjectId object{};
+  std::variant<std::monostate, InspectEntry, SetEntry, AddLink, RemoveLink, MoveLink,
+               CreateDirectory>
+      kind;
+};
+
+// No operation has more steps than the inline capacity.
+using Steps = absl::InlinedVector<Step, 5>;
+
+// A directory entry before a mutation, and what the caller may do to it.
+struct EntryState {
+  std::optional<EntryTarget> target;
+  bool is_writable = false;
+  bool requires_owner = false;  // The directory is sticky and the caller does not own it.
+  std::optional<std::uint32_t> inherited_gid;  // Set if the directory is setgid.
+  std::uint32_t directory_depth = 0;
+};
+
+struct StepResult {
+  EntryState entry;       // For InspectEntry and SetEntry.
+  Attributes attributes;  // For AddLink: before the step. For CreateDirectory: only the id.
+};
+
+void encode(const Step& step, proto::Step& message);
+[[nodiscard]] Step decode(const proto::Step& message);
+
+// `result` is that of `step`.
+void encode(const Step& step, const Result<StepResult>& result, proto::StepResult& message);
+Result<StepResult> decode(const proto::StepResult& message);
+
+template <typename Message>
+[[nodiscard]] std::optional<std::int64_t> get_write_barrier_time(const Message& message) {
+  if (!message.has_write_barrier_time()) return std::nullopt;
+  return message.write_barrier_time();
+}
+
+}  // namespace tetherfs::metadata

@@ -1,0 +1,193 @@
+#include "replication/leadership/leadership_policy.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+#include <tuple>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+
+#include "base/probe.h"
+#include "protocol/group_placement.h"
+#include "replication/moves/move_plan.h"
+
+namespace tetherfs::replication {
+namespace {
+
+// A transfer blocks proposals for up to one election timeout. Attempts are this many apart.
+constexpr std::uint32_t kTimeoutsPerAttempt = 4;
+constexpr int kMaxDelayDoublings = 5;
+constexpr std::uint32_t kStepCount = 8;
+constexpr std::uint64_t kTicksPerDrainStep = 4;
+// Exceeds the time for ending the leases and for one transfer.
+constexpr runtime::Duration kLeaseResumptionDelay = std::chrono::seconds(1);
+
+}  // namespace
+
+std::optional<ServerId> LeadershipPolicy::find_preferred_leader() const {
+  const proto::GroupPlacement& placement = replica_.placement.group;
+  const ServerId first{placement.servers(0)};
+  if (first == ServerId{placement.move().remove_server()} || !replica_.placement.is_active(first)) {
+    return std::nullopt;
+  }
+  return first;
+}
+
+void LeadershipPolicy::begin_term() {
+  const std::optional<runtime::MonotonicTime> return_time = std::exchange(return_time_, {});
+  if (!return_time) return;
+  const bool is_flapping = replica_.shard.loop.get_monotonic_time() - *return_time <
+                           replica_.shard.options.flapping_window;
+  if (is_flapping) hit_probe<"replication.preferred_leader_flapping">();
+  failed_return_count_ = is_flapping ? std::min(failed_return_count_ + 1, kMaxDelayDoublings) : 0;
+}
+
+bool LeadershipPolicy::needs_tick() const {
+  return must_leave() || replica_.shard.disk_monitor.is_stalled() || can_return_leadership() ||
+         has_ended_leases();
+}
+
+void LeadershipPolicy::tick(StateMachine& state_machine) {
+  if (std::exchange(transfer_term_, replica_.node.get_term()) != replica_.node.get_term()) {
+    transfer_count_ = 0;
+    reset_in_sync_time();
+  }
+  if (transfer_count_ > 0 && replica_.shard.loop.get_monotonic_time() < next_transfer_time_) return;
+
+  const DiskMonitor& disk = replica_.shard.disk_monitor;
+  // The groups of a drained server leave in steps, which spreads their clients' handshakes. A
+  // group whose move waits for the handover has an extra voter, and leaves at once.
+  inactive_tick_count_ =
+      replica_.placement.is_active(replica_.shard.server) ? 0 : inactive_tick_count_ + 1;
+  if (inactive_tick_count_ > 0 && inactive_tick_count_ <= get_step() * kTicksPerDrainStep &&
+      !is_being_removed()) {
+    return;
+  }
+  if (must_leave() || (disk.is_stalled() && has_healthy_majority())) {
+    if (!must_leave()) hit_probe<"replication.leader_left_stalled_disk">();
+    const raft::ServerList successors = list_successors();
+    if (!successors.empty() && lease_.end_leases(state_machine)) {
+      if (disk.is_stalled(DiskRole::kLog) || disk.is_stalled(DiskRole::kSnapshotReader)) {
+        probe_follower_logs();
+      }
+      start_transfer(successors[transfer_count_ % successors.size()]);
+    }
+    return;
+  }
+  // No majority is known to be able to store a vote, and reads need a leader.
+  if (disk.is_stalled(DiskRole::kLog)) return reset_in_sync_time();
+  if (!can_return_leadership() || has_slow_disk(*find_preferred_leader()) ||
+      replica_.shard.links.is_catching_up(*find_preferred_leader(), replica_.group)) {
+    reset_in_sync_time();
+  } else {
+    in_sync_time_ += replica_.shard.options.tick_interval;
+    if (in_sync_time_ >= get_return_delay() && lease_.end_leases(state_machine)) {
+      return_time_ = replica_.shard.loop.get_monotonic_time();
+      start_transfer(*find_preferred_leader());
+    }
+  }
+  resume_leases(state_machine);
+}
+
+bool LeadershipPolicy::has_ended_leases() const {
+  return lease_.get_end_time() && lease_.is_enabled();
+}
+
+// After a transfer that failed or was given up, only a new term can grant leases again.
+void LeadershipPolicy::resume_leases(StateMachine& state_machine) {
+  if (!has_ended_leases() || replica_.node.is_transferring_leadership() ||
+      replica_.shard.loop.get_monotonic_time() < *lease_.get_end_time() + kLeaseResumptionDelay) {
+    return;
+  }
+  if (lease_.end_leases(state_machine)) replica_.node.renew_term();
+}
+
+bool LeadershipPolicy::is_being_removed() const {
+  const proto::Membership& membership = replica_.node.get_log().get_membership();
+  return has_unfinished_move(replica_.placement.group, membership) &&
+         must_hand_over(replica_.placement.group, membership, replica_.shard.server);
+}
+
+bool LeadershipPolicy::must_leave() const {
+  return !replica_.placement.is_active(replica_.shard.server) || is_being_removed();
+}
+
+// A member ignores a transfer until its own log makes it a voter, which the transfer waits for.
+bool LeadershipPolicy::can_take_over(ServerId member) const {
+  return member != replica_.shard.server && replica_.node.is_in_sync(member) &&
+         raft::is_voter(replica_.node.get_log().get_membership(), member);
+}
+
+bool LeadershipPolicy::has_slow_disk(ServerId member) const {
+  return replica_.shard.links.is_disk_slow(member, replica_.group);
+}
+
+// Without such a majority, another leader would wait for a slow disk too. This server counts if
+// its stalled snapshot thread may be what keeps a voter behind.
+bool LeadershipPolicy::has_healthy_majority() const {
+  const DiskMonitor& disk = replica_.shard.disk_monitor;
+  return raft::has_majority(replica_.node.get_log().get_membership(), [&](ServerId voter) {
+    if (voter == replica_.shard.server) {
+      return disk.is_stalled(DiskRole::kSnapshotReader) && !disk.is_stalled(DiskRole::kLog);
+    }
+    return can_take_over(voter) && !has_slow_disk(voter);
+  });
+}
+
+// A new leader would have to send a snapshot again from its start.
+bool LeadershipPolicy::can_return_leadership() const {
+  const std::optional<ServerId> preferred = find_preferred_leader();
+  return preferred && can_take_over(*preferred) &&
+         absl::c_none_of(raft::get_members(replica_.node.get_log().get_membership()),
+                         [&](ServerId member) { return replica_.node.needs_snapshot(member); });
+}
+
+// A server is the preferred leader of consecutive groups. They return in steps over half the delay,
+// so that a server that falls behind under the first ones does not get the others.
+runtime::Duration LeadershipPolicy::get_return_delay() const {
+  const runtime::Duration delay = replica_.shard.options.preferred_leader_delay;
+  return delay * (1 << failed_return_count_) + delay / 2 * get_step() / kStepCount;
+}
+
+std::uint32_t LeadershipPolicy::get_step() const {
+  return to_underlying(replica_.group) % kStepCount;
+}
+
+raft::ServerList LeadershipPolicy::list_successors() const {
+  raft::ServerList active_servers;
+  raft::ServerList inactive_servers;
+  for (const std::uint32_t id : protocol::get_target_servers(replica_.placement.group)) {
+    const ServerId server{id};
+    if (!can_take_over(server)) continue;
+    (replica_.placement.is_active(server) ? active_servers : inactive_servers).push_back(server);
+  }
+  const bool accepts_inactive = is_being_removed() || replica_.shard.disk_monitor.is_stalled();
+  raft::ServerList successors =
+      active_servers.empty() && accepts_inactive ? inactive_servers : active_servers;
+  const auto is_slow = [&](ServerId server) { return has_slow_disk(server); };
+  if (!absl::c_all_of(successors, is_slow)) {
+    successors.erase(std::remove_if(successors.begin(), successors.end(), is_slow),
+                     successors.end());
+  }
+  return successors;
+}
+
+// A follower reports a slow disk late, and an idle one never does. A transfer waits until the whole
+// log is committed, so with this entry it also waits for proof that a majority can still write.
+// Retries add no entry, because a commit may take longer than one attempt.
+void LeadershipPolicy::probe_follower_logs() {
+  if (transfer_count_ == 0) std::ignore = replica_.node.propose_empty_entry();
+}
+
+void LeadershipPolicy::start_transfer(ServerId successor) {
+  const ReplicationOptions& options = replica_.shard.options;
+  reset_in_sync_time();
+  ++transfer_count_;
+  next_transfer_time_ =
+      replica_.shard.loop.get_monotonic_time() +
+      kTimeoutsPerAttempt * options.raft.election_timeout_ticks * options.tick_interval;
+  if (replica_.node.transfer_leadership(successor)) ++replica_.shard.counters.leadership_transfers;
+}
+
+}  // namespace tetherfs::replication

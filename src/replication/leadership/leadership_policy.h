@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/ids.h"
+#include "raft/membership.h"
+#include "replication/leadership/leadership_lease.h"
+#include "replication/replica_parts.h"
+#include "runtime/event_loop.h"
+
+namespace tetherfs::replication {
+
+// Decides when a leader hands over, and to whom: at once if its server is not active, its move is
+// about to remove it or its disk is stalled, otherwise to the preferred leader once that has been
+// in sync for a while. The leader first ends its leases, and keeps serving until they have expired.
+class LeadershipPolicy {
+ public:
+  LeadershipPolicy(ReplicaParts replica, LeadershipLease& lease)
+      : replica_(replica), lease_(lease) {}
+
+  // Returns the first server of the placement, unless it is not active or is being removed.
+  [[nodiscard]] std::optional<ServerId> find_preferred_leader() const;
+  // Restarts the period for which the preferred leader must be in sync.
+  void reset_in_sync_time() { in_sync_time_ = {}; }
+
+  // Call when the replica begins to lead.
+  void begin_term();
+
+  // Both require that the replica leads.
+  [[nodiscard]] bool needs_tick() const;
+  void tick(StateMachine& state_machine);
+
+ private:
+  [[nodiscard]] bool is_being_removed() const;
+  [[nodiscard]] bool must_leave() const;
+  [[nodiscard]] bool can_take_over(ServerId member) const;
+  [[nodiscard]] bool has_slow_disk(ServerId member) const;
+  [[nodiscard]] bool has_healthy_majority() const;
+  [[nodiscard]] bool can_return_leadership() const;
+  [[nodiscard]] runtime::Duration get_return_delay() const;
+  [[nodiscard]] std::uint32_t get_step() const;
+  [[nodiscard]] raft::ServerList list_successors() const;
+  [[nodiscard]] bool has_ended_leases() const;
+  void resume_leases(StateMachine& state_machine);
+  void probe_follower_logs();
+  void start_transfer(ServerId successor);
+
+  ReplicaParts replica_;
+  LeadershipLease& lease_;
+  runtime::Duration in_sync_time_{};
+  // The transfers of `transfer_term_`, all of which have failed if this replica still leads it.
+  Term transfer_term_ = 0;
+  std::size_t transfer_count_ = 0;
+  runtime::MonotonicTime next_transfer_time_;
+  // When this replica last returned the leadership, and how many returns in a row did not last.
+  std::optional<runtime::MonotonicTime> return_time_;
+  std::uint64_t inactive_tick_count_ = 0;
+  int failed_return_count_ = 0;
+};
+
+}  // namespace tetherfs::replication

@@ -1,0 +1,51 @@
+#include "replication/log/commit_policy.h"
+
+#include <algorithm>
+#include <chrono>
+
+namespace tetherfs::replication {
+namespace {
+
+using namespace std::chrono_literals;
+using runtime::Duration;
+
+constexpr Duration kWindowLength = 100ms;
+constexpr std::size_t kMaxPollingClientCount = 2;
+constexpr std::int64_t kMinBatchingClientCount = 16;
+// Clients that wait for each response lose throughput to the interval unless there are enough of
+// them to keep the server busy through it.
+constexpr Duration kIntervalPerClient = 12us;
+constexpr Duration kMinInterval = 500us;
+constexpr std::int64_t kMinMutationsPerInterval = 2;
+
+}  // namespace
+
+void CommitPolicy::record_mutation(std::uint64_t client, bool is_latency_bound) {
+  const std::scoped_lock lock(mutex_);
+  window_.clients.set(client % window_.clients.size());
+  ++window_.mutation_count;
+  if (is_latency_bound) ++window_.latency_bound_count;
+}
+
+void CommitPolicy::update(runtime::MonotonicTime now) {
+  const std::scoped_lock lock(mutex_);
+  if (now < window_.start_time + kWindowLength) return;
+  interval_ = std::max(options_.min_interval, choose_interval(now - window_.start_time));
+  permits_polling_ = window_.clients.count() <= kMaxPollingClientCount;
+  window_ = {.start_time = now};
+}
+
+// Each choice divides the longer ones, so servers with different loads stay in phase.
+Duration CommitPolicy::choose_interval(Duration window_length) const {
+  const auto client_count = static_cast<std::int64_t>(window_.clients.count());
+  if (client_count < kMinBatchingClientCount) return {};
+  Duration interval = options_.max_interval;
+  if (2 * window_.latency_bound_count >= window_.mutation_count) {
+    while (interval > client_count * kIntervalPerClient) interval /= 2;
+  }
+  const bool fills_batches =
+      window_.mutation_count * interval >= kMinMutationsPerInterval * window_length;
+  return fills_batches && interval >= kMinInterval ? interval : Duration();
+}
+
+}  // namespace tetherfs::replication

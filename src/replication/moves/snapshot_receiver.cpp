@@ -1,0 +1,124 @@
+#include "replication/moves/snapshot_receiver.h"
+
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::replication {
+
+SnapshotReceiver::SnapshotReceiver(ReplicaParts replica, runtime::Callback on_store_replaced)
+    : replica_(replica), on_store_replaced_(std::move(on_store_replaced)) {}
+
+void SnapshotReceiver::handle_chunk(ServerId sender, Term term, proto::SnapshotChunk chunk,
+                                    storage::CellValidator is_cell_valid) {
+  if (!replica_.node.accept_leader(sender, term)) return;
+  const std::uint64_t transfer_id = chunk.transfer_id();
+  const auto is_current = [&] { return transfer_ && transfer_->id == transfer_id; };
+
+  if (replica_.node.commit_if_present(chunk.metadata())) {
+    if (is_current()) {
+      hit_probe<"replication.snapshot_obsolete_during_transfer">();
+      chunk_write_.cancel_all();
+      abandon_transfer();
+    }
+  } else if (!is_current() && chunk.sequence() == 0 && !begin_transfer(sender, transfer_id)) {
+    hit_probe<"replication.snapshot_deferred">();
+    return respond(sender, transfer_id, /*is_deferred=*/true);
+  }
+
+  if (!is_current() || chunk.sequence() != transfer_->next_sequence) {
+    respond(sender, transfer_id);
+  } else if (chunk_write_.get_task_count() == 0) {
+    chunk_write_.spawn(store_chunk(sender, std::move(chunk), std::move(is_cell_valid)));
+  }
+}
+
+void SnapshotReceiver::tick() {
+  if (!transfer_ || chunk_write_.get_task_count() > 0) return;
+  transfer_->idle_time += replica_.shard.options.tick_interval;
+  if (replica_.node.get_leader() != transfer_->sender ||
+      transfer_->idle_time >= replica_.shard.options.snapshot_timeout) {
+    hit_probe<"replication.snapshot_sender_lost">();
+    abandon_transfer();
+  }
+}
+
+void SnapshotReceiver::cancel() {
+  chunk_write_.cancel_all();
+  transfer_.reset();
+}
+
+bool SnapshotReceiver::begin_transfer(ServerId sender, std::uint64_t transfer_id) {
+  chunk_write_.cancel_all();
+  if (transfer_) {
+    hit_probe<"replication.snapshot_superseded">();
+    abandon_transfer();
+  }
+  TransferLimiter::Slot slot = replica_.shard.limiters.inbound.try_acquire_slot();
+  if (!slot) return false;
+  replica_.store.begin_snapshot();
+  transfer_ = Transfer{.id = transfer_id, .sender = sender, .slot = std::move(slot)};
+  return true;
+}
+
+void SnapshotReceiver::abandon_transfer() {
+  replica_.store.abandon_snapshot();
+  transfer_.reset();
+  ++replica_.shard.counters.snapshots_abandoned;
+}
+
+Task<void> SnapshotReceiver::store_chunk(ServerId sender, proto::SnapshotChunk chunk,
+                                         storage::CellValidator is_cell_valid) {
+  runtime::EventLoop& loop = replica_.shard.loop;
+  co_await runtime::sleep_for(
+      loop, transfer_->slot->reserve_bandwidth(loop.get_monotonic_time(), chunk.data().size()));
+  const Result<void> stored = co_await replica_.store.write_snapshot_chunk(
+      std::move(*chunk.mutable_data()), std::move(is_cell_valid));
+  if (!stored) {
+    spdlog::error("refusing a malformed snapshot of group {} from server {}",
+                  to_underlying(replica_.group), to_underlying(sender));
+  }
+  ++transfer_->next_sequence;
+  transfer_->idle_time = {};
+  // The node may have caught up, or lost its leader, during the write.
+  if (stored && chunk.is_last() && replica_.node.get_leader() == sender &&
+      !replica_.node.commit_if_present(chunk.metadata())) {
+    co_await install_snapshot(chunk.metadata());
+    transfer_.reset();
+  } else if (!stored || chunk.is_last()) {
+    hit_probe<"replication.complete_snapshot_abandoned">();
+    abandon_transfer();
+  }
+  respond(sender, chunk.transfer_id());
+}
+
+Task<void> SnapshotReceiver::install_snapshot(const proto::SnapshotMetadata& metadata) {
+  const storage::LogPosition position{metadata.index(), metadata.term()};
+  is_installing_ = true;
+  replica_.store.commit_snapshot(position, metadata.membership().SerializeAsString());
+  on_store_replaced_();
+  co_await replica_.store.sync_applied_state();
+  replica_.shard.log_batch.reset_log(replica_.group, position);
+  replica_.node.restore_snapshot(metadata);
+  is_installing_ = false;
+  hit_probe<"replication.snapshot_installed">();
+  ++replica_.shard.counters.snapshots_installed;
+}
+
+void SnapshotReceiver::respond(ServerId sender, std::uint64_t transfer_id, bool is_deferred) {
+  proto::RaftMessage message;
+  proto::SnapshotResponse& response = *message.mutable_snapshot_response();
+  response.set_transfer_id(transfer_id);
+  if (transfer_ && transfer_->id == transfer_id) {
+    response.set_next_sequence(transfer_->next_sequence);
+  } else {
+    response.set_is_deferred(is_deferred);
+    response.set_is_ended(!is_deferred);
+  }
+  replica_.send(sender, std::move(message));
+}
+
+}  // namespace tetherfs::replication

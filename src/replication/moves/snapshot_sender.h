@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "base/ids.h"
+#include "protocol/raft.pb.h"
+#include "replication/moves/transfer_limiter.h"
+#include "replication/replica_parts.h"
+#include "runtime/task_scope.h"
+#include "storage/store/snapshot_reader.h"
+#include "tetherfs/task.h"
+
+namespace tetherfs::replication {
+
+// Sends the leader's applied state to one member, once both servers have a free slot. Chunk 0 is
+// empty, so that a busy receiver defers it at no cost. Each further chunk is sent once the previous
+// one is stored. Destruction abandons the transfer.
+class SnapshotSender {
+ public:
+  SnapshotSender(ReplicaParts replica, ServerId receiver);
+
+  void handle_response(const proto::SnapshotResponse& response);
+  // Starts a waiting transfer, retransmits an unacknowledged chunk at doubling intervals, and ends
+  // a transfer that has stalled for ReplicationOptions::snapshot_timeout.
+  void tick();
+
+  // Returns the index of the snapshot, once the receiver has accepted it.
+  [[nodiscard]] std::optional<LogIndex> find_accepted_index() const;
+  [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
+
+ private:
+  void try_start();
+  [[nodiscard]] std::size_t choose_chunk_bytes() const;
+  Task<void> read_next_chunk();
+  void send_new_chunk();
+
+  ReplicaParts replica_;
+  ServerId receiver_;
+  TransferLimiter::Slot slot_;
+  std::unique_ptr<storage::SnapshotReader> reader_;
+  proto::RaftMessage message_;  // The chunk in flight.
+  std::uint64_t sent_bytes_ = 0;
+  // Both count from the chunk's first transmission, or from the receiver's deferral.
+  std::uint64_t waited_ticks_ = 0;
+  std::uint64_t retry_ticks_ = 0;
+  runtime::TaskScope chunk_read_;
+};
+
+}  // namespace tetherfs::replication

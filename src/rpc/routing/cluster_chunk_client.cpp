@@ -1,0 +1,314 @@
+#include "rpc/routing/cluster_chunk_client.h"
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/error_table.h"
+#include "protocol/chunk_checksum.h"
+#include "protocol/cluster_map.h"
+#include "protocol/history.h"
+#include "rpc/routing/backoff.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+using runtime::MonotonicTime;
+
+constexpr runtime::Duration kMinBackoff = std::chrono::milliseconds(1);
+constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(100);
+// Each refused write has used the link for a whole chunk.
+constexpr runtime::Duration kMinOverloadBackoff = std::chrono::milliseconds(20);
+constexpr runtime::Duration kMaxOverloadBackoff = std::chrono::seconds(2);
+// Ends an attempt at a server that answers pings while its disk is stalled.
+constexpr runtime::Duration kAttemptTimeout = std::chrono::seconds(30);
+// A reader then checks whether its file still has the chunk.
+constexpr runtime::Duration kReadRetryTimeout = std::chrono::seconds(1);
+
+// Returns false if `deadline` has passed.
+Task<bool> wait_to_retry(runtime::EventLoop& loop, Backoff& backoff, MonotonicTime deadline) {
+  const MonotonicTime now = loop.get_monotonic_time();
+  if (now >= deadline) co_return false;
+  co_await runtime::sleep_for(loop, std::min(backoff.draw_delay(loop), deadline - now));
+  co_return true;
+}
+
+// Returns whether `error` is a refused handshake, and no other server would accept one.
+Task<bool> is_refused_by_cluster(Router& router, Error error, MonotonicTime deadline) {
+  if (error != Error::kIncompatible) co_return false;
+  const Result<void> status = co_await router.refresh_cluster_map(deadline);
+  co_return status.has_error(Error::kIncompatible);
+}
+
+// A server leads consecutive groups, so this stride reaches another server with each step. It is
+// coprime with the group count, so it visits every group.
+std::size_t compute_group_stride(const proto::ClusterMap& map) {
+  std::size_t stride = std::max(1, map.chunk_groups_size() / std::max(1, map.servers_size()));
+  while (std::gcd(stride, map.chunk_groups_size()) != 1) ++stride;
+  return stride;
+}
+
+// Starts at an active server that `rotation` selects. Empty if a forced recovery has removed
+// `group` from `map`.
+std::vector<ServerId> order_for_reading(const proto::ClusterMap& map, GroupId group,
+                                        std::size_t rotation) {
+  const proto::GroupPlacement* placement = protocol::find_group(map, group);
+  if (placement == nullptr) return {};
+  std::vector<ServerId> hosts = protocol::list_hosts(map, *placement);
+  const std::span active_hosts(
+      hosts.begin(), std::ranges::partition_point(
+                         hosts, [&](ServerId host) { return protocol::is_active(map, host); }));
+  if (!active_hosts.empty()) {
+    std::ranges::rotate(active_hosts, active_hosts.begin() + static_cast<std::ptrdiff_t>(
+                                                                 rotation % active_hosts.size()));
+  }
+  return hosts;
+}
+
+// Moves the bytes of `reply` to `data` and shortens `read` by them, unless they were damaged in
+// transit. Returns whether it did.
+bool accept_reply(proto::ReadChunkReply& reply, proto::ReadChunkRequest& read, std::string& data) {
+  const std::size_t size = reply.data().size();
+  if (size == 0 || size > read.length() ||
+      protocol::compute_data_checksum(reply.data()) != reply.checksum()) {
+    return false;
+  }
+  read.set_offset(read.offset() + size);
+  read.set_length(read.length() - size);
+  if (data.empty()) {
+    data = std::move(*reply.mutable_data());
+  } else {
+    data += reply.data();
+  }
+  return true;
+}
+
+}  // namespace
+
+ClusterChunkClient::ClusterChunkClient(runtime::EventLoop& loop, runtime::Network& network,
+                                       Identity identity, Router& router, PoolOptions options)
+    : loop_(loop), router_(router), pool_(loop, network, std::move(identity), options) {}
+
+Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId owner,
+                                                                    SharedBytes data,
+                                                                    MonotonicTime deadline) {
+  if (data.size() == 0 || data.size() > kMaxChunkBytes) co_return Error::kInvalidArgument;
+  proto::Request request;
+  request.mutable_write_chunk()->set_owner(to_underlying(owner));
+
+  absl::flat_hash_set<std::uint32_t> full_groups;
+  Backoff backoff(kMinBackoff, kMaxBackoff);
+  Backoff overload_backoff(kMinOverloadBackoff, kMaxOverloadBackoff);
+  for (SharedClusterMap map = update_cluster_map();
+       std::cmp_less(full_groups.size(), map->chunk_groups_size()); map = update_cluster_map()) {
+    const proto::GroupPlacement& group = choose_group(*map);
+    if (full_groups.contains(group.group())) continue;
+    Result<proto::Response> response =
+        co_await call_leader(*map, group, request, data.get_view(), deadline);
+    if (response) co_return std::move(*response->mutable_write_chunk());
+    if (response.error() == Error::kStale) co_return Error::kStale;
+    if (co_await is_refused_by_cluster(router_, response.error(), deadline)) {
+      co_return response.error();
+    }
+    if (response.error() == Error::kNoSpace) {
+      full_groups.insert(group.group());
+      continue;
+    }
+    Backoff& delay = response.error() == Error::kOverloaded ? overload_backoff : backoff;
+    if (!co_await wait_to_retry(loop_, delay, deadline)) co_return Error::kUnavailable;
+  }
+  co_return Error::kNoSpace;
+}
+
+const proto::GroupPlacement& ClusterChunkClient::choose_group(const proto::ClusterMap& map) {
+  group_index_ = (group_index_ + group_stride_) % map.chunk_groups_size();
+  return map.chunk_groups(static_cast<int>(group_index_));
+}
+
+// Makes one attempt. After a failure, the next one follows the leader hint or tries the next
+// replica.
+Task<Result<proto::Response>> ClusterChunkClient::call_leader(const proto::ClusterMap& map,
+                                                              const proto::GroupPlacement& group,
+                                                              proto::Request& request,
+                                                              std::string_view data,
+                                                              MonotonicTime deadline) {
+  const GroupId id{group.group()};
+  if (!leaders_.contains(id)) leaders_[id] = protocol::get_next_host(map, group, ServerId{});
+  const ServerId server = leaders_[id];
+  request.set_group(group.group());
+  Result<proto::Response> response = co_await send_write(server, request, data, deadline);
+  const bool is_leader_lost =
+      response.has_error(Error::kNotLeader) || response.has_error(Error::kUnavailable) ||
+      response.has_error(Error::kInterrupted) || response.has_error(Error::kIncompatible);
+  if (const auto leader = leaders_.find(id);
+      is_leader_lost && leader != leaders_.end() && leader->second == server) {
+    leader->second = protocol::get_next_host(map, group, server);
+  }
+  co_return response;
+}
+
+// `data` is copied into `request` only after the first admission, so a waiting write holds no copy.
+Task<Result<proto::Response>> ClusterChunkClient::send_write(ServerId server,
+                                                             proto::Request& request,
+                                                             std::string_view data,
+                                                             MonotonicTime deadline) {
+  if (data.size() >= kMinAdmittedChunkBytes) {
+    proto::Request admission;
+    admission.set_group(request.group());
+    admission.mutable_admit_chunk()->set_length(data.size());
+    const Result<proto::Response> response = co_await call_replica(server, admission, deadline);
+    // A server of release 0.1.0 does not know the request.
+    if (!response && response.error() != Error::kUnsupported) co_return response.error();
+  }
+  if (proto::WriteChunkRequest& write = *request.mutable_write_chunk(); write.data().empty()) {
+    write.set_checksum(protocol::compute_data_checksum(data));
+    write.mutable_data()->assign(data);
+  }
+  co_return co_await call_replica(server, request, deadline);
+}
+
+Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference chunk,
+                                                         std::uint32_t offset, std::uint32_t length,
+                                                         MonotonicTime deadline) {
+  return read_with_retries(std::move(chunk), offset, length, deadline,
+                           std::min(deadline, loop_.get_monotonic_time() + kReadRetryTimeout), {});
+}
+
+Task<Result<std::string>> ClusterChunkClient::read_chunk(proto::ChunkReference chunk,
+                                                         std::uint32_t offset, std::uint32_t length,
+                                                         MonotonicTime deadline,
+                                                         std::vector<ServerId> abandoned_servers) {
+  return read_with_retries(std::move(chunk), offset, length, deadline, deadline,
+                           std::move(abandoned_servers));
+}
+
+Task<Result<std::string>> ClusterChunkClient::read_with_retries(
+    proto::ChunkReference chunk, std::uint32_t offset, std::uint32_t length, MonotonicTime deadline,
+    MonotonicTime retry_deadline, std::vector<ServerId> abandoned_servers) {
+  const GroupId group{chunk.id().group()};
+  if (!is_chunk_group(group) || std::uint64_t{offset} + length > chunk.length()) {
+    co_return Error::kInvalidArgument;
+  }
+  if (const Result<void> status = co_await router_.confirm_group(group, deadline); !status) {
+    co_return status.has_error(Error::kStale) ? Error::kInvalidArgument : status.error();
+  }
+  proto::Request request;
+  request.set_group(to_underlying(group));
+  proto::ReadChunkRequest& read = *request.mutable_read_chunk();
+  *read.mutable_chunk() = chunk.id();
+  read.set_offset(offset);
+  read.set_length(length);
+
+  std::string data;
+  Backoff backoff(kMinBackoff, kMaxBackoff);
+  // One round can also end in kCorrupt if the chunk is deleted just after the leader has answered.
+  bool was_corrupt = false;
+  while (read.length() > 0) {
+    const Result<void> status =
+        co_await read_from_replicas(request, data, deadline, abandoned_servers);
+    const bool is_corrupt = status.has_error(Error::kCorrupt);
+    if (std::exchange(was_corrupt, is_corrupt) && is_corrupt) co_return Error::kCorrupt;
+    if (status || is_corrupt) continue;
+    if (status.error() != Error::kUnavailable) co_return status.error();
+    if (!co_await wait_to_retry(loop_, backoff, retry_deadline)) co_return Error::kUnavailable;
+  }
+  co_return data;
+}
+
+// Asks each replica in turn until one returns some of the requested bytes. Error::kCorrupt means
+// that none has the first of them, and that the leader listed the chunk.
+Task<Result<void>> ClusterChunkClient::read_from_replicas(
+    proto::Request& request, std::string& data, MonotonicTime deadline,
+    const std::vector<ServerId>& abandoned_servers) {
+  const SharedClusterMap map = update_cluster_map();
+  const std::vector<ServerId> hosts = order_for_reading(
+      *map, GroupId{request.group()}, replica_offset_ + request.read_chunk().chunk().counter());
+  std::size_t defective_count = 0;
+  bool is_listed = false;
+  for (const ServerId server : hosts) {
+    Result<proto::Response> response = co_await call_replica(server, request, deadline);
+    if (response) {
+      if (accept_reply(*response->mutable_read_chunk(), *request.mutable_read_chunk(), data)) {
+        co_return {};
+      }
+      continue;
+    }
+    const Error error = response.error();
+    if (error == Error::kChunkExpired || error == Error::kInvalidArgument) co_return error;
+    if (co_await is_refused_by_cluster(router_, error, deadline)) co_return error;
+    is_listed |= error == Error::kCorrupt;
+    const bool is_abandoned = (error == Error::kUnavailable || error == Error::kInterrupted) &&
+                              std::ranges::count(abandoned_servers, server) > 0;
+    if (error == Error::kCorrupt || error == Error::kNotFound || is_abandoned) ++defective_count;
+  }
+  // A newer map may list another replica.
+  const bool is_corrupt =
+      is_listed && defective_count == hosts.size() && newest_map_version_ <= map->version();
+  co_return is_corrupt ? Error::kCorrupt : Error::kUnavailable;
+}
+
+Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
+                                                               proto::Request& request,
+                                                               MonotonicTime deadline) {
+  std::ignore = update_cluster_map();
+  if (router_.is_server_silent(server)) pool_.suspect_server(server);
+  deadline = std::min(deadline, loop_.get_monotonic_time() + kAttemptTimeout);
+  const GroupId group{request.group()};
+  const Endpoint endpoint = get_transfer_endpoint(server, group);
+  request.set_history_id(protocol::get_history_id(router_.get_cluster_map()->history()));
+  Result<proto::Response> response = co_await pool_.call(endpoint, request, deadline);
+  // The handshake may have shown that the group is on another shard.
+  if (const Endpoint current = get_transfer_endpoint(server, group);
+      current != endpoint && response && response->error() != 0) {
+    response = co_await pool_.call(current, request, deadline);
+  }
+  // The server follows another history, or lacks the newest map.
+  if (response && response->error() == to_underlying(Error::kIncompatible)) {
+    response->set_error(to_underlying(Error::kUnavailable));
+  }
+  if (response && response->error() != to_underlying(Error::kUnavailable)) {
+    first_failure_times_.erase(server);
+  } else {
+    first_failure_times_.try_emplace(server, loop_.get_monotonic_time());
+  }
+  if (!response) {
+    router_.request_map_refresh();
+    co_return response;
+  }
+  newest_map_version_ = std::max(newest_map_version_, response->map_version());
+  router_.observe_map_version(server, response->map_version());
+  if (response->leader_hint() != 0) leaders_[group] = ServerId{response->leader_hint()};
+  if (response->error() != 0) co_return decode_error(response->error());
+  co_return response;
+}
+
+Endpoint ClusterChunkClient::get_transfer_endpoint(ServerId server, GroupId group) const {
+  const std::uint32_t shard_count = pool_.get_shard_count(server).value_or(1);
+  return {server, runtime::get_transfer_shard(get_shard(group, shard_count), shard_count)};
+}
+
+runtime::Duration ClusterChunkClient::get_unavailable_duration(ServerId server) const {
+  const auto failure = first_failure_times_.find(server);
+  if (failure == first_failure_times_.end()) return {};
+  return loop_.get_monotonic_time() - failure->second;
+}
+
+SharedClusterMap ClusterChunkClient::update_cluster_map() {
+  if (cluster_map_ == router_.get_cluster_map()) return cluster_map_;
+  cluster_map_ = router_.get_cluster_map();
+  pool_.set_servers(*cluster_map_);
+  absl::erase_if(leaders_, [&](const auto& leader) {
+    return !protocol::is_likely_leader(*cluster_map_, leader.first, leader.second);
+  });
+  group_stride_ = compute_group_stride(*cluster_map_);
+  group_index_ = static_cast<std::uint32_t>(loop_.generate_random());
+  replica_offset_ = static_cast<std::uint32_t>(loop_.generate_random());
+  return cluster_map_;
+}
+
+}  // namespace tetherfs::rpc

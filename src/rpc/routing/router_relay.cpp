@@ -1,0 +1,101 @@
+// The parts of Router that send a client's calls through a server that does not lead their group.
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "protocol/cluster_map.h"
+#include "rpc/routing/route.h"
+
+namespace tetherfs::rpc {
+namespace {
+
+// On average, for a group that is not hot.
+constexpr std::uint64_t kForwardedCallsPerConnect = 8;
+// Half of the time that remains of a lease when its extension is requested.
+constexpr runtime::Duration kRelayTimeout = std::chrono::milliseconds(50);
+// Bounds how often a slow leader makes a client change its relay.
+constexpr runtime::Duration kRelayFailureDuration = std::chrono::seconds(10);
+
+}  // namespace
+
+void Router::set_group_hot(GroupId group, bool is_hot) {
+  if (!is_hot) {
+    hot_groups_.erase(group);
+  } else if (hot_groups_.insert(group).second) {
+    relay_.reset();  // It may be the group's leader, or the seed server of all clients.
+  }
+}
+
+std::optional<Endpoint> Router::choose_hot_endpoint(Route& route) {
+  if (route.round.is_relay_tried) return std::nullopt;
+  const std::optional<ServerId> leader = get_cached_leader(route.group);
+  if (leader && !route.needs_relay && pool_.find_connected_endpoint(*leader)) {
+    if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
+  }
+  route.round.is_relay_tried = true;
+  for (int count = 0; count < 2 && !(relay_ && is_usable_relay(*relay_)); ++count) {
+    const std::optional<Endpoint> endpoint = choose_any_server(route);
+    if (!endpoint) return std::nullopt;
+    relay_ = endpoint->server;
+    ++any_server_index_;  // For its successor.
+  }
+  route.is_at_relay = true;
+  return pool_.get_any_endpoint(*relay_);
+}
+
+std::optional<Endpoint> Router::choose_first_call_relay(Route& route) {
+  if (!std::exchange(route.may_start_at_relay, false) || !relay_ ||
+      pool_.find_connected_endpoint(guess_leader(route.group))) {
+    return std::nullopt;
+  }
+  const std::optional<Endpoint> endpoint = pool_.find_connected_endpoint(*relay_);
+  route.is_at_relay = endpoint.has_value();
+  return endpoint;
+}
+
+bool Router::is_usable_relay(ServerId server) const {
+  const proto::ServerInfo* info = protocol::find_server(*cluster_map_, server);
+  return info != nullptr && info->state() == proto::ServerInfo::ACTIVE &&
+         (server != failed_relay_ || loop_.get_monotonic_time() >= failed_relay_end_time_);
+}
+
+runtime::MonotonicTime Router::limit_attempt_deadline(const Route& route,
+                                                      runtime::MonotonicTime deadline) const {
+  if (!route.needs_relay || !route.is_at_relay) return deadline;
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  return now < failed_relay_end_time_ ? deadline : std::min(deadline, now + kRelayTimeout);
+}
+
+void Router::update_relay(Route& route, ServerId server, const Result<proto::Response>& result) {
+  const bool is_forwarded = std::exchange(route.is_at_relay, false) && !route.needs_relay;
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  if (!result) {
+    if (relay_ == server) relay_.reset();
+    if (route.needs_relay && now >= failed_relay_end_time_) {
+      failed_relay_ = server;
+      failed_relay_end_time_ = now + kRelayFailureDuration;
+    }
+    return;
+  }
+  if (result->error() != 0 && get_retry_class(Route::get_error(result)) != RetryClass::kFinal) {
+    // The relay may have waited for a silent leader, which this call must not do again.
+    if (is_forwarded && !route.is_hot && Route::get_error(result) != Error::kNotLeader) {
+      pool_.suspect_server(guess_leader(route.group));
+    }
+    return;
+  }
+  if (!is_group_hot(route.group) && (route.target == Route::Target::kLeader || !relay_) &&
+      relay_ != server && is_usable_relay(server)) {
+    relay_ = server;
+  }
+  if (relay_ == server) relay_response_time_ = now;
+  const ServerId leader{result->leader_hint()};
+  if (!is_forwarded || leader == ServerId{}) return;
+  if (route.is_hot) {
+    pool_.record_forwarded_call(pool_.get_endpoint(leader, route.group));
+  } else if (loop_.generate_random() % kForwardedCallsPerConnect == 0) {
+    pool_.connect(pool_.get_any_endpoint(leader));
+  }
+}
+
+}  // namespace tetherfs::rpc

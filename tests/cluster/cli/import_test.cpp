@@ -1,0 +1,371 @@
+// `tetherfs fs import`. Each result is read through a mount, with the system calls that read the
+// source.
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include <array>
+#include <csignal>
+#include <map>
+#include <set>
+#include <thread>
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "base/escape.h"
+#include "base/limits.h"
+#include "cluster/mount/support/mount_fixture.h"
+#include "cluster/support/command_matchers.h"
+#include "cluster/support/random_bytes.h"
+#include "runtime/file_descriptor.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using runtime::FileDescriptor;
+using testing::AllOf;
+using testing::Field;
+using testing::HasSubstr;
+
+constexpr off_t kGibibyte = 1024 * kMebibyte;
+
+struct stat read_status(const fs::path& path) {
+  struct stat status{};
+  EXPECT_EQ(lstat(path.c_str(), &status), 0) << path;
+  return status;
+}
+
+void write_at_offset(const fs::path& path, off_t offset, const std::string& data) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT, 0644));
+  ASSERT_EQ(pwrite(file.get(), data.data(), data.size(), offset), data.size());
+}
+
+void set_times(const fs::path& path, timespec access_time, timespec modification_time) {
+  const std::array times{access_time, modification_time};
+  ASSERT_EQ(utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW), 0);
+}
+
+void set_xattr(const fs::path& path, const char* name, const std::string& value) {
+  ASSERT_EQ(lsetxattr(path.c_str(), name, value.data(), value.size(), /*flags=*/0), 0) << path;
+}
+
+// Returns each range that is not a hole, with a hash of its bytes.
+std::string describe_content(const fs::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOATIME));
+  std::string text;
+  for (off_t begin = 0, end = 0; (begin = lseek(file.get(), end, SEEK_DATA)) >= 0;) {
+    end = lseek(file.get(), begin, SEEK_HOLE);
+    std::string data(end - begin, '\0');
+    EXPECT_EQ(pread(file.get(), data.data(), data.size(), begin), data.size());
+    text += fmt::format(" {}-{}:{:x}", begin, end, std::hash<std::string>{}(data));
+  }
+  return text;
+}
+
+std::string describe_xattrs(const fs::path& path) {
+  std::array<char, 4096> buffer{};
+  const ssize_t list_bytes = llistxattr(path.c_str(), buffer.data(), buffer.size());
+  const std::set<std::string> names =
+      absl::StrSplit(std::string(buffer.data(), list_bytes), absl::ByChar('\0'), absl::SkipEmpty());
+  std::string text;
+  for (const std::string& name : names) {
+    const ssize_t length = lgetxattr(path.c_str(), name.c_str(), buffer.data(), buffer.size());
+    text += fmt::format(" {}={}", name, escape_name(std::string(buffer.data(), length)));
+  }
+  return text;
+}
+
+// Returns a description of each entry, by its escaped path from `root`.
+std::map<std::string, std::string> describe_tree(const fs::path& root) {
+  std::set<fs::path> paths(fs::recursive_directory_iterator(root), {});
+  paths.insert(root);
+  std::map<ino_t, std::string> first_names;
+  std::map<std::string, std::string> descriptions;
+  for (const fs::path& path : paths) {
+    const struct stat status = read_status(path);
+    const std::string name = escape_name(path.lexically_relative(root).string());
+    std::string text = fmt::format(
+        "{:o} {}:{} device {} modified {}.{} same as {}{}", status.st_mode, status.st_uid,
+        status.st_gid, status.st_rdev, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+        first_names.emplace(status.st_ino, name).first->second, describe_xattrs(path));
+    if (S_ISLNK(status.st_mode)) text += " -> " + escape_name(fs::read_symlink(path).string());
+    if (S_ISREG(status.st_mode)) {
+      text += fmt::format(" accessed {}.{} size {}{}", status.st_atim.tv_sec,
+                          status.st_atim.tv_nsec, status.st_size, describe_content(path));
+    }
+    descriptions[name] = text;
+  }
+  return descriptions;
+}
+
+CommandMatcher has_summary(const std::string& text) {
+  return AllOf(has_exit_status(0), Field("output", &CommandResult::output, HasSubstr(text)));
+}
+
+class ImportTest : public MountTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "the source has files of other users";
+    MountTest::SetUp();
+    if (IsSkipped()) return;
+    source = cluster->get_scratch_directory() / "source";
+    target = a / "imports/tree";
+    fs::create_directory(source);
+  }
+
+  [[nodiscard]] Arguments make_import_command(const Arguments& options = {}) const {
+    Arguments command = make_tetherfs_command(
+        {"fs", "import", "--config", cluster->get_client_config(), source, "/imports/tree"});
+    command.insert(command.end(), options.begin(), options.end());
+    return command;
+  }
+
+  [[nodiscard]] CommandResult run_import(const Arguments& options = {}) const {
+    return run_command(make_import_command(options));
+  }
+
+  void expect_equal_trees() const {
+    EXPECT_THAT(describe_tree(target), testing::ContainerEq(describe_tree(source)));
+  }
+
+  // Lets `import` run in short steps, and leaves it stopped once a temporary file in `target` has
+  // data. Returns that file.
+  [[nodiscard]] fs::path pause_at_partial_file(const Process& import) const {
+    fs::path partial_file;
+    EXPECT_TRUE(wait_until([&] {
+      kill(import.get_pid(), SIGCONT);
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      kill(import.get_pid(), SIGSTOP);
+      std::error_code error;
+      for (const fs::path& path : fs::directory_iterator(target, error)) {
+        if (path.filename().string().starts_with(".tetherfs-import-") &&
+            fs::file_size(path, error) > 0 && !error) {
+          partial_file = path;
+        }
+      }
+      return !partial_file.empty();
+    }));
+    return partial_file;
+  }
+
+  // Each of its ranges takes one request, so the copy is slow without being large.
+  void write_fragmented_file(const fs::path& path) const {
+    for (off_t index = 0; index < 1500; ++index) {
+      write_at_offset(source / path, index * 8192, make_random_bytes(4096, index));
+    }
+  }
+
+  // Leaves a partial copy of the new file "large", and returns its path.
+  [[nodiscard]] fs::path interrupt_import() const {
+    write_fragmented_file("large");
+    Process import(make_import_command());
+    fs::path partial_file = pause_at_partial_file(import);
+    kill(import.get_pid(), SIGKILL);
+    EXPECT_THAT(import.wait_for_exit(), has_exit_status(128 + SIGKILL));
+    EXPECT_FALSE(fs::exists(target / "large"));
+    return partial_file;
+  }
+
+  fs::path source;
+  fs::path target;
+};
+
+TEST_F(ImportTest, KeepsEveryKindOfEntryAndAttribute) {
+  for (const std::string& name :
+       {std::string("-rf"), std::string("new\nline"), std::string("\xff\xfe"), std::string(" a "),
+        std::string("back\\slash*"), std::string("é"), std::string(kMaxNameBytes, 'n'),
+        ".tetherfs-import-" + std::string(32, '0')}) {
+    fs::create_directories(source / "names" / name);
+    write_text_file(source / "names" / name / name, make_random_bytes(50'000, name.size()));
+  }
+  for (const std::size_t size : {0UL, 1UL, kMaxInlineBytes, kMaxInlineBytes + 1, 9 * kMebibyte}) {
+    write_text_file(source / fmt::format("size-{}", size), make_random_bytes(size, size));
+  }
+  write_at_offset(source / "sparse", 100 * kGibibyte, make_random_bytes(8192, 1));
+  fs::resize_file(source / "sparse", 200 * kGibibyte);
+  write_at_offset(source / "small-sparse", 8192, "x");
+  write_text_file(source / "hole", "");
+  fs::resize_file(source / "hole", 100);
+  fs::create_symlink("../\xff missing", source / "dangling");
+  fs::create_symlink("names", source / "to-directory");
+  ASSERT_EQ(mkfifo((source / "fifo").c_str(), 0640), 0);
+  ASSERT_EQ(mknod((source / "socket").c_str(), S_IFSOCK | 0755, 0), 0);
+  fs::create_directory(source / "links");
+  for (const char* name : {"size-1", "sparse", "dangling", "fifo"}) {
+    fs::create_hard_link(source / name, source / "links" / name);
+  }
+  for (const char* name : {"size-1", "sparse", "links", "."}) {
+    set_xattr(source / name, "user.binary", std::string("\0\1", 2));
+    set_xattr(source / name, "user.empty", "");
+  }
+  for (const char* name : {"size-1", "size-32769", "dangling", "links", "fifo"}) {
+    ASSERT_EQ(lchown((source / name).c_str(), 1001, 4'000'000'000), 0);
+    set_times(source / name, {5, 6}, {-86400, 123'456'789});
+  }
+  for (const auto& [name, mode] : std::map<std::string, int>{
+           {"size-1", 06755}, {"size-32769", 04711}, {"size-0", 0}, {"links", 03555}}) {
+    fs::permissions(source / name, static_cast<fs::perms>(mode));
+  }
+
+  EXPECT_THAT(run_import(), has_summary("35 entries created, 0 already present, 0 failed"));
+  expect_equal_trees();
+  const timespec change_time = read_status(target / "size-1").st_ctim;
+  EXPECT_THAT(run_import(),
+              has_summary("0 entries created, 35 already present, 0 failed; 0.0 MiB"));
+  EXPECT_THAT(run_import({"--compare-content"}), has_summary("0 entries created, 35 already"));
+  EXPECT_EQ(read_status(target / "size-1").st_ctim.tv_nsec, change_time.tv_nsec);
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, ImportsATreeThatIsDeeperThanPathMax) {
+  const std::string script = R"(cd "$0" && name=$(printf %0200d 0) && for _ in {1..30}; do
+    mkdir -p $name && cd $name; done && )";
+  ASSERT_THAT(run_command({"bash", "-c", script + "echo deep > file", source}), has_output(""));
+  EXPECT_THAT(run_import({"--jobs", "1"}), has_summary("32 entries created"));
+  EXPECT_THAT(run_command({"bash", "-c", script + "cat file", target}), has_output("deep\n"));
+  EXPECT_THAT(run_command({"rm", "-r", source}), has_output(""));
+}
+
+TEST_F(ImportTest, ContinuesThroughAServerKill) {
+  write_fragmented_file("large");
+  for (int index = 0; index < 1000; ++index) {
+    const fs::path directory = source / std::to_string(index % 10);
+    fs::create_directory(directory);
+    write_text_file(directory / std::to_string(index), make_random_bytes(40L * index, index));
+  }
+  Process import(make_import_command());
+  std::ignore = pause_at_partial_file(import);
+  cluster->kill_server(1);
+  kill(import.get_pid(), SIGCONT);
+  EXPECT_THAT(import.wait_for_exit(), has_summary("1012 entries created"));
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, ResumesAPartialFileAndRepairsIt) {
+  const fs::path partial_file = interrupt_import();
+  const ino_t inode = read_status(partial_file).st_ino;
+  write_at_offset(partial_file, 0, "wrong");
+  EXPECT_THAT(run_import(), has_summary("1 entries created, 1 already present"));
+  EXPECT_EQ(read_status(target / "large").st_ino, inode);
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, RemovesThePartialFileOfASourceThatHasChanged) {
+  std::ignore = interrupt_import();
+  write_text_file(source / "large", make_random_bytes(kMebibyte, 2));
+  EXPECT_THAT(run_import(), has_exit_status(0));
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, DoesNotPublishASourceThatChangesWhileItIsRead) {
+  write_fragmented_file("large");
+  Process import(make_import_command());
+  std::ignore = pause_at_partial_file(import);
+  write_at_offset(source / "large", 0, "changed");
+  kill(import.get_pid(), SIGCONT);
+  EXPECT_THAT(import.wait_for_exit(), has_failure(1, "large: the source changed while it was"));
+  EXPECT_FALSE(fs::exists(target / "large"));
+}
+
+TEST_F(ImportTest, ReplacesADifferentEntryOnlyWithOverwrite) {
+  for (const char* name : {"same-time", "edited", "type", "linked"}) {
+    write_text_file(source / name, "old");
+  }
+  write_at_offset(source / "sparse", kMebibyte, "x");
+  ASSERT_THAT(run_import(), has_exit_status(0));
+  const struct stat status = read_status(source / "same-time");
+  write_text_file(source / "same-time", "new");
+  set_times(source / "same-time", status.st_atim, status.st_mtim);
+  write_text_file(target / "edited", "own");
+  write_at_offset(target / "sparse", 5, "in a hole");
+  fs::remove(source / "type");
+  fs::create_directory(source / "type");
+  fs::remove(source / "linked");
+  fs::create_hard_link(source / "same-time", source / "linked");
+
+  const CommandResult result = run_import();
+  for (const std::string name : {"same-time", "edited", "sparse", "linked"}) {
+    EXPECT_THAT(result, has_failure(1, name + ": the target exists and differs; --overwrite"));
+  }
+  EXPECT_THAT(result, has_failure(1, "type: the target is not a directory"));
+  EXPECT_EQ(read_text_file(target / "edited"), "own");
+  EXPECT_THAT(run_import({"--overwrite"}), has_summary("5 entries created"));
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, CompareContentFindsAChangeThatKeptTheSizeAndTime) {
+  write_text_file(source / "file", make_random_bytes(5 * kMebibyte, 1));
+  ASSERT_THAT(run_import(), has_exit_status(0));
+  const struct stat status = read_status(target / "file");
+  write_at_offset(target / "file", (5 * kMebibyte) - 3, "bad");
+  set_times(target / "file", status.st_atim, status.st_mtim);
+  EXPECT_THAT(run_import({"--compare-content"}), has_failure(1, "file: the target exists and"));
+}
+
+TEST_F(ImportTest, FailsOnWhatItCannotKeepAndImportsTheRest) {
+  for (const char* name : {"good", "future", "labelled"}) write_text_file(source / name, name);
+  set_times(source / "future", {}, {10'000'000'000, 0});
+  set_xattr(source / "labelled", "trusted.label", "x");
+  const CommandResult result = run_import();
+  EXPECT_THAT(result, has_failure(1, "labelled: cannot keep the extended attribute trusted.label"));
+  if (read_status(source / "future").st_mtim.tv_sec == 10'000'000'000) {
+    EXPECT_THAT(result, has_failure(1, "future: cannot keep the timestamp 10000000000"));
+  }
+  EXPECT_EQ(read_text_file(target / "good"), "good");
+  EXPECT_FALSE(fs::exists(target / "labelled"));
+  fs::remove(source / "future");
+  EXPECT_THAT(run_import({"--ignore-xattr", "trusted.label"}), has_summary("1 entries created"));
+}
+
+TEST_F(ImportTest, UnprivilegedUserKeepsForeignFilesOnlyWithIgnoreOwners) {
+  fs::create_directory(source / "sealed");
+  write_text_file(source / "sealed/program", make_random_bytes(50'000, 1));
+  set_xattr(source / "sealed/program", "user.version", "1");
+  fs::permissions(source / "sealed/program", static_cast<fs::perms>(04555));
+  fs::permissions(source / "sealed", static_cast<fs::perms>(0555));
+  fs::permissions(a, fs::perms::all);
+  // The capability lets the user read the key and the binary. The servers see only the ids.
+  const auto run_as_user = [&](const Arguments& options) {
+    Arguments command = make_import_command(options);
+    command.insert(command.begin(), {"setpriv", "--reuid=1001", "--regid=1001", "--clear-groups",
+                                     "--inh-caps=+dac_override", "--ambient-caps=+dac_override"});
+    return run_command(command);
+  };
+  EXPECT_THAT(run_as_user({}), has_failure(1, "program: cannot keep the owner 0:0; run as root"));
+  EXPECT_THAT(run_as_user({"--ignore-owners"}), has_exit_status(0));
+  EXPECT_EQ(read_status(target / "sealed/program").st_mode, S_IFREG | 0555);
+  write_text_file(source / "sealed/later", "x");
+  EXPECT_THAT(run_as_user({"--ignore-owners"}), has_summary("1 entries created"));
+  EXPECT_EQ(read_status(target / "sealed").st_mode, S_IFDIR | 0555);
+}
+
+TEST_F(ImportTest, ErrorNamesTheUnusableArgument) {
+  const auto run_with_paths = [&](const fs::path& directory, const std::string& path) {
+    return run_tetherfs(
+        {"fs", "import", "--config", cluster->get_client_config(), directory, path});
+  };
+  write_text_file(a / "file", "x");
+  EXPECT_THAT(run_with_paths(source / "missing", "/t"), has_failure(1, "missing: No such file"));
+  EXPECT_THAT(run_with_paths(source, "/file"), has_failure(1, "PATH /file: not a directory"));
+  EXPECT_THAT(run_with_paths(source, "/a/../b"), has_failure(1, "expected a path without"));
+  EXPECT_THAT(run_with_paths(a, "/copy"), has_failure(1, "copy: cannot import the target"));
+  EXPECT_THAT(run_import({"--jobs", "0"}), has_failure(2, "--jobs"));
+}
+
+TEST_F(ImportTest, OutageEndsTheImportWithStatus4AndItResumes) {
+  write_fragmented_file("large");
+  Process import(make_import_command({"--timeout-seconds", "2"}));
+  std::ignore = pause_at_partial_file(import);
+  for (const int server : {1, 2}) cluster->kill_server(server);
+  kill(import.get_pid(), SIGCONT);
+  EXPECT_THAT(import.wait_for_exit(), has_failure(4, "which the same command resumes"));
+  cluster->start();
+  EXPECT_THAT(run_import(), has_exit_status(0));
+  expect_equal_trees();
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

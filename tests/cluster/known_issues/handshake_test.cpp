@@ -1,0 +1,39 @@
+// Expected failures of the listener: see known_issue.h.
+#include <sys/resource.h>
+
+#include <chrono>
+#include <deque>
+
+#include <gtest/gtest.h>
+
+#include "cluster/known_issues/known_issue.h"
+#include "cluster/support/cluster_access.h"
+#include "cluster/support/raw_connection.h"
+#include "runtime/net/tcp_listener.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+TEST(KnownIssueHandshakeTest, FloodFromTheSameAddressEvictsAPendingConnection) {
+  constexpr rlim_t kDescriptorLimit = 1024;
+  const TestCluster cluster(1);
+  const rlimit limit{kDescriptorLimit, kDescriptorLimit};
+  ASSERT_EQ(prlimit(cluster.get_pid(1), RLIMIT_NOFILE, &limit, nullptr), 0);
+  const auto options = runtime::ListenerOptions().clamp_to_descriptor_limit(kDescriptorLimit);
+
+  const auto start_time = std::chrono::steady_clock::now();
+  RawConnection client(cluster);
+  std::deque<RawConnection> connections;
+  while (connections.size() < 2 * options.max_pending_connections)
+    connections.emplace_back(cluster);
+  client.wait_for_close();
+  const auto duration = std::chrono::steady_clock::now() - start_time;
+
+  connections.clear();
+  get_value(create_client(cluster)->create_file(kRootId, "file"));
+  expect_known_race(duration < options.authentication_timeout / 2,
+                    "a flood from a client's address closes its connection before the timeout");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

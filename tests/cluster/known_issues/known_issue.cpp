@@ -1,0 +1,18 @@
+#include "cluster/known_issues/known_issue.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+namespace tetherfs::cluster_test {
+
+void expect_known_issue(bool is_observed, std::string_view description) {
+  ASSERT_TRUE(is_observed) << "the known issue did not occur: " << description;
+  fmt::print("expected failure: {}\n", description);
+}
+
+void expect_known_race(bool is_observed, std::string_view description) {
+  if (!is_observed) GTEST_SKIP() << "the known race did not occur: " << description;
+  expect_known_issue(is_observed, description);
+}
+
+}  // namespace tetherfs::cluster_test

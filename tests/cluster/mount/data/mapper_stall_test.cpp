@@ -1,0 +1,72 @@
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "cluster/known_issues/known_issue.h"
+#include "cluster/mount/support/mount_data_calls.h"
+#include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using KnownIssueMapperStallTest = MountTest;
+
+TEST_F(KnownIssueMapperStallTest, KilledProcessWithAModifiedMappingWaitsForServers) {
+  write_text_file(a / "f", "a");
+  const SharedMapping mapping(open_file(a / "f", O_RDWR), 1);
+  mapping.store("b");
+  for (const int server : {1, 2, 3}) cluster->pause_server(server);
+  const pid_t child = fork();
+  if (child == 0) {
+    mapping.store("c");
+    kill(getpid(), SIGKILL);
+  }
+  const bool has_exited =
+      wait_until([&] { return waitpid(child, nullptr, WNOHANG) != 0; }, std::chrono::seconds(3));
+  for (const int server : {1, 2, 3}) cluster->resume_server(server);
+  ASSERT_GT(child, 0);
+  waitpid(child, nullptr, 0);
+  expect_known_issue(!has_exited, "SIGKILL does not end a process with a modified mapping");
+}
+
+TEST_F(KnownIssueMapperStallTest, DirectReadWaitsForABlockedMmapOfItsProcess) {
+  if (geteuid() != 0 || !has_direct_mmap()) GTEST_SKIP() << "requires root and Linux 6.6";
+  write_text_file(a / "f", "a");
+  write_text_file(b / "input", "x");
+  const pid_t child = fork();
+  if (child == 0) {
+    const FileDescriptor file = open_file(a / "f", O_RDWR);
+    const FileDescriptor input = open_file(b / "input", O_RDONLY);
+    const SharedMapping mapping(file, 1);
+    mapping.store("b");
+    const std::jthread reader([&] {
+      for (int round = 0; round < 50; ++round) {
+        char byte = 0;
+        const auto start_time = std::chrono::steady_clock::now();
+        if (pread(input.get(), &byte, 1, 0) != 1) _exit(2);
+        if (std::chrono::steady_clock::now() - start_time > std::chrono::seconds(2)) _exit(1);
+        usleep(10'000);
+      }
+      _exit(0);
+    });
+    kill(mount_a->get_pid(), SIGSTOP);
+    usleep(100'000);
+    const SharedMapping blocked_mapping(file, 1);
+  }
+  ASSERT_GT(child, 0);
+  const std::string status_path = "/proc/" + std::to_string(mount_a->get_pid()) + "/status";
+  EXPECT_TRUE(
+      wait_until([&] { return read_content(status_path).find("State:\tT") != std::string::npos; }));
+  sleep(3);
+  kill(mount_a->get_pid(), SIGCONT);
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  ASSERT_TRUE(WIFEXITED(status) && WEXITSTATUS(status) <= 1) << status;
+  expect_known_race(WEXITSTATUS(status) == 1, "a read of an available file waits for an mmap");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,111 @@
+// Appends and truncations of callers whose system calls the daemon cannot identify.
+#include <linux/aio_abi.h>
+#include <sys/uio.h>
+#include <sys/xattr.h>
+
+#include <atomic>
+#include <future>
+
+#include "cluster/mount/support/mount_data_calls.h"
+#include "cluster/mount/support/proxied_mount_fixture.h"
+#include "cluster/mount/support/shared_mapping.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+std::int64_t write_unreadable_buffer(const FileDescriptor& file) {
+  const SharedMapping unreadable(FileDescriptor(memfd_create("empty", 0)), 1);
+  return run_async_io(IOCB_CMD_PWRITE, file, unreadable.get_bytes()).at(0);
+}
+
+int append_with_flag(const FileDescriptor& file, std::string data) {
+  const iovec part{data.data(), data.size()};
+  return get_errno(pwritev2(file.get(), &part, 1, 0, RWF_APPEND));
+}
+
+class MountUnidentifiedWriteTest : public ProxiedMountTest {
+ protected:
+  MountUnidentifiedWriteTest() { pid_namespace = PidNamespace::kOwn; }
+
+  std::atomic<bool> has_blocked_truncation = false;
+};
+
+TEST_F(MountUnidentifiedWriteTest, FailedAppendAfterAChownKeepsARemoteAppend) {
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_WRONLY | O_APPEND);
+  // The size cannot be refreshed until the inode's lock is known to be free after this SETATTR.
+  ASSERT_EQ(get_errno(fchmod(file.get(), 0600)), 0);
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+  ASSERT_EQ(get_errno(fchown(file.get(), geteuid(), getegid())), 0);
+  ASSERT_EQ(write_unreadable_buffer(file), -EFAULT);
+  EXPECT_EQ(read_content(a / "f"), "ab");
+}
+
+TEST_F(MountUnidentifiedWriteTest, FailedAppendKeepsAConcurrentAppendToAnEmptyFile) {
+  const FileDescriptor file = open_file(b / "f", O_WRONLY | O_CREAT | O_APPEND);
+  // An ftruncate(2) begins with the same upcall.
+  ASSERT_EQ(get_errno(fgetxattr(file.get(), "security.capability", nullptr, 0)), EOPNOTSUPP);
+  proxy->discard_frames([this](const ClusterProxy::Frame& frame) {
+    if (!frame.envelope.request().mutation().has_set_attributes()) return false;
+    has_blocked_truncation = true;
+    return true;
+  });
+  auto result = std::async(std::launch::async, [&] { return write_unreadable_buffer(file); });
+  while (!has_blocked_truncation &&
+         result.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready) {
+  }
+  EXPECT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "a"), 0);
+  proxy->heal();
+  ASSERT_EQ(result.get(), -EFAULT);
+  EXPECT_EQ(read_content(a / "f"), "a");
+}
+
+TEST_F(MountUnidentifiedWriteTest, AppendFlagIsRefusedOnceAfterARemoteAppend) {
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_WRONLY);
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+  // A size poll may precede the write.
+  if (const int error = append_with_flag(file, "c"); error != 0) {
+    EXPECT_EQ(error, EAGAIN);
+    EXPECT_EQ(append_with_flag(file, "c"), 0);
+  }
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(read_content(a / "f"), "abc");
+}
+
+TEST_F(MountUnidentifiedWriteTest, BufferedAppendFailsInsteadOfReplacingALaterRemoteAppend) {
+  const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(b / "f", O_WRONLY);
+  ASSERT_EQ(append_with_flag(file, "b"), 0);
+  ASSERT_EQ(try_write(appender, "a"), 0);
+  // The buffer is stored after a second, which may precede the remote append.
+  const int error = get_errno(fsync(file.get()));
+  EXPECT_EQ(read_content(a / "f"), error == 0 ? "ba" : "a");
+  EXPECT_TRUE(error == 0 || error == EIO) << error;
+}
+
+TEST_F(MountUnidentifiedWriteTest, WritersOfDisjointRangesSucceed) {
+  const FileDescriptor second_half = open_file(a / "f", O_CREAT | O_WRONLY);
+  const FileDescriptor first_half = open_file(b / "f", O_WRONLY);
+  ASSERT_EQ(try_write(first_half, "a"), 0);
+  ASSERT_EQ(pwrite(second_half.get(), "cd", 2, 2), 2);
+  ASSERT_EQ(get_errno(fsync(second_half.get())), 0);
+  ASSERT_EQ(try_write(first_half, "b"), 0);
+  ASSERT_EQ(get_errno(fsync(first_half.get())), 0);
+  EXPECT_EQ(read_content(a / "f"), "abcd");
+}
+
+TEST_F(MountUnidentifiedWriteTest, OverwriteAtAnEarlierSizeSucceedsAfterAStat) {
+  const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(b / "f", O_WRONLY);
+  ASSERT_EQ(try_write(appender, "ab"), 0);
+  ASSERT_EQ(lseek(file.get(), 0, SEEK_END), 2);
+  ASSERT_EQ(try_write(appender, "cd"), 0);
+  ASSERT_EQ(std::filesystem::file_size(b / "f"), 4);
+  ASSERT_EQ(pwrite(file.get(), "x", 1, 2), 1);
+  ASSERT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(read_content(a / "f"), "abxd");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,95 @@
+#include <algorithm>
+#include <atomic>
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "cluster/mount/support/mount_data_calls.h"
+#include "cluster/mount/support/mount_fixture.h"
+#include "cluster/support/cluster_access.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using MountSqliteWalTest = MountTest;
+
+CommandResult run_sqlite(const fs::path& mount, const std::string& statements) {
+  return run_command({"sqlite3", "-bail", "-cmd", ".timeout 200000", mount / "db", statements},
+                     std::chrono::seconds(200));
+}
+
+// Takes the lock that each user of a WAL index holds.
+int try_lock_index(const FileDescriptor& file) {
+  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = 128, .l_len = 1};
+  return get_errno(fcntl(file.get(), F_OFD_SETLK, &lock));
+}
+
+TEST_F(MountSqliteWalTest, WritersOnTwoMountsLoseNoCommittedRow) {
+  constexpr int kRowsPerWriter = 200;
+  ASSERT_EQ(run_sqlite(a, "PRAGMA journal_mode=WAL; CREATE TABLE log(value UNIQUE);").output,
+            "wal\n");
+  std::string statements;
+  for (int index = 0; index < kRowsPerWriter; ++index) {
+    // The query prints a line, and lasts long enough for the other writer to take the lock.
+    statements +=
+        "INSERT INTO log VALUES(randomblob(100)); SELECT count(*) FROM generate_series(1, 100000);";
+  }
+  std::atomic<std::int64_t> row_count = 0;
+  run_concurrently(2, [&](int index) {
+    const CommandResult result = run_sqlite(index == 0 ? a : b, statements);
+    const auto commit_count = std::ranges::count(result.output, '\n');
+    // A mount is refused before its first transaction, or not at all.
+    EXPECT_EQ(commit_count, result.exit_status == 0 ? kRowsPerWriter : 0) << result;
+    row_count += commit_count;
+  });
+  EXPECT_GE(row_count, kRowsPerWriter);
+  EXPECT_EQ(run_sqlite(b, "PRAGMA integrity_check; SELECT count(*) FROM log;").output,
+            fmt::format("ok\n{}\n", row_count.load()));
+}
+
+TEST_F(MountSqliteWalTest, IndexPassesToAnotherMountAfterItsLastUserAndTheBufferedLog) {
+  write_text_file(a / "db", "old");
+  const FileDescriptor database_reader = open_file(b / "db", O_RDONLY);
+  ASSERT_EQ(read_content(database_reader), "old");
+  const FileDescriptor log = open_file(a / "db-wal", O_RDWR | O_CREAT);
+  std::optional first_user = open_file(a / "db-shm", O_RDWR | O_CREAT);
+  std::optional second_user = open_file(a / "db-shm", O_RDWR);
+  const FileDescriptor remote_user = open_file(b / "db-shm", O_RDWR);
+  ASSERT_EQ(try_lock_index(*first_user), 0);
+  ASSERT_EQ(try_lock_index(*second_user), 0);
+  first_user.reset();
+  EXPECT_EQ(try_lock_index(remote_user), EAGAIN);
+
+  write_text_file(a / "db", "new");
+  ASSERT_EQ(try_write(log, "frame"), 0);
+  second_user.reset();
+  ASSERT_TRUE(wait_until([&] { return try_lock_index(remote_user) == 0; }));
+  EXPECT_EQ(read_content(b / "db-wal"), "frame");
+  EXPECT_EQ(read_content(database_reader), "new");
+}
+
+TEST_F(MountSqliteWalTest, AnotherMountIsRefusedWhileTheDirectoryIsRenamed) {
+  fs::create_directory(a / "job");
+  write_text_file(a / "job/db", "");
+  const FileDescriptor user = open_file(a / "job/db-shm", O_RDWR | O_CREAT);
+  const FileDescriptor remote_user = open_file(b / "job/db-shm", O_RDWR);
+  ASSERT_EQ(try_lock_index(user), 0);
+  const auto client = create_client(*cluster);
+  const std::jthread renamer = start_loop([&] {
+    ASSERT_TRUE(client->rename(kRootId, "job", kRootId, "moved"));
+    ASSERT_TRUE(client->rename(kRootId, "moved", kRootId, "job"));
+  });
+  for (int round = 0; round < 200; ++round) ASSERT_EQ(try_lock_index(remote_user), EAGAIN);
+}
+
+TEST_F(MountSqliteWalTest, SameLockOnAnotherFileIsShared) {
+  for (const char* name : {"records", "no-database-shm"}) {
+    const FileDescriptor file = open_file(a / name, O_RDWR | O_CREAT);
+    EXPECT_EQ(try_lock_index(file), 0);
+    EXPECT_EQ(try_lock_index(open_file(b / name, O_RDWR)), 0) << name;
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

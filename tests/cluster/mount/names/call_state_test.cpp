@@ -1,0 +1,217 @@
+// What the daemon infers about one system call must not affect another.
+#include <sys/mman.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstring>
+#include <future>
+#include <memory>
+
+#include <gmock/gmock.h>
+
+#include "cluster/mount/support/kernel_handle.h"
+#include "cluster/mount/support/mount_name_fixture.h"
+#include "cluster/support/cluster_access.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+class MountCallStateTest : public MountNameTest {};
+
+TEST_F(MountCallStateTest, LinkOfADescriptorAfterALostRaceLinksNoOtherFile) {
+  write_text_file(b / "source", "");
+  run_with_overtaking_change(
+      [&] { EXPECT_EQ(try_link(a / "source", a / "locked/target", AT_SYMLINK_FOLLOW), ENOENT); },
+      [&] { fs::remove(b / "source"); });
+  for (const char* name : {"source", "replacement"}) write_text_file(b / name, name);
+  const FileDescriptor file = open_file(a / "source", O_PATH);
+  fs::rename(b / "replacement", b / "source");
+
+  EXPECT_EQ(try_link(file, a / "locked/target"), ENOENT);
+}
+
+TEST_F(MountCallStateTest, LinkOfAReplacedSourceLinksItsReplacementOfAnotherFileType) {
+  write_text_file(b / "source", "");
+  ASSERT_EQ(get_errno(mkfifo((b / "fifo").c_str(), S_IRWXU)), 0);
+  run_with_overtaking_change([&] { EXPECT_EQ(try_link(a / "source", a / "locked/target"), 0); },
+                             [&] { fs::rename(b / "fifo", b / "source"); });
+
+  EXPECT_TRUE(fs::is_fifo(a / "locked/target"));
+}
+
+TEST_F(MountCallStateTest, LinkNeverLinksAFileThatReplacedItsSourceAfterAnAncestorMoved) {
+  create_directories({"job"});
+  for (const char* name : {"job/source", "replacement"}) write_text_file(b / name, name);
+  run_with_overtaking_change(
+      [&] { EXPECT_EQ(try_link(a / "job/source", a / "locked/target"), ENOENT); },
+      [&] {
+        fs::rename(b / "job", b / "moved");
+        fs::rename(b / "replacement", b / "moved/source");
+      });
+
+  EXPECT_EQ(try_stat(b / "locked/target"), ENOENT);
+}
+
+TEST_F(MountCallStateTest, LinkThatFollowsSymlinksNeverLinksOne) {
+  for (const char* name : {"source", "reference"}) write_text_file(b / name, "");
+  const auto client = create_client(*cluster);
+  std::vector<std::jthread> writers;
+  for (const std::string name : {"file-1", "file-2", "symlink"}) {
+    writers.push_back(start_loop([&, name] {
+      EXPECT_TRUE(name == "symlink" ? client->create_symlink(kRootId, name, "reference").has_value()
+                                    : client->create_file(kRootId, name).has_value());
+      EXPECT_TRUE(client->rename(kRootId, name, kRootId, "source"));
+    }));
+  }
+  for (int round = 0; round < 200; ++round) {
+    const fs::path target = a / std::to_string(round);
+    ASSERT_THAT(try_link(a / "source", target, AT_SYMLINK_FOLLOW), testing::AnyOf(0, ESTALE));
+    ASSERT_FALSE(fs::is_symlink(target)) << "round " << round;
+  }
+}
+
+TEST_F(MountCallStateTest, RenameComparesTheTypesOfOneInstant) {
+  write_text_file(b / "x", "");
+  create_directories({"y"});
+  const std::jthread exchanger =
+      start_loop([&] { EXPECT_EQ(try_rename(b / "x", b / "y", RENAME_EXCHANGE), 0); });
+  for (int round = 0; round < 300; ++round) {
+    ASSERT_EQ(try_rename(a / "x", a / "x"), 0) << "round " << round;
+    ASSERT_THAT(try_rename(a / "x", a / "y"), testing::AnyOf(EISDIR, ENOTDIR));
+  }
+}
+
+TEST_F(MountCallStateTest, DescriptorOfTheOldParentWorksAfterACallInAMovedDirectory) {
+  create_directories({"old/job", "new"});
+  const FileDescriptor old_parent = open_file(a / "old", O_RDONLY);
+  std::optional<RenameLockHolder> lock(std::in_place, *cluster, a);
+  run_in_directory(a / "old/job", [&] {
+    ASSERT_EQ(try_stat("step"), ENOENT);
+    fs::rename(b / "old/job", b / "new/job");
+    const std::jthread release([&] {
+      std::this_thread::sleep_for(500ms);
+      lock.reset();
+    });
+    EXPECT_EQ(get_errno(mkdir("step", S_IRWXU)), 0);
+    EXPECT_EQ(try_fstat(old_parent), 0);
+  });
+}
+
+#ifdef __x86_64__
+// `number` is that of i386. Returns the result of the call, or a negative errno value.
+int run_32_bit_call(int number, std::array<std::intptr_t, 6> arguments) {
+  asm volatile("xchg %[sixth], %%rbp; int $0x80; xchg %[sixth], %%rbp"
+               : "+a"(number), [sixth] "+&r"(arguments[5])
+               : "b"(arguments[0]), "c"(arguments[1]), "d"(arguments[2]), "S"(arguments[3]),
+                 "D"(arguments[4])
+               : "memory", "r8", "r9", "r10", "r11");
+  return number;
+}
+
+// `name` must have an address below 4 GiB. Returns 0 or the errno value.
+int unlink_with_32_bit_call(const char* name) {
+  constexpr int kUnlinkat = 301;  // The number of fanotify_mark on x86-64.
+  return -run_32_bit_call(kUnlinkat, {AT_FDCWD, reinterpret_cast<std::intptr_t>(name)});
+}
+
+// Returns a page whose address is below 4 GiB.
+std::shared_ptr<void> map_32_bit_page() {
+  return {mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0),
+          [](void* page) { munmap(page, 1); }};
+}
+
+bool has_32_bit_calls() {
+  const pid_t child = fork();
+  if (child == 0) _exit(unlink_with_32_bit_call(nullptr) == EFAULT ? 0 : 1);
+  int status = 0;
+  return waitpid(child, &status, /*options=*/0) == child && status == 0;
+}
+
+TEST_F(MountCallStateTest, UnlinkWithA32BitCallInAMovingDirectoryCausesNoDeadlock) {
+  if (!has_32_bit_calls()) GTEST_SKIP() << "the kernel has no 32-bit system calls";
+  create_directories({"old/job", "new", "output"});
+  void* name =
+      mmap(nullptr, 2, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
+  ASSERT_NE(name, MAP_FAILED);
+  std::memset(name, 'x', 1);
+  run_in_directory(a / "old/job", [&] {
+    const std::jthread remover = start_loop([&] {
+      EXPECT_EQ(try_open("x", O_CREAT), 0);
+      EXPECT_EQ(unlink_with_32_bit_call(static_cast<const char*>(name)), 0);
+    });
+    const std::jthread publisher = start_loop([&] {
+      EXPECT_EQ(try_open("result", O_CREAT), 0);
+      EXPECT_EQ(try_rename("result", a / "output/result"), 0);
+    });
+    for (int round = 0; round < 150; ++round) {
+      fs::rename(b / (round % 2 == 0 ? "old/job" : "new/job"),
+                 b / (round % 2 == 0 ? "new/job" : "old/job"));
+      std::this_thread::sleep_for(10ms);
+    }
+  });
+  munmap(name, 2);
+}
+
+TEST_F(MountCallStateTest, AppendFlagOfA32BitCallKeepsARemoteAppend) {
+  if (!has_32_bit_calls()) GTEST_SKIP() << "the kernel has no 32-bit system calls";
+  constexpr int kPwritev2 = 379;
+  const auto page = map_32_bit_page();
+  ASSERT_NE(page.get(), MAP_FAILED);
+  const auto address = reinterpret_cast<std::intptr_t>(page.get());
+  // An iovec of i386, followed by its buffer.
+  const std::array<std::uint32_t, 3> words{static_cast<std::uint32_t>(address + 8), 1, 'c'};
+  std::memcpy(page.get(), words.data(), sizeof words);
+  write_text_file(b / "file", "a");
+  FileDescriptor file = open_file(a / "file", O_WRONLY);
+  ASSERT_EQ(write(open_file(b / "file", O_WRONLY | O_APPEND).get(), "b", 1), 1);
+
+  ASSERT_EQ(run_32_bit_call(kPwritev2, {file.get(), address, 1, 0, 0, RWF_APPEND}), 1);
+  file = {};
+  EXPECT_EQ(read_content(b / "file"), "abc");
+}
+
+TEST_F(MountCallStateTest, HandleOfARemovedDirectoryOrFifoIsStaleInA32BitCall) {
+  if (!has_32_bit_calls()) GTEST_SKIP() << "the kernel has no 32-bit system calls";
+  constexpr int kOpenByHandleAt = 342;
+  const auto page = map_32_bit_page();
+  ASSERT_NE(page.get(), MAP_FAILED);
+  const auto address = reinterpret_cast<std::intptr_t>(page.get());
+  auto* handle = static_cast<file_handle*>(page.get());
+  const FileDescriptor root = open_file(a, O_RDONLY);
+  create_directories({"directory"});
+  ASSERT_EQ(get_errno(mkfifo((b / "fifo").c_str(), S_IRWXU)), 0);
+  for (const char* name : {"directory", "fifo"}) {
+    const FileDescriptor cached_inode = open_file(a / name, O_PATH);
+    handle->handle_bytes = MAX_HANDLE_SZ;
+    int mount_id = 0;
+    ASSERT_EQ(get_errno(name_to_handle_at(root.get(), name, handle, &mount_id, 0)), 0);
+    fs::remove(b / name);
+    const int result = run_32_bit_call(kOpenByHandleAt, {root.get(), address, O_NONBLOCK});
+    if (result >= 0) close(result);
+    EXPECT_EQ(result, -ESTALE) << name;
+  }
+}
+#endif
+
+// The read of a status file can block if its process exits.
+TEST_F(MountCallStateTest, MountAnswersWhileTheStatusOfACallerCannotBeRead) {
+  write_text_file(b / "file", "data");
+  const FileDescriptor file = open_file(a / "file", O_RDWR);
+  ASSERT_EQ(get_errno(fchmod(file.get(), S_IRWXU)), 0);
+  fs::permissions(b / "file", fs::perms::all);
+  std::future<int> result;
+  run_with_blocked_status_read([&] { EXPECT_EQ(try_fstat(file), 0); },
+                               [&] {
+                                 result = std::async(std::launch::async, try_stat, a);
+                                 EXPECT_EQ(result.wait_for(30s), std::future_status::ready);
+                               });
+  ASSERT_TRUE(result.valid());
+  EXPECT_EQ(result.get(), 0);
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

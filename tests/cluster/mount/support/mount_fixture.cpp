@@ -1,0 +1,157 @@
+#include "cluster/mount/support/mount_fixture.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <stdexcept>
+#include <system_error>
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include "cluster/support/cluster_access.h"
+#include "protocol/features.h"
+#include "runtime/file_descriptor.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+// $1 is the test process, $2 the daemon, $3 the mountpoint and $4 the timeout in seconds. The link
+// `exe` disappears with the main thread, even if another thread still waits for a FUSE reply.
+constexpr const char* kWatchdogScript = R"(
+  trap '' HUP INT TERM
+  for second in $(seq "$4"); do test -e "/proc/$1/exe" && sleep 1 || break; done >/dev/null 2>&1
+  kill -KILL "$2"
+  fusermount3 -uzq "$3")";
+
+fs::path create_mountpoint(const fs::path& path) {
+  fs::create_directory(path);
+  return fs::canonical(path);
+}
+
+Arguments make_mount_command(const TestCluster& cluster, const fs::path& path,
+                             const Arguments& options) {
+  Arguments arguments = {"mount", "--foreground", "--timeout-seconds", "60", path};
+  if (std::ranges::count(options, "--config") == 0) {
+    arguments.insert(arguments.end(), {"--config", cluster.get_client_config()});
+  }
+  arguments.insert(arguments.end(), options.begin(), options.end());
+  return make_tetherfs_command(arguments);
+}
+
+Process start_daemon(const Arguments& command, PidNamespace pid_namespace) {
+  if (pid_namespace == PidNamespace::kShared) return Process(command);
+  // unshare(2) applies to this thread's children until setns(2) undoes it.
+  const runtime::FileDescriptor original(open("/proc/self/ns/pid", O_RDONLY | O_CLOEXEC));
+  if (unshare(CLONE_NEWPID) != 0)
+    throw std::system_error(errno, std::generic_category(), "unshare");
+  const absl::Cleanup restore = [&original] { setns(original.get(), CLONE_NEWPID); };
+  return Process(command);
+}
+
+}  // namespace
+
+PidNamespace get_default_pid_namespace() {
+  const char* variable = std::getenv("TETHERFS_TEST_PID_NAMESPACE");
+  const std::string_view value = variable != nullptr ? variable : "shared";
+  if (value == "shared") return PidNamespace::kShared;
+  if (value == "own") return PidNamespace::kOwn;
+  throw std::invalid_argument(
+      fmt::format("TETHERFS_TEST_PID_NAMESPACE is '{}', expected 'own' or 'shared'", value));
+}
+
+std::optional<std::string> find_fuse_error() {
+  const runtime::FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  if (!device.is_open()) return fmt::format("cannot open /dev/fuse: {}", std::strerror(errno));
+  if (geteuid() != 0) return std::nullopt;
+  // Root in a container may have the device and lack the capability.
+  const TemporaryDirectory directory;
+  const fs::path path = create_mountpoint(directory.get_path() / "probe");
+  const std::string options =
+      fmt::format("fd={},rootmode=40000,user_id=0,group_id=0", device.get());
+  if (mount("probe", path.c_str(), "fuse", 0, options.c_str()) != 0) {
+    return fmt::format("cannot mount a FUSE file system: {}", std::strerror(errno));
+  }
+  umount2(path.c_str(), MNT_DETACH);
+  return std::nullopt;
+}
+
+bool is_mounted(const fs::path& path) {
+  return read_text_file("/proc/self/mounts").find(fmt::format(" {} ", path.string())) !=
+         std::string::npos;
+}
+
+Process start_watchdog(pid_t daemon, const fs::path& mountpoint, std::chrono::seconds timeout) {
+  return Process({"sh", "-c", kWatchdogScript, "watchdog", std::to_string(getpid()),
+                  std::to_string(daemon), mountpoint, std::to_string(timeout.count())});
+}
+
+TestMount::TestMount(const TestCluster& cluster, const std::string& name, const Arguments& options,
+                     PidNamespace pid_namespace)
+    : path_(create_mountpoint(cluster.get_scratch_directory() / name)),
+      daemon_(start_daemon(make_mount_command(cluster, path_, options), pid_namespace)),
+      watchdog_(start_watchdog(get_pid(), path_)) {
+  const auto has_finished = [this] { return is_mounted(path_) || !is_process_running(get_pid()); };
+  if (!wait_until(has_finished) || !is_mounted(path_)) {
+    throw std::runtime_error("mount failed: " + testing::PrintToString(daemon_.wait_for_exit()));
+  }
+  // The first upcall shows that the daemon has installed its signal handlers.
+  EXPECT_TRUE(fs::is_directory(path_));
+}
+
+TestMount::~TestMount() {
+  if (!is_stopped_) stop_daemon();
+}
+
+std::string TestMount::stop_daemon() {
+  is_stopped_ = true;
+  std::string log;
+  kill(get_pid(), SIGCONT);
+  // Unmounting would not end the daemon if another mount namespace had copied the mount.
+  kill(get_pid(), SIGTERM);
+  EXPECT_NO_THROW({
+    const CommandResult result = daemon_.wait_for_exit();
+    EXPECT_EQ(result.exit_status, expected_exit_status_) << result;
+    log = result.output + result.error_output;
+  });
+  if (is_mounted(path_)) run_command({"fusermount3", "-uz", path_});
+  return log;
+}
+
+void TestMount::kill_daemon() {
+  expected_exit_status_ = 128 + SIGKILL;
+  kill(get_pid(), SIGKILL);
+  EXPECT_TRUE(wait_until([this] { return !is_process_running(get_pid()); }));
+}
+
+void MountTest::SetUp() {
+  if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
+  if (pid_namespace == PidNamespace::kOwn && geteuid() != 0) {
+    GTEST_SKIP() << "a new PID namespace requires root";
+  }
+  cluster.emplace(server_count, options_);
+  // A new cluster raises its feature version shortly after it has started to serve.
+  ASSERT_TRUE(wait_until([&] {
+    const auto status = get_status(*cluster);
+    const auto has_newest_map = [&](const auto& server) {
+      return server.value("map_version", 0) == status["map_version"];
+    };
+    return status["feature_version"] == protocol::kMaxFeatureVersion &&
+           std::ranges::all_of(status["servers"], has_newest_map);
+  }));
+  a = mount_a.emplace(*cluster, "a", Arguments(), pid_namespace).get_path();
+  remount_b();
+}
+
+void MountTest::remount_b() {
+  b = mount_b.emplace(*cluster, "b", Arguments(), pid_namespace).get_path();
+}
+
+}  // namespace tetherfs::cluster_test

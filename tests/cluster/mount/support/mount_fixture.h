@@ -1,0 +1,90 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include <gtest/gtest.h>
+
+#include "cluster/support/process.h"
+#include "cluster/support/test_cluster.h"
+
+namespace tetherfs::cluster_test {
+
+// Returns why this process cannot mount any FUSE file system, or nothing if it can.
+[[nodiscard]] std::optional<std::string> find_fuse_error();
+
+[[nodiscard]] bool is_mounted(const std::filesystem::path& path);
+
+// A thread that waits for a FUSE reply cannot be killed. While the returned process runs, it kills
+// `daemon` and unmounts `mountpoint` if the test exits or exceeds `timeout`, whose default is below
+// that of CTest.
+[[nodiscard]] Process start_watchdog(pid_t daemon, const std::filesystem::path& mountpoint,
+                                     std::chrono::seconds timeout = std::chrono::minutes(4));
+
+// A daemon in a PID namespace of its own gets the thread id 0 for every caller.
+enum class PidNamespace : std::uint8_t { kShared, kOwn };
+
+// Returns kOwn if the environment variable TETHERFS_TEST_PID_NAMESPACE is "own". Throws
+// std::invalid_argument if it is set to anything but "own" or "shared".
+[[nodiscard]] PidNamespace get_default_pid_namespace();
+
+// A `tetherfs mount --foreground` process with a watchdog, on a new directory of the cluster's
+// scratch directory.
+class TestMount {
+ public:
+  // Passes `options` to `tetherfs mount`, and returns when mounted. Throws std::runtime_error on
+  // failure.
+  TestMount(const TestCluster& cluster, const std::string& name, const Arguments& options = {},
+            PidNamespace pid_namespace = get_default_pid_namespace());
+  TestMount(const TestMount&) = delete;
+  TestMount& operator=(const TestMount&) = delete;
+  // Unmounts, and fails the test unless the daemon exits with status 0 or was killed on purpose.
+  ~TestMount();
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] pid_t get_pid() const { return daemon_.get_pid(); }
+
+  // Sends SIGKILL and returns when the daemon has exited.
+  void kill_daemon();
+  // Unmounts as the destructor does, and returns the daemon's log.
+  std::string stop_daemon();
+
+ private:
+  std::filesystem::path path_;
+  Process daemon_;
+  Process watchdog_;
+  int expected_exit_status_ = 0;
+  bool is_stopped_ = false;
+};
+
+// Three servers and the mounts `a` and `b`. Skips the test where FUSE is unavailable.
+class MountTest : public testing::Test {
+ protected:
+  // Passes `options` to `tetherfs cluster start`.
+  explicit MountTest(Arguments options = {}) : options_(std::move(options)) {}
+
+  void SetUp() override;
+
+  // Replaces the mount `b` with one that has an empty kernel cache.
+  void remount_b();
+
+  std::optional<TestCluster> cluster;
+  std::optional<TestMount> mount_a;
+  std::optional<TestMount> mount_b;
+  std::filesystem::path a;
+  std::filesystem::path b;
+  PidNamespace pid_namespace =
+      get_default_pid_namespace();  // Of both daemons. Set it before SetUp.
+  int server_count = 3;             // Set it before SetUp.
+
+ private:
+  Arguments options_;
+};
+
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <thread>
+
+#include "cluster/mount/support/mount_fixture.h"
+
+namespace tetherfs::cluster_test {
+
+// Holds the kernel's rename lock of the mount at `root` from construction to destruction. No dentry
+// can change its parent meanwhile.
+//
+// A getdents64(2) keeps a directory's lock while its buffer faults on a stopped mount, and a
+// rename(2) out of that directory waits for it under the rename lock.
+class RenameLockHolder {
+ public:
+  // Also blocks the uncached lookups in the subdirectory `name`, which it creates.
+  RenameLockHolder(const TestCluster& cluster, const std::filesystem::path& root,
+                   const std::string& name = "locked");
+  RenameLockHolder(const RenameLockHolder&) = delete;
+  RenameLockHolder& operator=(const RenameLockHolder&) = delete;
+  ~RenameLockHolder();
+
+ private:
+  TestMount stopped_mount_;
+  void* buffer_ = nullptr;
+  std::jthread listing_thread_;
+  std::jthread rename_thread_;
+};
+
+}  // namespace tetherfs::cluster_test

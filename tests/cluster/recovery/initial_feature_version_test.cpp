@@ -1,0 +1,119 @@
+// A new cluster serves no request before it has chosen its feature version.
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <filesystem>
+
+#include <gmock/gmock.h>
+
+#include "cluster/recovery/restore_fixture.h"
+#include "cluster/server/membership_fixture.h"
+#include "cluster/storage/data_disk_fixture.h"
+#include "cluster/support/cluster_access.h"
+#include "cluster/support/command_matchers.h"
+#include "protocol/features.h"
+#include "runtime/disk/posix_disk.h"
+#include "server/message_file.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+class InitialFeatureVersionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    Arguments format = {"cluster", "format", cluster_.get_directory(), "--cores=1",
+                        "--partitions=3"};
+    for (const int server : {1, 2, 3})
+      format.push_back("--address=" + get_address(cluster_, server));
+    cluster_.stop();
+    std::filesystem::remove_all(cluster_.get_directory());
+    ASSERT_THAT(run_tetherfs(format), has_exit_status(0));
+  }
+
+  std::uint32_t get_version_after_first_request() {
+    get_value(create_client(cluster_)->create_file(kRootId, "file"));
+    return std::max(read_stored_map(cluster_, 1).feature_version(),
+                    read_stored_map(cluster_, 2).feature_version());
+  }
+
+  RestorableCluster cluster_{3, {"--partitions=3"}};
+};
+
+TEST_F(InitialFeatureVersionTest, FirstRequestHasEveryFeatureWhileAServerIsAbsent) {
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2}));
+  EXPECT_EQ(get_version_after_first_request(), protocol::kMaxFeatureVersion);
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({3}));
+  cluster_.wait_until_replicated();
+}
+
+TEST_F(InitialFeatureVersionTest, StatusWaitsForTheVersion) {
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2, 3}));
+  cluster_.expect_success({"status", "--wait"});
+  EXPECT_EQ(get_status(cluster_)["feature_version"], protocol::kMaxFeatureVersion);
+}
+
+TEST_F(InitialFeatureVersionTest, DataDiskStaysEmptyWhileADowngradeIsPossible) {
+  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "4");
+  const std::filesystem::path disk = cluster_.get_scratch_directory() / "disk";
+  std::filesystem::create_directory(disk);
+  ASSERT_THAT(run_disk_add(cluster_, 1, {"--allow-shared-file-system", disk}), has_exit_status(0));
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2, 3}));
+  const SavedFiles files(cluster_);
+  EXPECT_THAT(run_disk_command(cluster_, {"list"}).output, testing::HasSubstr("standby"));
+  EXPECT_EQ(count_chunk_files(disk), 0);
+
+  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "5");
+  cluster_.stop();
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2, 3}));
+  EXPECT_TRUE(wait_until(
+      [&] { return count_chunk_files(cluster_.get_server_directory(1) / "data") == 0; }));
+  EXPECT_GT(count_chunk_files(disk), 0);
+  files.expect_intact();
+}
+
+TEST_F(InitialFeatureVersionTest, PinnedServersServeAndKeepTheirVersion) {
+  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "3");
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2}));
+  EXPECT_LE(get_version_after_first_request(), 3);
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({3}));
+  EXPECT_TRUE(wait_until([&] { return get_status(cluster_)["feature_version"] == 3; }));
+}
+
+// A control leader of an earlier release leaves the field in the stored maps, but not in its group.
+TEST(StalePendingVersionTest, ServersServeAndClearTheField) {
+  const TestCluster cluster(3, {"--partitions=3"});
+  Arguments format = {"cluster", "format", cluster.get_directory(), "--cores=2", "--partitions=3"};
+  for (const int server : {1, 2, 3}) format.push_back("--address=" + get_address(cluster, server));
+  cluster.stop();
+  std::filesystem::remove_all(cluster.get_directory());
+  ASSERT_THAT(run_tetherfs(format), has_exit_status(0));
+  std::deque<Process> servers;
+  const auto is_field_cleared = [&] {
+    return std::ranges::none_of(std::array{1, 2, 3}, [&](int server) {
+      return read_stored_map(cluster, server).awaits_feature_version();
+    });
+  };
+  for (const int server : {1, 2, 3}) {
+    set_config_value(cluster, server, "feature_version", "1");
+    servers.emplace_back(make_server_command(cluster, server));
+  }
+  get_value(create_client(cluster)->create_file(kRootId, "file"));
+  ASSERT_TRUE(wait_until(is_field_cleared));
+  servers.clear();
+
+  for (const int server : {1, 2, 3}) {
+    proto::ClusterMap map = read_stored_map(cluster, server);
+    map.set_awaits_feature_version(true);
+    ASSERT_TRUE(protocol::is_feature_version_pending(map));
+    server::write_message_file(
+        *runtime::open_posix_disk(cluster.get_server_directory(server) / "data"),
+        server::kClusterMapFileName, map);
+    servers.emplace_back(make_server_command(cluster, server));
+  }
+  ASSERT_TRUE(wait_until(is_field_cleared));
+  EXPECT_EQ(describe_result(create_client(cluster)->lookup(kRootId, "file")), "success");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,141 @@
+// Data directories that an earlier release wrote open whole. See fixtures/write_fixture.sh.
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <filesystem>
+#include <sstream>
+#include <string>
+
+#include <absl/strings/ascii.h>
+#include <gmock/gmock.h>
+
+#include "cluster/mount/support/mount_fixture.h"
+#include "cluster/recovery/restore_fixture.h"
+#include "cluster/server/membership_fixture.h"
+#include "cluster/storage/data_disk_fixture.h"
+#include "cluster/support/build_paths.h"
+#include "cluster/support/cluster_access.h"
+#include "cluster/support/command_matchers.h"
+#include "protocol/features.h"
+#include "runtime/disk/posix_disk.h"
+#include "runtime/tls/key_authority.h"
+#include "server/config.h"
+#include "server/data_directory.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kServerCount = 3;
+
+// Issues the keys that the archive lacks, and makes the extracted copies count as the originals.
+void extract_fixture(const fs::path& archive, const fs::path& directory) {
+  fs::create_directory(directory);
+  ASSERT_THAT(run_command({"tar", "--extract", "--touch", "--no-same-owner", "--file", archive,
+                           "--directory", directory}),
+              has_exit_status(0));
+  const FileSystemId file_system =
+      server::load_server_config(directory / "server-1/server.toml").file_system;
+  const auto authority = runtime::KeyAuthority::create(directory / "authority", file_system);
+  authority.issue_key(directory / "client.key", {.role = runtime::Role::kClient});
+  authority.issue_key(directory / "admin.key", {.role = runtime::Role::kAdmin});
+  for (std::uint32_t id = 1; id <= kServerCount; ++id) {
+    const fs::path path = directory / fmt::format("server-{}", id);
+    authority.issue_key(path / "server.key",
+                        {.role = runtime::Role::kServer, .server = ServerId{id}});
+    server::DataDirectory data(path / "data", path / "server.backup", file_system, ServerId{id});
+    data.record_start(data.get_disk());
+  }
+}
+
+void add_data_disks(const TestCluster& cluster) {
+  for (int server = 1; server <= kServerCount; ++server) {
+    const fs::path directory = cluster.get_server_directory(server);
+    ASSERT_GT(count_chunk_files(directory / "data"), 0);
+    for (const char* name : {"disk-1", "disk-2"}) fs::create_directory(directory / name);
+    ASSERT_THAT(
+        run_disk_add(cluster, server,
+                     {"--allow-shared-file-system", directory / "disk-1", directory / "disk-2"}),
+        has_exit_status(0));
+  }
+}
+
+void expect_saved_handles(const TestCluster& cluster) {
+  const auto resolve_handle = [&](const std::string& handle) {
+    return run_tetherfs({"handle", "resolve", "--config", cluster.get_client_config(),
+                         "--timeout-seconds=60", handle});
+  };
+  std::istringstream lines(read_text_file(cluster.get_directory() / "expected-paths"));
+  int handle_count = 0;
+  for (std::string handle, path; lines >> handle >> path; ++handle_count) {
+    EXPECT_THAT(resolve_handle(handle), has_output(path + "\n"));
+  }
+  EXPECT_EQ(handle_count, 6);
+  std::string stale_handle = read_text_file(cluster.get_directory() / "stale-handle");
+  absl::StripTrailingAsciiWhitespace(&stale_handle);
+  EXPECT_THAT(resolve_handle(stale_handle).error_output,
+              testing::HasSubstr(get_message(Error::kStale)));
+}
+
+void expect_saved_state(const TestCluster& cluster, const TestMount& mount) {
+  EXPECT_THAT(
+      run_command({fs::path(kFixturesDirectory) / "describe_tree.sh", mount.get_path() / "files"}),
+      has_output(read_text_file(cluster.get_directory() / "expected-tree")));
+  expect_saved_handles(cluster);
+  EXPECT_THAT(run_admin_command(cluster, {"fsck"}), has_exit_status(0));
+  EXPECT_THAT(run_admin_command(cluster, {"scrub"}), has_exit_status(0));
+}
+
+// The parameter is the name of an archive in fixtures/.
+class ReleasedDataTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(ReleasedDataTest, KilledClusterOpensWholeAndSurvivesAForcedRecovery) {
+  if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
+  const fs::path archive = fs::path(kFixturesDirectory) / GetParam();
+  // The servers' loopback addresses are part of their data, so concurrent runs take turns.
+  const auto lock = runtime::open_path("/tmp/tetherfs-released-data.lock", O_RDONLY | O_CREAT);
+  ASSERT_EQ(flock(lock.get(), LOCK_EX), 0);
+
+  RestorableCluster cluster(kServerCount, {}, std::bind_front(extract_fixture, archive));
+  ASSERT_TRUE(wait_until(
+      [&] { return get_status(cluster)["feature_version"] == protocol::kMaxFeatureVersion; }));
+  add_data_disks(cluster);
+  const SavedFiles new_files(cluster);
+  expect_saved_handles(cluster);
+  for (int server = 1; server <= kServerCount; ++server) {
+    const fs::path directory = cluster.get_server_directory(server);
+    EXPECT_TRUE(wait_until([&] { return count_chunk_files(directory / "data") == 0; }));
+    EXPECT_GT(count_chunk_files(directory / "disk-1") + count_chunk_files(directory / "disk-2"), 0);
+  }
+  cluster.stop();
+  cluster.start();
+  cluster.wait_until_replicated();
+
+  const TestMount mount(cluster, "mount");
+  expect_saved_state(cluster, mount);
+  new_files.expect_intact();
+  for (int server = 1; server <= kServerCount; ++server) {
+    EXPECT_THAT(read_text_file(cluster.get_server_directory(server) / "server.log"),
+                testing::Not(testing::HasSubstr("recover")));
+  }
+
+  cluster.stop();
+  for (const int id : {1, 2, 3}) server::mark_data_directory_old(cluster.get_data_path(id));
+  cluster.start_servers({1, 2, 3});
+  cluster.expect_success({"force-recovery", "--accept-data-loss"});
+  cluster.wait_until_settled();
+  expect_saved_state(cluster, mount);
+  new_files.expect_intact();
+  fs::remove_all(mount.get_path() / "files");
+  EXPECT_THAT(run_admin_command(cluster, {"fsck"}), has_exit_status(0));
+}
+
+// Written by commits 1e70493, 41a3df7 and 42d504e, the last also with --recover.
+INSTANTIATE_TEST_SUITE_P(, ReleasedDataTest,
+                         testing::Values("release-0.1.0.tar.xz", "feature-version-3.tar.xz",
+                                         "feature-version-4.tar.xz",
+                                         "feature-version-4-recovered.tar.xz"));
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

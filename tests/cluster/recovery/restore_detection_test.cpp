@@ -1,0 +1,89 @@
+// A server notices each restore of its files without any peer, and nothing else counts as one.
+#include <chrono>
+#include <string>
+#include <thread>
+
+#include <gmock/gmock.h>
+
+#include "cluster/recovery/restore_fixture.h"
+#include "cluster/support/cluster_access.h"
+#include "cluster/support/command_matchers.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr const char* kEvidence = "the disk may lack acknowledged data";
+
+// `script` has the copy in $1 and the data directory in $2.
+struct ShellCase {
+  const char* name;
+  const char* script;
+};
+
+std::ostream& operator<<(std::ostream& stream, const ShellCase& shell_case) {
+  return stream << shell_case.name;
+}
+
+class RestoreDetectionTest : public testing::TestWithParam<ShellCase> {
+ protected:
+  void run_script(int server) const {
+    EXPECT_THAT(run_command({"sh", "-ec", GetParam().script, "sh", cluster_.get_copy_path(server),
+                             cluster_.get_data_path(server)}),
+                has_exit_status(0));
+  }
+
+  RestorableCluster cluster_{3, {"--partitions", "3"}};
+};
+
+// The copy is from the last moments of server 2, and server 3 has seen nothing later.
+TEST_P(RestoreDetectionTest, CopyFromTheSameRunLosesNothing) {
+  cluster_.kill_server(3);
+  const auto client = create_client(cluster_);
+  get_value(client->create_file(kRootId, "before"));
+  cluster_.pause_server(2);
+  cluster_.back_up_data({2});
+  cluster_.resume_server(2);
+  get_value(client->create_file(kRootId, "after"));
+  for (const int server : {2, 1}) cluster_.kill_server(server);
+
+  run_script(2);
+  cluster_.start_servers({2, 3});
+  ASSERT_THAT(cluster_.read_log(2), HasSubstr(kEvidence));
+  cluster_.start();
+  EXPECT_EQ(describe_result(create_client(cluster_)->lookup(kRootId, "after")), "success");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Tools, RestoreDetectionTest,
+    testing::Values(
+        ShellCase{"Checksum", "rsync -rc --delete $1/ $2"},
+        ShellCase{"ChecksumInPlace", "rsync -ac --inplace --delete $1/ $2; chown -R $(id -u) $2"},
+        ShellCase{"LogAndStoreOnly", "cp $1/wal-* $2; rm -r $2/store; cp -r $1/store $2"}));
+
+class IntactDiskTest : public RestoreDetectionTest {};
+
+TEST_P(IntactDiskTest, NewChangeTimeOfTheLogNeedsNoRecovery) {
+  get_value(create_client(cluster_)->create_file(kRootId, "file"));
+  for (const int server : {1, 2, 3}) cluster_.kill_server(server);
+  std::this_thread::sleep_for(400ms);
+  for (const int server : {1, 2, 3}) run_script(server);
+
+  cluster_.start_servers({1, 2, 3});
+  for (const int server : {1, 2, 3}) {
+    ASSERT_THAT(cluster_.read_log(server), testing::Not(HasSubstr(kEvidence)));
+  }
+  EXPECT_EQ(describe_result(create_client(cluster_)->lookup(kRootId, "file")), "success");
+}
+
+// A server renames a new segment after its first sync, however long that takes.
+INSTANTIATE_TEST_SUITE_P(
+    Causes, IntactDiskTest,
+    testing::Values(ShellCase{"Mode", "chmod g+r $2/wal-*"},
+                    ShellCase{"LateRename",
+                              "for log in $2/wal-0*; do mv $log $2/new; mv $2/new $log; done"}));
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,108 @@
+// The files that a crashed host was writing, and the commands that release them.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include <gmock/gmock.h>
+
+#include "cluster/mount/support/mount_calls.h"
+#include "cluster/mount/support/mount_fixture.h"
+#include "cluster/server/membership_fixture.h"
+#include "cluster/support/build_paths.h"
+#include "cluster/support/cluster_access.h"
+#include "cluster/support/command_matchers.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+class IncompleteFilesTest : public MountTest {
+ protected:
+  // Stores "first" in each file, buffers a further write, and kills the daemon of `a`.
+  void crash_writer(const std::vector<std::string>& names) {
+    std::vector<FileDescriptor> files;
+    for (const std::string& name : names) {
+      write_text_file(a / name, "first");
+      files.push_back(open_file(a / name, O_WRONLY));
+    }
+    for (const FileDescriptor& file : files) ASSERT_EQ(pwrite(file.get(), "?", 1, 5), 1);
+    mount_a->kill_daemon();
+  }
+
+  [[nodiscard]] CommandResult run_client_command(Arguments arguments) const {
+    arguments.insert(arguments.end(), {"--config", cluster->get_client_config()});
+    return run_tetherfs(arguments);
+  }
+
+  [[nodiscard]] CommandResult declare_dead(const std::string& host) const {
+    return run_tetherfs({"host", "declare-dead", "--config", cluster->get_admin_config(), host});
+  }
+
+  static std::string get_host_name() {
+    std::array<char, 256> name{};
+    gethostname(name.data(), name.size() - 1);
+    return name.data();
+  }
+};
+
+TEST_F(IncompleteFilesTest, ResumedDownloadIsPublishedAfterOneCommand) {
+  crash_writer({"download", "log", "untouched"});
+  {
+    const FileDescriptor file = open_file(b / "download", O_WRONLY);
+    ASSERT_EQ(pwrite(file.get(), " second", 7, 5), 7);
+  }
+  EXPECT_EQ(try_rename(b / "download", b / "complete"), EIO);
+  EXPECT_EQ(try_rename(b / "log", b / "log.1"), EIO);
+  EXPECT_THAT(run_client_command({"fs", "incomplete", "list"}),
+              has_output(fmt::format(
+                  "abandoned\t{0}\t/download\nabandoned\t{0}\t/log\nabandoned\t{0}\t/untouched\n",
+                  get_host_name())));
+  const CommandResult fsck = run_admin_command(*cluster, {"fsck"});
+  EXPECT_THAT(fsck, has_exit_status(0));
+  EXPECT_THAT(fsck.output, testing::HasSubstr("incomplete files: 2"));
+
+  EXPECT_THAT(run_client_command({"fs", "incomplete", "accept", "/absent", "/log"}),
+              has_failure(1, "/absent: "));
+  EXPECT_EQ(try_rename(b / "log", b / "log.1"), 0);
+
+  EXPECT_THAT(run_client_command({"host", "declare-dead", get_host_name()}),
+              has_failure(1, "needs the admin key"));
+  EXPECT_THAT(declare_dead("another-host"), has_output("Removed 0 writers of another-host.\n"));
+  EXPECT_EQ(try_rename(b / "download", b / "complete"), EIO);
+  EXPECT_THAT(declare_dead(get_host_name()),
+              has_output(fmt::format("Removed 2 writers of {}.\n", get_host_name())));
+  EXPECT_EQ(try_rename(b / "download", b / "complete"), 0);
+  EXPECT_EQ(read_content(b / "complete"), "first second");
+  EXPECT_THAT(run_client_command({"fs", "incomplete", "list", "--json"}), has_output("[]\n"));
+}
+
+TEST_F(IncompleteFilesTest, DeclarationWaitsForTheSilenceOfAHostThatHasJustCrashed) {
+  crash_writer({"file"});
+  EXPECT_THAT(declare_dead(get_host_name()),
+              has_output(fmt::format("Removed 1 writers of {}.\n", get_host_name())));
+  EXPECT_EQ(try_rename(b / "file", b / "published"), 0);
+}
+
+TEST_F(IncompleteFilesTest, RebootedHostPublishesWhatItWasWriting) {
+  if (!std::filesystem::exists("/etc/machine-id") || std::filesystem::is_empty("/etc/machine-id") ||
+      geteuid() != 0) {
+    GTEST_SKIP() << "the test needs root and /etc/machine-id";
+  }
+  crash_writer({"file"});
+  EXPECT_THAT(run_client_command({"fs", "mv", "/file", "/published"}),
+              has_failure(1, std::string(get_message(Error::kFileAbandoned))));
+  const std::filesystem::path boot_id = cluster->get_scratch_directory() / "boot_id";
+  write_text_file(boot_id, "another-boot\n");
+  EXPECT_THAT(run_command({"unshare", "--mount", "sh", "-c",
+                           R"(mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@")",
+                           boot_id, kTetherfsBinary, "fs", "mv", "/file", "/published", "--config",
+                           cluster->get_client_config()}),
+              has_exit_status(0));
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,58 @@
+// New clusters cannot have two replicas, and existing ones grow to three while they serve.
+#include <filesystem>
+
+#include <gmock/gmock.h>
+
+#include "cluster/recovery/restore_fixture.h"
+#include "cluster/server/membership_fixture.h"
+#include "cluster/support/cluster_access.h"
+#include "cluster/support/command_matchers.h"
+#include "protocol/cluster_map.h"
+#include "protocol/group_placement.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+void expect_group_size(const TestCluster& cluster, int expected_size) {
+  const proto::ClusterMap map = read_stored_map(cluster, 1);
+  for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
+    EXPECT_EQ(protocol::get_target_servers(*group).size(), expected_size) << group->group();
+  }
+}
+
+TEST(ReplicaCountTest, FormatWithTwoReplicasIsRefused) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "cluster";
+  EXPECT_THAT(run_tetherfs({"cluster", "start", path, "--replicas=2"}),
+              has_failure(1, "--replicas is 2; expected 1 or 3 to 5"));
+  EXPECT_TRUE(std::filesystem::is_empty(path));
+}
+
+TEST(ReplicaCountTest, ClusterWithTwoReplicasRestartsAndGrowsToThreeUnderLoad) {
+  const RestorableCluster cluster(3, {"--partitions=3", "--replicas=1"});
+  ASSERT_NO_FATAL_FAILURE(cluster.convert_to_two_replicas());
+  const SavedFiles files(cluster);
+  cluster.stop();
+  cluster.start({"--replicas=2"});
+  expect_group_size(cluster, 2);
+  {
+    const MixLoad load(cluster);
+    cluster.expect_success({"configure", "--replicas=3"});
+    cluster.wait_until_settled();
+  }
+  expect_group_size(cluster, 3);
+  cluster.kill_server(1);
+  files.expect_intact();
+}
+
+TEST(ReplicaCountTest, CountOnlyRisesAndAShortageOfFailureDomainsIsReported) {
+  const RestorableCluster cluster(1, {"--partitions=1"});
+  EXPECT_THAT(run_admin_command(cluster, {"configure", "--replicas=2"}), has_exit_status(2));
+  EXPECT_THAT(run_admin_command(cluster, {"configure", "--replicas=5"}),
+              has_failure(0, "5 replicas need 5 failure domains"));
+  EXPECT_THAT(run_admin_command(cluster, {"configure", "--replicas=3"}),
+              has_failure(1, "it can only rise"));
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

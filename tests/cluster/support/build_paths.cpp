@@ -1,0 +1,13 @@
+#include "cluster/support/build_paths.h"
+
+namespace tetherfs::cluster_test {
+
+const char* const kTetherfsBinary = TETHERFS_BINARY;
+const char* const kExamplesDirectory = EXAMPLES_DIRECTORY;
+const char* const kFixturesDirectory = FIXTURES_DIRECTORY;
+
+std::string make_preload_variable(const std::string& name) {
+  return "LD_PRELOAD=" PRELOAD_DIRECTORY "/lib" + name + ".so";
+}
+
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,231 @@
+// The registration that covers a mount's modified pages, and the commits that its descriptors cost.
+#include <gmock/gmock.h>
+
+#include "unit/server/client/remote_client.h"
+
+namespace tetherfs::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The mount has one descriptor of "out", whose only page starts as "empty".
+class PageWriterTest : public testing::Test {
+ protected:
+  PageWriterTest() {
+    simulation_.run_for(5s);
+    file_ =
+        run_task(other_->create_file({}, kRootId, "out", {.content = page_})).value().attributes;
+    descriptor_ = open_descriptor(file_);
+  }
+
+  template <typename T>
+  T run_task(Task<T> task) {
+    return simulation_.run_task(std::move(task));
+  }
+
+  std::unique_ptr<client::ExtendedFile> open_descriptor(const Attributes& file) {
+    const auto write_back = [this] { return write_back_page(); };
+    const auto record_change = [this](std::optional<std::uint64_t> previous_version,
+                                      const Attributes& /*file*/) {
+      previous_versions_.push_back(previous_version);
+    };
+    return mount_->open_descriptor(
+        run_task(mount_->wait_for_writers({}, file)).value(),
+        {.is_writable = true,
+         .cache = {.evict = write_back, .is_writable = true, .write_back = write_back},
+         .on_change = record_change});
+  }
+
+  Task<void> write_back_page() {
+    const std::string baseline = std::exchange(baseline_, page_);
+    co_await descriptor_->write_back({.timeout = std::nullopt}, 0, baseline, page_);
+  }
+
+  void modify_page() {
+    ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
+    page_ = "store";
+  }
+
+  void disconnect_mount() {
+    for (const std::uint32_t server : cluster_.list_running_servers()) {
+      simulation_.get_network().block_direction(mount_.get_process().get_address(),
+                                                SimulatedCluster::get_address(server));
+    }
+  }
+
+  void reconnect_mount() {
+    simulation_.get_network().heal_partitions();
+    simulation_.run_for(10s);
+  }
+
+  Result<void> publish_file() {
+    return run_task(other_->rename({}, kRootId, "out", kRootId, "done", RenameMode::kReplace));
+  }
+
+  void rerun_job() {
+    ASSERT_TRUE(run_task(other_->set_attributes({}, file_.id, {.size = 0}, Via::kHandle)));
+    ASSERT_TRUE(run_task(other_->write({}, file_.id, 0, "rerun", Via::kHandle)));
+  }
+
+  FileContent read_file(ObjectId file) {
+    return run_task(other_->read({}, file, 0, 100, Via::kHandle)).value();
+  }
+
+  SimulatedCluster cluster_;
+  simulation::Simulation& simulation_ = cluster_.get_simulation();
+  std::unique_ptr<Client> other_ = cluster_.create_client();
+  RemoteClient mount_{cluster_};
+  Attributes file_;
+  std::string page_ = "empty";
+  std::string baseline_ = page_;
+  std::vector<std::optional<std::uint64_t>> previous_versions_;
+  std::unique_ptr<client::ExtendedFile> descriptor_;
+};
+
+TEST_F(PageWriterTest, RenameByAnotherClientWritesBackThePages) {
+  modify_page();
+  simulation_.run_for(1min);
+  ASSERT_TRUE(publish_file());
+  EXPECT_EQ(read_file(file_.id).data, "store");
+  EXPECT_THAT(previous_versions_, testing::ElementsAre(file_.content_version));
+}
+
+TEST_F(PageWriterTest, RegistrationLastsFromTheFirstFillToTheLastDescriptor) {
+  EXPECT_FALSE(read_file(file_.id).attributes.has_writers);
+  modify_page();
+  run_task(write_back_page());
+  ASSERT_TRUE(run_task(descriptor_->flush({})));
+  EXPECT_TRUE(read_file(file_.id).attributes.has_writers);
+  descriptor_.reset();
+  simulation_.run_for(100ms);
+  EXPECT_FALSE(read_file(file_.id).attributes.has_writers);
+}
+
+TEST_F(PageWriterTest, SilentMountWithPagesBlocksPublication) {
+  modify_page();
+  disconnect_mount();
+  EXPECT_TRUE(publish_file().has_error(Error::kFileAbandoned));
+  reconnect_mount();
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+  EXPECT_TRUE(run_task(descriptor_->flush({})).has_error(Error::kWriterRevoked));
+}
+
+TEST_F(PageWriterTest, RevokedMountWithCleanPagesRemovesItsMark) {
+  ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
+  disconnect_mount();
+  ASSERT_TRUE(publish_file().has_error(Error::kFileAbandoned));
+  reconnect_mount();
+  EXPECT_TRUE(publish_file());
+  EXPECT_TRUE(run_task(descriptor_->prepare_page_fill({})).has_error(Error::kWriterRevoked));
+}
+
+TEST_F(PageWriterTest, StoresOfARevokedMountNeitherOverwriteNorBlockTheRerun) {
+  modify_page();
+  disconnect_mount();
+  for (const std::uint32_t server : cluster_.list_running_servers())
+    cluster_.step_wall_clock(server, 30s);
+  rerun_job();
+  reconnect_mount();
+  page_ = "later";
+  run_task(write_back_page());
+  EXPECT_TRUE(run_task(descriptor_->commit_writes({})).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(run_task(descriptor_->prepare_truncation({})).has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_file(file_.id).data, "rerun");
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(PageWriterTest, OutageWithoutAConflictLosesNoStore) {
+  modify_page();
+  disconnect_mount();
+  simulation_.run_for(1min);
+  reconnect_mount();
+  ASSERT_TRUE(publish_file());
+  EXPECT_EQ(read_file(file_.id).data, "store");
+}
+
+TEST_F(PageWriterTest, LaterOpenOnARevokedMountGetsAUsableDescriptor) {
+  modify_page();
+  disconnect_mount();
+  rerun_job();
+  simulation_.get_network().heal_partitions();
+  const auto later = open_descriptor(read_file(file_.id).attributes);
+  EXPECT_TRUE(run_task(later->write({}, 5, " again")) && run_task(later->commit_writes({})));
+  EXPECT_EQ(read_file(file_.id).data, "rerun again");
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(PageWriterTest, ConcurrentWritesAndConnectionResetsLeaveNoRegistration) {
+  const auto expect_success = [](Task<Result<void>> call) -> Task<void> {
+    EXPECT_TRUE(co_await call);
+  };
+  for (std::uint32_t round = 0; round < 60; ++round) {
+    ASSERT_TRUE(run_task(descriptor_->write({}, 0, "first")));
+    runtime::TaskScope scope;
+    scope.spawn(expect_success(descriptor_->flush({})));
+    for (int count = 0; count < 50; ++count)
+      scope.spawn(expect_success(descriptor_->write_changes({}, 0, "first", "STORE")));
+    for (std::uint32_t count = 0; count < round * 10; ++count) {
+      simulation_.get_network().reset_connections(mount_.get_process().get_address());
+      simulation_.run_for(100us);
+    }
+    simulation_.run_for(3s);
+    ASSERT_EQ(scope.get_task_count(), 0);
+    ASSERT_EQ(read_file(file_.id).data, "STORE") << round;
+    ASSERT_FALSE(read_file(file_.id).attributes.has_writers) << round;
+  }
+}
+
+TEST_F(PageWriterTest, PublicationSendsThreeRequests) {
+  // The first round also starts the poll.
+  std::uint64_t request_count = 0;
+  for (int round = 0; round < 2; ++round) {
+    request_count = mount_->get_counters().request_count;
+    const auto created =
+        run_task(mount_->create_file({}, kRootId, "new", {.prepares_writes = true}));
+    const auto output = mount_->open_descriptor(created.value().attributes, {.is_writable = true});
+    // A shell closes the descriptor once before it writes to its duplicate.
+    ASSERT_TRUE(run_task(output->commit_writes({})));
+    ASSERT_TRUE(run_task(output->write({}, 0, "result")) && run_task(output->flush({})));
+    ASSERT_TRUE(run_task(output->commit_writes({})));
+    ASSERT_TRUE(
+        run_task(mount_->rename({}, kRootId, "new", kRootId, "done", RenameMode::kReplace)));
+  }
+  EXPECT_EQ(mount_->get_counters().request_count - request_count, 3);
+}
+
+TEST_F(PageWriterTest, TruncationAtAnOpenRegistersTheWriter) {
+  ASSERT_TRUE(run_task(mount_->lookup({}, kRootId, "out")));
+  ASSERT_TRUE(run_task(mount_->set_attributes({}, file_.id, {.size = 0}, Via::kHandle)));
+  disconnect_mount();
+  EXPECT_TRUE(run_task(descriptor_->write({.timeout = 1ms}, 0, "result")));
+}
+
+TEST_F(PageWriterTest, CreationsOfEmptyFilesStopRegistering) {
+  int registered_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    const auto created = run_task(
+        mount_->create_file({}, kRootId, std::to_string(index), {.prepares_writes = true}));
+    registered_count += created.value().attributes.has_writers ? 1 : 0;
+    mount_->open_descriptor(created->attributes, {.is_writable = true}).reset();
+    simulation_.run_for(100ms);
+    EXPECT_FALSE(read_file(created->attributes.id).attributes.has_writers);
+  }
+  EXPECT_EQ(registered_count, 2);
+}
+
+TEST_F(PageWriterTest, CancelledCreationLeavesNoRegistration) {
+  ASSERT_TRUE(run_task(mount_->lookup({}, kRootId, "out")));
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    simulation_.get_network().block_direction(SimulatedCluster::get_address(server),
+                                              mount_.get_process().get_address());
+  }
+  ASSERT_TRUE(
+      run_task(mount_->create_file({.timeout = 300ms}, kRootId, "new", {.prepares_writes = true}))
+          .has_error(Error::kOutcomeUnknown));
+  ASSERT_TRUE(run_task(other_->lookup({}, kRootId, "new")).value().has_writers);
+  reconnect_mount();
+  EXPECT_FALSE(run_task(other_->lookup({}, kRootId, "new")).value().has_writers);
+}
+
+}  // namespace
+}  // namespace tetherfs::server
