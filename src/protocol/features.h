@@ -42,6 +42,7 @@ enum class Feature : std::uint32_t {
   kHistoryIds = 5,              // The random id and the parent chain of each history.
   kOrphanCohorts = 5,           // CollectOrphansCommand.cohort.
   kDataDisks = 5,               // The disk records of the cluster map.
+  kErasureCoding = 5,           // ClusterMap.coding, stripes, and the write times of chunks.
 };
 
 // The range of ClusterMap.feature_version that this release supports.
