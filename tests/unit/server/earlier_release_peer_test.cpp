@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
-#include "simulated_cluster.h"
 #include "unit/rpc/simulated_rpc.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

@@ -8,9 +8,9 @@
 #include <gtest/gtest.h>
 
 #include "control/control_group.h"
-#include "simulated_cluster.h"
 #include "unit/metadata/fake_replica.h"
 #include "unit/rpc/simulated_rpc.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "control/placement/placement.h"
 #include "protocol/cluster_map.h"
-#include "simulated_cluster.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

@@ -14,7 +14,7 @@
 
 #include "protocol/cluster_map.h"
 #include "runtime/timer.h"
-#include "simulated_cluster.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

@@ -14,7 +14,7 @@
 #include "protocol/conversions.h"
 #include "rpc/connections/connection_pool.h"
 #include "server/message_file.h"
-#include "simulated_cluster.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

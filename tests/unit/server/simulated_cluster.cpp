@@ -1,4 +1,4 @@
-#include "simulated_cluster.h"
+#include "unit/server/simulated_cluster.h"
 
 #include <algorithm>
 #include <chrono>

@@ -5,8 +5,8 @@
 #include "protocol/cluster_map.h"
 #include "protocol/group_placement.h"
 #include "raft/membership.h"
-#include "simulated_cluster.h"
 #include "storage/store/store_keys.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

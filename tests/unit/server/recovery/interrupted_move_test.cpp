@@ -10,7 +10,7 @@
 
 #include "control/cluster_health.h"
 #include "raft/membership.h"
-#include "simulated_cluster.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "chunk/files/chunk_file.h"
 #include "protocol/cluster_map.h"
-#include "simulated_cluster.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

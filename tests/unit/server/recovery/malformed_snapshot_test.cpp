@@ -6,8 +6,8 @@
 #include <gtest/gtest.h>
 
 #include "metadata/state/tables.h"
-#include "simulated_cluster.h"
 #include "storage/store/store_keys.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <gtest/gtest.h>
 
-#include "simulated_cluster.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

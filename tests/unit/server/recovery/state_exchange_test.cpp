@@ -11,7 +11,7 @@
 #include "control/forced_recovery.h"
 #include "protocol/cluster_map.h"
 #include "server/message_file.h"
-#include "simulated_cluster.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {

@@ -10,7 +10,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "server/message_file.h"
-#include "simulated_cluster.h"
+#include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
 namespace {
