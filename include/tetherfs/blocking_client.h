@@ -102,6 +102,7 @@ class BlockingClient {
   }
   Result<ObjectId> get_parent(ObjectId directory) { return call(&Client::get_parent, directory); }
   Result<SpaceUsage> get_space_usage() { return call(&Client::get_space_usage); }
+  Result<ProjectQuotas> get_quotas(ObjectId object) { return call(&Client::get_quotas, object); }
 
   Result<std::string> get_xattr(ObjectId object, std::string name, Via via = Via::kHandle) {
     return call(&Client::get_xattr, object, std::move(name), via);

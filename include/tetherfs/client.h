@@ -143,6 +143,8 @@ class Client {
   virtual Task<Result<ObjectId>> get_parent(Context context, ObjectId directory) = 0;
   // Returns the size of the file system, as measured within about the last second.
   virtual Task<Result<SpaceUsage>> get_space_usage(Context context) = 0;
+  // The usage in other partitions than that of `object` is about 2 s old.
+  virtual Task<Result<ProjectQuotas>> get_quotas(Context context, ObjectId object) = 0;
 
   // While an object has more retains than releases, the client reports it as open, so that it stays
   // usable through Via::kDescriptor after its last name is removed. Neither call sends a request.

@@ -110,6 +110,23 @@ struct SpaceUsage {
   std::uint64_t available_bytes = 0;
 };
 
+// An empty limit is no limit.
+struct QuotaUsage {
+  std::uint64_t byte_count = 0;
+  std::uint64_t file_count = 0;
+  std::optional<std::uint64_t> max_bytes;
+  std::optional<std::uint64_t> max_files;
+};
+
+// The project of an object, and the quotas that cover the caller's files there.
+struct ProjectQuotas {
+  std::uint64_t project_id = 0;  // 0 outside all projects.
+  std::optional<QuotaUsage> project;
+  std::optional<QuotaUsage> user;
+  std::optional<QuotaUsage> user_in_project;
+  QuotaUsage file_system;  // Its max_files is the count of object numbers.
+};
+
 // The values are wire numbers.
 enum class RenameMode : std::uint8_t {
   kReplace = 0,

@@ -30,6 +30,7 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kFileTooLarge, EFBIG, "file too large"},
     {Error::kTooManyLinks, EMLINK, "too many links"},
     {Error::kNoSpace, ENOSPC, "no space left"},
+    {Error::kQuotaExceeded, EDQUOT, "quota exceeded"},
     {Error::kInvalidHandle, EINVAL, "invalid handle"},
     {Error::kUnsupported, EOPNOTSUPP, "operation not supported"},
     {Error::kUnavailable, EIO, "unavailable", RetryClass::kNotApplied},

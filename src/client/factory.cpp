@@ -189,6 +189,9 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<ObjectId>> get_parent(Context context, ObjectId directory) override {
     return client::get_parent(session_, start_call(context), directory);
   }
+  Task<Result<ProjectQuotas>> get_quotas(Context context, ObjectId object) override {
+    return client::get_quotas(session_, start_call(context), object);
+  }
   Task<Result<SpaceUsage>> get_space_usage(Context context) override {
     return client::get_space_usage(session_, start_call(context));
   }

@@ -180,6 +180,7 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   protocol::encode(call.credentials, *mutation.mutable_credentials());
   proto::Request request;
   request.set_group(to_underlying(partition));
+  request.set_accepts_quota_error(true);
   *request.mutable_mutation() = std::move(mutation);
   auto response = co_await (fence_.has_dependency(call.sequence)
                                 ? send_fenced_mutation(call, std::move(request))

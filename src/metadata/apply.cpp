@@ -170,6 +170,9 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
     case proto::PartitionCommand::kIndexReports:
       apply_index_reports(state, command.index_reports());
       break;
+    case proto::PartitionCommand::kSetQuotas:
+    case proto::PartitionCommand::kCountObjects:
+    case proto::PartitionCommand::kAdvanceRetags:
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;

@@ -41,6 +41,7 @@ enum class Feature : std::uint32_t {
   kEmptyFileTruncation = 5,     // SetAttributesRequest.requires_empty_file.
   kHistoryIds = 5,              // The random id and the parent chain of each history.
   kOrphanCohorts = 5,           // CollectOrphansCommand.cohort.
+  kProjects = 5,                // project.proto, and the project fields of records and steps.
   kDataDisks = 5,               // The disk records of the cluster map.
   kErasureCoding = 5,           // ClusterMap.coding, stripes, and the write times of chunks.
 };

@@ -23,6 +23,8 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kPollWriterCallbacks:
     case Request::kFlushWriters:
     case Request::kGetSpace:
+    case Request::kGetProject:
+    case Request::kGetUsage:
     case Request::kAdmitChunk:
     case Request::kWriteChunk:
     case Request::kReadChunk:
@@ -39,6 +41,7 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kGetActivity:
       return Privilege::kClient;
     case Request::kChangeMembership:
+    case Request::kChangeProjects:
     case Request::kScrub:
     case Request::kDeclareHostDead:
     case Request::kForceRecovery:
@@ -73,6 +76,9 @@ void squash_root(Request& request) {
   if (request.has_mutation())
     squash_credentials(*request.mutable_mutation()->mutable_credentials());
   if (request.has_read_chunk()) request.mutable_read_chunk()->set_is_root_squashed(true);
+  if (request.has_get_project() && request.get_project().uid() == 0) {
+    request.mutable_get_project()->set_uid(kNobodyId);
+  }
   if (request.has_query()) squash_credentials(*request.mutable_query()->mutable_credentials());
 }
 

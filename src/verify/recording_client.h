@@ -56,6 +56,9 @@ class RecordingClient final : public Client {
                                  Via via) override;
   Task<Result<std::string>> read_symlink(Context context, ObjectId symlink) override;
   Task<Result<ObjectId>> get_parent(Context context, ObjectId directory) override;
+  Task<Result<ProjectQuotas>> get_quotas(Context context, ObjectId object) override {
+    return client_.get_quotas(std::move(context), object);
+  }
   Task<Result<SpaceUsage>> get_space_usage(Context context) override {
     return client_.get_space_usage(std::move(context));
   }

@@ -8,6 +8,7 @@
 #include "client/operations/listings.h"
 #include "protocol/conversions.h"
 #include "protocol/extent.h"
+#include "protocol/usage.h"
 
 namespace tetherfs::client {
 namespace {
@@ -157,6 +158,23 @@ Task<Result<SpaceUsage>> get_space_usage(Session& session, Call call) {
   const auto response = co_await session.send_to_any_server(std::move(request), call.deadline);
   if (!response) co_return response.error();
   co_return SpaceUsage{response->space().total_bytes(), response->space().available_bytes()};
+}
+
+Task<Result<ProjectQuotas>> get_quotas(Session& session, Call call, ObjectId object) {
+  proto::Request request;
+  request.mutable_get_project()->set_object(to_underlying(object));
+  request.mutable_get_project()->set_uid(call.credentials.uid);
+  const auto response =
+      co_await session.send_request(get_partition(object), std::move(request), call.deadline);
+  if (!response) co_return response.error();
+  ProjectQuotas quotas;
+  quotas.project_id = response->project().tag().project();
+  quotas.file_system = protocol::decode(response->project().file_system());
+  for (const proto::Quota& quota : response->project().quotas()) {
+    auto& user_quota = quota.scope().has_project() ? quotas.user_in_project : quotas.user;
+    (quota.scope().has_uid() ? user_quota : quotas.project) = protocol::decode(quota);
+  }
+  co_return quotas;
 }
 
 }  // namespace tetherfs::client

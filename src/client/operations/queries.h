@@ -29,5 +29,6 @@ Task<Result<proto::ReadReply>> read_extents(Session& session, const Call& call, 
 [[nodiscard]] proto::ReadReply make_read_reply(const CachedContent& content, std::uint64_t offset,
                                                std::uint64_t length);
 Task<Result<SpaceUsage>> get_space_usage(Session& session, Call call);
+Task<Result<ProjectQuotas>> get_quotas(Session& session, Call call, ObjectId object);
 
 }  // namespace tetherfs::client

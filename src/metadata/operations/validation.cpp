@@ -230,6 +230,7 @@ class Validator {
         return check_file_lock(mutation.set_file_lock());
       case proto::Mutation::kAcceptFile:
         return check_local(mutation.accept_file().object());
+      case proto::Mutation::kRetag:
       case proto::Mutation::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);
     }

@@ -28,7 +28,7 @@ Timestamp decode_offset(std::uint64_t offset, std::uint64_t base) {
 void encode_record(const Object& object, unsigned number_bits,
                    absl::FunctionRef<void(std::string_view)> store_bytes) {
   const std::uint64_t change_time = protocol::encode_time(object.change_time);
-  storage::RecordWriter record(Record::kIsPublishedFieldNumber,
+  storage::RecordWriter record(Record::kIsOrphanInUseFieldNumber,
                                object.first_link.name.size() + object.pending_writers.size());
   record.add_varint(Record::kGenerationFieldNumber,
                     (to_underlying(object.id) & kMaxSerial) >> number_bits);
@@ -62,6 +62,9 @@ void encode_record(const Object& object, unsigned number_bits,
   record.add_varint(Record::kRegistrationCountFieldNumber, object.registration_count);
   record.add_varint(Record::kAbandonedCountFieldNumber, object.abandoned_count);
   record.add_varint(Record::kIsPublishedFieldNumber, object.is_published ? 1 : 0);
+  record.add_varint(Record::kProjectFieldNumber, object.project);
+  record.add_varint(Record::kIsProjectRootFieldNumber, object.is_project_root ? 1 : 0);
+  record.add_varint(Record::kIsOrphanInUseFieldNumber, object.is_orphan_in_use ? 1 : 0);
   store_bytes(record.get_bytes());
 }
 
@@ -102,6 +105,9 @@ namespace {
   object.registration_count = record.read_varint(Record::kRegistrationCountFieldNumber);
   object.abandoned_count = record.read_varint(Record::kAbandonedCountFieldNumber);
   object.is_published = record.read_varint(Record::kIsPublishedFieldNumber) != 0;
+  object.project = record.read_varint(Record::kProjectFieldNumber);
+  object.is_project_root = record.read_varint(Record::kIsProjectRootFieldNumber) != 0;
+  object.is_orphan_in_use = record.read_varint(Record::kIsOrphanInUseFieldNumber) != 0;
   object.has_writers = object.registration_count != 0;
 }
 

@@ -41,6 +41,10 @@ struct Object : Attributes {
   // The file's cells in WriterTable, which alone changes these.
   std::uint32_t registration_count = 0;
   std::uint32_t abandoned_count = 0;
+  // That of the directory of `first_link`, unless this is a project root or a retag is pending.
+  std::uint64_t project = 0;
+  bool is_project_root = false;
+  bool is_orphan_in_use = false;  // It has no link, and still counts as usage.
 
   [[nodiscard]] bool is_directory() const { return type == ObjectType::kDirectory; }
   [[nodiscard]] bool is_orphan() const { return link_count == 0; }

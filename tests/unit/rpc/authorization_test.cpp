@@ -48,15 +48,16 @@ constexpr Principal kAdmin{.role = Role::kAdmin};
 
 TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
   EXPECT_THAT(list_requests(kSquashedClient),
-              UnorderedElementsAre(
-                  "mutation", "query", "resolve_paths", "report_open", "renew_lease", "get_space",
-                  "admit_chunk", "write_chunk", "read_chunk", "get_cluster_map", "get_shard_status",
-                  "update_lease", "report_open_batch", "poll_writer_callbacks", "flush_writers"));
+              UnorderedElementsAre("mutation", "query", "resolve_paths", "report_open",
+                                   "renew_lease", "get_space", "admit_chunk", "write_chunk",
+                                   "read_chunk", "get_cluster_map", "get_shard_status",
+                                   "update_lease", "report_open_batch", "poll_writer_callbacks",
+                                   "flush_writers", "get_project", "get_usage"));
   EXPECT_THAT(list_requests(kClient, kSquashedClient),
               UnorderedElementsAre("scan", "lookup_chunks", "list_writers", "get_activity"));
   EXPECT_THAT(list_requests(kAdmin, kClient),
               UnorderedElementsAre("add_trust_policy", "change_membership", "force_recovery",
-                                   "scrub", "declare_host_dead"));
+                                   "scrub", "declare_host_dead", "change_projects"));
   EXPECT_THAT(list_requests({.role = Role::kServer}, kAdmin),
               testing::IsSupersetOf({"prepare", "resolve", "inquire", "read_links", "fence_chunks",
                                      "delete_chunks", "store_chunk"}));

@@ -109,6 +109,8 @@ Step decode(const proto::Step& message) {
       return {object, Step::CreateDirectory{decode(body.link()),
                                             protocol::decode(body.attributes()), body.depth()}};
     }
+    case proto::Step::kInheritProject:
+    case proto::Step::kSetProjectRoot:
     case proto::Step::KIND_NOT_SET:
       break;
   }
