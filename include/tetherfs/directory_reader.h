@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "tetherfs/result.h"
@@ -19,6 +20,8 @@ struct ListingOptions {
   std::size_t max_read_ahead_bytes = std::size_t{64} << 20;
   std::uint64_t max_spill_bytes = std::uint64_t{1} << 40;
   std::string spill_directory = "/var/tmp";
+  // Continues the snapshot of another reader, one of whose pages had this version.
+  std::optional<std::uint64_t> version{};
 };
 
 // One listing of a directory, as it was at an instant during the first successful read_page. From

@@ -42,6 +42,8 @@ struct Context {
   Credentials credentials;
   // How long to retry while the partition is unavailable. Empty retries without limit.
   std::optional<std::chrono::milliseconds> timeout = std::chrono::seconds(30);
+  // Applications leave it 0. A mount names its upcall here, which another daemon may repeat.
+  std::uint64_t operation_id = 0;
 };
 
 struct Attributes {
@@ -96,6 +98,7 @@ struct DirectoryEntry {
 struct DirectoryPage {
   std::vector<DirectoryEntry> entries;  // In ascending cookie order, without "." and "..".
   bool is_last = false;
+  std::uint64_t version = 0;  // For ListingOptions. Only a DirectoryReader's pages have one.
 };
 
 // Attributes and bytes that were read at the same instant.

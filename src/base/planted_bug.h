@@ -12,6 +12,8 @@ enum class PlantedBug : std::uint8_t {
   kReadIgnoresIntent,
   kNoReceipt,
   kNoStoredReply,
+  kReplayedUpcallAppliesAgain,
+  kTakeoverDropsWrites,
   kNoGenerationCheck,
   kAcknowledgeBeforeSync,
   kNoChunkFence,

@@ -19,6 +19,8 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"no-receipt", PlantedBug::kNoReceipt},
       {"read-ignores-intent", PlantedBug::kReadIgnoresIntent},
       {"no-stored-reply", PlantedBug::kNoStoredReply},
+      {"replayed-upcall-applies-again", PlantedBug::kReplayedUpcallAppliesAgain},
+      {"takeover-drops-writes", PlantedBug::kTakeoverDropsWrites},
       {"no-generation-check", PlantedBug::kNoGenerationCheck},
       {"acknowledge-before-sync", PlantedBug::kAcknowledgeBeforeSync},
       {"no-chunk-fence", PlantedBug::kNoChunkFence},

@@ -83,6 +83,10 @@ class SnapshotReader final : public DirectoryReader {
     next_request_.clear_ignores_version();
     // The first request always starts at 0, so that it fetches all of a small directory.
     if (options.after_cookie > 0) seek_after(options.after_cookie);
+    if (options.version) {
+      next_request_.set_version(*options.version);
+      next_request_.set_after_cookie(options.after_cookie);
+    }
   }
 
   Task<Result<DirectoryPage>> read_page() override {
@@ -114,6 +118,7 @@ class SnapshotReader final : public DirectoryReader {
       discard_fetched_pages();
       return std::nullopt;
     }
+    page->version = next_request_.version();
     std::erase_if(page->entries,
                   [this](const DirectoryEntry& entry) { return entry.cookie <= skipped_cookie_; });
     if (page->entries.empty()) return page->is_last ? page : std::nullopt;
