@@ -8,7 +8,9 @@ output could then be older than that file.
 **Cause.** A leader advances its clock past the objects that a query reads, but a listing reads attributes directly. It matters only
 if the leader has not applied the file's last change since its start.
 
-**Open.** Advancing the clock past each listed change time was tried and undone. It let every listing trigger
+**Failed fix.** Advancing the clock past each listed change time was tried and undone. It let every listing trigger
 [a worse bug](future-change-time-advances-clock.md), which needs no restart.
 
-**Test.** `KnownIssueQueryClockTest.ResponseTimeIsEarlierThanAListedChangeTime`.
+**Fix.** That of the worse bug: a new leader observes the time in its partition's header.
+
+**Test.** `ResponseTimeFollowsAListedChangeTimeAfterARestart`.

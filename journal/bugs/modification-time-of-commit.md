@@ -1,6 +1,6 @@
 # A buffered write has the modification time of its commit
 
-Found by an independent tester (a model). Open.
+Found by an independent tester (a model). It is [a limit](../limit-timestamps.md#buffered-bytes).
 
 **Symptom.** A job wrote its output and kept it open. Its input was rewritten 0.5 s later, and `make` took the output for current.
 

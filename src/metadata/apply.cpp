@@ -96,6 +96,7 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       header.set_feature_version(command.feature_version());
     });
   }
+  if (command.time() != 0) state.header.set_clock_time(command.time());
   if (command.has_identifier_skip()) {
     state.header.update([&](proto::PartitionHeader& header) {
       apply_identifier_skip(state.store, header, state.parameters,

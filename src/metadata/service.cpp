@@ -105,6 +105,8 @@ class PartitionReplica final : public Partition {
 
   void on_leadership_gained(Term term) override {
     last_led_term_ = term;
+    // After a restart or a snapshot, this process has not applied the commands of the stored times.
+    shard_.clock.observe(protocol::decode_time(state_.header->clock_time()));
     state_.extents.get_snapshots() = {};
     leader_ = std::make_shared<Leader>(shard_, replica_, state_, term);
     leader_->start();

@@ -172,6 +172,8 @@ void TransactionApplier::resolve_attempt(const proto::ResolveRequest& request) {
 
 void TransactionApplier::resolve_intents(AttemptId attempt, const proto::Decision& decision,
                                          bool keeps_receipts) {
+  if (decision.commit_time() > state_.header->clock_time())
+    state_.header.set_clock_time(decision.commit_time());
   const ApplyPoint commit_point{point_.index, protocol::decode_time(decision.commit_time())};
   const auto& indexes = decision.intent_indexes();
   state_.intents.visit_intents(attempt, [&](const IntentTable::Intent& intent) {

@@ -38,7 +38,7 @@ Task<Result<void>> read_linearizably(LeaderTerm& term, ReadOptions options,
       continue;
     }
     if (!view.get_blocking_lock()) {
-      shard.clock.observe(view.get_latest_change_time());
+      if (term.state.header->clock_time() == 0) shard.clock.observe(view.get_latest_change_time());
       co_return result;
     }
     if (!waiter) {

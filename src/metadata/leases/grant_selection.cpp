@@ -83,7 +83,7 @@ class GrantSelector {
     if (object.has_error(Error::kConflict)) object = state_.objects.find(ObjectId{id});
     if (object && object->is_orphan()) return Error::kStale;
     // What the client writes after a cache hit must not be older than what it read.
-    if (object) shard_.clock.observe(object->change_time);
+    if (object && state_.header->clock_time() == 0) shard_.clock.observe(object->change_time);
     return object;
   }
 

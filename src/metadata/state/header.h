@@ -34,6 +34,14 @@ class Header {
     put_record(store_, kHeaderRow, kRecordColumn, record_);
   }
 
+  // Rounds `time` up, so that a busy partition rarely writes the header for it.
+  void set_clock_time(std::int64_t time) {
+    constexpr std::int64_t kRoundingMask = (1 << 22) - 1;  // About 4 ms.
+    time |= kRoundingMask;
+    if (time == record_.clock_time() || !has_feature(protocol::Feature::kStoredClock)) return;
+    update([time](proto::PartitionHeader& header) { header.set_clock_time(time); });
+  }
+
  private:
   void require_supported_format() const {
     if (record_.format_version() <= kPartitionFormatVersion) return;

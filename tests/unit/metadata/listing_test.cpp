@@ -94,45 +94,52 @@ TEST_F(ListingTest, VersionSurvivesChangesOfAnotherPartitionThatFillTheMemory) {
   }
 }
 
-using KnownIssueQueryClockTest = ListingTest;
+class QueryClockTest : public PartitionTest {
+ protected:
+  // Elects a leader whose clock has observed no time and is `lag` behind.
+  void restart_leader(std::chrono::seconds lag) {
+    service_->set_clock_correction(-std::chrono::minutes(2));
+    service_->set_clock_correction(-lag);
+    replicas_[0].fail_over();
+    run_for(std::chrono::milliseconds(10));
+  }
 
-TEST_F(KnownIssueQueryClockTest, ResponseTimeIsEarlierThanAListedChangeTime) {
+  ObjectId create_future_file(std::chrono::seconds lead) {
+    const ObjectId file = create(make_create(kRootId, "future"));
+    service_->set_clock_correction(lead);
+    EXPECT_TRUE(send(make_chmod(file, 0600)));
+    service_->set_clock_correction({});
+    return file;
+  }
+};
+
+TEST_F(QueryClockTest, ResponseTimeFollowsAListedChangeTimeAfterARestart) {
   const ObjectId file = create(make_create(kRootId, "input"));
   run_for(std::chrono::seconds(5));
   ASSERT_TRUE(send(make_chmod(file, 0600)));
-  // As after a restart, the clock has observed no time, and it is 30 s behind.
-  service_->set_clock_correction(-std::chrono::minutes(2));
-  service_->set_clock_correction(-std::chrono::seconds(30));
+  restart_leader(std::chrono::seconds(30));
   proto::Request request = make_listing(kRootId);
   request.mutable_query()->mutable_read_directory()->set_with_attributes(true);
   const proto::Response response = send(request).value();
   const proto::Attributes& listed = response.query().read_directory().entries().at(0).attributes();
   ASSERT_EQ(listed.id(), to_underlying(file));
-  EXPECT_LT(response.time(), listed.change_time());
+  EXPECT_GT(response.time(), listed.change_time());
 }
 
-TEST_F(KnownIssueQueryClockTest, FutureChangeTimeMasksTheOtherChangeTimesOfAQuery) {
+TEST_F(QueryClockTest, FutureChangeTimeDoesNotMaskTheOtherChangeTimesOfAQuery) {
+  const ObjectId future_file = create_future_file(std::chrono::minutes(2));
   const ObjectId file = create(make_create(kRootId, "input"));
-  const ObjectId future_file = create(make_create(kRootId, "future"));
   const auto change_time = protocol::encode_time(get_attributes(file).value().change_time);
-  service_->set_clock_correction(std::chrono::minutes(2));
-  ASSERT_TRUE(send(make_chmod(future_file, 0600)));
-  service_->set_clock_correction(-std::chrono::minutes(2));
-  service_->set_clock_correction(-std::chrono::seconds(30));
+  restart_leader(std::chrono::seconds(30));
   proto::Request request;
   proto::GetAttributesRequest& query = *request.mutable_query()->mutable_get_attributes();
   query.add_objects(to_underlying(file));
   query.add_objects(to_underlying(future_file));
-  EXPECT_LT(send(request).value().time(), change_time);
-  query.mutable_objects()->RemoveLast();
   EXPECT_GT(send(request).value().time(), change_time);
 }
 
-TEST_F(KnownIssueQueryClockTest, FutureChangeTimeMakesAnOutputOlderThanAnUnrelatedInput) {
-  const ObjectId future_file = create(make_create(kRootId, "future"));
-  service_->set_clock_correction(std::chrono::seconds(63));
-  ASSERT_TRUE(send(make_chmod(future_file, 0600)));
-  service_->set_clock_correction({});
+TEST_F(QueryClockTest, FutureChangeTimeDoesNotMakeAnOutputOlderThanAnUnrelatedInput) {
+  const ObjectId future_file = create_future_file(std::chrono::seconds(63));
   run_for(std::chrono::seconds(4));
   ASSERT_TRUE(get_attributes(future_file));
   const Timestamp input_time =
@@ -141,6 +148,18 @@ TEST_F(KnownIssueQueryClockTest, FutureChangeTimeMakesAnOutputOlderThanAnUnrelat
   service_->set_clock_correction(-std::chrono::minutes(2));
   service_->set_clock_correction(-std::chrono::seconds(5));
   proto::Request request = make_create(kRootId, "output");
+  request.set_observed_time(protocol::encode_time(input_time));
+  EXPECT_GT(get_attributes(create(request)).value().modification_time, input_time);
+}
+
+using KnownIssueClockTest = PartitionTest;
+
+TEST_F(KnownIssueClockTest, ServerThatIsBehindRefusesATimeThatAnotherHasAccepted) {
+  proto::Request request = make_create(kRootId, "input");
+  request.set_observed_time(protocol::encode_time(service_->get_time() + std::chrono::seconds(59)));
+  const Timestamp input_time = get_attributes(create(request)).value().change_time;
+  service_->set_clock_correction(-std::chrono::seconds(5));
+  request = make_create(kRootId, "output");
   request.set_observed_time(protocol::encode_time(input_time));
   EXPECT_LT(get_attributes(create(request)).value().modification_time, input_time);
 }

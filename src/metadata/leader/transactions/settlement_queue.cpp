@@ -29,6 +29,7 @@ runtime::Future<Result<void>> SettlementQueue::add_commit(
     const proto::Settlement::Resolution& resolution, Steps steps) {
   const AttemptId attempt = decode(resolution.request().attempt());
   const Timestamp time = protocol::decode_time(resolution.request().decision().commit_time());
+  shard_.clock.observe(time);
   pending_commits_.insert(attempt, time, std::move(steps));
   wait_queue_.notify_committed(attempt);
   return add_resolution(resolution);
