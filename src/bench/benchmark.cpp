@@ -1,5 +1,7 @@
 #include "bench/benchmark.h"
 
+#include <algorithm>
+#include <ctime>
 #include <memory>
 #include <optional>
 #include <random>
@@ -43,6 +45,19 @@ void wait_for_start_time(std::chrono::sys_seconds start_time) {
   std::this_thread::sleep_until(start_time);
 }
 
+std::chrono::nanoseconds read_cpu_time(const std::vector<pid_t>& process_ids) {
+  std::chrono::nanoseconds total{};
+  for (const pid_t process_id : process_ids) {
+    clockid_t clock{};
+    timespec time{};
+    if (clock_getcpuclockid(process_id, &clock) != 0 || clock_gettime(clock, &time) != 0) {
+      throw SetupError(fmt::format("--daemon-pid: process {} does not exist", process_id));
+    }
+    total += std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+  return total;
+}
+
 }  // namespace
 
 BenchmarkResult run_benchmark(const BenchmarkOptions& options) {
@@ -69,7 +84,15 @@ BenchmarkResult run_benchmark(const BenchmarkOptions& options) {
                          .statistics = {.timeline_interval = options.timeline_interval}};
   Measurement measurement(pool, meter ? &*meter : nullptr, options.schedule, result);
   if (options.on_preloaded) options.on_preloaded(directory.path);
+  const std::chrono::nanoseconds daemon_cpu_time = read_cpu_time(options.daemon_process_ids);
   workload->measure(measurement, clients);
+  if (!options.daemon_process_ids.empty()) {
+    const std::chrono::duration<double, std::micro> increase =
+        read_cpu_time(options.daemon_process_ids) - daemon_cpu_time;
+    const auto operation_count = static_cast<double>(result.statistics.operation_count);
+    measurement.add_figure("daemon_cpu_us_per_op",
+                           increase.count() / std::max(operation_count, 1.0));
+  }
   if (meter) result.server_cpu_time = measurement.sample_usage().cpu_time;
   workload->verify(measurement);
   measurement.run_checks("cleanup", 1, [&](Backend& backend, std::size_t /*index*/) {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <chrono>
 #include <cstddef>
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "bench/cluster_meter.h"
 #include "bench/driver.h"
@@ -23,6 +26,7 @@ struct BenchmarkOptions {
   runtime::Duration timeline_interval{};           // Zero disables the timeline.
   ClusterMeter::Collector collect_cluster_health;  // Set only for TetherFS.
   bool omits_server_figures = false;               // It is then called only for the placement map.
+  std::vector<pid_t> daemon_process_ids;           // Their CPU time is reported.
   // The wall time at which the measurement starts. Empty means as soon as the preload ends.
   std::optional<std::chrono::sys_seconds> start_time;
   // Runs between the preload and the measurement, with the path of the run's directory.

@@ -28,6 +28,7 @@ struct BenchArguments {
   std::string workload_name;
   std::optional<std::filesystem::path> config_path;
   std::vector<std::filesystem::path> mount_points;
+  std::vector<pid_t> daemon_process_ids;
   bench::WorkloadOptions workload{.seed = std::random_device()()};
   std::optional<std::size_t> client_count;
   std::optional<std::size_t> concurrency;
@@ -68,6 +69,7 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
       arguments.client_count.value_or(options.workload_type.default_client_count);
   options.workload.client_count = arguments.concurrency.value_or(
       std::max(options.max_backend_count, options.workload_type.default_concurrency));
+  options.daemon_process_ids = arguments.daemon_process_ids;
   options.schedule.duration = to_duration(arguments.seconds);
   if (arguments.start_time) {
     options.start_time = std::chrono::sys_seconds(std::chrono::seconds(*arguments.start_time));
@@ -225,6 +227,8 @@ void add_bench_command(CLI::App& app) {
       .add_option("--start-time", arguments->start_time,
                   "Measure from this Unix time on, and add a histogram for bench-merge to --json")
       ->type_name("SECONDS");
+  add_number_option(command, "--daemon-pid", arguments->daemon_process_ids, 1, 1e9,
+                    "Also report the CPU time of this process; repeat for each mount daemon");
   command.add_flag("--no-server-figures", arguments->omits_server_figures,
                    "Do not poll the servers for their CPU time and counters");
   add_json_flag(command, arguments->is_json);
