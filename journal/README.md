@@ -1,0 +1,83 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and the choice.
+An entry describes the code at its time. [docs/](../docs) describes the current product, and
+[bugs/](bugs) has one entry per bug. `scripts/write_journal_index.sh` writes this list.
+
+- [Placement, repair and balancing](balancing.md)
+- [A bind mount retains its source](bind-sources.md)
+- [The black-box fault test](black-box-test.md)
+- [Paths through a directory that keeps changing](busy-ancestors.md)
+- [Checkers that could hide a fault](checker-exemptions.md)
+- [Checking client caches from outside](checking-caches.md)
+- [The client's cache](client-cache.md)
+- [Buffered file I/O in the client and the mount](client-io.md)
+- [The latency and the cost of a commit](commit-path.md)
+- [Contention for one name or one lock](contention.md)
+- [Several data disks per server](data-disks.md)
+- [The kernel's dentry tree after another client moves a directory](dentry-tree.md)
+- [The writer barrier of a directory](directory-barrier.md)
+- [Returning with an empty, old or damaged disk](disk-recovery.md)
+- [Contradictions between documents](document-contradictions.md)
+- [File data](file-data.md)
+- [File locks: the client and the mount](file-locks.md)
+- [Followers that run each command, or apply its effects](follower-effects.md)
+- [Full disks](full-disks.md)
+- [Handles: persistent identity, and reconnection on the server](handles.md)
+- [Recovery by history ids instead of clocks](histories.md)
+- [The history checker and fsck](history-checker.md)
+- [One directory that all clients change](hot-directory.md)
+- [Importing a tree](import.md)
+- [The daemon decides the size of each kernel inode](inode-sizes.md)
+- [What the kernel may cache](kernel-cache.md)
+- [A model of the Linux FUSE client in the simulator](kernel-model.md)
+- [The kernel's page cache: padding, whole-page write-back and shared memory](kernel-page-cache.md)
+- [Rules for the kernel's sizes and pages](kernel-rules.md)
+- [Large files](large-files.md)
+- [ReadIndex against leader leases](leader-leases.md)
+- [Suspected faults and what became of them](leads.md)
+- [Lease relays](lease-relay.md)
+- [Grants and session leases in the servers](leases.md)
+- [Uses of libraries outside their contracts](library-contracts.md)
+- [The library workload of the black-box test](library-workload.md)
+- [Zeros in a cached read can be neither prevented nor reported](limit-cached-zeros.md)
+- [Calls that stop at `i_size` can be neither right nor an error](limit-old-size.md)
+- [A read into a shared mapping can be neither right nor an error](limit-pinned-pages.md)
+- [`syncfs` can be neither right nor an error without `FUSE_HAS_SYNCFS`](limit-syncfs.md)
+- [Listings on the client and the mount](listings.md)
+- [What a lock fences and stores](lock-scope.md)
+- [Membership: how replicas follow the cluster map](membership.md)
+- [Metrics and `top`](metrics.md)
+- [Model checking and fuzzing within the time of CI](model-checking.md)
+- [The cost of mutations through a mount](mount-mutations.md)
+- [The mount: what the kernel decides without asking](mount.md)
+- [Freeing orphans across changes of leader](orphans-across-leaders.md)
+- [Overload](overload.md)
+- [Packages and the mount helper](packaging.md)
+- [A cache of packed pages that hold their own changes](page-cache.md)
+- [The parallel commit against the commit at the home partition](parallel-commit.md)
+- [Scrubs, partial failures and overload](partial-failures.md)
+- [Partitioning the namespace](partitioning.md)
+- [The C API and the Python package](python-client.md)
+- [Raft: our own core, with liveness per pair of shards](raft.md)
+- [Three cases that can be neither right nor an error](recovery-limits.md)
+- [Registered writers on the servers](registered-writers.md)
+- [Ordering directory renames: mark, then validate](rename-ordering.md)
+- [Fewer messages between servers](replication-messages.md)
+- [The request path](request-path.md)
+- [Identifiers after a rollback that nobody detects](rollback-identifiers.md)
+- [Congestion at the root's server](root-congestion.md)
+- [RPC and failure detection](rpc-and-failure-detection.md)
+- [Authentication and encryption](security.md)
+- [Object ids that do not repeat after a loss, without a clock](serial-ranges.md)
+- [Checking file data and locks in the simulator](simulating-file-data.md)
+- [The deterministic simulator](simulator.md)
+- [What grows with the cluster](sixty-servers.md)
+- [Stalls under load, and a server's return](stalls.md)
+- [The write-ahead log and the store](storage.md)
+- [A damaged table file that looked like a shorter store](store-damage.md)
+- [The store's share of an operation](store-hot-path.md)
+- [What the black-box test used to hide](stricter-black-box-test.md)
+- [Transactions across partitions](transactions.md)
+- [Locks and stores that the kernel does not report](unreported-locks.md)
+- [The mount's own cost](upcall-cost.md)
