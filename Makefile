@@ -17,13 +17,13 @@ PRESET_TESTS = test-release test-planted test-asan test-tsan
 
 # Each step uses JOBS cores by itself.
 .NOTPARALLEL:
-.PHONY: black-box build demo package test test-debian-kernel test-large-models lint format clean test-packages $(PRESET_TESTS)
+.PHONY: black-box build check demo package test test-debian-kernel test-large-models lint format clean test-packages $(PRESET_TESTS)
 
 build:
 	@scripts/install_packages.sh build
 	@test -f build/release/build.ninja || \
 	  cmake --preset release -DTETHERFS_BUILD_TESTS=OFF --log-level=WARNING
-	@cmake --build build/release -j $(JOBS) --target tetherfs
+	@cmake --build build/release -j $(JOBS) --target tetherfs tetherfs_c_api
 
 demo: build
 	@scripts/demo.sh build/release/tetherfs
@@ -40,6 +40,13 @@ black-box: test-packages
 	cmake --build build/release -j $(JOBS) --target tetherfs_black_box
 	build/release/tetherfs_black_box --duration-seconds $(DURATION) $(OPTIONS)
 
+# The tests that need no real cluster.
+check: test-packages
+	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
+	cmake --build build/release -j $(JOBS) --target unit_tests tetherfs_simulator
+	ctest --test-dir build/release -j $(JOBS) -L unit --no-tests=error --output-on-failure --progress
+	build/release/tetherfs_simulator --seeds 200
+
 test: lint $(PRESET_TESTS)
 	scripts/check_planted_bugs.sh build/release/tetherfs build/planted/tetherfs
 	scripts/demo.sh build/release/tetherfs
@@ -48,7 +55,9 @@ test: lint $(PRESET_TESTS)
 $(PRESET_TESTS): test-%: test-packages
 	cmake --preset $* -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
 	cmake --build build/$* -j $(JOBS) --target $(TARGETS_$*)
-	ctest --test-dir build/$* -j $(JOBS) -L '$(LABELS_$*)' --no-tests=error --output-on-failure
+	ctest --test-dir build/$* -j $(JOBS) -L '$(LABELS_$*)' --no-tests=error --output-on-failure \
+	  --output-junit $(CURDIR)/build/$*/results.xml
+	$(if $(FAILS_ON_SKIP),scripts/check_skipped_tests.sh build/$*/results.xml)
 
 # The kernel contract tests and the main mount tests, on Debian's kernel under software emulation.
 test-debian-kernel:
@@ -66,6 +75,8 @@ test-large-models: test-packages
 lint: test-packages
 	@echo clang-format; clang-format-19 --dry-run --Werror $(CXX_FILES)
 	@echo shellcheck; shellcheck $(SHELL_FILES)
+	/usr/bin/python3 -m flake8 bindings scripts tests
+	cd bindings/python && /usr/bin/python3 -m mypy tetherfs
 	scripts/check_layers_test.sh
 	scripts/check_layers.sh .
 	scripts/check_guarantees.sh

@@ -1,4 +1,4 @@
-# The components are "program" and "library".
+# The components are "program", "shared_library" and "library".
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
@@ -28,6 +28,7 @@ target_compile_features(tetherfs_client INTERFACE $<INSTALL_INTERFACE:cxx_std_20
 install(TARGETS tetherfs_client tetherfs_rpc tetherfs_runtime tetherfs_protocol tetherfs_base
         EXPORT TetherFSTargets ARCHIVE COMPONENT library
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS tetherfs_c_api LIBRARY COMPONENT shared_library NAMELINK_COMPONENT library)
 install(DIRECTORY ../include/tetherfs TYPE INCLUDE COMPONENT library)
 install(EXPORT TetherFSTargets NAMESPACE TetherFS:: DESTINATION ${package_directory}
         COMPONENT library)

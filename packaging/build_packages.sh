@@ -14,7 +14,7 @@ trap 'rm -rf "$work_directory"' EXIT
 
 build_debian_packages() {
   mkdir "$work_directory/source"
-  cp -r "$packaging_directory/debian" "$work_directory/source"
+  cp -r "$packaging_directory"/{debian,../bindings/python} "$work_directory/source"
   cat > "$work_directory/source/debian/changelog" <<END
 tetherfs ($version) unstable; urgency=medium
 
@@ -60,7 +60,7 @@ copy_license() {
 
 build_debian_packages
 build_archive
-rm -f "$output_directory"/{tetherfs_*.deb,libtetherfs-dev_*.deb,tetherfs-*.tar.gz}
+rm -f "$output_directory"/{{tetherfs,libtetherfs-dev,libtetherfs0,python3-tetherfs}_*.deb,tetherfs-*.tar.gz}
 for file in "$work_directory"/*.{deb,tar.gz}; do
   mv "$file" "$output_directory"
   echo "$2/$(basename "$file")"

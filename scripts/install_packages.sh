@@ -10,7 +10,7 @@ packages=(
   libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libisal-dev nlohmann-json3-dev prometheus-cpp-dev
 )
-packaging_packages=(debhelper dpkg-dev)
+packaging_packages=(debhelper dpkg-dev python3-pip python3-setuptools python3-wheel)
 case "${1:-}" in
   build) ;;
   package) packages+=("${packaging_packages[@]}") ;;
@@ -22,6 +22,7 @@ case "${1:-}" in
       binutils clang-format-19 clang-tidy-22 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
       attr bwa gcc git librapidcheck-dev rsync samtools snakemake shellcheck spin sqlite3 xz-utils
       btrfs-progs e2fsprogs xfsprogs
+      flake8 mypy python3-fsspec python3-pandas python3-pytest
       "${packaging_packages[@]}" groff-base curl prometheus
     )
     ;;

@@ -32,6 +32,16 @@ add_layer(mount tetherfs_metrics tetherfs_vfs PkgConfig::fuse3)
 add_layer(verify tetherfs_client)
 add_layer(bench tetherfs_client tetherfs_control tetherfs_verify)
 
+# libtetherfs.so exports only the C API.
+file(GLOB c_api_sources CONFIGURE_DEPENDS c_api/*.cpp)
+add_library(tetherfs_c_api SHARED ${c_api_sources})
+target_link_libraries(tetherfs_c_api PRIVATE tetherfs_client)
+target_link_options(tetherfs_c_api PRIVATE LINKER:--as-needed LINKER:--gc-sections
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/c_api/exports.map)
+set_target_properties(tetherfs_c_api PROPERTIES OUTPUT_NAME tetherfs SOVERSION 0)
+set_target_properties(tetherfs_base tetherfs_protocol tetherfs_runtime tetherfs_rpc tetherfs_client
+                      PROPERTIES POSITION_INDEPENDENT_CODE ON)
+
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(tetherfs ${cli_sources})
 # These archives precede the shared libraries, and so replace them. That saves an indirect call for

@@ -4,7 +4,7 @@
 
 #include "tetherfs/types.h"
 
-namespace tetherfs::cli {
+namespace tetherfs::client {
 
 [[nodiscard]] inline Credentials get_process_credentials() {
   Credentials credentials{.uid = geteuid(), .gid = getegid()};
@@ -14,4 +14,4 @@ namespace tetherfs::cli {
   return credentials;
 }
 
-}  // namespace tetherfs::cli
+}  // namespace tetherfs::client

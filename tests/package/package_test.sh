@@ -74,9 +74,27 @@ check_library() {
   [[ $(root/usr/bin/tetherfs fs cat --config cluster/client.toml /result) == 42 ]]
 }
 
+# Prints the code blocks of the language $1 in the installed document $2.
+extract_examples() {
+  sed -n "/^\`\`\`$1\$/,/^\`\`\`\$/{//!p}" "root/usr/share/doc/tetherfs/docs/$2"
+}
+
+check_c_and_python_examples() {
+  local -x LD_LIBRARY_PATH PYTHONPATH=$work_directory/root/usr/lib/python3/dist-packages
+  LD_LIBRARY_PATH=$(dirname "$(find "$work_directory/root" -name libtetherfs.so)")
+  extract_examples c c-api.md |
+    gcc -std=c99 -pedantic -Wall -Werror -x c - -I root/usr/include -L "$LD_LIBRARY_PATH" -ltetherfs -o example
+  (cd cluster && ../example)
+  [[ $(root/usr/bin/tetherfs fs cat --config cluster/client.toml /answer) == 42 ]]
+  extract_examples python python.md | (cd cluster && /usr/bin/python3) > python_output
+  grep -q '^/runs/42/counts.tsv BRCA1' python_output
+  grep -q "'/runs/42/counts.csv.gz'" python_output
+}
+
 "$test_directory/../../packaging/build_packages.sh" "$build_directory" packages
 for package in packages/*.deb; do dpkg-deb --extract "$package" root; done
 check_debian_package
 check_documents
 check_archive
 check_library
+check_c_and_python_examples

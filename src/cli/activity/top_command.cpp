@@ -15,7 +15,7 @@
 #include "cli/activity/activity_query.h"
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "cli/process_credentials.h"
+#include "client/process_credentials.h"
 #include "tetherfs/blocking_client.h"
 
 namespace tetherfs::cli {
@@ -124,7 +124,7 @@ std::string truncate_path(const std::string& path, std::optional<std::size_t> de
 std::map<ObjectId, std::string> resolve_directories(const TopArguments& arguments,
                                                     const Samples& samples) {
   BlockingClient client(arguments.config_path,
-                        {.credentials = get_process_credentials(), .timeout = kPathTimeout},
+                        {.credentials = client::get_process_credentials(), .timeout = kPathTimeout},
                         {.cache_bytes = 0});
   std::map<ObjectId, std::string> directories;
   std::vector<Handle> handles;

@@ -17,7 +17,7 @@
 #include "base/limits.h"
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "cli/process_credentials.h"
+#include "client/process_credentials.h"
 #include "tetherfs/blocking_client.h"
 
 namespace tetherfs::cli {
@@ -162,8 +162,8 @@ CLI::App& add_file_subcommand(CLI::App& parent, const char* name, const char* de
   add_config_option(command, arguments->config_path);
   command.add_option("PATH", arguments->path, "Path from the root of the file system")->required();
   set_action(command, [arguments, action] {
-    BlockingClient client(arguments->config_path, {.credentials = get_process_credentials()},
-                          {.cache_bytes = 0});
+    BlockingClient client(arguments->config_path,
+                          {.credentials = client::get_process_credentials()}, {.cache_bytes = 0});
     action(client, *arguments);
     return kExitSuccess;
   });

@@ -12,7 +12,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/partition_caller.h"
-#include "cli/process_credentials.h"
+#include "client/process_credentials.h"
 #include "protocol/conversions.h"
 #include "tetherfs/blocking_client.h"
 
@@ -115,7 +115,7 @@ Task<Result<void>> accept_file(PartitionCaller& caller, ObjectId file) {
   mutation.mutable_id()->set_sequence(1);
   mutation.mutable_id()->set_first_send_time(
       protocol::encode_time(caller.get_loop().get_wall_time()));
-  protocol::encode(get_process_credentials(), *mutation.mutable_credentials());
+  protocol::encode(client::get_process_credentials(), *mutation.mutable_credentials());
   mutation.mutable_accept_file()->set_object(to_underlying(file));
   const auto response = co_await caller.call(std::move(request));
   if (!response) co_return response.error();
@@ -142,7 +142,7 @@ Task<int> accept_files(PartitionCaller& caller, const std::vector<std::string>& 
 int accept_paths(const IncompleteArguments& arguments) {
   PartitionCaller caller(arguments.config_path, arguments.timeout_seconds,
                          protocol::Feature::kRegisteredWriters);
-  BlockingClient client(arguments.config_path, {.credentials = get_process_credentials()},
+  BlockingClient client(arguments.config_path, {.credentials = client::get_process_credentials()},
                         {.cache_bytes = 0});
   std::vector<Result<Attributes>> files;
   files.reserve(arguments.paths.size());

@@ -22,8 +22,8 @@
 #include "cli/allocator.h"
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "cli/process_credentials.h"
 #include "client/config.h"
+#include "client/process_credentials.h"
 #include "metrics/endpoint.h"
 #include "mount/fuse.h"
 #include "mount/mountpoint.h"
@@ -48,7 +48,7 @@ std::string normalize_subdirectory(const std::string& path) {
 // The client's thread has ended on return, so the process may fork.
 Result<Handle> read_root(const MountArguments& arguments, const std::string& subdirectory) {
   BlockingClient client(arguments.config_path,
-                        {.credentials = get_process_credentials(),
+                        {.credentials = client::get_process_credentials(),
                          .timeout = std::chrono::seconds(arguments.timeout_seconds)},
                         {.cache_bytes = 0});
   if (const auto root = client.get_attributes(kRootId); !root) return root.error();

@@ -11,7 +11,7 @@
 #include "cli/commands.h"
 #include "cli/import/tree_importer.h"
 #include "cli/options.h"
-#include "cli/process_credentials.h"
+#include "client/process_credentials.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -50,7 +50,7 @@ int import_tree(ImportState& state) {
 }
 
 int run_import(const ImportOptions& options) {
-  ImportState state{.options = options, .credentials = get_process_credentials()};
+  ImportState state{.options = options, .credentials = client::get_process_credentials()};
   const Context context{.credentials = state.credentials,
                         .timeout = std::chrono::ceil<std::chrono::milliseconds>(
                             std::chrono::duration<double>(options.timeout_seconds))};

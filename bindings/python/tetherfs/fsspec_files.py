@@ -1,0 +1,82 @@
+"""Streams with the attributes that fsspec expects of a file."""
+
+import io
+from types import TracebackType
+from typing import Any
+
+from tetherfs.publication import Publication
+from tetherfs.raw_file import BUFFER_BYTES, RawFile
+
+
+class InputFile(io.BufferedReader):
+    """Reads the file that it has opened, even if another file replaces its name."""
+
+    def __init__(self, raw: RawFile) -> None:
+        super().__init__(raw, BUFFER_BYTES)
+        self.path = raw.name
+        self._get_attributes = raw.get_attributes
+
+    @property
+    def size(self) -> int:
+        return self._get_attributes().size
+
+
+class OutputFile(io.BufferedIOBase):
+    """Publishes its bytes in `close` if `autocommit` is set, and otherwise in `commit`."""
+
+    mode = "wb"
+
+    def __init__(self, publication: Publication, path: str, autocommit: bool) -> None:
+        self.path = self.name = path
+        self.autocommit = autocommit
+        self._publication = publication
+
+    def writable(self) -> bool:
+        return True
+
+    def readable(self) -> bool:
+        return self._publication.file.readable()
+
+    def seekable(self) -> bool:
+        return True
+
+    def write(self, buffer: Any) -> int:
+        return self._publication.file.write(buffer)
+
+    def read(self, size: int | None = -1) -> bytes:
+        return bytes(self._publication.file.read(-1 if size is None else size))
+
+    read1 = read
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        return self._publication.file.seek(offset, whence)
+
+    def tell(self) -> int:
+        return self._publication.file.tell()
+
+    def truncate(self, size: int | None = None) -> int:
+        return self._publication.file.truncate(size)
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        if self.autocommit:
+            self.commit()
+        else:
+            super().close()
+            self._publication.file.close()
+
+    def commit(self) -> None:
+        super().close()
+        self._publication.commit()
+
+    def discard(self) -> None:
+        super().close()
+        self._publication.discard()
+
+    def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
+                 traceback: TracebackType | None) -> None:
+        if error_type is None:
+            self.close()
+        else:
+            self.discard()

@@ -1,0 +1,53 @@
+"""Atomic publication of one file."""
+
+import contextlib
+from types import TracebackType
+from typing import IO, Any
+
+from tetherfs._library import NO_REPLACE, AnyPath, OwnedPointer, call_function
+from tetherfs.attributes import Handle
+
+
+class Publication:
+    """A temporary file that `commit` renames to its path. Without a commit it is removed.
+
+    As a context manager it gives `file`, and commits if the block ends without an exception.
+    For one thread at a time.
+    """
+
+    def __init__(self, pointer: OwnedPointer, file: IO[Any], handle: Handle, path: AnyPath,
+                 replace: bool) -> None:
+        self.file = file
+        self.handle = handle  # Names the file before and after the commit.
+        self._pointer: OwnedPointer | None = pointer
+        self._path = path
+        self._flags = 0 if replace else NO_REPLACE
+
+    def commit(self) -> None:
+        """Closes `file` and renames it. A failure discards it."""
+        if self._pointer is None:
+            raise ValueError(f"the publication of {self._path!r} has ended")
+        try:
+            self.file.close()
+            call_function("commit_publication", self._pointer, self._flags, path=self._path)
+        finally:
+            self.discard()
+
+    def discard(self) -> None:
+        """Removes the file unless it was committed. During an outage the file can remain."""
+        pointer, self._pointer = self._pointer, None
+        if pointer is not None:
+            with contextlib.suppress(OSError):
+                self.file.close()
+            with contextlib.suppress(OSError):
+                pointer.close(self._path)
+
+    def __enter__(self) -> IO[Any]:
+        return self.file
+
+    def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
+                 traceback: TracebackType | None) -> None:
+        if error_type is not None:
+            self.discard()
+        elif self._pointer is not None:
+            self.commit()

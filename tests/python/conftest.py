@@ -1,0 +1,66 @@
+import contextlib
+import os
+import subprocess
+import uuid
+
+import fsspec
+import pytest
+
+import tetherfs
+from tetherfs.file_system import TetherFileSystem
+
+# An installed package does this through its entry point.
+fsspec.register_implementation("tetherfs", TetherFileSystem, clobber=True)
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.directory = directory
+        self.config = str(directory / "client.toml")
+
+    def run_command(self, *arguments):
+        return subprocess.run([os.environ["TETHERFS_BINARY"], *arguments], check=True,
+                              stdout=subprocess.PIPE, timeout=120).stdout
+
+    def start(self):
+        self.run_command("cluster", "start", self.directory, "--servers", "3", "--cores", "1")
+
+    def send_signal(self, server, signal_number):
+        os.kill(int((self.directory / f"server-{server}" / "pid").read_text()), signal_number)
+
+    @contextlib.contextmanager
+    def stop_servers(self):
+        self.run_command("cluster", "stop", self.directory)
+        try:
+            yield
+        finally:
+            self.start()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("tetherfs") / "cluster")
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        cluster.run_command("cluster", "stop", cluster.directory)
+
+
+@pytest.fixture
+def client(cluster):
+    with tetherfs.Client(cluster.config) as client:
+        yield client
+
+
+@pytest.fixture
+def other_client(cluster):
+    with tetherfs.Client(cluster.config) as client:
+        yield client
+
+
+@pytest.fixture
+def directory(client):
+    path = f"/{uuid.uuid4().hex}"
+    client.mkdir(path)
+    return path

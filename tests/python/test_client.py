@@ -1,0 +1,183 @@
+import concurrent.futures
+import errno
+import multiprocessing
+import os
+import pickle
+import random
+import subprocess
+import sys
+
+import pytest
+
+import tetherfs
+
+
+def write_file(client, path, data):
+    with client.open(path, "wb") as file:
+        file.write(data)
+
+
+def read_file(client, path):
+    with client.open(path) as file:
+        return file.read()
+
+
+def get_error_number(function, *arguments, **kwargs):
+    with pytest.raises(OSError) as failure:
+        function(*arguments, **kwargs)
+    return failure.value.errno
+
+
+@pytest.mark.parametrize("size", [0, 1, 65536, 9_000_001])
+def test_another_client_reads_a_closed_file(client, other_client, directory, size):
+    data = random.Random(size).randbytes(size)
+    write_file(client, f"{directory}/file", data)
+    assert read_file(other_client, f"{directory}/file") == data
+    assert other_client.stat(f"{directory}/file").size == size
+
+
+@pytest.mark.parametrize("mode", ["w+b", "a+b"])
+def test_random_calls_match_a_local_file(client, directory, tmp_path, mode):
+    generator = random.Random(1)
+    with client.open(f"{directory}/file", mode) as file, open(tmp_path / "file", mode) as model:
+        for _ in range(300):
+            method = generator.choice(["read", "write", "seek", "truncate"])
+            argument = generator.randrange(generator.choice([10, 600_000]))
+            if method == "write":
+                argument = generator.randbytes(argument)
+            assert getattr(file, method)(argument) == getattr(model, method)(argument)
+            file.flush()
+            model.flush()
+    assert read_file(client, f"{directory}/file") == (tmp_path / "file").read_bytes()
+
+
+def test_concurrent_appends_are_all_kept(client, other_client, directory):
+    def append_line(index):
+        with (client, other_client)[index % 2].open(f"{directory}/log", "a") as file:
+            file.write(f"{index}\n")
+
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        list(executor.map(append_line, range(100)))
+    assert sorted(map(int, read_file(client, f"{directory}/log").split())) == list(range(100))
+
+
+def test_handle_follows_renames_and_becomes_stale(cluster, client, other_client, directory):
+    write_file(client, f"{directory}/old", b"first")
+    handle = client.get_handle(f"{directory}/old")
+    assert cluster.run_command("handle", "get", "--config", cluster.config,
+                               f"{directory}/old").decode().strip() == handle
+    client.rename(f"{directory}/old", f"{directory}/new")
+    write_file(client, f"{directory}/old", b"second")
+    assert other_client.resolve_handle(handle) == f"{directory}/new"
+    with other_client.open_handle(handle) as file:
+        client.rename(f"{directory}/old", f"{directory}/new")
+        assert file.read() == b"first"
+        for function in (other_client.open_handle, other_client.resolve_handle):
+            with pytest.raises(tetherfs.StaleHandleError):
+                function(handle)
+            assert get_error_number(function, handle[:-1]) == errno.EINVAL
+
+
+def test_listing_has_several_pages_and_any_names(client, directory):
+    names = {str(index) for index in range(4200)} | {os.fsdecode(b"\xff\n"), "é" * 127}
+    with concurrent.futures.ThreadPoolExecutor(32) as executor:
+        list(executor.map(lambda name: client.symlink("abc", f"{directory}/{name}"), names))
+    assert sorted(client.listdir(directory)) == sorted(names)
+    sizes = {name: attributes.size for name, attributes in client.scandir(directory)}
+    assert sizes == dict.fromkeys(names, 3)
+
+
+def test_only_relative_symbolic_links_are_followed(client, directory):
+    client.makedirs(f"{directory}/a/b")
+    write_file(client, f"{directory}/a/file", b"data")
+    for name, target in [("b", "a/b"), ("loop", "loop"), ("absolute", f"{directory}/a/file"),
+                         ("outside", f"../..{directory}/a/file"), ("dangling", "a/new")]:
+        client.symlink(target, f"{directory}/{name}")
+        assert client.readlink(f"{directory}/{name}") == target
+    assert read_file(client, f"{directory}/b/../file") == b"data"
+    assert client.stat(f"{directory}/b", follow_symlinks=False).is_symlink()
+    assert get_error_number(client.open, f"{directory}/loop") == errno.ELOOP
+    assert get_error_number(client.open, f"{directory}/absolute") == errno.EXDEV
+    assert get_error_number(client.open, f"{directory}/outside") == errno.EXDEV
+    write_file(client, f"{directory}/dangling", b"new")
+    assert read_file(client, f"{directory}/a/new") == b"new"
+
+
+def test_bad_input_changes_nothing(client, directory):
+    path = f"{directory}/file"
+    write_file(client, path, b"data")
+    assert get_error_number(client.open, f"{directory}/absent") == errno.ENOENT
+    assert get_error_number(client.open, directory, "wb") == errno.EISDIR
+    assert get_error_number(client.open, f"{path}/child", "wb") == errno.ENOTDIR
+    assert get_error_number(client.open, path, "xb") == errno.EEXIST
+    assert get_error_number(client.listdir, path) == errno.ENOTDIR
+    assert get_error_number(client.rmdir, directory) == errno.ENOTEMPTY
+    assert get_error_number(client.rmdir, "/") == errno.EINVAL
+    assert get_error_number(client.publish, f"{directory}/{'x' * 256}") == errno.ENAMETOOLONG
+    with pytest.raises(ValueError, match="null byte"):
+        client.unlink(f"{path}\0.tmp")
+    with pytest.raises(ValueError, match="mode"):
+        client.open(path, "wr")
+    with pytest.raises(LookupError):
+        client.open(path, "w", encoding="unknown")
+    with pytest.raises(ValueError, match="size"), client.open(path, "r+b") as file:
+        file.truncate(2**64)
+    with pytest.raises(OSError, match="absent.toml"):
+        tetherfs.Client("absent.toml")
+    assert client.listdir(directory) == ["file"]
+    assert read_file(client, path) == b"data"
+
+
+def test_rename_modes(client, directory):
+    first, second = f"{directory}/first", f"{directory}/second"
+    write_file(client, first, b"1")
+    write_file(client, second, b"2")
+    assert get_error_number(client.rename, first, second, replace=False) == errno.EEXIST
+    client.exchange_names(first, second)
+    assert (read_file(client, first), read_file(client, second)) == (b"2", b"1")
+
+
+def test_attributes_follow_the_umask_and_changes(cluster, directory):
+    previous_umask = os.umask(0o077)
+    client = tetherfs.Client(cluster.config)
+    os.umask(previous_umask)
+    path = f"{directory}/file"
+    client.publish(path).commit()
+    assert client.stat(path).mode == 0o100600
+    client.chmod(path, 0o444)
+    client.set_modification_time(path, 123)
+    attributes = client.stat(path)
+    assert (attributes.mode, attributes.modification_time_ns) == (0o100444, 123)
+    assert (attributes.uid, attributes.gid) == (os.geteuid(), os.getegid())
+
+
+def test_forked_child_uses_the_client_but_no_inherited_file(client, directory):
+    def run_child():
+        write_file(client, f"{directory}/child", b"child")
+        assert get_error_number(publication.commit) == errno.ECHILD
+
+    publication = client.publish(f"{directory}/parent")
+    with publication as file:
+        file.write(b"parent")
+        child = multiprocessing.get_context("fork").Process(target=run_child)
+        child.start()
+        child.join()
+    assert child.exitcode == 0
+    copied_client = pickle.loads(pickle.dumps(client))
+    assert read_file(copied_client, f"{directory}/child") == b"child"
+    assert read_file(copied_client, f"{directory}/parent") == b"parent"
+
+
+def test_exit_stores_open_files_and_discards_publications(cluster, client, directory):
+    program = f"""if True:
+        import tetherfs
+        client = tetherfs.Client({cluster.config!r})
+        file = client.open("{directory}/file", "w")
+        file.write("data")
+        publication = client.publish("{directory}/output")
+        publication.file.write(b"partial")
+        client.close()
+    """
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert client.listdir(directory) == ["file"]
+    assert read_file(client, f"{directory}/file") == b"data"
