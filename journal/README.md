@@ -44,6 +44,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Calls that stop at `i_size` can be neither right nor an error](limit-old-size.md)
 - [A read into a shared mapping can be neither right nor an error](limit-pinned-pages.md)
 - [`syncfs` can be neither right nor an error without `FUSE_HAS_SYNCFS`](limit-syncfs.md)
+- [Two limits of timestamps](limit-timestamps.md)
 - [Listings on the client and the mount](listings.md)
 - [What a lock fences and stores](lock-scope.md)
 - [Membership: how replicas follow the cluster map](membership.md)

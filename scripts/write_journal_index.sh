@@ -12,7 +12,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 [bugs/](bugs) has one entry per bug. `scripts/write_journal_index.sh` writes this list.
 
 END
-  for entry in *.md; do
-    [[ $entry == README.md ]] || echo "- [$(sed -n '1s/^# //p' "$entry")]($entry)"
+  for entry in [[:lower:]]*.md; do
+    echo "- [$(sed -n '1s/^# //p' "$entry")]($entry)"
   done
 } > README.md
