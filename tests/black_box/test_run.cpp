@@ -132,7 +132,7 @@ bool TestRun::run_step(const std::function<void()>& step) {
 }
 
 void TestRun::add_violation(Violation violation) {
-  spdlog::error("violation of {}", violation.promise);
+  spdlog::error("violation of {}:\n{}", violation.promise, violation.history);
   const std::scoped_lock lock(mutex_);
   report_.violations.push_back(std::move(violation));
 }

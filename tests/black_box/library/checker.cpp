@@ -16,6 +16,21 @@ constexpr std::uint32_t kPartitionChoiceCount = 1000;
 
 }  // namespace
 
+Clients create_clients(const Environment& environment) {
+  const auto config = client::load_client_config(environment.context.client_config);
+  Clients clients;
+  for (std::size_t index = 0; index < kRoutingClientCount + environment.context.server_count;
+       ++index) {
+    ClientOptions options;
+    if (const int server = get_pinned_server(index); server != 0) options.pinned_server = server;
+    // By default a pinned client has no cache.
+    if (index % 2 == 0) options.cache_bytes = 16 * kMebibyte;
+    clients.push_back(
+        client::create_client(environment.loop, environment.network, config, options));
+  }
+  return clients;
+}
+
 ObjectId Directory::get_id() const {
   return components.empty() ? kRootId : components.back().attributes.id;
 }
@@ -26,8 +41,17 @@ std::string Directory::get_path() const {
   return path;
 }
 
-Checker::Checker(Environment& environment, std::string_view promise, Directory directory)
-    : environment_(environment), promise_(promise), directory_(std::move(directory)) {}
+Checker::Checker(Environment& environment, Clients clients, std::string_view promise,
+                 Directory directory)
+    : environment_(environment),
+      clients_(std::move(clients)),
+      promise_(promise),
+      directory_(std::move(directory)) {}
+
+Task<Checker> Checker::create_isolated_checker(std::string name) const {
+  Directory directory = co_await create_directory(directory_, std::move(name));
+  co_return Checker(environment_, create_clients(environment_), promise_, std::move(directory));
+}
 
 std::size_t Checker::choose_client() const {
   return get_random().generate_below(get_client_count());

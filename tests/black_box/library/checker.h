@@ -40,11 +40,16 @@ struct Environment {
   runtime::Network& network;
   runtime::Executor& history_executor;
   simulation::Random random;
-  std::vector<std::unique_ptr<Client>> clients;
   runtime::Duration max_think_time{};
   WorkloadReport report;
   std::function<void()> on_violation;
 };
+
+// By client index. An expired lock fails every change of its client, so a scenario that takes locks
+// must not share its clients.
+using Clients = std::vector<std::shared_ptr<Client>>;
+
+[[nodiscard]] Clients create_clients(const Environment& environment);
 
 struct Directory {
   struct Component {
@@ -63,7 +68,10 @@ class Checker {
  public:
   using Worker = std::function<Task<void>(std::size_t client_index)>;
 
-  Checker(Environment& environment, std::string_view promise, Directory directory);
+  Checker(Environment& environment, Clients clients, std::string_view promise, Directory directory);
+
+  // Returns a checker of the same promise, with new clients and the new subdirectory `name`.
+  Task<Checker> create_isolated_checker(std::string name) const;
 
   [[nodiscard]] const WorkloadContext& get_context() const { return environment_.context; }
   [[nodiscard]] runtime::EventLoop& get_loop() const { return environment_.loop; }
@@ -74,8 +82,8 @@ class Checker {
   [[nodiscard]] const Directory& get_directory() const { return directory_; }
   [[nodiscard]] bool is_running() const { return !get_context().stop.stop_requested(); }
 
-  [[nodiscard]] std::size_t get_client_count() const { return environment_.clients.size(); }
-  [[nodiscard]] Client& get_client(std::size_t index) const { return *environment_.clients[index]; }
+  [[nodiscard]] std::size_t get_client_count() const { return clients_.size(); }
+  [[nodiscard]] Client& get_client(std::size_t index) const { return *clients_[index]; }
   [[nodiscard]] std::size_t choose_client() const;
   [[nodiscard]] std::size_t choose_routing_client() const;
   // Returns a routing client that no other checker uses.
@@ -116,6 +124,7 @@ class Checker {
 
  private:
   Environment& environment_;
+  Clients clients_;
   std::string promise_;
   Directory directory_;
   std::uint64_t name_count_ = 0;

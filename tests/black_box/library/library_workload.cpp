@@ -61,6 +61,7 @@ class LibraryWorkload {
   runtime::TcpNetwork network_;
   runtime::ThreadExecutor history_executor_{"history-checker"};
   Environment environment_;
+  const Clients clients_ = create_clients(environment_);
   std::set<std::string_view> unfinished_promises_;
 
   std::mutex mutex_;
@@ -79,13 +80,6 @@ LibraryWorkload::LibraryWorkload(const WorkloadContext& context)
                    .history_executor = history_executor_,
                    .random = simulation::Random(context.seed),
                    .on_violation = [this] { notify_finished(); }} {
-  for (std::size_t index = 0; index < kRoutingClientCount + context.server_count; ++index) {
-    ClientOptions options;
-    if (const int server = get_pinned_server(index); server != 0) options.pinned_server = server;
-    // By default a pinned client has no cache.
-    if (index % 2 == 0) options.cache_bytes = 16 * kMebibyte;
-    environment_.clients.push_back(client::create_client(loop_, network_, config_, options));
-  }
   for (const PromiseChecker& entry : kCheckers) {
     if (context.promises.empty() ? entry.runs_by_default
                                  : std::ranges::count(context.promises, entry.promise) > 0) {
@@ -111,8 +105,8 @@ WorkloadReport LibraryWorkload::run() {
 }
 
 Task<void> LibraryWorkload::run_checkers() {
-  const Checker root(environment_, "availability", {});
-  Checker base(environment_, "availability",
+  const Checker root(environment_, clients_, "availability", {});
+  Checker base(environment_, clients_, "availability",
                co_await root.create_directory({}, environment_.context.directory_name));
   std::vector<Task<void>> tasks;
   for (const PromiseChecker& entry : kCheckers) {
@@ -123,7 +117,7 @@ Task<void> LibraryWorkload::run_checkers() {
 }
 
 Task<void> LibraryWorkload::run_checker(PromiseChecker entry, Checker& base) {
-  Checker checker(environment_, entry.promise,
+  Checker checker(environment_, clients_, entry.promise,
                   co_await base.create_directory(base.get_directory(), std::string(entry.promise)));
   co_await entry.run(checker);
   unfinished_promises_.erase(entry.promise);

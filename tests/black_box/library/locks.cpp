@@ -1,6 +1,6 @@
-// Three scenarios run at once. All clients increment a counter under a lock. Each holds another
-// lock for several lease periods. A client that is paused past its lease writes under the expired
-// lock.
+// Three scenarios run at once, each with its own clients. In the first, all increment a counter and
+// publish a copy of it under a lock. In the second, each holds a lock for several lease periods. In
+// the third, a client that is paused past its lease writes under the expired lock.
 
 #include <future>
 #include <set>
@@ -25,6 +25,11 @@ constexpr LockOwner kOtherOwner{.token = 2};
 constexpr std::uint32_t kCounterBytes = 20;
 constexpr int kHeldPeriodCount = 2;
 
+// A mutation that is in flight at the expiry of a lock is not sent again.
+bool is_fencing_error(Error error) {
+  return error == Error::kLockLost || error == Error::kOutcomeUnknown;
+}
+
 Task<Result<void>> lock_file(Client& client, ObjectId file) {
   return client.set_lock(make_unlimited_context(), file, kOwner, {LockMode::kExclusive},
                          OnLockConflict::kWait);
@@ -40,7 +45,7 @@ Task<Result<Attributes>> write_text(Client& client, ObjectId file, std::string t
 
 Task<Attributes> create_locked_file(Checker& checker, const std::vector<ObjectId>& directories) {
   return checker.create_file(checker.get_random().choose_element(directories),
-                             checker.generate_name("file"));
+                             checker.generate_name(checker.get_directory().components.back().name));
 }
 
 // Returns whether the lock was taken.
@@ -83,13 +88,7 @@ class LockedCounter {
     const std::uint64_t min_value = acknowledged_value_;
     const auto text = co_await transcript_.record_call(client_index, "read",
                                                        file.read(context_, 0, kCounterBytes));
-    // The lock request renewed the lease at `lock_start` or later.
-    if (text.has_error(Error::kLockLost) &&
-        get_wall_time() - lock_start < checker_.get_context().lock_lease) {
-      transcript_.report_violation(
-          checker_, "a read lost its lock within one lease period of the lock request");
-    }
-    if (!text) co_return record_failure(text.error(), start);
+    if (!text) co_return record_failure(text.error(), start, lock_start);
     std::uint64_t value = 0;
     if ((!text->empty() && !absl::SimpleAtoi(*text, &value)) || value < min_value) {
       transcript_.report_violation(checker_, fmt::format("expected at least {}", min_value));
@@ -97,7 +96,7 @@ class LockedCounter {
     ++value;
     const auto stored = co_await transcript_.record_call(
         client_index, fmt::format("write and flush of {}", value), store_value(file, value));
-    if (!stored) co_return record_failure(stored.error(), start);
+    if (!stored) co_return record_failure(stored.error(), start, lock_start);
     // A holder may see its acknowledgement only after its lock has expired and others have written.
     if (!recent_values_.insert(value).second) {
       transcript_.report_violation(checker_, fmt::format("two holders have written {}", value));
@@ -105,13 +104,47 @@ class LockedCounter {
     if (recent_values_.size() > kMaxRecentValueCount) recent_values_.erase(recent_values_.begin());
     acknowledged_value_ = *recent_values_.rbegin();
     checker_.add_count_since("increments", start);
+    co_await publish_copy(client_index, value, lock_start);
     co_return true;
   }
 
+  // If the lock expires meanwhile, the rename must fail instead of publishing a partial file.
+  Task<void> publish_copy(std::size_t client_index, std::uint64_t value, WallTime lock_start) {
+    Client& client = checker_.get_client(client_index);
+    const ObjectId directory = checker_.get_directory().get_id();
+    const WallTime start = get_wall_time();
+    const auto published = co_await transcript_.record_call(
+        client_index, fmt::format("publication of {}", value), write_and_rename(client, value));
+    if (!published && !checker_.is_permitted_creation_failure(published.error(), start))
+      record_failure(published.error(), start, lock_start);
+    const auto copy = co_await client.read_file(context_, directory, "copy");
+    std::uint64_t copied_value = 0;
+    if (copy &&
+        (!absl::SimpleAtoi(copy->data, &copied_value) || (published && copied_value < value))) {
+      transcript_.report_violation(checker_,
+                                   fmt::format("the published copy is \"{}\"", copy->data));
+    }
+    if (published && copy) checker_.add_count_since("published_copies", start);
+  }
+
+  Task<Result<void>> write_and_rename(Client& client, std::uint64_t value) {
+    const ObjectId directory = checker_.get_directory().get_id();
+    const std::string name = checker_.generate_name("temporary");
+    const auto created = co_await client.create_file(context_, directory, name, {});
+    if (!created) co_return created.error();
+    const std::unique_ptr<File> file = client.open_file(created->attributes, std::nullopt);
+    std::ignore = co_await file->write(context_, 0, std::to_string(value));
+    co_return co_await client.rename(context_, directory, name, directory, "copy",
+                                     RenameMode::kReplace);
+  }
+
   // Returns false.
-  bool record_failure(Error error, WallTime start) {
-    if (error != Error::kLockLost && !checker_.is_permitted_failure(error, start)) {
-      transcript_.report_violation(checker_, "only an expired lock may fail the read or the write");
+  bool record_failure(Error error, WallTime start, WallTime lock_start) {
+    // The lock request renewed the lease at `lock_start` or later.
+    const bool may_have_expired = get_wall_time() - lock_start >= checker_.get_context().lock_lease;
+    const bool is_fenced = may_have_expired && is_fencing_error(error);
+    if (!is_fenced && !checker_.is_permitted_failure(error, start)) {
+      transcript_.report_violation(checker_, "only a lock whose lease has ended may fail a call");
     }
     checker_.add_count("failed_increments");
     return false;
@@ -150,7 +183,7 @@ Task<void> hold_lock(Checker& checker, std::size_t client_index, ObjectId file) 
     const auto written =
         co_await transcript.record_call(client_index, "write", write_text(client, file, "held"));
     contact.record_answer(start);
-    if (written.has_error(Error::kLockLost) && contact.may_have_missed(lease)) {
+    if (!written && is_fencing_error(written.error()) && contact.may_have_missed(lease)) {
       checker.add_count("expired_without_contact");
       co_return;
     }
@@ -216,13 +249,16 @@ Task<void> expire_locks(Checker& checker, const std::vector<ObjectId>& directori
 Task<void> check_locks(Checker& checker) {
   const std::vector<ObjectId> directories =
       co_await checker.create_directories(checker.get_directory(), 8);
-  LockedCounter counter(checker, co_await create_locked_file(checker, directories));
+  Checker holders = co_await checker.create_isolated_checker("holders");
+  Checker successors = co_await checker.create_isolated_checker("successors");
+  Checker incrementers = co_await checker.create_isolated_checker("incrementers");
+  LockedCounter counter(incrementers, co_await create_locked_file(incrementers, directories));
   std::vector<Task<void>> tasks;
   tasks.push_back(
-      checker.run_workers([&](std::size_t index) { return counter.run_worker(index); }));
-  tasks.push_back(checker.run_workers(
-      [&](std::size_t index) { return hold_locks(checker, index, directories); }));
-  tasks.push_back(expire_locks(checker, directories));
+      incrementers.run_workers([&](std::size_t index) { return counter.run_worker(index); }));
+  tasks.push_back(holders.run_workers(
+      [&](std::size_t index) { return hold_locks(holders, index, directories); }));
+  tasks.push_back(expire_locks(successors, directories));
   co_await runtime::when_all(checker.get_loop(), std::move(tasks));
 }
 
