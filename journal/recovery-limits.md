@@ -1,4 +1,4 @@
-# Three cases that can be neither right nor an error
+# Cases that can be neither right nor an error
 
 Each argument has two runs that give a process the same inputs. The process must answer in the first run, so it gives the same answer in
 the second, where that is wrong.
@@ -56,3 +56,34 @@ Hardware randomness at each creation is outside that model, and would turn the c
 have room for it. Uniformly random 48-bit serials repeat without any rollback, about 18 times in a partition's first 100 million objects, unless the
 partition stores every id that it has ever issued. A wider id is possible, but the present one is the inode number and the operand of every request and of every released
 handle, and those would stay unprotected. `KnownIssueIdentifierSkipTest` shows the case.
+
+## A replaced file that was freed
+
+Partition P is backed up. A job then writes `out.tmp` in P and renames it over `out`, whose file is in partition Q. Time T passes, P is
+lost, and it returns to the backup. The new content was only in P's lost log, so `out` can only get the old file.
+
+| Run | After T |
+| --- | --- |
+| A | Nothing happens |
+| B | P returns to the backup |
+
+Until T, Q has the same inputs in both runs, because a backup is a copy of a disk that no server notices. In A it must free the old file at some
+time, or replacing files would fill every disk. With a later T, B then has neither version. `force-recovery` leaves the name absent and prints it, so a
+pipeline repeats its job. [Until the file is freed](bugs/undone-replacing-rename.md), the name gets it back.
+
+## Revocations that a server has not seen
+
+Server 1 is cut off from all others. A client with key K connects to it.
+
+| Run | Before that |
+| --- | --- |
+| A | The other servers are destroyed |
+| B | The other servers revoke K |
+
+In A, server 1 must accept K, or nobody could run `status` and `force-recovery`. It has the same disk and messages in B. A key that
+expires unless the control group renews it would fail A instead. In B the holder of K gets only the map, the status and chunks whose ids it
+already has, because everything else needs a majority. `key revoke` names each server that has not confirmed it.
+
+The same holds if every disk and every `server.backup` returns to a time before the revocation: all servers then equal those of a run without it.
+That run may also not have added a server, so its id is issued again. Another copy of the revocations only moves the argument to the restore of that
+copy. `KnownIssueServerTest`, `KnownIssueRevocationTest` and `KnownIssueRestoreTest` show the cases.

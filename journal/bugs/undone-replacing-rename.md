@@ -1,12 +1,11 @@
-# An undone rename leaves the replaced name absent (open)
+# An undone rename left the replaced name absent
 
 **Found by** an independent tester (a model).
 
 **Symptom.** `out.tmp` replaces `out`, and only the partition of `out.tmp` returns to a backup. After `force-recovery` the new file is
 `out.tmp` again, and `out` is absent.
 
-**Cause.** The repair removes an entry that its object does not record. The replaced file was deleted in an intact partition, so that
-part cannot be undone.
+**Cause.** The repair removes an entry that its object does not record. The replaced file was an orphan of an intact partition, without a record of its name.
 
 **Failed attempt.** The repair completed the rename: it moved the only link of the restored file to the entry. That restored `out` in
 this case, and did worse in two histories that leave the same records.
@@ -18,12 +17,14 @@ this case, and did worse in two histories that leave the same records.
 
 Keeping both names would publish the partial file too.
 
-**Why no repair can always keep the name.** `out` may hold only the old file or the complete new one. In the first history, the new
-content was only in the discarded log. The old file is freed 9 minutes after the rename, and a backup can be older than any such
-period. Neither version then exists on any disk, and an absent name makes a pipeline repeat its job.
+**Fix.** If the new file is in another partition, the orphan's queue entry records the name and the new file. The repair gives the
+orphan its parent link again, in one log entry, and the existing rule for a link without an entry does the rest. If the name has had other
+files since, it may have been removed on purpose, so the orphan goes to `lost+found`.
 
-Two narrower repairs were not built. Linking the old file again helps only within those 9 minutes. Recording the source name and the
-file's previous change time in the entry helps only if the file was complete at the backup, and would add a dependency between the
-steps of a rename, which are now prepared in parallel.
+Relinking alone would help only an operator who recovers within 9 minutes. The collector therefore keeps such an orphan while the new file's
+partition does not answer, and from the start of a forced recovery until its repair has finished. A file that was freed before the outage
+[cannot return](../recovery-limits.md#a-replaced-file-that-was-freed).
 
-**Tests.** `KnownIssueTreeRepairTest`, `TreeRepairTest.ReplacingEntryNeitherPublishesAPartialFileNorRemovesALinkedName`.
+**Tests.** `TreeRepairTest`, `ReplacedOrphanTest`.
+
+**Cost.** Such a rename stores its target name once more, and each batch of such orphans costs one request per partition. Not measured.

@@ -6,6 +6,7 @@
 
 #include "base/escape.h"
 #include "cli/admin_connection.h"
+#include "cli/membership.h"
 #include "cli/options.h"
 #include "protocol/features.h"
 #include "verify/fsck/tree_repair.h"
@@ -18,7 +19,10 @@ void print_changes(const verify::RepairReport& report, std::FILE* output) {
     fmt::print(output, "Undid the rename, link or creation of {}\n", escape_name(path));
   }
   if (!report.removed_paths.empty()) {
-    fmt::print(output, "These names are absent now. A file that such a rename replaced is lost.\n");
+    fmt::print(output, "These names are absent now.\n");
+  }
+  for (const std::string& path : report.reverted_paths) {
+    fmt::print(output, "Undid the replacement of {}\n", escape_name(path));
   }
   if (report.removed_entry_count + report.restored_entry_count + report.relocated_count == 0)
     return;
@@ -58,6 +62,10 @@ void repair_tree(const client::ClientConfig& config, const rpc::SharedClusterMap
         "the groups serve, but clients keep renaming directories that appear to form a cycle; "
         "pause the clients, and run the command again");
   }
+  if (!map->awaits_tree_repair()) return;
+  proto::MembershipRequest request;
+  request.set_finish_tree_repair(protocol::get_history_id(map->history()));
+  change_membership(config, request, "record the end of the repair", timeout_seconds);
 }
 
 }  // namespace tetherfs::cli

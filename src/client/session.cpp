@@ -195,7 +195,8 @@ Task<Result<proto::Response>> Session::send_fenced_mutation(const Call& call,
   while (true) {
     const runtime::MonotonicTime expiry_time = lock_leases_.get_next_expiry_time();
     if (const auto status = co_await fence_.confirm_locks(call.sequence, call.deadline); !status) {
-      co_return request.may_be_applied() ? Error::kOutcomeUnknown : status.error();
+      if (!request.may_be_applied()) co_return status.error();
+      co_return co_await cancel_mutation(request, call.deadline);
     }
     // The confirmation may have waited for a renewal.
     if (lock_leases_.get_next_expiry_time() < expiry_time) continue;
@@ -208,6 +209,22 @@ Task<Result<proto::Response>> Session::send_fenced_mutation(const Call& call,
     if (expiry_time >= call.deadline)
       co_return request.may_be_applied() ? Error::kOutcomeUnknown : Error::kUnavailable;
   }
+}
+
+Task<Result<proto::Response>> Session::cancel_mutation(const proto::Request& original,
+                                                       runtime::MonotonicTime deadline) {
+  if (!is_feature_active(protocol::Feature::kCancellation)) co_return Error::kOutcomeUnknown;
+  proto::Request request;
+  request.set_group(original.group());
+  request.set_may_be_applied(true);
+  *request.mutable_mutation()->mutable_id() = original.mutation().id();
+  *request.mutable_mutation()->mutable_credentials() = original.mutation().credentials();
+  request.mutable_mutation()->mutable_cancel();
+  auto response = co_await router_.call(std::move(request), deadline);
+  if (response.has_error(Error::kUnavailable) || response.has_error(Error::kIncompatible)) {
+    co_return Error::kOutcomeUnknown;
+  }
+  co_return response;
 }
 
 Task<void> Session::record_hit() {

@@ -117,6 +117,9 @@ class Session {
 
  private:
   Task<Result<proto::Response>> send_fenced_mutation(const Call& call, proto::Request request);
+  // Returns the outcome of `original` if it was applied, and otherwise Error::kLockLost.
+  Task<Result<proto::Response>> cancel_mutation(const proto::Request& original,
+                                                runtime::MonotonicTime deadline);
   [[nodiscard]] bool has_cluster_map() const;
   // Counts a request, and loads the map that it needs.
   Task<Result<void>> start_request(GroupId partition, runtime::MonotonicTime deadline);

@@ -249,6 +249,7 @@ proto::ClusterMap make_child_map(const ClusterHealth& health, std::uint64_t rand
   history.add_chain(id);
   map.set_version(id);
   map.set_recovery_version(id);
+  map.set_awaits_tree_repair(protocol::is_feature_active(map, protocol::Feature::kOrphanRelinking));
   map.set_recovery_epoch(protocol::advance_recovery_epoch(map.recovery_epoch(), id));
   return map;
 }

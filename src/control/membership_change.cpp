@@ -15,6 +15,7 @@
 #include "control/placement/placement.h"
 #include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
+#include "protocol/features.h"
 #include "protocol/group_placement.h"
 #include "protocol/history.h"
 #include "runtime/net/tcp_address.h"
@@ -240,6 +241,7 @@ Outcome start_history(proto::ClusterMap& map, const proto::History& history) {
     return Refusal{"the history is no child of the current one; another recovery may be running"};
   }
   *map.mutable_history() = history;
+  map.set_awaits_tree_repair(protocol::is_feature_active(map, protocol::Feature::kOrphanRelinking));
   return std::nullopt;
 }
 
@@ -276,6 +278,10 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
       return std::nullopt;
     case proto::MembershipRequest::kStartHistory:
       return start_history(map, request.start_history());
+    case proto::MembershipRequest::kFinishTreeRepair:
+      if (request.finish_tree_repair() == protocol::get_history_id(map.history()))
+        map.clear_awaits_tree_repair();
+      return std::nullopt;
     case proto::MembershipRequest::kFailDisk:
       return fail_disk(map, observation, request.fail_disk());
     case proto::MembershipRequest::kRemoveDisk:

@@ -44,6 +44,8 @@ enum class Feature : std::uint32_t {
   kProjects = 5,                // project.proto, and the project fields of records and steps.
   kOrphanReplies = 5,           // MutationReply.orphaned_object.
   kStoredClock = 5,             // PartitionHeader.clock_time.
+  kCancellation = 5,            // CancelRequest.
+  kOrphanRelinking = 5,         // RelinkOrphanRequest and ClusterMap.awaits_tree_repair.
   kDataDisks = 5,               // The disk records of the cluster map.
   kErasureCoding = 5,           // ClusterMap.coding, stripes, and the write times of chunks.
 };

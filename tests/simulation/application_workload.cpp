@@ -42,11 +42,7 @@ bool ApplicationWorkload::check_status(Session session, std::string_view call_na
 }
 
 bool ApplicationWorkload::is_permitted_expiry(Error error, const ContactProbe& probe) const {
-  // An expired lock forbids the retry that would fetch the outcome of a mutation.
-  if ((error == Error::kLockLost || error == Error::kOutcomeUnknown) &&
-      probe.get_max_gap() >= configuration_.get_lock_lease()) {
-    return true;
-  }
+  if (error == Error::kLockLost) return probe.get_max_gap() >= configuration_.get_lock_lease();
   if (error == Error::kWriterRevoked) return probe.get_max_gap() >= kMinRevocationSilence;
   if (error == Error::kStale) return probe.get_max_gap() >= configuration_.get_orphan_grace();
   return error == Error::kOutcomeUnknown &&

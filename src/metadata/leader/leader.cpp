@@ -48,12 +48,12 @@ Task<Result<void>> run_lock_test(FileLockMonitor& monitor,
   co_return status;
 }
 
-bool needs_registered_writers(const proto::Request& request) {
+bool needs_feature_version_5(const proto::Request& request) {
   const proto::Mutation& mutation = request.mutation();
   return mutation.create().has_writer() || mutation.write().has_writer() ||
          mutation.set_attributes().has_writer() || mutation.rename().has_host() ||
-         mutation.link().has_host() || mutation.has_accept_file() ||
-         request.has_declare_host_dead();
+         mutation.link().has_host() || mutation.has_accept_file() || mutation.has_cancel() ||
+         mutation.has_relink_orphan() || request.has_declare_host_dead();
 }
 
 Task<Result<void>> return_status(Result<void> status) { co_return status; }
@@ -115,7 +115,7 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
                                           proto::Response& response) {
   if (!term_.state.is_initialized()) return return_status(Error::kUnavailable);
   // The sender has a later cluster map than this server.
-  if (needs_registered_writers(request) && !writer_monitor_.is_enabled()) {
+  if (needs_feature_version_5(request) && !writer_monitor_.is_enabled()) {
     return return_status(Error::kOverloaded);
   }
   placement_.count_request();
@@ -239,6 +239,7 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   const absl::Cleanup end_mutation = [&] { running_mutations_.erase(key); };
 
   ++term_.shard.counters.mutations;
+  term_.idle_clients.erase(mutation.id().client());
   if (mutation.has_set_file_lock() || mutation.write().lease() != 0) {
     file_lock_monitor_.renew_lease(mutation.id().client());
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "metadata/identifier_skip.h"
 #include "metadata/leader/expiring_proposals.h"
@@ -114,6 +115,8 @@ class LeaderTerm {
   IdentifierSkipPolicy skip_policy;
   // By file of which a read has started again: until when its replaced chunks are not deleted.
   std::map<ObjectId, runtime::MonotonicTime> chunk_retention_times;
+  // The sessions that the next pass of expire_sessions_periodically may erase.
+  absl::flat_hash_set<std::uint64_t> idle_clients;
 
  private:
   Task<void> run_prefetches(runtime::Promise<std::monostate> completion) const {

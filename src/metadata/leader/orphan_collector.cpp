@@ -4,11 +4,22 @@
 
 #include "base/planted_bug.h"
 #include "runtime/timer.h"
+#include "runtime/when_all.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 constexpr int kPeriodsPerGracePeriod = 4;  // The periods of OpenObjects.
+
+Task<void> erase_if_available(ShardContext& shard, GroupId partition,
+                              std::set<GroupId>& partitions) {
+  if (shard.partition_monitor.is_unavailable(partition)) co_return;
+  proto::Request request = make_request(partition);
+  request.mutable_get_load();
+  const auto response =
+      co_await shard.partition_monitor.call_partition(std::move(request), shard.make_deadline());
+  if (!response.has_error(Error::kUnavailable)) partitions.erase(partition);
+}
 
 }  // namespace
 
@@ -61,17 +72,38 @@ Task<void> OrphanCollector::collect_periodically() {
   }
 }
 
+Task<std::set<GroupId>> OrphanCollector::find_suspect_partitions(
+    const std::vector<OrphanQueue::Item>& items) {
+  ShardContext& shard = term_.shard;
+  std::set<GroupId> partitions;
+  for (const OrphanQueue::Item& item : items) {
+    if (item.replacement != ObjectId{}) partitions.insert(get_partition(item.replacement));
+  }
+  if (partitions.empty()) co_return partitions;
+  std::set<GroupId> suspects = partitions;
+  std::vector<Task<void>> probes;
+  probes.reserve(partitions.size());
+  for (const GroupId partition : partitions)
+    probes.push_back(erase_if_available(shard, partition, suspects));
+  co_await runtime::when_all(shard.loop, std::move(probes));
+  // Every running server has this flag before a recovered partition answers.
+  co_return shard.cluster_map.awaits_tree_repair() ? partitions : suspects;
+}
+
 Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
   while (true) {
     const auto items = term_.state.orphans.list(last_collected_, max_index, kMaxOrphansPerCommand);
     if (items.empty()) co_return true;
+    const std::set<GroupId> suspect_partitions = co_await find_suspect_partitions(items);
     proto::PartitionCommand command;
     std::uint64_t freed_count = 0;
     for (const OrphanQueue::Item& item : items) {
       auto& orphan = *command.mutable_collect_orphans()->add_orphans();
       orphan.set_queue_index(item.index);
       orphan.set_object(to_underlying(item.object));
-      orphan.set_is_open(open_objects_.is_open(orphan.object()));
+      orphan.set_is_open(open_objects_.is_open(orphan.object()) ||
+                         (item.replacement != ObjectId{} &&
+                          suspect_partitions.contains(get_partition(item.replacement))));
       if (!orphan.is_open()) ++freed_count;
     }
     if (!co_await term_.propose(command)) co_return false;

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <deque>
+#include <set>
+#include <vector>
 
 #include "metadata/leader/inherited_orphans.h"
 #include "metadata/leader/leader_term.h"
@@ -29,6 +31,9 @@ class OrphanCollector {
   };
 
   Task<void> collect_periodically();
+  // Returns the partitions in which a forced recovery may yet undo the replacement of an item. The
+  // repair of the tree then needs that orphan.
+  Task<std::set<GroupId>> find_suspect_partitions(const std::vector<OrphanQueue::Item>& items);
   // Returns false if a proposal has failed.
   Task<bool> collect_up_to(LogIndex max_index);
 

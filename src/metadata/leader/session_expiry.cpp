@@ -13,18 +13,26 @@ constexpr runtime::Duration kPageInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
+// One pass marks a session by its send time, and the next erases it unless the client has sent a
+// mutation in between. A wrong wall clock thus cannot end the session of a client that is retrying.
 Task<void> expire_sessions_periodically(LeaderTerm& term) {
   ShardContext& shard = term.shard;
-  const runtime::Duration timeout = shard.options.session_timeout;
+  const runtime::Duration interval = shard.options.session_timeout / 4;
+  const runtime::Duration min_age = shard.options.session_timeout - interval;
   while (true) {
-    // Clients that were blocked by an outage retry before the first pass of a new leader.
-    co_await runtime::sleep_for(shard.loop, timeout / 4);
+    co_await runtime::sleep_for(shard.loop, interval);
     std::optional<std::uint64_t> next_client = 0;
     while (next_client) {
       proto::PartitionCommand command;
       auto& expiry = *command.mutable_expire_sessions();
-      expiry.set_cutoff_time(protocol::encode_time(shard.clock.get_wall_time() - timeout));
-      next_client = term.state.sessions.find_idle_clients(*next_client, expiry);
+      expiry.set_cutoff_time(protocol::encode_time(shard.clock.get_wall_time() - min_age));
+      proto::ExpireSessionsCommand candidates = expiry;
+      next_client = term.state.sessions.find_idle_clients(*next_client, candidates);
+      for (const std::uint64_t client : candidates.clients()) {
+        if (term.idle_clients.insert(client).second) continue;
+        term.idle_clients.erase(client);
+        expiry.add_clients(client);
+      }
       if (!expiry.clients().empty() && co_await term.propose(command)) {
         shard.counters.sessions_expired += expiry.clients().size();
       }

@@ -58,6 +58,9 @@ LeaseItems list_changed_items(const View& view, const proto::Mutation& mutation,
       return list_object_items(mutation.write().object(), false);
     case proto::Mutation::kSetXattr:
       return list_object_items(mutation.set_xattr().object(), false);
+    case proto::Mutation::kRelinkOrphan:
+      return list_object_items(mutation.relink_orphan().object(), true);
+    case proto::Mutation::kCancel:
     case proto::Mutation::kSetFileLock:
     case proto::Mutation::kAcceptFile:
       return {};

@@ -40,6 +40,10 @@ MutationResult run_mutation(const proto::Mutation& mutation, Execution& executio
       return apply_set_file_lock(mutation.set_file_lock(), local);
     case proto::Mutation::kAcceptFile:
       return apply_accept_file(mutation.accept_file(), local);
+    case proto::Mutation::kCancel:
+      return apply_cancel(mutation.id(), local);
+    case proto::Mutation::kRelinkOrphan:
+      return apply_relink_orphan(mutation.relink_orphan(), local);
     default:
       return Error::kUnsupported;
   }

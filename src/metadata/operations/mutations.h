@@ -40,6 +40,9 @@ MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
                                const LocalMutation& mutation);
 MutationResult apply_set_file_lock(const proto::SetFileLockRequest& request,
                                    const LocalMutation& mutation);
+MutationResult apply_cancel(const proto::RequestId& id, const LocalMutation& mutation);
+MutationResult apply_relink_orphan(const proto::RelinkOrphanRequest& request,
+                                   const LocalMutation& mutation);
 
 // Runs a mutation that consists of steps. Returns nothing for the other kinds.
 [[nodiscard]] std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation,

@@ -49,13 +49,18 @@ Result<void> check_subtree(Execution& execution, const EntryState& entry) {
 }
 
 Result<void> replace_target(Execution& execution, EntryTarget moved, const EntryState& target_entry,
-                            const Link& target) {
+                            const Link& target, bool records_replacement) {
   const auto replaced = target_entry.target;
   if (!replaced) return {};
   if (moved.is_directory() != replaced->is_directory()) {
     return moved.is_directory() ? Error::kNotDirectory : Error::kIsDirectory;
   }
-  const auto removed = execution.remove_link(target, target_entry);
+  Step::RemoveLink removal{target, target_entry.requires_owner};
+  if (records_replacement && !moved.is_directory() &&
+      get_partition(moved.id) != get_partition(replaced->id)) {
+    removal.replacement = moved.id;
+  }
+  const auto removed = execution.run_step({replaced->id, std::move(removal)});
   if (!removed) return removed.error();
   return {};
 }
@@ -118,7 +123,8 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
     if (const auto status = reverse_move.check_no_cycle(); !status) return status.error();
     execution.set_entry(source, displaced);
   } else {
-    const auto status = replace_target(execution, *moved, target_entry, target);
+    // A host implies feature version 5. The partition's own version may rise during an attempt.
+    const auto status = replace_target(execution, *moved, target_entry, target, request.has_host());
     if (!status) return status.error();
     execution.set_entry(source, std::nullopt);
   }

@@ -53,4 +53,20 @@ MutationResult plan_repair_entry(const proto::RepairEntryRequest& request, Execu
                            decode(request.link()), execution);
 }
 
+MutationResult apply_relink_orphan(const proto::RelinkOrphanRequest& request,
+                                   const LocalMutation& mutation) {
+  if (!is_root(mutation.execution.get_caller())) return Error::kNotPermitted;
+  PartitionState& state = mutation.state;
+  auto object = mutation.execution.read_object(ObjectId{request.object()}, Via::kDescriptor);
+  if (!object) return object.has_error(Error::kStale) ? Error::kWouldBlock : object.error();
+  const auto item = state.orphans.take_replaced(object->id, request.min_queue_index());
+  if (!item) return Error::kWouldBlock;
+  object->first_link = item->link;
+  object->link_count = 1;
+  ++object->link_version;
+  state.objects.mark_metadata_changed(*object, mutation.point.time);
+  state.objects.put(*object);
+  return {};
+}
+
 }  // namespace tetherfs::metadata

@@ -1,3 +1,5 @@
+#include <limits>
+
 #include "base/limits.h"
 #include "metadata/operations/queries.h"
 #include "protocol/conversions.h"
@@ -100,10 +102,39 @@ class PageBuilder {
   std::vector<Object> writer_files_;
 };
 
+// A cursor is the queue index and the object of the last item.
+Result<proto::ScanReply> scan_replaced_orphans(std::string_view cursor, const PartitionState& state,
+                                               std::size_t max_item_count) {
+  OrphanQueue::Item last_item;
+  if (!cursor.empty()) {
+    if (cursor.size() != sizeof(LogIndex) + sizeof(ObjectId)) return Error::kInvalidArgument;
+    last_item = {read_big_endian(cursor), ObjectId{get_column_number(cursor, 1)}};
+  }
+  const auto items =
+      state.orphans.list(last_item, std::numeric_limits<LogIndex>::max(), max_item_count);
+  proto::ScanReply page;
+  for (const OrphanQueue::Item& item : items) {
+    if (item.replacement == ObjectId{}) continue;
+    const auto object = state.objects.find(item.object);
+    if (!object) continue;
+    auto& orphan = *page.add_replaced_orphans();
+    protocol::encode(*object, *orphan.mutable_attributes());
+    orphan.set_queue_index(item.index);
+    orphan.mutable_replacement()->set_object(to_underlying(item.replacement));
+    encode(item.link, *orphan.mutable_replacement()->mutable_link());
+  }
+  if (items.size() == max_item_count) {
+    page.set_next_cursor(make_column({items.back().index, to_underlying(items.back().object)}));
+  }
+  return page;
+}
+
 }  // namespace
 
 Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
                                         const PartitionState& state, std::size_t max_cell_count) {
+  if (request.lists_replaced_orphans())
+    return scan_replaced_orphans(request.cursor(), state, max_cell_count);
   // A cursor is the row number and the column of the next cell.
   NamedColumn start;
   if (!request.cursor().empty()) {

@@ -127,9 +127,11 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
     removed_link = &move->old_link;
     state.objects.move_link(*object, move->old_link, move->new_link);
   } else {
-    removed_link = &std::get<Step::RemoveLink>(step.kind).link;
+    const auto& removal = std::get<Step::RemoveLink>(step.kind);
+    removed_link = &removal.link;
     state.objects.remove_link(*object, *removed_link);
-    if (object->is_orphan()) state.orphans.push({point.index, object->id});
+    if (object->is_orphan())
+      state.orphans.push({point.index, object->id, removal.replacement, removal.link});
   }
   object->is_published |= step.is_publication() && object->type == ObjectType::kFile &&
                           state.header.has_feature(protocol::Feature::kRegisteredWriters);

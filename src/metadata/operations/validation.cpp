@@ -231,6 +231,10 @@ class Validator {
       case proto::Mutation::kAcceptFile:
         return check_local(mutation.accept_file().object());
       case proto::Mutation::kRetag:
+      case proto::Mutation::kCancel:
+        return;
+      case proto::Mutation::kRelinkOrphan:
+        return check_local(mutation.relink_orphan().object());
       case proto::Mutation::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);
     }

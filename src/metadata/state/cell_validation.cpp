@@ -35,7 +35,7 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
     case kCommitRow.id:
       return is_record<proto::CommitRecord>(value);
     case kOrphanRow.id:
-      return has_numbers(column, 2);
+      return has_numbers(column, 2) && is_record<proto::Replacement>(value);
     case kTrimRow.id:
       return has_numbers(column, 1);
     case kWriterIndexRow.id:

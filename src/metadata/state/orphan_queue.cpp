@@ -3,19 +3,49 @@
 #include "base/probe.h"
 
 namespace tetherfs::metadata {
+namespace {
 
-void OrphanQueue::push(Item item) {
-  store_.put(kOrphanRow, NumericColumn(item.index, to_underlying(item.object)), {});
+OrphanQueue::Item decode_item(std::string_view column, std::string_view value) {
+  OrphanQueue::Item item{read_big_endian(column), ObjectId{get_column_number(column, 1)}};
+  if (value.empty()) return item;
+  const auto record = parse_record<proto::Replacement>(value);
+  item.replacement = ObjectId{record.object()};
+  item.link = decode(record.link());
+  return item;
+}
+
+}  // namespace
+
+void OrphanQueue::push(const Item& item) {
+  const NumericColumn column(item.index, to_underlying(item.object));
+  if (item.replacement == ObjectId{}) return store_.put(kOrphanRow, column, {});
+  proto::Replacement record;
+  record.set_object(to_underlying(item.replacement));
+  encode(item.link, *record.mutable_link());
+  put_record(store_, kOrphanRow, column, record);
+}
+
+std::optional<OrphanQueue::Item> OrphanQueue::take_replaced(ObjectId object, LogIndex min_index) {
+  std::optional<Item> item;
+  store_.scan_row(kOrphanRow, NumericColumn(min_index, to_underlying(object)),
+                  [&](std::string_view column, std::string_view value) {
+                    if (ObjectId{get_column_number(column, 1)} == object)
+                      item = decode_item(column, value);
+                    return !item;
+                  });
+  if (!item || item->replacement == ObjectId{}) return std::nullopt;
+  store_.erase(kOrphanRow, NumericColumn(item->index, to_underlying(object)));
+  return item;
 }
 
 std::vector<OrphanQueue::Item> OrphanQueue::list(Item after, LogIndex max_index,
                                                  std::size_t max_count) const {
   std::vector<Item> items;
   store_.scan_row(kOrphanRow, make_column({after.index, to_underlying(after.object) + 1}),
-                  [&](std::string_view column, std::string_view /*value*/) {
+                  [&](std::string_view column, std::string_view value) {
                     const LogIndex index = read_big_endian(column);
                     if (index > max_index) return false;
-                    items.push_back({index, ObjectId{get_column_number(column, 1)}});
+                    items.push_back(decode_item(column, value));
                     return items.size() < max_count;
                   });
   return items;
@@ -24,11 +54,14 @@ std::vector<OrphanQueue::Item> OrphanQueue::list(Item after, LogIndex max_index,
 void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex index) {
   for (const auto& orphan : command.orphans()) {
     const NumericColumn column(orphan.queue_index(), orphan.object());
-    if (!store_.get(kOrphanRow, column)) continue;
+    const auto value = store_.get(kOrphanRow, column);
+    if (!value) continue;
+    Item item = decode_item(column, *value);
     store_.erase(kOrphanRow, column);
     if (orphan.is_open()) {
       hit_probe<"orphan.retained_by_report">();
-      push({index, ObjectId{orphan.object()}});
+      item.index = index;
+      push(item);
     } else {
       writers_.remove_from_index(ObjectId{orphan.object()});
       trims_.delete_object(ObjectId{orphan.object()}, index);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <vector>
 
 #include "metadata/state/content/trim_queue.h"
@@ -14,15 +15,21 @@ class OrphanQueue {
   struct Item {
     LogIndex index = 0;
     ObjectId object{};
+    // As in proto::Replacement. `link` is stored only if `replacement` is set.
+    ObjectId replacement{};
+    Link link{};
   };
 
   OrphanQueue(storage::RowStore& store, TrimQueue& trims, WriterTable& writers)
       : store_(store), trims_(trims), writers_(writers) {}
 
-  void push(Item item);
+  void push(const Item& item);
 
   // Returns up to `max_count` items that follow `after` and whose index is at most `max_index`.
   [[nodiscard]] std::vector<Item> list(Item after, LogIndex max_index, std::size_t max_count) const;
+
+  // Removes and returns the item of `object`, whose index is at least `min_index`.
+  std::optional<Item> take_replaced(ObjectId object, LogIndex min_index);
 
   // Frees the orphans of `command` and requeues the open ones at `index`.
   void collect(const proto::CollectOrphansCommand& command, LogIndex index);

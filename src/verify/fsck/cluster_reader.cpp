@@ -29,7 +29,16 @@ bool is_absence(Error error) {
 Task<void> ClusterReader::scan_partitions(PageVisitor visitor, PageCheck check) {
   ++scan_count_;
   co_await run_concurrently(partition_count_, [&](std::size_t partition) {
-    return scan_partition(GroupId{static_cast<std::uint32_t>(partition)}, visitor, check);
+    return scan_partition(GroupId{static_cast<std::uint32_t>(partition)}, {}, visitor, check);
+  });
+}
+
+Task<void> ClusterReader::scan_replaced_orphans(PageVisitor visitor) {
+  proto::ScanRequest scan;
+  scan.set_lists_replaced_orphans(true);
+  const PageCheck no_check;
+  co_await run_concurrently(partition_count_, [&](std::size_t partition) {
+    return scan_partition(GroupId{static_cast<std::uint32_t>(partition)}, scan, visitor, no_check);
   });
 }
 
@@ -109,10 +118,10 @@ Task<void> ClusterReader::run_concurrently(std::size_t task_count,
   co_await runtime::when_all(loop_, std::move(workers));
 }
 
-Task<void> ClusterReader::scan_partition(GroupId partition, const PageVisitor& visitor,
-                                         const PageCheck& check) {
+Task<void> ClusterReader::scan_partition(GroupId partition, proto::ScanRequest scan,
+                                         const PageVisitor& visitor, const PageCheck& check) {
   proto::Request request;
-  request.mutable_scan();
+  *request.mutable_scan() = std::move(scan);
   do {
     const Result<proto::Response> response = co_await send_request(partition, request);
     if (!response) {

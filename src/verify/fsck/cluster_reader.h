@@ -44,6 +44,8 @@ class ClusterReader {
   // Visits each partition's pages in order, and the partitions concurrently. If `check` is set, a
   // partition's next page waits for it.
   Task<void> scan_partitions(PageVisitor visitor, PageCheck check = {});
+  // The same for pages of ScanReply.replaced_orphans.
+  Task<void> scan_replaced_orphans(PageVisitor visitor);
   [[nodiscard]] std::uint64_t get_scan_count() const { return scan_count_; }
 
   // Each result is empty if there is no such object, entry or directory. Orphans have attributes.
@@ -67,7 +69,8 @@ class ClusterReader {
   }
 
  private:
-  Task<void> scan_partition(GroupId partition, const PageVisitor& visitor, const PageCheck& check);
+  Task<void> scan_partition(GroupId partition, proto::ScanRequest scan, const PageVisitor& visitor,
+                            const PageCheck& check);
   Task<std::optional<proto::QueryReply>> send_query(ObjectId object, proto::Query query);
   Task<Result<proto::Response>> send_request(GroupId group, proto::Request request);
 

@@ -29,6 +29,18 @@ struct ObjectName {
   EntryName entry;
 };
 
+using ReplacedOrphan = proto::ScanReply::ReplacedOrphan;
+
+// Otherwise the name has had other objects since `orphan`, and may have been removed on purpose.
+bool is_last_holder(const ReplacedOrphan& orphan, ObjectId stale_target) {
+  return stale_target == ObjectId{orphan.replacement().object()} ||
+         stale_target == ObjectId{orphan.attributes().id()};
+}
+
+std::pair<bool, std::int64_t> get_rank(const ReplacedOrphan& orphan, ObjectId stale_target) {
+  return {is_last_holder(orphan, stale_target), orphan.attributes().change_time()};
+}
+
 proto::Mutation make_entry_removal(const ObjectName& name) {
   proto::Mutation mutation;
   proto::RepairEntryRequest& repair = *mutation.mutable_repair_entry();
@@ -56,10 +68,12 @@ class TreeRepairer {
       : loop_(loop),
         caller_(caller),
         options_(options),
-        reader_(loop, caller, map, options.request_timeout) {}
+        reader_(loop, caller, map, options.request_timeout),
+        follows_recovery_(map.awaits_tree_repair()) {}
 
   Task<RepairReport> repair_tree() {
     co_await find_suspects();
+    co_await relink_replaced_orphans();
     co_await repair_all(stale_entries_, &TreeRepairer::remove_entry);
     co_await repair_all(missing_entries_, &TreeRepairer::restore_entry);
     if (!displaced_links_.empty()) co_await create_lost_and_found();
@@ -119,6 +133,43 @@ class TreeRepairer {
         missing_entries_.push_back({id, records.attributes->type, link});
       }
     }
+  }
+
+  // Precedes the removal of the stale entries, because a repeated repair would not find their
+  // names. If an entry proves to be valid, its orphan moves to lost+found.
+  Task<void> relink_replaced_orphans() {
+    std::map<EntryName, ObjectId> stale_targets;
+    for (const ObjectName& name : stale_entries_) stale_targets[name.entry] = name.object;
+    for (const ObjectName& link : missing_entries_) stale_targets.erase(link.entry);
+    if (stale_targets.empty() || !follows_recovery_ || has_failed()) co_return;
+    std::map<EntryName, ReplacedOrphan> best_orphans;
+    co_await reader_.scan_replaced_orphans(
+        [&](GroupId /*partition*/, const proto::ScanReply& page) {
+          for (const ReplacedOrphan& orphan : page.replaced_orphans()) {
+            const proto::ParentLink& link = orphan.replacement().link();
+            const auto target = stale_targets.find({ObjectId{link.directory()}, link.name()});
+            if (target == stale_targets.end()) continue;
+            ReplacedOrphan& best = best_orphans.try_emplace(target->first, orphan).first->second;
+            if (get_rank(orphan, target->second) > get_rank(best, target->second)) best = orphan;
+          }
+        });
+    for (const auto& [name, orphan] : best_orphans) {
+      co_await relink_orphan(orphan, name, stale_targets.at(name));
+    }
+  }
+
+  Task<void> relink_orphan(const ReplacedOrphan& orphan, const EntryName& name,
+                           ObjectId stale_target) {
+    const ObjectName link{ObjectId{orphan.attributes().id()},
+                          static_cast<ObjectType>(orphan.attributes().type()), name};
+    proto::Mutation mutation;
+    mutation.mutable_relink_orphan()->set_object(to_underlying(link.object));
+    mutation.mutable_relink_orphan()->set_min_queue_index(orphan.queue_index());
+    const auto result = co_await send_mutation(link.object, std::move(mutation));
+    if (!result) co_return record_failure(result.error());
+    if (!is_last_holder(orphan, stale_target)) co_return displaced_links_.push_back(link);
+    missing_entries_.push_back(link);
+    relinked_names_.insert(name);
   }
 
   // Once entries and parent links agree, only a cycle can detach a directory.
@@ -186,7 +237,11 @@ class TreeRepairer {
       displaced_links_.push_back(link);
     } else {
       record_result(result, report_.restored_entry_count);
-      if (result) removed_names_.erase(link.entry);
+      if (!result) co_return;
+      removed_names_.erase(link.entry);
+      if (!relinked_names_.contains(link.entry)) co_return;
+      const std::string directory_path = co_await resolve_directory_path(link.entry.directory);
+      report_.reverted_paths.push_back(directory_path + "/" + link.entry.name);
     }
   }
 
@@ -258,6 +313,7 @@ class TreeRepairer {
   rpc::Caller& caller_;
   const FsckOptions& options_;
   ClusterReader reader_;
+  bool follows_recovery_;
   std::uint64_t client_id_ = loop_.generate_random();
   std::uint64_t last_sequence_ = 0;
   std::set<std::uint64_t> pending_sequences_;
@@ -266,6 +322,7 @@ class TreeRepairer {
   std::vector<ObjectName> missing_entries_;
   std::vector<ObjectName> displaced_links_;
   std::set<EntryName> removed_names_;
+  std::set<EntryName> relinked_names_;
   std::vector<ObjectId> detached_directories_;
   ObjectId lost_and_found_{};
   std::uint64_t last_entry_number_ = 0;

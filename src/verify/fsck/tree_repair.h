@@ -16,9 +16,11 @@ struct RepairReport {
   std::uint64_t removed_entry_count = 0;
   std::uint64_t restored_entry_count = 0;
   std::uint64_t relocated_count = 0;
-  // The names that lost their entry and got no other. Each may have been the target of a replacing
-  // rename. A path starts with an object id if its directory has none.
+  // The names that lost their entry and got no other. A path starts with an object id if its
+  // directory has none.
   std::vector<std::string> removed_paths;
+  // The names that have the file again that an undone rename had replaced.
+  std::vector<std::string> reverted_paths;
   std::string lost_and_found_name;  // The new directory in the root, if one was needed.
   // Directories appear to form a cycle, but clients keep renaming them, so it is not repaired.
   bool has_unconfirmed_cycle = false;
@@ -29,7 +31,8 @@ struct RepairReport {
 // Completes or undoes each operation that a forced recovery has left half applied. An operation
 // changes the parent links of an object in one step, so those links decide:
 //
-// 1. An entry without a parent link is removed.
+// 1. An entry without a parent link is removed. If no other object has that link, the orphan that a
+// rename last replaced there gets it back.
 // 2. A parent link without an entry gets one. If its directory is absent or its name is in use, the
 //    link moves to a new directory in the root, which only root may enter.
 // 3. One directory of each cycle moves there too.

@@ -140,7 +140,7 @@ TEST_F(TreeRepairTest, ObjectWhoseNameOrDirectoryIsGoneMovesToLostAndFound) {
   EXPECT_EQ(get_value(client_->lookup_path(path.substr(0, path.rfind('/')))).mode, S_IRWXU);
 }
 
-// The records are those of UndoneRenameLeavesTheReplacedNameAbsent, but moving the restored file to
+// The records are those of UndoneRenameReturnsTheReplacedFile, but moving the restored file to
 // its entry in /intact would be wrong.
 TEST_F(TreeRepairTest, ReplacingEntryNeitherPublishesAPartialFileNorRemovesALinkedName) {
   create_file(intact_, "output");
@@ -236,15 +236,28 @@ TEST_F(TreeRepairTest, ConsistentTreeUnderLoadIsNotChanged) {
   cluster_.expect_success({"fsck"});
 }
 
-TEST_F(TreeRepairTest, TargetOfAnUndoneReplacingRenameIsReported) {
-  create_file(intact_, "output");
+TEST_F(TreeRepairTest, UndoneRenameReturnsTheReplacedFile) {
+  const ObjectId old_version = create_file(intact_, "output");
   const ObjectId new_version = create_file(restored_, "temporary");
   cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(restored_, "temporary", intact_, "output"));
+  EXPECT_THAT(restore_partition(), testing::HasSubstr("Undid the replacement of /intact/output\n"));
+  expect_path(new_version, "/restored/temporary");
+  expect_path(old_version, "/intact/output");
+}
+
+TEST_F(TreeRepairTest, ReplacedFileWhoseNameWasReusedMovesToLostAndFound) {
+  const ObjectId old_version = create_file(intact_, "output");
+  create_file(restored_, "first");
+  create_file(restored_, "second");
+  cluster_.back_up_running_server(restored_server_);
+  get_value(client_->rename(restored_, "first", intact_, "output"));
+  get_value(client_->unlink(intact_, "output"));
+  get_value(client_->rename(restored_, "second", intact_, "output"));
   EXPECT_THAT(restore_partition(),
               testing::HasSubstr("Undid the rename, link or creation of /intact/output\n"));
-  expect_path(new_version, "/restored/temporary");
   EXPECT_FALSE(has_entry(intact_, "output"));
+  expect_path(old_version, "/lost\\+found-[0-9]+/1-output");
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ struct StepEncoder {
   void operator()(const Step::RemoveLink& removal) const {
     encode(removal.link, *message.mutable_remove_link()->mutable_link());
     message.mutable_remove_link()->set_requires_owner(removal.requires_owner);
+    message.mutable_remove_link()->set_replacement(to_underlying(removal.replacement));
   }
   void operator()(const Step::MoveLink& move) const {
     proto::Step::MoveLink& body = *message.mutable_move_link();
@@ -101,7 +102,8 @@ Step decode(const proto::Step& message) {
                                     get_write_barrier_time(message.add_link())}};
     case proto::Step::kRemoveLink:
       return {object, Step::RemoveLink{decode(message.remove_link().link()),
-                                       message.remove_link().requires_owner()}};
+                                       message.remove_link().requires_owner(),
+                                       ObjectId{message.remove_link().replacement()}}};
     case proto::Step::kMoveLink:
       return {object, decode_move(message.move_link())};
     case proto::Step::kCreateDirectory: {

@@ -37,6 +37,7 @@ struct Step {
   struct RemoveLink {
     Link link;
     bool requires_owner;
+    ObjectId replacement{};
 
     bool operator==(const RemoveLink&) const = default;
   };

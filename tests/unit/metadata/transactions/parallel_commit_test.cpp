@@ -74,6 +74,23 @@ TEST_F(ParallelCommitTest, NewLeaderCommitsFromAnIntent) {
   EXPECT_EQ(count_transaction_records(), 0);
 }
 
+TEST_F(ParallelCommitTest, CancellationWaitsForTheRecoveryOfAStagedAttempt) {
+  cluster_map_.set_feature_version(to_underlying(protocol::Feature::kCancellation));
+  is_held_ = [](const proto::Request& held) {
+    return is_decision(held) || held.has_fence_attempt();
+  };
+  proto::Request request = make_rename(a_, "source", b_, "target");
+  ASSERT_TRUE(send(request));
+  replicas_[1].fail_over();
+  request.mutable_mutation()->mutable_cancel();
+  const Call& cancellation = start(request);
+  run_for(500ms);
+  EXPECT_FALSE(cancellation.has_value());
+  release_requests();
+  EXPECT_TRUE(wait_for(cancellation));
+  EXPECT_EQ(lookup(b_, "target").value(), file_);
+}
+
 TEST_F(ParallelCommitTest, BufferReportBelowAStagedDirectoryDoesNotChangeTheDecision) {
   const ObjectId local = create(make_mkdir(a_, "local", 1));
   const ObjectId remote = create(make_mkdir(a_, "remote", 2));

@@ -94,6 +94,26 @@ TEST_F(RetryTest, RetryStartsNoAttemptWhileItsOriginalRuns) {
   EXPECT_EQ(std::ranges::count_if(delivered_requests_, &proto::Request::has_prepare), 1);
 }
 
+TEST_F(RetryTest, CancelledMutationIsNeverApplied) {
+  cluster_map_.set_feature_version(to_underlying(protocol::Feature::kCancellation));
+  const proto::Request original = make_create(kRootId, "file");
+  proto::Request cancellation = original;
+  cancellation.mutable_mutation()->mutable_cancel();
+  EXPECT_TRUE(send(cancellation).has_error(Error::kLockLost));
+  EXPECT_TRUE(send(original).has_error(Error::kLockLost));
+  EXPECT_TRUE(lookup(kRootId, "file").has_error(Error::kNotFound));
+}
+
+TEST_F(RetryTest, ClockJumpDoesNotEndTheSessionOfARetryingClient) {
+  const proto::Request request = make_create(kRootId, "file");
+  const ObjectId file = create(request);
+  process_.get_clock().set_wall_offset(std::chrono::days(1));
+  for (int count = 0; count < 10; ++count) {
+    run_for(kSessionTimeout / 5);
+    ASSERT_EQ(create(request), file);
+  }
+}
+
 TEST_F(RetryTest, RequestOfAForgottenClientIsRefused) {
   const proto::Request request = make_create(kRootId, "file");
   create(request);

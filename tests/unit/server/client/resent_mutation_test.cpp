@@ -1,6 +1,7 @@
-// The reply to a mutation that the lock fence sends again may be older than the cache.
+// Mutations whose reply is lost while their client holds a lock.
 #include <gmock/gmock.h>
 
+#include "base/error_table.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {
@@ -69,6 +70,47 @@ TEST(ResentMutationTest, StoredReplyDoesNotRaiseTheVersionOfACachedListing) {
   const std::uint64_t request_count = holder->get_counters().request_count;
   EXPECT_EQ(count_entries(), 2);
   EXPECT_EQ(holder->get_counters().request_count, request_count);
+}
+
+Task<void> rename_output(const RemoteClient& client, std::optional<Result<void>>& result) {
+  result = co_await client->rename({.timeout = std::nullopt}, kRootId, "output.tmp", kRootId,
+                                   "output", RenameMode::kNoReplace);
+}
+
+// The parameter is whether the servers receive the rename.
+using LockExpiryDuringMutationTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(, LockExpiryDuringMutationTest, testing::Bool());
+
+TEST_P(LockExpiryDuringMutationTest, RenameWithoutATimeoutReturnsItsOutcome) {
+  SimulatedCluster cluster;
+  simulation::Simulation& simulation = cluster.get_simulation();
+  simulation.run_for(5s);
+  RemoteClient holder(cluster);
+  const ObjectId lock =
+      simulation.run_task(holder->create_file({}, kRootId, "lock", {})).value().attributes.id;
+  ASSERT_TRUE(simulation.run_task(holder->create_file({}, kRootId, "output.tmp", {})));
+  ASSERT_TRUE(simulation.run_task(
+      holder->set_lock({}, lock, {}, {.mode = LockMode::kExclusive}, OnLockConflict::kFail)));
+
+  const std::string address = holder.get_process().get_address();
+  for (const std::uint32_t server : cluster.list_running_servers()) {
+    simulation.get_network().block_direction(SimulatedCluster::get_address(server), address);
+    if (GetParam()) continue;
+    simulation.get_network().block_direction(address, SimulatedCluster::get_address(server));
+  }
+  std::optional<Result<void>> result;
+  runtime::TaskScope scope;
+  scope.spawn(rename_output(holder, result));
+  const auto other = cluster.create_client();
+  ASSERT_TRUE(simulation.run_task(other->set_lock(
+      {.timeout = std::nullopt}, lock, {}, {.mode = LockMode::kExclusive}, OnLockConflict::kWait)));
+  simulation.get_network().heal_partitions();
+  simulation.run_for(30s);
+
+  ASSERT_TRUE(result.has_value());
+  EXPECT_EQ(encode_status(*result), GetParam() ? 0 : to_underlying(Error::kLockLost));
+  EXPECT_EQ(simulation.run_task(other->lookup({}, kRootId, "output")).has_value(), GetParam());
+  EXPECT_EQ(simulation.run_task(holder->lookup({}, kRootId, "output")).has_value(), GetParam());
 }
 
 }  // namespace
