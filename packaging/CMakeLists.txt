@@ -32,6 +32,6 @@ install(TARGETS tetherfs_c_api LIBRARY COMPONENT shared_library NAMELINK_COMPONE
 install(DIRECTORY ../include/tetherfs TYPE INCLUDE COMPONENT library)
 install(EXPORT TetherFSTargets NAMESPACE TetherFS:: DESTINATION ${package_directory}
         COMPONENT library)
-write_basic_package_version_file(TetherFSConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(TetherFSConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES TetherFSConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/TetherFSConfigVersion.cmake
         DESTINATION ${package_directory} COMPONENT library)

@@ -150,8 +150,6 @@ void add_mount_command(CLI::App& app) {
                    "Run until unmounted, and log to standard error instead of syslog");
   command.add_flag("--readdirplus", arguments->options.uses_readdirplus,
                    "Give the kernel the attributes of listed entries");
-  command.add_option("--kernel-cache", "Has no effect: the kernel caches no names or attributes")
-      ->check(CLI::IsMember({"none", "names", "attributes"}));
   command
       .add_option("--timeout-seconds", arguments->timeout_seconds,
                   "How long to wait for the cluster before mounting")
