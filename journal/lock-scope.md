@@ -49,12 +49,17 @@ A store to a mapping sends no upcall, so an unlock cannot know which mapped file
 it does not wait for the write-backs. Dropping clean pages would stop the checks until the next fault, at the risk described above. Unlocking N mapped files one after
 another therefore takes quadratic time. Concurrent unlocks, as at an exit, share their passes.
 
-These are medians of 21 pairs of `flock` and unlock, in milliseconds, on a mount with clean mapped files. Both builds ran at once, twice, on 32 cores at a load average near 50.
+The first version opened each file twice, on a thread of its own: 14 upcalls per file and unlock. `WriteBackBatcher` now checks all files on one thread, which keeps them open for 500 ms
+on a clone of the mount. A batch that takes over 200 ms falls back to the first version, so one blocked inode delays no other for longer.
 
-| Mapped files | 42d504e | This design |
-| --- | --- | --- |
-| 0 | 5.0, 3.8 | 5.8, 7.5 |
-| 10 | 12.0, 4.1 | 15.0, 11.2 |
-| 100 | 9.3, 7.4 | 39.0, 49.0 |
+These are medians of 21 exclusive unlocks in milliseconds, and in parentheses the daemon's `write` calls per pair of lock and unlock. The mapped files were clean, and the load average was about 80 on 32 cores. One run each.
 
-A third run of this design gave 1.6, 5.4 and 16.7, so the noise exceeds the difference without mappings.
+| Mapped files | 42d504e, which skips them | First version | Batched |
+| --- | --- | --- | --- |
+| 0 | 1.7 (2) | 4.3 (2) | 1.0 (2) |
+| 10 | 3.6 (3) | 16.3 (155) | 1.1 (4) |
+| 100 | 0.9 (6) | 72 (1,415) | 2.9 (13) |
+| 400 | 1.0 (16) | 283 (5,646) | 5.5 (41) |
+
+A grant also waits while a mapped file's partition is down, even for a lock in another partition. The lock may guard that file, and a load from its mapping sends no upcall. Dropping the pages instead
+would wait for the same partition if one is modified or being read, and could discard a direct read into them.

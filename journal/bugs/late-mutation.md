@@ -12,8 +12,8 @@ Left open by [an earlier fix](killed-writer-overwrites-rerun.md). The late prepa
 ## Fix
 
 A leader proposes no mutation, staging record or staged intent after the expiry. A read waits for the proposals that had expired at its start
-and that name its entry or object. Waiting for all of them stopped every read of a partition with full disks, as an independent tester (a model)
-found. A directory's times, and a handle's path and link count, can therefore still change after the exit.
+and that name its entry, its object, or an entry of that object. Waiting for all of them stopped every read of a partition with full disks, as an independent tester (a model)
+found. A directory's times can therefore [still change after the exit](../limit-names.md#a-directorys-times-after-a-killed-call).
 An entry may still commit after the exit, but no request can tell.
 
 A slow validation is refused once. The retry's lifetime is longer by the latency of that refusal, which is now stored in the request because faster

@@ -12,5 +12,5 @@ lookup had erased its record.
 
 **Cost.** No further request; not measured.
 
-**Still open.** The two exceptions of the earlier fix now have expected failures: a cached target directory
-(`KnownIssueRenameTypeTest`) and a call that `/proc` does not show (`KnownIssueUnidentifiedRenameTest`).
+**The two exceptions of the earlier fix** were a cached target directory and a call that `/proc` does not show. `may_delete` sends a `GETATTR` for the source's directory before it compares the types.
+That now gets `ESTALE`, and the kernel repeats the call. This needs a thread id, so [another PID namespace remains](../limit-names.md#callers-in-another-pid-namespace).

@@ -1,19 +1,19 @@
-# A program that runs on another mount can be overwritten
+# A program that ran on another mount executed the bytes that replaced it
 
-Found by an independent tester (a model). Open.
+Found by an independent tester (a model).
 
-**Symptom.** An `open` for writing succeeds where a local file system gives `ETXTBSY`.
+**Cause.** The kernel counts executions in its own inode, so `ETXTBSY` stops no writer on another mount. The program's next page faults read the new bytes.
 
-**Cause.** The kernel counts executions in its own inode. Only the `OPEN` of `execve` and a later `RELEASE` reach the daemon.
-
-**Rejected design.** The daemon holds a shared lock between those upcalls, and each `open` of an executable for writing tests it. This was
-emulated with `flock` around the program, with three local servers on a loaded machine, and not built:
+**Rejected: a lock.** The daemon holds a shared lock from the `OPEN` of `execve` to its `RELEASE`, and each `open` for writing tests it. This was
+emulated with `flock` around the program, with three local servers on a loaded machine:
 
 - Running `true` took 8.1 instead of 3.0 ms (medians of 200), because each start needs a commit.
 - After its mount was killed, the lock of a program remained for 17 s.
 - It does not give the guarantee. A program keeps running from cached pages while its mount is cut off and its lock expires.
 
-**Not built: an error for the program.** Its mount could fail the page reads of a changed file, which gives `SIGBUS`. The program would still be lost, also after
-a rewrite with equal bytes. It would still run new bytes that another reader has put into the inode's page cache, because that fault sends no upcall.
+**Fix.** The inode records the content version at `execve`. Once the file has another, each `READ` for its pages fails, which gives `SIGBUS` and a line in the log.
+Failing only the program's own `READ`s would not do: it would map the pages that another reader has filled, without an upcall. Other callers therefore get a new inode from their lookup.
 
-**Test.** `KnownIssueMountDataTest.ProgramOfAnotherMountCanBeOpenedForWriting`.
+**Cost.** Each page-filling `READ` of a program also reads its attributes, which are normally cached. Shared libraries are not covered, as on a local file system.
+
+**Test.** `MountRunningProgramTest`.

@@ -5,7 +5,7 @@ After a `chown` there, the new owner's `fchmod` gave `EPERM`.
 
 ## Cause
 
-The kernel answers from its dentries and inodes [without an upcall](mount-name-limits.md).
+The kernel answers from its dentries and inodes [without an upcall](../limit-names.md).
 
 ## Partial fix
 

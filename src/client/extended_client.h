@@ -7,6 +7,7 @@
 
 #include "client/extended_file.h"
 #include "client/locks/lock_fence.h"
+#include "protocol/features.h"
 #include "tetherfs/client.h"
 
 namespace tetherfs::client {
@@ -28,6 +29,8 @@ class ExtendedClient : public Client {
  public:
   // For a CacheView.
   [[nodiscard]] virtual MetadataCache& get_cache() = 0;
+  // False until the client has a cluster map.
+  [[nodiscard]] virtual bool is_feature_active(protocol::Feature feature) const = 0;
   // For how long a removed object that nobody retains is kept.
   [[nodiscard]] virtual runtime::Duration get_orphan_grace_period() const = 0;
   // While this is true, the times in the attributes of `object` are estimates.

@@ -274,6 +274,9 @@ class ClusterClient final : public ExtendedClient {
     const auto state = files_.find(file);
     return state ? state->writer.get_errors().get_count() : 0;
   }
+  [[nodiscard]] bool is_feature_active(protocol::Feature feature) const override {
+    return session_.is_feature_active(feature);
+  }
   [[nodiscard]] std::uint64_t get_lost_write_count() const override {
     return files_.get_lost_writes().get_loss_count();
   }

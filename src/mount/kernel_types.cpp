@@ -7,6 +7,7 @@
 
 #include "base/limits.h"
 #include "base/planted_bug.h"
+#include "vfs/requests.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -14,8 +15,6 @@ namespace {
 using std::chrono::nanoseconds;
 using std::chrono::seconds;
 
-// The kernel's __FMODE_EXEC, which marks an open by execve(2).
-constexpr int kOpenForExecution = 0x20;
 // Programs size their buffers by it, also for random reads.
 constexpr blksize_t kPreferredIoBytes = 128 * kKibibyte;
 
@@ -89,7 +88,7 @@ AttributeChanges to_attribute_changes(const struct stat& values, int fields) {
 }
 
 std::uint32_t to_access_mask(int open_flags) {
-  if ((open_flags & kOpenForExecution) != 0) return kAccessExecute;
+  if ((open_flags & vfs::kOpenForExecution) != 0) return kAccessExecute;
   const int access_mode = open_flags & O_ACCMODE;
   std::uint32_t mask = 0;
   if (access_mode != O_WRONLY) mask |= kAccessRead;

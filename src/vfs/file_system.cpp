@@ -13,6 +13,7 @@
 #include "vfs/reads.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
+#include "vfs/running_programs.h"
 #include "vfs/size_poller.h"
 #include "vfs/truncation.h"
 #include "vfs/writes.h"
@@ -71,6 +72,11 @@ bool FileSystem::can_create_existing(Caller caller, NodeId node) const {
          parts_->services.kernel.can_observe(caller.thread);
 }
 
+bool FileSystem::needs_new_inode(NodeId node, const Attributes& file) const {
+  const InodePointer inode = parts_->services.inodes.find_inode(node);
+  return inode && is_overwritten_program(*inode, file);
+}
+
 void FileSystem::forget(NodeId node) { parts_->services.inodes.remove_inode(node); }
 
 Task<Result<Attributes>> FileSystem::get_attributes(Caller caller, NodeId node, Attributes file,
@@ -118,6 +124,8 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
     if (!current) co_return current.error();
     file = *current;
   }
+  if ((request.flags & O_ACCMODE) == O_RDONLY && needs_new_inode(node, file))
+    co_return Error::kStale;
   const bool is_known = contains(node);
   const InodePointer inode = services.inodes.get_or_add_inode(node, file);
   if (!is_known) inode->is_forgotten = true;

@@ -95,6 +95,8 @@ class FileSystem {
   Task<void> evict_pages(ObjectId file);
   // Gives each open inode of `file` the current size.
   Task<void> refresh_size(Attributes file);
+  // Returns whether a LOOKUP of `file` must not return `node`. See running_programs.h.
+  [[nodiscard]] bool needs_new_inode(NodeId node, const Attributes& file) const;
   // Returns whether `node` is a regular file that a reply has named.
   [[nodiscard]] bool contains(NodeId node) const;
   // Returns the size that the daemon has given, or is giving, to the inode. 0 for an unknown node.

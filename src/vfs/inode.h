@@ -55,6 +55,11 @@ struct Inode {
   runtime::MonotonicTime open_time{};           // Of the latest descriptor.
   bool is_forgotten = false;                    // A CREATE holds the only descriptor.
 
+  // running_programs
+  std::uint32_t program_descriptor_count = 0;
+  std::optional<std::uint64_t> program_version;  // The content version at their execve(2).
+  bool is_overwrite_logged = false;
+
   // reply_barrier
   bool is_lock_barrier_running = false;
   std::uint64_t failed_lock_barrier_count = 0;

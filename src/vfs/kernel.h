@@ -94,6 +94,9 @@ class Kernel {
   // An O_DIRECT read into an invalid buffer. Like fsync(2), it writes the modified pages back and
   // waits for every write-back, but it takes the inode's lock only if one is unanswered.
   virtual Task<void> wait_for_write_backs(NodeId node) = 0;
+  // Like wait_for_write_backs, but cheap for many unmodified inodes at once. Returns false instead
+  // of waiting for long, and may always do so.
+  virtual Task<bool> try_write_back(NodeId /*node*/) { co_return false; }
 
   // Callers
 

@@ -8,6 +8,7 @@
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
+#include "vfs/running_programs.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -52,10 +53,12 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
     : services_(services),
       inode_(std::move(inode)),
       credentials_(request.credentials),
+      open_flags_(request.flags),
       is_writable_((request.flags & O_ACCMODE) != O_RDONLY),
       can_modify_pages_((request.flags & O_ACCMODE) == O_RDWR),
       uses_direct_io_(should_use_direct_io(services, file, request)) {
   ++inode_->descriptor_count;
+  record_program_open(services, *inode_, file, open_flags_);
   if (is_writable_) ++inode_->writable_descriptor_count;
   inode_->open_time = services.get_time();
   services.inodes.update_open_state(inode_);
@@ -82,6 +85,7 @@ OpenFile::~OpenFile() {
   inode_->size.confirm_descriptor(*this, PendingReply::Type::kWrite);
   inode_->size.confirm_descriptor(*this, PendingReply::Type::kSetAttributes);
   inode_->changed.notify_all();
+  record_program_release(*inode_, open_flags_);
   if (can_modify_pages_ && --inode_->mappable_descriptor_count == 0)
     drop_baselines(services_, *inode_);
   if (is_writable_ && --inode_->writable_descriptor_count == 0) inode_->size.clear_replaced_sizes();

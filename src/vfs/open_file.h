@@ -41,6 +41,7 @@ class OpenFile {
   Services& services_;
   const InodePointer inode_;
   const Credentials credentials_;
+  const int open_flags_;
   const bool is_writable_;
   const bool can_modify_pages_;
   const bool uses_direct_io_;

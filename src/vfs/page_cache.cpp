@@ -63,6 +63,7 @@ Task<void> wait_and_notify(Services& services, NodeId node, bool& is_finished,
 // A RENAME or a LINK holds the inode's lock while it waits for this, so fsync(2) would deadlock.
 // A wait that has found an unanswered WRITE blocks on that lock too, and is therefore repeated.
 Task<void> write_back_inode(Services& services, InodePointer inode) {
+  if (co_await services.kernel.try_write_back(inode->node)) co_return;
   if (!co_await services.kernel.send_pages(inode->node))
     co_await services.kernel.evict_pages(inode->node, /*offset=*/0, /*length=*/0);
   const std::uint64_t initial_count = inode->write_back_count;

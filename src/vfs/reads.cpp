@@ -12,6 +12,7 @@
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
+#include "vfs/running_programs.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -63,7 +64,12 @@ class PageRead {
 
  private:
   Task<Result<std::string>> read_range() {
-    return descriptor_.get_file().read(descriptor_.get_context(), request_.offset, request_.length);
+    auto data = co_await descriptor_.get_file().read(descriptor_.get_context(), request_.offset,
+                                                     request_.length);
+    if (!data || !inode_->program_version) co_return data;
+    const auto status = co_await check_program_content(services_, inode_);
+    if (!status) co_return status.error();
+    co_return data;
   }
 
   [[nodiscard]] bool can_pad() const {

@@ -14,6 +14,9 @@ struct Caller {
   bool is_daemon = false;  // One of the daemon's own threads. Its upcalls wait for no resize.
 };
 
+// The kernel's __FMODE_EXEC, which marks an open by execve(2).
+inline constexpr int kOpenForExecution = 0x20;
+
 struct OpenRequest {
   ThreadId thread = 0;
   int flags = 0;            // Those of open(2).

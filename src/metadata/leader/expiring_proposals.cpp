@@ -10,7 +10,8 @@
 namespace tetherfs::metadata {
 namespace {
 
-bool changes_any_lock(const proto::PartitionCommand& command, const std::set<Lock>& read_locks) {
+bool changes_any_lock(const PartitionState& state, const proto::PartitionCommand& command,
+                      const std::set<Lock>& read_locks) {
   const auto is_object = [&](std::uint64_t id) {
     if (id == 0) return false;  // The command has another operation.
     const auto lock = read_locks.lower_bound({ObjectId{id}, Lock::Scope::kObject, {}});
@@ -27,12 +28,20 @@ bool changes_any_lock(const proto::PartitionCommand& command, const std::set<Loc
     const Lock lock = decode(step).get_lock();
     return lock.scope != Lock::Scope::kEntry || is_entry(step.object(), lock.name);
   }
+  // The object of such an entry gets another path or link count.
+  const auto is_entry_or_target = [&](std::uint64_t directory, const std::string& name) {
+    if (directory == 0 || !state.is_local(ObjectId{directory})) return false;
+    const auto target = state.entries.find(ObjectId{directory}, name);
+    return is_entry(directory, name) || (target && is_object(to_underlying(target->id)));
+  };
   const proto::Mutation& mutation = command.mutate().mutation();
   return is_entry(mutation.create().directory(), mutation.create().name()) ||
          is_entry(mutation.link().directory(), mutation.link().name()) ||
-         is_entry(mutation.remove().directory(), mutation.remove().name()) ||
-         is_entry(mutation.rename().source_directory(), mutation.rename().source_name()) ||
-         is_entry(mutation.rename().target_directory(), mutation.rename().target_name()) ||
+         is_entry_or_target(mutation.remove().directory(), mutation.remove().name()) ||
+         is_entry_or_target(mutation.rename().source_directory(),
+                            mutation.rename().source_name()) ||
+         is_entry_or_target(mutation.rename().target_directory(),
+                            mutation.rename().target_name()) ||
          is_object(mutation.link().object()) || is_object(mutation.set_attributes().object()) ||
          is_object(mutation.write().object()) || is_object(mutation.set_xattr().object());
 }
@@ -50,10 +59,10 @@ Task<Result<std::any>> ExpiringProposals::track_proposal(Task<Result<std::any>> 
   co_return co_await proposal;
 }
 
-bool ExpiringProposals::has_expired_change(runtime::MonotonicTime time,
+bool ExpiringProposals::has_expired_change(const PartitionState& state, runtime::MonotonicTime time,
                                            const std::set<Lock>& read_locks) const {
   return std::any_of(commands_.begin(), commands_.upper_bound(time), [&](const auto& entry) {
-    return changes_any_lock(*entry.second, read_locks);
+    return changes_any_lock(state, *entry.second, read_locks);
   });
 }
 

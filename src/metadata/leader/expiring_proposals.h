@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "metadata/state/partition_state.h"
 #include "metadata/state/transactions/lock.h"
 #include "protocol/partition.pb.h"
 #include "runtime/threads/notifier.h"
@@ -12,7 +13,8 @@
 namespace tetherfs::metadata {
 
 // One term's proposed mutations and prepares that are not applied yet. Once one has expired, its
-// caller may have exited, so a read of the entries or the object that it names must wait for it.
+// caller may have exited, so a read of the entries that it names, or of their objects, must wait
+// for it.
 class ExpiringProposals {
  public:
   explicit ExpiringProposals(runtime::EventLoop& loop) : finished_(loop) {}
@@ -26,7 +28,7 @@ class ExpiringProposals {
     return !commands_.empty() && commands_.begin()->first <= time;
   }
   // `read_locks` are those of View::record_reads.
-  [[nodiscard]] bool has_expired_change(runtime::MonotonicTime time,
+  [[nodiscard]] bool has_expired_change(const PartitionState& state, runtime::MonotonicTime time,
                                         const std::set<Lock>& read_locks) const;
   // Completes when any proposal does, which the end of the term also causes.
   Task<bool> wait_for_completion() { return finished_.wait(); }

@@ -30,8 +30,8 @@ Task<Result<void>> read_linearizably(LeaderTerm& term, ReadOptions options,
     std::set<Lock> read_locks;
     if (proposals.has_expired_proposal(start_time)) view.record_reads(read_locks);
     const Result<void> result = read(view);
-    if (!read_locks.empty() && proposals.has_expired_change(start_time, read_locks)) {
-      while (proposals.has_expired_change(start_time, read_locks)) {
+    if (!read_locks.empty() && proposals.has_expired_change(term.state, start_time, read_locks)) {
+      while (proposals.has_expired_change(term.state, start_time, read_locks)) {
         co_await proposals.wait_for_completion();
       }
       if (!term.is_active()) co_return Error::kNotLeader;

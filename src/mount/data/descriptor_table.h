@@ -48,6 +48,10 @@ class DescriptorTable {
   [[nodiscard]] std::uint32_t get_mode_at_open(std::uint64_t descriptor) const {
     return descriptors_.at(descriptor).mode;
   }
+  // Empty until a server has been asked. The reference is valid until `descriptor` is removed.
+  [[nodiscard]] std::optional<bool>& get_root_write_access(std::uint64_t descriptor) {
+    return descriptors_.at(descriptor).root_write_access;
+  }
   // `lock_owner` identifies the descriptor table of a writer. 0 stands for
   // an unknown one, and for one that was killed.
   void record_writer(std::uint64_t descriptor, std::uint64_t lock_owner);
@@ -65,6 +69,7 @@ class DescriptorTable {
     ObjectId object{};
     vfs::OpenFile* file = nullptr;
     std::uint32_t mode = 0;
+    std::optional<bool> root_write_access;
     absl::btree_set<std::uint64_t> writers;
     DirectoryStream stream;
   };

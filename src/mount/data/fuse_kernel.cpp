@@ -39,21 +39,6 @@ vfs::PagePresence query_page(int file, std::uint64_t offset, std::uint64_t page_
   return counts[0] > 0 ? vfs::PagePresence::kPresent : vfs::PagePresence::kAbsent;
 }
 
-// The kernel waits for the write-backs of a range before it pins the buffer, which then fails. It
-// sends no READ.
-int read_into_invalid_buffer(int file) {
-  constexpr off_t kRangeBytes = off_t{1} << 30;
-  struct statx status{};
-  if (fcntl(file, F_SETFL, O_DIRECT) != 0 ||
-      statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) {
-    return -1;
-  }
-  const auto size = static_cast<off_t>(status.stx_size);
-  for (off_t offset = 0; offset < size; offset += kRangeBytes)
-    syscall(SYS_pread64, file, /*buffer=*/nullptr, std::min(kRangeBytes, size - offset), offset);
-  return 0;
-}
-
 }  // namespace
 
 // The copies of pages may use an eighth of the physical memory.
@@ -69,6 +54,7 @@ FuseKernel::FuseKernel(runtime::EventLoop& loop, fuse_session& session, WorkerPo
                 .max_baseline_bytes =
                     static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES) / 8 * getpagesize())},
       calls_(loop, workers, threads, refresher),
+      write_backs_(loop, threads, refresher),
       callers_(loop, workers, replies) {}
 
 void FuseKernel::record_retrieved_data(fuse_req_t request, const void* cookie,
@@ -144,7 +130,7 @@ Task<bool> FuseKernel::send_pages(vfs::NodeId node) {
 }
 
 Task<void> FuseKernel::wait_for_write_backs(vfs::NodeId node) {
-  const InodeCalls::FileFunction read_file = read_into_invalid_buffer;
+  const InodeCalls::FileFunction read_file = write_back_and_wait;
   co_await calls_.call_with_descriptor(node, read_file);
 }
 

@@ -6,6 +6,7 @@
 
 #include "mount/data/inode_calls.h"
 #include "mount/locks/background_barrier.h"
+#include "mount/locks/write_back_batcher.h"
 #include "mount/threads/caller_inspector.h"
 #include "vfs/kernel.h"
 
@@ -50,6 +51,7 @@ class FuseKernel final : public vfs::Kernel {
   }
   Task<bool> send_pages(vfs::NodeId node) override;
   Task<void> wait_for_write_backs(vfs::NodeId node) override;
+  Task<bool> try_write_back(vfs::NodeId node) override { return write_backs_.try_write_back(node); }
 
   [[nodiscard]] bool can_observe(vfs::ThreadId thread) const override {
     return callers_.can_observe(thread);
@@ -86,6 +88,7 @@ class FuseKernel final : public vfs::Kernel {
   BackgroundBarrier& background_barrier_;
   vfs::KernelFeatures features_;
   InodeCalls calls_;
+  WriteBackBatcher write_backs_;
   CallerInspector callers_;
   std::uintptr_t retrieval_count_ = 0;
   absl::flat_hash_map<std::uintptr_t, runtime::Promise<bool>> retrievals_;  // By cookie.

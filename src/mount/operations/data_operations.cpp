@@ -27,6 +27,25 @@ Context get_write_context(const Upcall& upcall, std::uint64_t descriptor) {
   return context.credentials.uid == 0 ? upcall.get_context_without_groups() : context;
 }
 
+// Root keeps those bits, also through another user's descriptor. With a key that squashes root, it
+// may have no access of its own.
+Task<void> restore_root_credentials(const Upcall& upcall, std::uint64_t descriptor,
+                                    Context& context) {
+  MountState& state = upcall.get_state();
+  const Context root = upcall.get_context_without_groups();
+  std::optional<bool>& has_access = state.descriptors.get_root_write_access(descriptor);
+  if (!has_access.has_value()) {
+    const auto file = co_await state.client.check_access(
+        root, state.nodes.get_object(upcall.get_header().node), kAccessWrite);
+    has_access = file.has_value();
+  }
+  if (*has_access) context = root;
+}
+
+bool replaces_root(const Upcall& upcall, const Context& context) {
+  return fuse_req_ctx(upcall.get_request())->uid == 0 && context.credentials.uid != 0;
+}
+
 // Only a READ into a process's own buffer names a lock owner.
 Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
                       std::uint32_t length) {
@@ -61,8 +80,11 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
                             .data = std::move(data),
                             .flags = file.flags,
                             .is_write_back = file.writepage != 0};
-  const auto status = co_await state.files.write(
-      get_write_context(upcall, file.fh), get_open_file(upcall, file.fh), std::move(request));
+  Context context = get_write_context(upcall, file.fh);
+  if (!file.writepage && replaces_root(upcall, context))
+    co_await restore_root_credentials(upcall, file.fh, context);
+  const auto status = co_await state.files.write(std::move(context), get_open_file(upcall, file.fh),
+                                                 std::move(request));
   if (!status) co_return status.error();
   co_return WriteReply{byte_count};
 }
@@ -101,8 +123,11 @@ Task<Reply> sync_file(Upcall upcall, std::uint64_t descriptor) {
 Task<Reply> allocate_range(Upcall upcall, std::uint64_t descriptor, int mode, std::uint64_t offset,
                            std::uint64_t length) {
   const vfs::AllocateRequest request{upcall.get_thread(), mode, offset, length};
+  Context context = get_write_context(upcall, descriptor);
+  if (replaces_root(upcall, context))
+    co_await restore_root_credentials(upcall, descriptor, context);
   co_return make_empty_reply(co_await upcall.get_state().files.allocate(
-      get_write_context(upcall, descriptor), get_open_file(upcall, descriptor), request));
+      std::move(context), get_open_file(upcall, descriptor), request));
 }
 
 // The kernel handles every `whence` but SEEK_DATA and SEEK_HOLE.

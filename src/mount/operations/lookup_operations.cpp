@@ -59,13 +59,15 @@ std::optional<fuse_ino_t> find_rename_source(const Upcall& upcall, const NodeEnt
                                                  entry.name);
 }
 
-fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, ObjectId object,
-                            ObjectType type) {
+fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, const Attributes& file) {
   NodeTable& nodes = upcall.get_state().nodes;
-  const std::optional<fuse_ino_t> existing_node = nodes.find_node(entry, object);
+  const ObjectId object = file.id;
+  std::optional<fuse_ino_t> existing_node = nodes.find_node(entry, object);
+  if (existing_node && upcall.get_state().files.needs_new_inode(*existing_node, file))
+    existing_node.reset();
   // On another mount, the alias of a FIFO or a socket would not connect to the users of its name.
   const auto add_alias = [&] {
-    return type == ObjectType::kFile ? nodes.add_file_alias(object) : nodes.add_alias(object);
+    return file.type == ObjectType::kFile ? nodes.add_file_alias(object) : nodes.add_alias(object);
   };
   const fuse_ino_t node = existing_node ? *existing_node : add_alias();
   // A pin makes other entries aliases for all callers. It is needless for a thread with an id,
@@ -130,27 +132,36 @@ Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& en
   co_return co_await state.client.lookup(upcall.get_context(), directory, entry.name);
 }
 
-// rename(2) fails without an upcall if only one of its two lookups finds a directory. Returns a
-// result for the current lookup with which it does so only if both results held at one instant.
+// rename(2) fails without a RENAME if only one of its two lookups finds a directory. Returns a
+// result for the current lookup with which it does so only if both results held at one instant. If
+// there is none, makes the kernel repeat the call.
 Task<Result<Attributes>> reconcile_operand_types(const Upcall& upcall, Attributes object) {
   const CallState::Lookup current = upcall.get_call().get_lookup();
   const CallState::Lookup source = upcall.get_call().get_source_lookup().value_or(current);
-  if (!source.object ||
+  if (!source.object || upcall.get_thread() == kUnknownThread ||
       (source.object->type == ObjectType::kDirectory) == (object.type == ObjectType::kDirectory)) {
     co_return object;
   }
   const SystemCall call = co_await wait_for_system_call(upcall);
-  if (!call.is_replacing_rename()) co_return object;
-  if (source.entry == current.entry) co_return *source.object;
-  const auto new_source = co_await lookup_object(upcall, source.entry);
-  const bool is_unchanged = new_source && new_source->id == source.object->id &&
-                            new_source->change_time == source.object->change_time;
-  // For an absent target the servers decide. That reply would detach the mounts in a hashed one.
-  NodeTable& nodes = upcall.get_state().nodes;
-  const auto hashed_node = nodes.get_directories().find_hashed_node(current.entry);
-  if (is_unchanged || (hashed_node && nodes.get_object(*hashed_node) == object.id))
-    co_return object;
-  co_return Error::kNotFound;
+  if (source.entry != current.entry) {
+    const auto new_source = co_await lookup_object(upcall, source.entry);
+    if (new_source && new_source->id == source.object->id &&
+        new_source->change_time == source.object->change_time) {
+      co_return object;
+    }
+  }
+  if (call.is_replacing_rename()) {
+    if (source.entry == current.entry) co_return *source.object;
+    // For an absent target the servers decide. That reply would detach the mounts in a hashed one.
+    NodeTable& nodes = upcall.get_state().nodes;
+    const auto hashed_node = nodes.get_directories().find_hashed_node(current.entry);
+    if (!hashed_node || nodes.get_object(*hashed_node) != object.id) co_return Error::kNotFound;
+  }
+  if (call.is_rename ? call.is_replacing_rename() : call.may_be_rename()) {
+    upcall.get_call().record_outdated_source();
+    bind_saved_state(upcall, call);
+  }
+  co_return object;
 }
 
 // `is_repeated` is true if the thread's previous upcall was a LOOKUP of `entry`.
@@ -182,8 +193,7 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
       co_return upcall.make_entry(*object, alias);
     }
     if (object->type != ObjectType::kDirectory) {
-      co_return upcall.make_entry(*object,
-                                  choose_file_node(upcall, entry, object->id, object->type));
+      co_return upcall.make_entry(*object, choose_file_node(upcall, entry, *object));
     }
     const auto moved_node = find_node_to_move(upcall, entry, object->id);
     if (moved_node && remaining_count > 0) {

@@ -50,6 +50,10 @@ fuse_ino_t read_link_node(const fs::path& link, dev_t device) {
 }  // namespace
 
 int open_by_node_id(int directory, const InodeIdentity& inode) {
+  return open_by_node_id(openat(directory, ".", O_RDONLY), inode, O_PATH);
+}
+
+int open_by_node_id(int directory, const InodeIdentity& inode, int flags) {
   constexpr int kFuseHandleType = 0x81;
   const std::array words{static_cast<std::uint32_t>(inode.node >> 32),
                          static_cast<std::uint32_t>(inode.node), inode.generation};
@@ -58,7 +62,7 @@ int open_by_node_id(int directory, const InodeIdentity& inode) {
   handle->handle_bytes = sizeof words;
   handle->handle_type = kFuseHandleType;
   std::memcpy(&storage[sizeof(file_handle)], words.data(), sizeof words);
-  const int file = open_by_handle_at(openat(directory, ".", O_RDONLY), handle, O_PATH);
+  const int file = open_by_handle_at(directory, handle, flags);
   return file >= 0 ? file : -errno;
 }
 

@@ -20,6 +20,8 @@ struct InodeIdentity {
 
 // `directory` is a descriptor of any directory on the mount. Needs CAP_DAC_READ_SEARCH.
 [[nodiscard]] int open_by_node_id(int directory, const InodeIdentity& inode);
+// Opens with `flags` instead of O_PATH, which `directory` must not have either.
+[[nodiscard]] int open_by_node_id(int directory, const InodeIdentity& inode, int flags);
 
 // Starts from the working directory, the root or a descriptor of `thread`, so it also works on a
 // mount that is covered or lazily unmounted. The result may be an alias of `inode`.

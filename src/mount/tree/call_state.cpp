@@ -7,6 +7,11 @@ namespace tetherfs::mount {
 
 CallState::Phase CallState::record_get_attributes(fuse_ino_t node) {
   if (is_restarting_) finish_call();
+  if (std::exchange(has_outdated_source_, false) &&
+      node == source_lookup_.value_or(lookup_).entry.parent) {
+    record_restart();
+    return Phase::kRestart;
+  }
   if (std::exchange(outdated_parent_, 0) == node) has_visited_outdated_parent_ = true;
   const bool was_after_lookup = std::exchange(is_after_lookup_, false);
   const bool is_lookup_result = was_after_lookup && lookup_.directory == node;
@@ -35,6 +40,7 @@ bool CallState::start_lookup(const NodeEntry& entry) {
     source_lookup_ = is_after_lookup_ ? std::optional(std::move(lookup_)) : std::nullopt;
     lookup_ = {entry};
     invalidated_node_ = 0;
+    has_outdated_source_ = false;
   }
   is_after_lookup_ = true;
   return !is_restarting_;

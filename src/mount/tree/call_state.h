@@ -34,13 +34,14 @@ class CallState {
     kRepeated,     // The previous upcall was the same, as for the check of O_CREAT under the lock.
     kUnderDirectoryLock,
     kUnderRenameLock,
-    kRestart,  // The call has followed an outdated "..", and must get ESTALE.
+    kRestart,  // The call has used an outdated ".." or operand, and must get ESTALE.
   };
 
   [[nodiscard]] Phase record_get_attributes(fuse_ino_t node);
   // False if the next result cannot be kRestart.
   [[nodiscard]] bool may_restart() const {
-    return outdated_parent_ != 0 || outdated_check_ || has_visited_outdated_parent_;
+    return outdated_parent_ != 0 || outdated_check_ || has_visited_outdated_parent_ ||
+           has_outdated_source_;
   }
   // True from kRestart until the repeated call first looks up a name, so it cannot have a lock yet.
   [[nodiscard]] bool is_repeating_walk() const { return is_repeating_walk_; }
@@ -70,6 +71,8 @@ class CallState {
   // other one directly preceded them, so it is of a rename's source.
   [[nodiscard]] Lookup& get_lookup() { return lookup_; }
   [[nodiscard]] const std::optional<Lookup>& get_source_lookup() const { return source_lookup_; }
+  // Makes the next result kRestart, if that GETATTR is the first permission check of a rename(2).
+  void record_outdated_source() { has_outdated_source_ = true; }
   // `invalidated_node` is a directory that this reply makes the kernel unhash, or 0.
   void finish_lookup(fuse_ino_t directory, fuse_ino_t invalidated_node);
   // The kernel repeats a lookup that invalidated a dentry. Returns that node once, or 0.
@@ -96,6 +99,7 @@ class CallState {
   fuse_ino_t outdated_parent_ = 0;
   std::optional<Check> outdated_check_;
   bool has_visited_outdated_parent_ = false;
+  bool has_outdated_source_ = false;
   bool is_restarting_ = false;
   bool is_repeating_walk_ = false;
 };

@@ -168,13 +168,6 @@ TEST_F(KnownIssueMountDataTest, SyncfsStoresNothing) {
                      "syncfs returns 0 before the writes are stored");
 }
 
-TEST_F(KnownIssueMountDataTest, ProgramOfAnotherMountCanBeOpenedForWriting) {
-  fs::copy_file("/bin/sleep", a / "sleep");
-  const Process program({b / "sleep", "200"});
-  ASSERT_TRUE(wait_until([&] { return try_open(b / "sleep", O_WRONLY) == ETXTBSY; }));
-  expect_known_issue(try_open(a / "sleep", O_WRONLY) == 0, "ETXTBSY protects only one mount");
-}
-
 TEST_F(KnownIssueMountDataTest, LocksOnDirectoriesAndFifosExcludeOneMount) {
   ASSERT_EQ(get_errno(mkfifo((a / "fifo").c_str(), 0644)), 0);
   for (const char* name : {".", "fifo"}) {

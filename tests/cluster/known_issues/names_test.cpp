@@ -41,62 +41,6 @@ TEST_F(KnownIssueNameTest, SecondInodeMakesGetcwdFailInTheFirst) {
   });
 }
 
-TEST_F(KnownIssueNameTest, HandleOfANinthInodeIsStaleOnAnotherMount) {
-  create_directories({"0/job", "1"});
-  std::vector<FileDescriptor> inodes;
-  for (int count = 0; count < 8; ++count) {
-    const std::string source = fmt::format("{}/job", count);
-    inodes.push_back(open_file(a / source, O_PATH));
-    fs::create_directory(b / std::to_string(count + 1));
-    move_to_second_inode(source, fmt::format("{}/job", count + 1));
-  }
-  expect_known_issue(get_errno(KernelHandle(a / "8/job").open_on(b).get()) == ESTALE,
-                     "the handle is stale");
-}
-
-TEST_F(KnownIssueNameTest, HandleOfARemovedFileOpensAsAPath) {
-  write_text_file(b / "file", "");
-  const FileDescriptor cached_inode = open_file(a / "file", O_PATH);
-  KernelHandle handle(a / "file");
-  fs::remove(b / "file");
-  expect_known_issue(handle.open_on(open_file(a, O_RDONLY), O_PATH).is_open(),
-                     "the handle opens with O_PATH");
-}
-
-TEST_F(KnownIssueNameTest, LinkFailsIfALocalUnlinkRemovesItsReplacedSource) {
-  for (const char* name : {"source", "replacement"}) write_text_file(b / name, "");
-  fs::create_hard_link(b / "source", b / "link");
-  int error = 0;
-  run_with_overtaking_change([&] { error = try_link(a / "source", a / "locked/target"); },
-                             [&] {
-                               fs::rename(b / "replacement", b / "source");
-                               fs::remove(a / "link");
-                             });
-  expect_known_race(error == ENOENT, "link gives ENOENT");
-}
-
-TEST_F(KnownIssueNameTest, RemovedFileCannotBeReopenedThroughAPathDescriptor) {
-  write_text_file(b / "file", "");
-  const FileDescriptor file = open_file(a / "file", O_PATH);
-  ASSERT_TRUE(file.is_open());
-  ASSERT_TRUE(std::filesystem::remove(b / "file"));
-  const std::string link = fmt::format("/proc/self/fd/{}", file.get());
-  expect_known_issue(get_errno(open_file(link, O_RDONLY).get()) == ESTALE, "open gives ESTALE");
-}
-
-TEST_F(KnownIssueNameTest, RenameBetweenLinksOfOneFileNeedsWritePermission) {
-  ASSERT_EQ(get_errno(mkdir((b / "directory").c_str(), 0555)), 0);
-  write_text_file(b / "directory/first", "");
-  ASSERT_EQ(try_link(b / "directory/first", b / "directory/second"), 0);
-  const FileDescriptor directory = open_file(a / "directory", O_RDONLY);
-  int error = 0;
-  run_as({.uid = 1001, .gid = 2001}, [&] {
-    ASSERT_EQ(get_errno(faccessat(directory.get(), ".", X_OK, AT_EACCESS)), 0);
-    error = get_errno(renameat(directory.get(), "first", directory.get(), "second"));
-  });
-  expect_known_issue(error == EACCES, "rename gives EACCES");
-}
-
 TEST_F(KnownIssueNameTest, NewOwnerCannotFchmodAnEarlierDescriptor) {
   write_text_file(b / "file", "");
   const FileDescriptor file = open_file(a / "file", O_RDONLY);
@@ -110,14 +54,6 @@ class KnownIssuePidNamespaceTest : public MountNameTest {
  protected:
   KnownIssuePidNamespaceTest() { pid_namespace = PidNamespace::kOwn; }
 };
-
-TEST_F(KnownIssuePidNamespaceTest, ParentOfAMovedDirectoryIsStaleWhileTheRenameLockIsTaken) {
-  create_directories({"old/job", "new"});
-  const FileDescriptor job = open_file(a / "old/job", O_RDONLY);
-  const RenameLockHolder lock(*cluster, a);
-  fs::rename(b / "old/job", b / "new/job");
-  expect_known_issue(try_stat(make_relative_path(job, "..")) == ESTALE, "\"..\" gives ESTALE");
-}
 
 TEST_F(KnownIssuePidNamespaceTest, SigkillDoesNotEndABlockedCall) {
   cluster->pause_server(1);

@@ -1,5 +1,4 @@
 // The effects of fallocate(2) on a file's mode and times.
-#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/support/run_as.h"
 
@@ -25,16 +24,21 @@ TEST_F(MountFallocateTest, KeepSizeAdvancesTheModificationTimeAndClearsSetuid) {
   EXPECT_EQ(read_content(b / "file"), "data");
 }
 
-using KnownIssueFallocateTest = MountNameTest;
-
-TEST_F(KnownIssueFallocateTest, RootClearsSetuidThroughAnotherUsersEarlierDescriptor) {
+TEST_F(MountFallocateTest, RootKeepsSetuidThroughAnotherUsersEarlierDescriptor) {
   write_text_file(b / "file", "");
   fs::permissions(b / "file", fs::perms::all);
   FileDescriptor file;
   run_as(kUser, [&] { file = open_file(a / "file", O_WRONLY); });
   ASSERT_EQ(get_errno(fchmod(file.get(), 04777)), 0);
   ASSERT_EQ(get_errno(fallocate(file.get(), 0, 0, 1)), 0);
-  expect_known_issue((get_stat(b / "file").st_mode & ALLPERMS) == 0777, "setuid is cleared");
+  EXPECT_EQ(get_stat(b / "file").st_mode & ALLPERMS, 04777);
+  ASSERT_EQ(write(file.get(), "x", 1), 1);
+  ASSERT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(get_stat(b / "file").st_mode & ALLPERMS, 04777);
+  run_as(kUser, [&] { ASSERT_EQ(write(file.get(), "y", 1), 1); });
+  ASSERT_EQ(write(file.get(), "z", 1), 1);
+  ASSERT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(get_stat(b / "file").st_mode & ALLPERMS, 0777);
 }
 
 }  // namespace

@@ -10,7 +10,6 @@
 #include <gmock/gmock.h>
 #include <linux/openat2.h>
 
-#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
@@ -340,14 +339,13 @@ TEST_P(MountMovingDirectoryTest, CallsInsideADirectorySucceedWhileItKeepsMoving)
   EXPECT_EQ(publish_from_moving_directory(), 0);
 }
 
-class KnownIssueMovingDirectoryTest : public MountMovingDirectoryTest {};
+class MountUnidentifiedMovingDirectoryTest : public MountMovingDirectoryTest {};
 
-INSTANTIATE_TEST_SUITE_P(, KnownIssueMovingDirectoryTest, testing::Values(PidNamespace::kOwn));
+INSTANTIATE_TEST_SUITE_P(, MountUnidentifiedMovingDirectoryTest,
+                         testing::Values(PidNamespace::kOwn));
 
-TEST_P(KnownIssueMovingDirectoryTest, CallIsStaleIfItsDirectoryMovesTwice) {
-  const int error = publish_from_moving_directory();
-  ASSERT_THAT(error, testing::AnyOf(0, ESTALE));
-  expect_known_race(error == ESTALE, "the call gives ESTALE");
+TEST_P(MountUnidentifiedMovingDirectoryTest, CallSucceedsOrIsStaleWhileItsDirectoryKeepsMoving) {
+  EXPECT_THAT(publish_from_moving_directory(), testing::AnyOf(0, ESTALE));
 }
 
 TEST_P(MountMovedDirectoryTest, HandleOpensWhileItsDirectoryKeepsMoving) {

@@ -74,9 +74,7 @@ TEST_F(MountRenameTypeTest, DirectoryThatIsAbsentBetweenTwoLookupsKeepsItsType) 
   EXPECT_EQ(try_open(a / "moved/output", O_CREAT), 0);
 }
 
-using KnownIssueRenameTypeTest = MountRenameTypeTest;
-
-TEST_F(KnownIssueRenameTypeTest, CachedTargetDirectoryThatReturnsGivesEisdir) {
+TEST_F(MountRenameTypeTest, CachedTargetDirectoryThatReturnsIsNotComparedWithARemovedSource) {
   ASSERT_TRUE(client->create_directory(kRootId, "target", {.partition = 0}));
   ASSERT_EQ(try_stat(a / "target"), 0);
   ASSERT_TRUE(client->rename(kRootId, "target", kRootId, "moved"));
@@ -86,8 +84,7 @@ TEST_F(KnownIssueRenameTypeTest, CachedTargetDirectoryThatReturnsGivesEisdir) {
                                 return;  // The rename came first.
                               EXPECT_TRUE(client->rename(kRootId, "moved", kRootId, "target"));
                             }});
-  ASSERT_THAT(error, testing::AnyOf(0, ENOENT, EISDIR));
-  expect_known_race(error == EISDIR, "rename gives EISDIR for names that never existed together");
+  EXPECT_THAT(error, testing::AnyOf(0, ENOENT));
 }
 
 class KnownIssueUnidentifiedRenameTest : public MountRenameTypeTest {

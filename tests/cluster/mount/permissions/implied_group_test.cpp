@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/support/run_as.h"
 
@@ -75,15 +74,13 @@ TEST_F(MountImpliedGroupTest, OnlyAMemberSetsTheGroupAndSetgid) {
   EXPECT_EQ(get_stat(b / "file").st_mode & ALLPERMS, 02755);
 }
 
-using KnownIssueImpliedGroupTest = MountImpliedGroupTest;
-
 // The owner passes the kernel's check without the group.
-TEST_F(KnownIssueImpliedGroupTest, TruncationByAMemberClearsSetgid) {
+TEST_F(MountImpliedGroupTest, TruncationByAMemberClearsSetgid) {
   write_text_file(b / "file", "data");
   set_permissions("file", kMember.uid, 3000, 02660);
   ASSERT_EQ(get_stat(a / "file").st_mode & ALLPERMS, 02660);
   run_as(kMember, [&] { ASSERT_EQ(get_errno(truncate((a / "file").c_str(), 0)), 0); });
-  expect_known_issue((get_stat(b / "file").st_mode & ALLPERMS) == 0660, "setgid is cleared");
+  EXPECT_EQ(get_stat(b / "file").st_mode & ALLPERMS, 0660);
 }
 
 }  // namespace

@@ -105,15 +105,18 @@ TEST_F(MutationExpiryTest, RetryExtendsTheExpiryOfARunningMove) {
   EXPECT_TRUE(lookup(nested_, "target"));
 }
 
-using KnownIssueMutationExpiryTest = MutationExpiryTest;
-
-TEST_F(KnownIssueMutationExpiryTest, HandleShowsAnExpiredUnlinkLate) {
+TEST_F(MutationExpiryTest, HandleWaitsForAnExpiredUnlink) {
   const ObjectId file = lookup(a_, "source").value();
   replicas_[1].set_commit_delay(700ms);
   start_and_wait_for_expiry(make_remove(a_, "source"));
-  EXPECT_TRUE(get_attributes(file));
-  run_for(1s);
   EXPECT_TRUE(get_attributes(file).has_error(Error::kStale));
+}
+
+TEST_F(MutationExpiryTest, PathWaitsForAnExpiredRename) {
+  const ObjectId file = lookup(a_, "source").value();
+  replicas_[1].set_commit_delay(700ms);
+  start_and_wait_for_expiry(make_rename(a_, "source", a_, "target"));
+  EXPECT_EQ(resolve_path(file).value(), "/a/target");
 }
 
 }  // namespace

@@ -1,0 +1,89 @@
+// Mount b changes the file of a program that runs on mount a.
+#include <sys/file.h>
+#include <sys/uio.h>
+#include <sys/xattr.h>
+
+#include <fstream>
+
+#include "cluster/mount/support/mount_name_fixture.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class MountRunningProgramTest : public MountNameTest {
+ protected:
+  void start_program() {
+    fs::copy_file("/bin/sleep", b / "program");
+    program.emplace(Arguments{a / "program", "200"});
+    const fs::path wait_channel = fmt::format("/proc/{}/wchan", program->get_pid());
+    ASSERT_TRUE(wait_until(
+        [&] { return read_text_file(wait_channel).find("nanosleep") != std::string::npos; }));
+    descriptor_ = open_file(a / "program", O_RDONLY);
+  }
+
+  void TearDown() override {
+    program.reset();
+    descriptor_ = {};
+    MountNameTest::TearDown();
+  }
+
+  // Evicts the program's pages. Returns the first bytes of its mapping, or nothing for SIGBUS.
+  [[nodiscard]] std::optional<std::string> fault_in_header() const {
+    EXPECT_EQ(get_errno(flock(descriptor_.get(), LOCK_SH)), 0);
+    EXPECT_EQ(get_errno(flock(descriptor_.get(), LOCK_UN)), 0);
+    return read_header();
+  }
+
+  [[nodiscard]] std::optional<std::string> read_header() const {
+    void* address = nullptr;
+    std::ifstream(fmt::format("/proc/{}/maps", program->get_pid())) >> address;
+    std::string bytes(kHeader.size(), '\0');
+    const iovec local{bytes.data(), bytes.size()};
+    const iovec remote{address, bytes.size()};
+    if (process_vm_readv(program->get_pid(), &local, 1, &remote, 1, 0) < 0) return std::nullopt;
+    return bytes;
+  }
+
+  static constexpr std::string_view kHeader = "\177ELF";
+  std::optional<Process> program;
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+TEST_F(MountRunningProgramTest, OverwrittenProgramGetsNoNewBytesWhileNewProcessesDo) {
+  ASSERT_NO_FATAL_FAILURE(start_program());
+  write_text_file(b / "program", "#!/bin/sh\necho new\n" + std::string(100'000, '\n'));
+  EXPECT_EQ(fault_in_header(), std::nullopt);
+  EXPECT_EQ(run_command({a / "program"}).output, "new\n");
+  EXPECT_EQ(read_header(), std::nullopt);
+}
+
+TEST_F(MountRunningProgramTest, ProgramSurvivesChangesOfItsAttributesAndNames) {
+  ASSERT_NO_FATAL_FAILURE(start_program());
+  fs::permissions(b / "program", fs::perms::owner_all);
+  ASSERT_EQ(get_errno(utimensat(AT_FDCWD, (b / "program").c_str(), nullptr, 0)), 0);
+  ASSERT_EQ(get_errno(setxattr((b / "program").c_str(), "user.key", "v", 1, 0)), 0);
+  ASSERT_EQ(try_open(b / "program", O_RDWR), 0);
+  create_directories({"directory"});
+  fs::create_hard_link(b / "program", b / "directory/link");
+  fs::rename(b / "program", b / "directory/moved");
+  EXPECT_EQ(fault_in_header(), kHeader);
+  fs::remove_all(b / "directory");
+  EXPECT_EQ(fault_in_header(), kHeader);
+}
+
+TEST_F(MountRunningProgramTest, ProgramCanBeRewrittenAndRunDirectlyAfterItsExit) {
+  for (int round = 0; round < 10; ++round) {
+    for (const auto& [source, exit_status] : {std::pair("/bin/true", 0), {"/bin/false", 1}}) {
+      fs::copy_file(source, (round % 2 == 0 ? a : b) / "program",
+                    fs::copy_options::overwrite_existing);
+      ASSERT_EQ(run_command({a / "program"}).exit_status, exit_status);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
