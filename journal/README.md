@@ -42,6 +42,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The library workload of the black-box test](library-workload.md)
 - [Zeros in a cached read can be neither prevented nor reported](limit-cached-zeros.md)
 - [Answers about names and permissions that the kernel gives alone](limit-names.md)
+- [Before Linux 6.16, `munmap` returns before its pages are stored](limit-munmap.md)
 - [Calls that stop at `i_size` can be neither right nor an error](limit-old-size.md)
 - [A read into a shared mapping can be neither right nor an error](limit-pinned-pages.md)
 - [`syncfs` can be neither right nor an error without `FUSE_HAS_SYNCFS`](limit-syncfs.md)

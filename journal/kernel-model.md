@@ -72,4 +72,4 @@ If a further `WRITE` arrives instead, the kernel has sent its whole queue, which
 - A cached read can get rule K5's `EIO` when a local append and a remote truncation overlap it: the appender waits for the page, and the `READ` for the appender. 300 seeds had 8 such errors
   in 123,675 cached reads. `CachedReadsGetNoZerosDuringAppendsAndTruncations` got an error once on a loaded machine, probably this one.
 - On Debian's Linux 6.1 with `preempt=full`, `MappedStoresAreVisibleAfterMsyncRenameAndMunmap` with 8 MiB failed at its last step: another mount read old bytes just after `munmap`.
-  The likely cause is that `munmap` does not wait for its `WRITE`s before Linux 6.16. The steps after `msync` and `rename` passed. It was not run at 42d504e.
+  `munmap` [does not wait](limit-munmap.md) for its `WRITE`s before Linux 6.16. The steps after `msync` and `rename` passed. It was not run at 42d504e.

@@ -43,6 +43,9 @@ class ExtendedClient : public Client {
   // Await this in a writable open, with attributes that were read during it. Returns the attributes
   // after each other client has stored its earlier writes, or has been revoked.
   virtual Task<Result<Attributes>> wait_for_writers(Context context, Attributes file) = 0;
+  // Await this in a read-only open of a file that has writers. Returns the attributes after each
+  // reachable mount has stored the pages that were unmapped before the call.
+  virtual Task<Result<Attributes>> wait_for_unmapped_pages(Context context, ObjectId file) = 0;
   // Client::open_file for the mount. Sends no request.
   [[nodiscard]] virtual std::unique_ptr<ExtendedFile> open_descriptor(
       const Attributes& file, DescriptorOptions options) = 0;

@@ -262,6 +262,9 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<Attributes>> wait_for_writers(Context context, Attributes file) override {
     return files_.wait_for_writers(start_call(context), file);
   }
+  Task<Result<Attributes>> wait_for_unmapped_pages(Context context, ObjectId file) override {
+    return files_.wait_for_unmapped_pages(start_call(context), file);
+  }
   [[nodiscard]] std::unique_ptr<ExtendedFile> open_descriptor(const Attributes& file,
                                                               DescriptorOptions options) override {
     return client::open_descriptor(session_, files_, content_, file, std::move(options));

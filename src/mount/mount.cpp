@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <array>
 #include <csignal>
 #include <cstdlib>
+#include <cstring>
 #include <string>
 #include <tuple>
 
@@ -200,6 +202,8 @@ Mount::~Mount() {
 }
 
 bool Mount::serve(client::ClientConfig config) {
+  if (utsname system{}; uname(&system) == 0)
+    config.host.has_asynchronous_unmap = strverscmp(system.release, "6.16") < 0;
   if (config.description) {
     config.description->set_process_id(getpid());  // The process may have forked.
     config.description->set_mountpoint(path_.string());

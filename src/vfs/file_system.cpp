@@ -118,9 +118,12 @@ Task<void> FileSystem::read_capability(Caller caller, NodeId node) {
 // READs fail.
 Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenRequest request) {
   Services& services = parts_->services;
-  if ((request.flags & O_ACCMODE) != O_RDONLY && !request.is_created) {
+  const bool is_writable = (request.flags & O_ACCMODE) != O_RDONLY;
+  if ((is_writable || file.has_writers) && !request.is_created) {
     const Context context{.credentials = request.credentials, .timeout = std::nullopt};
-    const auto current = co_await services.client.wait_for_writers(context, file);
+    const auto current =
+        co_await (is_writable ? services.client.wait_for_writers(context, file)
+                              : services.client.wait_for_unmapped_pages(context, file.id));
     if (!current) co_return current.error();
     file = *current;
   }

@@ -183,12 +183,23 @@ Task<Result<Attributes>> FileTable::wait_for_writers(Call call, Attributes file)
     if (!status) co_return status.error();
   }
   if (file.has_writers && !is_planted(PlantedBug::kOpenSkipsBarrier)) {
-    const auto status = co_await flush_other_writers(session_, poller_, call.deadline, file.id);
+    const auto status = co_await flush_other_writers(session_, poller_, call.deadline, file.id,
+                                                     proto::WriterBarrier::OPEN);
     if (!status) co_return status.error();
   } else if (!has_waited) {
     co_return file;
   }
   auto attributes = co_await get_attributes(session_, call, file.id, Via::kDescriptor);
+  if (attributes) merge_attributes(*attributes, start_sequence);
+  co_return attributes;
+}
+
+Task<Result<Attributes>> FileTable::wait_for_unmapped_pages(Call call, ObjectId file) {
+  const std::uint64_t start_sequence = get_sequence();
+  const auto status = co_await flush_other_writers(session_, poller_, call.deadline, file,
+                                                   proto::WriterBarrier::UNMAPPED_PAGES);
+  if (!status) co_return status.error();
+  auto attributes = co_await get_attributes(session_, call, file, Via::kDescriptor);
   if (attributes) merge_attributes(*attributes, start_sequence);
   co_return attributes;
 }

@@ -89,6 +89,8 @@ class FileTable {
   Task<Result<void>> prepare_publication(const Call& call, ObjectId file);
   // Implements ExtendedClient::wait_for_writers.
   Task<Result<Attributes>> wait_for_writers(Call call, Attributes file);
+  // Implements ExtendedClient::wait_for_unmapped_pages.
+  Task<Result<Attributes>> wait_for_unmapped_pages(Call call, ObjectId file);
 
   // Mutations
 

@@ -39,9 +39,11 @@ Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& pol
 }
 
 Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
-                                       runtime::MonotonicTime deadline, ObjectId file) {
+                                       runtime::MonotonicTime deadline, ObjectId file,
+                                       proto::WriterBarrier::Purpose purpose) {
   proto::Request request;
   *request.mutable_flush_writers() = poller.make_open_barrier(file);
+  request.mutable_flush_writers()->mutable_barrier()->set_purpose(purpose);
   const auto response =
       co_await session.send_request(get_partition(file), std::move(request), deadline);
   if (!response) co_return response.error();

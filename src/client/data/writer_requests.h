@@ -16,9 +16,10 @@ Task<Result<FileChange>> send_writer_update(Session& session, Credentials creden
 Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& poller, Call call,
                                            ObjectId file);
 
-// Runs the barrier of a writable open.
+// Runs the barrier of an open.
 Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
-                                       runtime::MonotonicTime deadline, ObjectId file);
+                                       runtime::MonotonicTime deadline, ObjectId file,
+                                       proto::WriterBarrier::Purpose purpose);
 
 // Reports a loss before Feature::kRegisteredWriters, unless the file was truncated to zero after it
 // had `change_time`. Does nothing before Feature::kBufferReports.

@@ -26,6 +26,16 @@ bool has_rebooted(const proto::WriterHost& writer, const proto::WriterHost& publ
          !publisher.boot_id().empty() && writer.boot_id() != publisher.boot_id();
 }
 
+bool has_asynchronous_unmap(const WriterTable& writers, const Object& file,
+                            const Barrier& barrier) {
+  bool is_found = false;
+  writers.visit_registrations(file, [&](std::uint64_t session, const auto& record) {
+    is_found = session != barrier.skipped_session() && record.host().has_asynchronous_unmap();
+    return !is_found;
+  });
+  return is_found;
+}
+
 }  // namespace
 
 bool WriterMonitor::is_enabled() const {
@@ -125,6 +135,8 @@ CallbackRounds::Round* WriterMonitor::advance_rounds(const Object& file, const B
                                                      const BarrierStart& start) {
   const WriterTable& writers = term_.state.writers;
   if (!writers.has_registration_since(file, start.index, barrier.skipped_session())) return nullptr;
+  const bool is_reader = barrier.purpose() == Barrier::UNMAPPED_PAGES;
+  if (is_reader && !has_asynchronous_unmap(writers, file, barrier)) return nullptr;
   const CallbackRounds::Key key{file.id, barrier.purpose() != Barrier::TRUNCATION};
   CallbackRounds::Round& round = rounds_.use_round(key, activity_.get_tick());
   if (round.finished_number >
@@ -139,6 +151,12 @@ CallbackRounds::Round* WriterMonitor::advance_rounds(const Object& file, const B
     });
     rounds_.start_round(key, sessions, activity_.get_tick());
     term_.shard.counters.writer_callbacks += sessions.size();
+  }
+  if (is_reader) {
+    const auto is_expired = [&](std::uint64_t session) {
+      return activity_.is_silent(session) || activity_.is_stalled(session, round.start_tick);
+    };
+    return std::ranges::all_of(round.remaining_sessions, is_expired) ? nullptr : &round;
   }
   revoke_expired_sessions(file, round);
   return &round;

@@ -1,9 +1,11 @@
 #include <sys/file.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <array>
 #include <atomic>
+#include <cstring>
 
 #include <gmock/gmock.h>
 
@@ -106,6 +108,10 @@ TEST_F(MountMappedStoreTest, UnmappingStoresWhileAnotherDescriptorIsMapped) {
   const SharedMapping other_mapping(other_file, 3);
   mapping->store("new");
   mapping.reset();
+  // Before Linux 6.16 munmap(2) does not wait for its write-backs, but a remote open does.
+  if (utsname system{}; uname(&system) == 0 && strverscmp(system.release, "6.16") < 0) {
+    EXPECT_EQ(read_content(b / "f"), "new");
+  }
   mount_a->kill_daemon();
   EXPECT_EQ(read_content(b / "f"), "new");
 }

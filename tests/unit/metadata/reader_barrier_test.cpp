@@ -1,0 +1,47 @@
+#include "unit/metadata/writer_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+class ReaderBarrierTest : public WriterTest {
+ protected:
+  void register_old_kernel() {
+    Update update = make_update(Update::REGISTER);
+    update.mutable_host()->set_has_asynchronous_unmap(true);
+    ASSERT_TRUE(send(make_write(update)));
+  }
+
+  proto::Request make_read_only_open(std::uint64_t skipped_session = 0) {
+    proto::Request request = make_open(skipped_session);
+    request.mutable_flush_writers()->mutable_barrier()->set_purpose(Barrier::UNMAPPED_PAGES);
+    return request;
+  }
+};
+
+TEST_F(ReaderBarrierTest, WaitsNeitherForANewKernelNorForItsOwnMount) {
+  ASSERT_TRUE(send_update(Update::REGISTER, "", kOtherSession));
+  EXPECT_FALSE(is_waiting(start(make_read_only_open())));
+  register_old_kernel();
+  EXPECT_FALSE(is_waiting(start(make_read_only_open(kSession))));
+}
+
+TEST_F(ReaderBarrierTest, WaitsForThePagesOfAnOldKernel) {
+  register_old_kernel();
+  const Call& open = start(make_read_only_open());
+  const proto::WriterCallback callback = receive_callback();
+  EXPECT_TRUE(callback.includes_pages());
+  EXPECT_TRUE(is_waiting(open));
+  finish_callback(callback);
+  EXPECT_TRUE(wait_for(open));
+}
+
+TEST_F(ReaderBarrierTest, StopsWaitingForASilentWriterAndDoesNotRevokeIt) {
+  register_old_kernel();
+  EXPECT_TRUE(send(make_read_only_open()));
+  run_for(std::chrono::seconds(5));
+  EXPECT_FALSE(is_waiting(start(make_read_only_open())));
+  EXPECT_TRUE(send_update(Update::KEEP, "data"));
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata
