@@ -9,6 +9,7 @@
 #include "cli/membership.h"
 #include "cli/options.h"
 #include "protocol/features.h"
+#include "protocol/history.h"
 #include "verify/fsck/tree_repair.h"
 
 namespace tetherfs::cli {
