@@ -41,8 +41,8 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Uses of libraries outside their contracts](library-contracts.md)
 - [The library workload of the black-box test](library-workload.md)
 - [Zeros in a cached read can be neither prevented nor reported](limit-cached-zeros.md)
-- [Answers about names and permissions that the kernel gives alone](limit-names.md)
 - [Before Linux 6.16, `munmap` returns before its pages are stored](limit-munmap.md)
+- [Answers about names and permissions that the kernel gives alone](limit-names.md)
 - [Calls that stop at `i_size` can be neither right nor an error](limit-old-size.md)
 - [A read into a shared mapping can be neither right nor an error](limit-pinned-pages.md)
 - [`syncfs` can be neither right nor an error without `FUSE_HAS_SYNCFS`](limit-syncfs.md)
@@ -61,9 +61,10 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The parallel commit against the commit at the home partition](parallel-commit.md)
 - [Scrubs, partial failures and overload](partial-failures.md)
 - [Partitioning the namespace](partitioning.md)
+- [Projects and quotas](projects.md)
 - [The C API and the Python package](python-client.md)
 - [Raft: our own core, with liveness per pair of shards](raft.md)
-- [Three cases that can be neither right nor an error](recovery-limits.md)
+- [Cases that can be neither right nor an error](recovery-limits.md)
 - [Registered writers on the servers](registered-writers.md)
 - [Ordering directory renames: mark, then validate](rename-ordering.md)
 - [Fewer messages between servers](replication-messages.md)

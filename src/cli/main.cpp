@@ -33,6 +33,9 @@ void add_commands(CLI::App& app) {
   add_remove_server_command(app);
   add_configure_command(app);
   add_disk_command(app);
+  add_project_command(app);
+  add_quota_command(app);
+  add_usage_command(app);
   add_key_command(app);
   add_handle_command(app);
   add_fs_command(app);

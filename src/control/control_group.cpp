@@ -8,7 +8,9 @@
 #include "base/check.h"
 #include "base/error_table.h"
 #include "control/map_validation.h"
+#include "control/projects/project_table.h"
 #include "control/trust_policy.h"
+#include "protocol/features.h"
 #include "protocol/history.h"
 #include "protocol/map_update.h"
 #include "storage/record.h"
@@ -18,6 +20,8 @@ namespace {
 
 constexpr storage::RowKey kMapRow{.table = 1, .id = 0};
 constexpr std::string_view kMapColumn = "map";
+constexpr storage::RowKey kProjectRow{.table = 1, .id = 1};
+constexpr std::string_view kProjectColumn = "projects";
 
 Result<proto::ClusterMap> compute_next_map(const proto::ControlCommand& command,
                                            std::optional<proto::ClusterMap> map) {
@@ -46,6 +50,11 @@ Task<proto::Response> ControlGroup::handle_request(const proto::Request& request
     co_return co_await change_membership(request.change_membership());
   proto::Response response;
   Result<void> status = co_await wait_for_current_map();
+  if (status &&
+      (request.has_change_projects() || request.has_get_usage() || request.has_report_usage())) {
+    response.set_error(encode_status(co_await handle_project_request(request, response)));
+    co_return response;
+  }
   if (status && request.has_add_trust_policy()) {
     proto::ControlCommand command;
     *command.mutable_add_trust_policy() = request.add_trust_policy();
@@ -67,6 +76,28 @@ Task<proto::Response> ControlGroup::change_membership(const proto::MembershipReq
   co_return response;
 }
 
+Task<Result<void>> ControlGroup::handle_project_request(const proto::Request& request,
+                                                        proto::Response& response) {
+  if (!usage_) co_return Error::kNotLeader;
+  if (!protocol::is_feature_active(get_map(), protocol::Feature::kProjects)) {
+    co_return Error::kUnsupported;
+  }
+  usage_->set_partition_count(get_map().partitions_size());
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  if (request.has_report_usage()) {
+    *response.mutable_report_usage() = usage_->handle_report(request.report_usage(), now);
+  } else if (request.has_get_usage()) {
+    *response.mutable_usage() = usage_->get_usage(request.get_usage(), now);
+  } else {
+    proto::ControlCommand command;
+    *command.mutable_change_projects() = request.change_projects();
+    const Result<std::any> applied = co_await propose(std::move(command));
+    if (!applied) co_return applied.error();
+    *response.mutable_change_projects() = std::any_cast<proto::ChangeProjectsReply>(*applied);
+  }
+  co_return {};
+}
+
 Task<Result<void>> ControlGroup::wait_for_current_map() {
   const Result<void> barrier = co_await replica_.wait_for_read_barrier();
   if (!barrier || (map_ && map_->version() >= seed_map_.version())) co_return barrier;
@@ -81,11 +112,15 @@ Task<Result<void>> ControlGroup::wait_for_current_map() {
   co_return co_await propose_command(std::move(command));
 }
 
-Task<Result<void>> ControlGroup::propose_command(proto::ControlCommand command) {
+Task<Result<std::any>> ControlGroup::propose(proto::ControlCommand command) {
   const std::optional<Term> term = replica_.get_leader_term();
   if (!term) co_return Error::kNotLeader;
   command.DiscardUnknownFields();
-  const Result<std::any> applied = co_await replica_.propose(*term, command.SerializeAsString());
+  co_return co_await replica_.propose(*term, command.SerializeAsString());
+}
+
+Task<Result<void>> ControlGroup::propose_command(proto::ControlCommand command) {
+  const Result<std::any> applied = co_await propose(std::move(command));
   if (!applied) co_return applied.error();
   co_return std::any_cast<Result<void>>(*applied);
 }
@@ -98,7 +133,13 @@ std::vector<std::string> ControlGroup::make_recovery_commands(
   return {command.SerializeAsString()};
 }
 
+void ControlGroup::on_leadership_gained(Term /*term*/) {
+  usage_.emplace(projects_);
+  controller_.emplace(shard_, *this);
+}
+
 void ControlGroup::on_leadership_lost() {
+  usage_.reset();
   controller_->fail_requests();
   controller_.reset();
 }
@@ -106,6 +147,8 @@ void ControlGroup::on_leadership_lost() {
 storage::CellValidator ControlGroup::get_cell_validator() const {
   return [parameters = seed_map_.parameters()](storage::RowKey row, std::string_view /*column*/,
                                                std::string_view value) {
+    if (row == kProjectRow)
+      return storage::try_parse_record<proto::ProjectTable>(value).has_value();
     if (row != kMapRow) return true;
     const auto map = storage::try_parse_record<proto::ClusterMap>(value);
     return map && is_map_valid(*map, parameters);
@@ -113,6 +156,9 @@ storage::CellValidator ControlGroup::get_cell_validator() const {
 }
 
 void ControlGroup::load() {
+  projects_ =
+      storage::find_record<proto::ProjectTable>(replica_.get_store(), kProjectRow, kProjectColumn)
+          .value_or(proto::ProjectTable());
   map_.reset();
   if (const auto stored = replica_.get_store().get(kMapRow, kMapColumn)) {
     check(map_.emplace().ParseFromArray(stored->data(), static_cast<int>(stored->size())),
@@ -124,6 +170,11 @@ void ControlGroup::load() {
 std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
   proto::ControlCommand decoded;
   if (!decoded.ParseFromArray(command.data(), static_cast<int>(command.size()))) decoded.Clear();
+  if (decoded.has_change_projects()) {
+    proto::ChangeProjectsReply reply = apply_project_change(decoded.change_projects(), projects_);
+    replica_.get_store().put(kProjectRow, kProjectColumn, projects_.SerializeAsString());
+    return reply;
+  }
   Result<proto::ClusterMap> next_map = compute_next_map(decoded, map_);
   if (!next_map) return Result<void>(next_map.error());
   if (!is_map_valid(*next_map, seed_map_.parameters())) {

@@ -9,12 +9,13 @@
 #include <utility>
 
 #include "control/controller.h"
+#include "control/projects/usage_aggregator.h"
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"
 
 namespace tetherfs::control {
 
-// One replica of the control group, which holds the authoritative ClusterMap.
+// One replica of the control group, which holds the authoritative ClusterMap and the ProjectTable.
 class ControlGroup final : public replication::StateMachine {
  public:
   using MapHandler = std::function<void(const proto::ClusterMap&)>;
@@ -43,20 +44,27 @@ class ControlGroup final : public replication::StateMachine {
   void load() override;
   [[nodiscard]] storage::CellValidator get_cell_validator() const override;
   std::any apply(LogIndex index, std::string_view command) override;
-  void on_leadership_gained(Term /*term*/) override { controller_.emplace(shard_, *this); }
+  void on_leadership_gained(Term term) override;
   void on_leadership_lost() override;
   [[nodiscard]] std::vector<std::string> make_recovery_commands(
       const proto::ForceRecoveryRequest& request) const override;
 
  private:
   Task<proto::Response> change_membership(const proto::MembershipRequest& request);
+  // Requires a read barrier.
+  Task<Result<void>> handle_project_request(const proto::Request& request,
+                                            proto::Response& response);
+  Task<Result<std::any>> propose(proto::ControlCommand command);
 
   const ShardContext& shard_;
   replication::Replica& replica_;
   const proto::ClusterMap& seed_map_;
   MapHandler on_map_changed_;
   std::optional<proto::ClusterMap> map_;
-  std::optional<Controller> controller_;  // While this replica leads.
+  proto::ProjectTable projects_;
+  // These exist while this replica leads.
+  std::optional<UsageAggregator> usage_;
+  std::optional<Controller> controller_;
 };
 
 }  // namespace tetherfs::control

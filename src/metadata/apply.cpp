@@ -95,6 +95,10 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       schedule_report_indexing(header, command.feature_version());
       header.set_feature_version(command.feature_version());
     });
+    // A new partition has at most the root, and needs no CountObjectsCommand.
+    if (state.header.has_feature(protocol::Feature::kProjects)) {
+      state.objects.count_objects(/*max_cell_count=*/2);
+    }
   }
   if (command.time() != 0) state.header.set_clock_time(command.time());
   if (command.has_identifier_skip()) {
@@ -172,8 +176,14 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       apply_index_reports(state, command.index_reports());
       break;
     case proto::PartitionCommand::kSetQuotas:
+      state.usage.set_quotas(command.set_quotas());
+      break;
     case proto::PartitionCommand::kCountObjects:
+      state.objects.count_objects(command.count_objects().max_cell_count());
+      break;
     case proto::PartitionCommand::kAdvanceRetags:
+      state.retags.advance_items(command.advance_retags());
+      break;
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;

@@ -27,6 +27,7 @@ class RowPreloader {
     if (request.has_query()) return load_query(request.query());
     if (request.has_mutation()) return load_mutation(request.mutation());
     if (request.has_prepare()) return load_step(request.prepare().step());
+    if (request.has_get_project()) load_object(request.get_project().object());
     if (request.has_flush_writers()) load_writers(request.flush_writers().file());
     for (const std::uint64_t id : request.read_links().objects()) load_object(id);
     for (const auto& position : request.read_subtree().directories()) {
@@ -139,6 +140,9 @@ class RowPreloader {
     } else if (mutation.has_link()) {
       load_entry(mutation.link().directory(), mutation.link().name());
       load_object(mutation.link().object());
+    } else if (mutation.has_retag()) {
+      load_entry(mutation.retag().link().directory(), mutation.retag().link().name());
+      load_object(mutation.retag().object());
     } else if (mutation.has_set_attributes()) {
       load_object(mutation.set_attributes().object());
     } else if (mutation.has_set_xattr()) {

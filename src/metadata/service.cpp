@@ -163,6 +163,9 @@ class PartitionReplica final : public Partition {
       truncations_.report_truncation(query.objects(0),
                                      *response.mutable_query()->mutable_get_attributes());
     }
+    if (status.has_error(Error::kQuotaExceeded) && !request.accepts_quota_error()) {
+      status = Error::kNoSpace;
+    }
     finish_response(shard_, status, response);
     co_return response;
   }
@@ -243,6 +246,7 @@ class ShardService final : public Service {
             {"lock_waiters_examined", counters.lock_waiters_examined},
             {"intent_inquiries", counters.intent_inquiries},
             {"orphans_collected", counters.orphans_collected},
+            {"retags", counters.retags},
             {"numbers_recycled", counters.numbers_recycled},
             {"sessions_expired", counters.sessions_expired},
             {"leases_expired", counters.leases_expired},

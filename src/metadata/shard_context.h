@@ -32,6 +32,7 @@ struct Counters {
   std::uint64_t lock_waiters_examined = 0;
   std::uint64_t intent_inquiries = 0;
   std::uint64_t orphans_collected = 0;
+  std::uint64_t retags = 0;
   std::uint64_t numbers_recycled = 0;
   std::uint64_t sessions_expired = 0;
   std::uint64_t leases_expired = 0;

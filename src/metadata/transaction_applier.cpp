@@ -118,13 +118,23 @@ PrepareOutcome TransactionApplier::prepare_step(const proto::PrepareRequest& req
   return outcome;
 }
 
-// Holds a number for the directory of `step` with a record that has no link.
+// Holds a number and a share of the quotas for the directory of `step`, with a record that has no
+// link. The home partition cannot check those: the result of a staged attempt must stay the same.
 Result<StepResult> TransactionApplier::reserve_id(Step& step) {
+  const auto& creation = std::get<Step::CreateDirectory>(step.kind);
+  const auto admitted =
+      state_.usage.check_growth({creation.project, creation.attributes.uid}, {.file_count = 1});
+  if (!admitted) return admitted.error();
   const auto id = state_.objects.allocate();
   if (!id) return id.error();
   Object placeholder;
   placeholder.id = step.object = *id;
   placeholder.type = ObjectType::kDirectory;
+  if (state_.header.has_feature(protocol::Feature::kProjects)) {
+    placeholder.project = creation.project;
+    placeholder.uid = creation.attributes.uid;
+    placeholder.is_orphan_in_use = true;
+  }
   state_.objects.put(placeholder);
   return StepResult{{}, {.id = *id}};
 }

@@ -10,6 +10,7 @@
 #include "verify/fsck/cluster_reader.h"
 #include "verify/fsck/confirmation.h"
 #include "verify/fsck/object_sums.h"
+#include "verify/fsck/project_inspector.h"
 #include "verify/fsck/scan_summary.h"
 #include "verify/history_format.h"
 
@@ -21,9 +22,11 @@ Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::
   FsckReport report;
   ObjectSums sums(options.max_suspect_count, options.spill_directory);
   ScanSummary summary(report, sums);
+  ProjectInspector projects(report);
   co_await reader.scan_partitions(
-      [&summary](GroupId partition, const proto::ScanReply& page) {
+      [&](GroupId partition, const proto::ScanReply& page) {
         summary.add_page(partition, page);
+        projects.add_page(partition, page);
       },
       [&](const proto::ScanReply& page) { return check_chunk_references(reader, page, report); });
   co_await count_listed_chunks(reader, report);
@@ -34,6 +37,7 @@ Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::
     co_await confirm_object_defects(reader, std::move(suspects), report);
   }
   co_await confirm_unreachable_directories(reader, summary.find_detached_directories(), report);
+  co_await projects.confirm_defects(reader);
 
   std::ranges::sort(report.defects, {}, [](const Defect& defect) {
     return std::tie(defect.object, defect.kind, defect.description);
@@ -80,6 +84,10 @@ std::string_view get_name(DefectKind kind) {
       return "aliased_directory";
     case DefectKind::kWriterMismatch:
       return "writer_mismatch";
+    case DefectKind::kWrongProject:
+      return "wrong_project";
+    case DefectKind::kWrongUsage:
+      return "wrong_usage";
   }
   abort_process("invalid DefectKind");
 }
@@ -98,6 +106,11 @@ std::string format_report(const FsckReport& report) {
   if (report.changed_count > 0) {
     text += fmt::format("objects skipped because they changed during the check: {}\n",
                         report.changed_count);
+  }
+  if (report.unchecked_usage_count > 0) {
+    text +=
+        fmt::format("partitions whose usage was skipped because it changed during the check: {}\n",
+                    report.unchecked_usage_count);
   }
   for (const Defect& defect : report.defects) {
     text += fmt::format("{}: object {}: {}\n", get_name(defect.kind), format_id(defect.object),

@@ -34,6 +34,8 @@ enum class DefectKind : std::uint8_t {
   kChunkMismatch,            // A referenced chunk is listed with another owner or length.
   kAliasedDirectory,         // Several entries name a directory, or any names the root.
   kWriterMismatch,  // A file's registrations and marks disagree with its record or the index.
+  kWrongProject,    // An object lacks the project of its parent, and no retag is pending.
+  kWrongUsage,      // A partition's usage counters disagree with its objects.
 };
 
 // Returns the name used in reports, such as "dangling_entry".
@@ -69,6 +71,7 @@ struct FsckReport {
   std::uint64_t referenced_chunk_count = 0;
   // Objects whose records disagreed but which changed during the check, and so were not judged.
   std::uint64_t changed_count = 0;
+  std::uint64_t unchecked_usage_count = 0;  // The same for the usage counters of partitions.
   // 1 if all records agreed, and otherwise more.
   std::uint64_t scan_count = 0;
 

@@ -17,7 +17,7 @@ gtest_discover_tests(simulated_runtime_test DISCOVERY_MODE PRE_TEST PROPERTIES L
 add_library(tetherfs_conflict_workload STATIC tree_hints.cpp workload.cpp workload_files.cpp)
 target_link_libraries(tetherfs_conflict_workload PUBLIC tetherfs_server)
 
-file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp nodes/*.cpp mounts/*.cpp restores/*.cpp writers/*.cpp)
+file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp nodes/*.cpp mounts/*.cpp projects/*.cpp restores/*.cpp writers/*.cpp)
 list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload|workload_files)[.]cpp$")
 add_executable(tetherfs_simulator ${simulator_sources})
 target_link_libraries(tetherfs_simulator PRIVATE tetherfs_conflict_workload
@@ -47,6 +47,8 @@ else()
                       --coverage-prefix recovery.sibling recovery.diverged)
   add_simulation_test(writers tetherfs_simulator --workload writers --seeds 100 --require-coverage
                       --coverage-prefix writers. client.writer_ subtree.file_flushed)
+  add_simulation_test(projects tetherfs_simulator --workload projects --seeds 40 --require-coverage
+                      --coverage-prefix projects.)
   add_simulation_test(missed_probe_fails_the_run ${CMAKE_COMMAND}
                       -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
                       -P ${CMAKE_CURRENT_SOURCE_DIR}/expect_missed_probe.cmake)
@@ -74,6 +76,12 @@ if(TETHERFS_PLANTED_BUGS)
     add_simulation_test(writers_detect_${bug} tetherfs_simulator --workload writers
                         --planted-bug ${bug} --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.writers_detect_${bug} PROPERTIES LABELS planted)
+  endforeach()
+  foreach(bug rename-keeps-project promoted-link-keeps-project owner-change-keeps-charge
+              remote-usage-ignored write-ignores-quota)
+    add_simulation_test(detects_${bug} tetherfs_simulator --workload projects --planted-bug ${bug}
+                        --seeds 400 --expect-violations 1)
+    set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug no-ancestry-check no-history-span no-diverged-rebuild no-serial-range
               foreign-rollback-report)

@@ -15,11 +15,15 @@ namespace {
 // Above the tables of every kind of group.
 constexpr std::uint8_t kTableCount = 8;
 
-bool is_permanent(GroupId group, storage::RowKey row, std::string_view column) {
+bool is_permanent(GroupId group, storage::RowKey row, std::string_view column,
+                  std::string_view value) {
   if (row == metadata::kHeaderRow) return true;  // A chunk group has its header in the same row.
   if (!is_partition(group)) return false;
   if (row == metadata::kUndoRow) {
     return column < std::string_view(metadata::NumericColumn(metadata::UndoRing::kSlotCount));
+  }
+  if (row == metadata::kUsageRow) {  // fsck has checked that it counts only the root.
+    return group == kRootPartition && value == metadata::make_column({0, 1});
   }
   const bool is_root_record =
       group == kRootPartition && column == metadata::kRecordColumn &&
@@ -32,8 +36,8 @@ std::string find_leaked_cells(ServerNode& node, GroupId group) {
   std::map<storage::RowKey, std::uint64_t> cell_counts;
   for (std::uint8_t table = 1; table < kTableCount; ++table) {
     node.get_server().get_store(group).scan_table(
-        {table, 0}, {}, [&](std::uint64_t id, std::string_view column, std::string_view /*value*/) {
-          if (!is_permanent(group, {table, id}, column)) ++cell_counts[{table, id}];
+        {table, 0}, {}, [&](std::uint64_t id, std::string_view column, std::string_view value) {
+          if (!is_permanent(group, {table, id}, column, value)) ++cell_counts[{table, id}];
           return true;
         });
   }

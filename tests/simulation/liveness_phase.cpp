@@ -31,7 +31,7 @@ class LivenessPhase {
  public:
   explicit LivenessPhase(Testbed& testbed) : testbed_(testbed), simulation_(testbed.simulation) {}
 
-  void run_steps() {
+  void run_steps(absl::FunctionRef<void()> check_settled_tree) {
     testbed_.faults.heal_all_faults();
     testbed_.membership.end_faults();
     testbed_.workload.disable_timeouts();
@@ -46,6 +46,7 @@ class LivenessPhase {
     for (const ServerNode& node : testbed_.cluster.get_nodes()) {
       if (!node.list_chunk_files().empty()) hit_probe<"simulator.leak_check_has_chunk_files">();
     }
+    check_settled_tree();
     remove_application_files();
 
     const std::vector<EntryHint> entries = read_tree();
@@ -383,6 +384,8 @@ class LivenessPhase {
 
 }  // namespace
 
-void run_liveness_phase(Testbed& testbed) { LivenessPhase(testbed).run_steps(); }
+void run_liveness_phase(Testbed& testbed, absl::FunctionRef<void()> check_settled_tree) {
+  LivenessPhase(testbed).run_steps(check_settled_tree);
+}
 
 }  // namespace tetherfs::simulation

@@ -14,7 +14,7 @@ namespace tetherfs::simulation {
 //  5. removing the tree frees every object;
 //  6. a retained orphan outlives the grace period and a leader's restart, and is freed after that;
 //  7. no server keeps any chunk file, or any cell of an extent, chunk, lock or queue.
-// Throws SeedFailure otherwise.
-void run_liveness_phase(Testbed& testbed);
+// Throws SeedFailure otherwise. Calls `check_settled_tree` before step 3.
+void run_liveness_phase(Testbed& testbed, absl::FunctionRef<void()> check_settled_tree);
 
 }  // namespace tetherfs::simulation

@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "base/probe.h"
 #include "simulation/liveness_phase.h"
+#include "simulation/projects/project_workload.h"
 #include "simulation/testbed.h"
 #include "simulation/trace.h"
 #include "verify/history_checker.h"
@@ -48,7 +49,7 @@ void record_clock_errors(Testbed& testbed) {
 }
 
 // A fault strikes during a burst of operations. Smaller bursts follow while it lasts.
-void run_round(Testbed& testbed) {
+void run_round(Testbed& testbed, std::optional<ProjectWorkload>& projects) {
   Random& random = testbed.random;
   // A fault that strikes a stalled cluster interrupts nothing, so most rounds let it recover first.
   if (random.generate_bool(0.7)) {
@@ -56,6 +57,7 @@ void run_round(Testbed& testbed) {
   }
   testbed.queue_scenarios(random.generate_between(5, 40));
   testbed.start_applications();
+  if (projects) projects->start_change();
   testbed.membership.capture_images();
   if (random.generate_bool(0.3)) testbed.fsck.start_check();
   for (int fault_count = random.choose_value({0, 1, 1, 1, 2}); fault_count > 0; --fault_count) {
@@ -68,17 +70,21 @@ void run_round(Testbed& testbed) {
     record_clock_errors(testbed);
     testbed.queue_scenarios(random.generate_between(1, 4));
     if (random.generate_bool(0.3)) testbed.start_applications();
+    if (projects && random.generate_bool(0.3)) projects->start_change();
   }
   testbed.applications.check_results();
   testbed.cluster.check_digests();
 }
 
-std::optional<SeedFailure> run_phases(Testbed& testbed) {
+std::optional<SeedFailure> run_phases(Testbed& testbed, std::optional<ProjectWorkload>& projects) {
   try {
     prepare_applications(testbed);
+    if (projects) projects->prepare_quota();
     testbed.faults.enable_frame_faults();
-    for (int round = 0; round < kRoundCount; ++round) run_round(testbed);
-    run_liveness_phase(testbed);
+    for (int round = 0; round < kRoundCount; ++round) run_round(testbed, projects);
+    run_liveness_phase(testbed, [&] {
+      if (projects) projects->check_settled_tree();
+    });
   } catch (const SeedFailure& failure) {
     return failure;
   }
@@ -126,13 +132,15 @@ void count_operations(const verify::History& history, Counters& counters) {
 
 }  // namespace
 
-SeedResult run_seed(std::uint64_t seed, bool is_verbose) {
+SeedResult run_seed(std::uint64_t seed, bool is_verbose, bool has_projects) {
   Simulation simulation(seed);
   Trace trace(simulation, is_verbose);
   Testbed testbed(simulation, trace.get_recorder(),
                   generate_configuration(simulation.get_random()));
   spdlog::info(format_configuration(testbed.configuration));
-  const std::optional<SeedFailure> run_failure = run_phases(testbed);
+  std::optional<ProjectWorkload> projects;
+  if (has_projects) projects.emplace(testbed);
+  const std::optional<SeedFailure> run_failure = run_phases(testbed, projects);
 
   const verify::History history = testbed.recorder.get_history();
   for (const verify::Operation& operation : history) {

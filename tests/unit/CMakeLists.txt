@@ -15,6 +15,8 @@ endforeach()
 
 # Chunk groups are tested in whole simulated servers, because collection involves partitions.
 target_link_libraries(chunk_test PRIVATE tetherfs_server)
+# Projects are tested with the aggregator of the control group, and with fsck.
+target_link_libraries(metadata_test PRIVATE tetherfs_control tetherfs_verify)
 # Membership changes are tested with the client library, which must follow them.
 target_link_libraries(server_test PRIVATE tetherfs_client)
 

@@ -99,6 +99,7 @@ void print_json(const verify::FsckReport& report) {
                {"unreferenced_chunk_count", report.get_unreferenced_chunk_count()},
                {"scan_count", report.scan_count},
                {"changed_count", report.changed_count},
+               {"unchecked_usage_count", report.unchecked_usage_count},
                {"unavailable_groups", report.unavailable_groups},
                {"defects", Json::array()}};
   for (const verify::Defect& defect : report.defects) {

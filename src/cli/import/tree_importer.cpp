@@ -26,7 +26,8 @@ constexpr std::size_t kListingBufferBytes = 16384;
 
 bool is_fatal(Error error) {
   return error == Error::kUnavailable || error == Error::kOutcomeUnknown ||
-         error == Error::kNoSpace || error == Error::kIncompatible;
+         error == Error::kNoSpace || error == Error::kQuotaExceeded ||
+         error == Error::kIncompatible;
 }
 
 std::optional<Attributes> find_object(BlockingClient& client, ObjectId directory,

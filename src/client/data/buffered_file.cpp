@@ -99,6 +99,10 @@ class BufferedFile final : public ExtendedFile {
     const std::uint64_t length = data.size();
     const auto file = co_await files_.mutate(
         call, id_, client::write(session_, call, target, 0, std::move(data)));
+    if (file.has_error(Error::kQuotaExceeded)) {
+      writer_.record_credentials(call.credentials);
+      co_await writer_.handle_failed_write(call, descriptor_, file.error());
+    }
     if (!file) co_return file.error();
     files_.get_lost_writes().record_append(id_, file->size - length, length);
     co_return {};

@@ -23,18 +23,21 @@ Task<Result<void>> FileWriter::write(const Call& call, Descriptor descriptor, st
                                      std::string_view data, std::string_view baseline) {
   const auto status =
       co_await buffer_write(call, descriptor, offset, data, baseline, /*is_write_back=*/false);
-  if (status) co_return status;
-  // A job may ignore the error and publish the file.
-  if ((status.error() == Error::kNoSpace || status.error() == Error::kTooManyWriters) &&
+  if (!status) co_await handle_failed_write(call, descriptor, status.error());
+  co_return status;
+}
+
+Task<void> FileWriter::handle_failed_write(const Call& call, Descriptor descriptor, Error error) {
+  if ((error == Error::kNoSpace || error == Error::kQuotaExceeded ||
+       error == Error::kTooManyWriters) &&
       errors_.get_status(descriptor.error_count_at_open)) {
-    record_loss(status.error(), {});
+    record_loss(error, {});
   }
   if (!errors_.get_status(descriptor.error_count_at_open))
     services_.lost_writes.record_failed_write(file_);
   while (unreported_loss_ && !update_error_) {
     if (!co_await changed_.wait(call.deadline)) break;
   }
-  co_return status;
 }
 
 Task<Result<void>> FileWriter::write_back(const Call& call, Descriptor descriptor,

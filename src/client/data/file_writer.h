@@ -57,6 +57,8 @@ class FileWriter {
   // After a failure, a prefix of `data` may be buffered.
   Task<Result<void>> write(const Call& call, Descriptor descriptor, std::uint64_t offset,
                            std::string_view data, std::string_view baseline);
+  // Reports a refusal at a limit as a loss, because a job may ignore it and publish the file.
+  Task<void> handle_failed_write(const Call& call, Descriptor descriptor, Error error);
   // For the modified bytes of an external cache, which does not keep them. A failure is a loss,
   // which the next drain reports to the servers.
   Task<Result<void>> write_back(const Call& call, Descriptor descriptor, std::uint64_t offset,

@@ -59,10 +59,17 @@ DirectoryPlacement::DirectoryPlacement(LeaderTerm& term)
       spread_index_(term.shard.loop.generate_random()),
       window_start_(term.shard.loop.get_monotonic_time()) {}
 
-std::optional<GroupId> DirectoryPlacement::choose_partition(const proto::CreateRequest& request) {
+std::optional<GroupId> DirectoryPlacement::choose_partition(const proto::Mutation& mutation) {
+  const proto::CreateRequest& request = mutation.create();
   if (request.type() != to_underlying(ObjectType::kDirectory)) return std::nullopt;
   const GroupId partition = apply_policy(request);
   if (partition == term_.state.partition) return std::nullopt;
+  // The other partition may not know yet that a quota is exhausted.
+  const auto parent = term_.state.objects.find(ObjectId{request.directory()});
+  if (parent && !term_.state.usage.check_growth({parent->project, mutation.credentials().uid()},
+                                                {.file_count = 1})) {
+    return std::nullopt;
+  }
   return partition;
 }
 

@@ -20,7 +20,7 @@ class DirectoryPlacement {
   explicit DirectoryPlacement(LeaderTerm& term);
 
   // Returns nothing for the home partition.
-  [[nodiscard]] std::optional<GroupId> choose_partition(const proto::CreateRequest& request);
+  [[nodiscard]] std::optional<GroupId> choose_partition(const proto::Mutation& mutation);
 
   void count_request() { ++request_count_; }
   [[nodiscard]] proto::GetLoadReply measure_load();

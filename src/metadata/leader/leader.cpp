@@ -1,6 +1,7 @@
 #include "metadata/leader/leader.h"
 
 #include <chrono>
+#include <functional>
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
@@ -69,7 +70,9 @@ Leader::Leader(ShardContext& shard, replication::Replica& replica, const Partiti
       file_lock_monitor_(term_),
       writer_monitor_(term_),
       subtree_barriers_(term_, writer_monitor_),
-      placement_(term_) {}
+      placement_(term_),
+      retagger_(term_, std::bind_front(&Leader::handle_mutation, this)),
+      usage_reporter_(term_, retagger_) {}
 
 void Leader::start() {
   term_.spawn(initialize_partition());
@@ -83,6 +86,8 @@ void Leader::start() {
   recover_staged_attempts(term_, attempts_);
   participant_.watch_intents();
   orphan_collector_.start();
+  retagger_.watch_queue();
+  usage_reporter_.start();
 }
 
 void Leader::stop() {
@@ -109,6 +114,7 @@ void Leader::on_command_applied(const AppliedCommand& applied) {
   for (const auto& ended : applied.ended_registrations)
     writer_monitor_.on_registration_ended(ended);
   participant_.watch_intents();
+  retagger_.watch_queue();
 }
 
 Task<Result<void>> Leader::handle_request(const proto::Request& request,
@@ -195,6 +201,8 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kReadSubtree:
     case proto::Request::kListWrittenFiles:
       return handle_subtree_search(request, response);
+    case proto::Request::kGetProject:
+      return usage_reporter_.handle_get_project(request.get_project(), *response.mutable_project());
     case proto::Request::kGetLoad:
       return handle_get_load(response);
     case proto::Request::kRenewLease:
@@ -252,7 +260,7 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   const runtime::MonotonicTime deadline = term_.shard.make_deadline();
   writer_monitor_.record_mutation(mutation);
   coordinator.emplace(term_, attempts_, writer_monitor_, subtree_barriers_, request, priority,
-                      placement_.choose_partition(mutation.create()));
+                      placement_.choose_partition(mutation));
   auto record = co_await coordinator->run();
   // A session begins to poll only after this reply, however long the commit has taken.
   writer_monitor_.record_mutation(mutation);

@@ -10,6 +10,7 @@
 #include "metadata/leader/transactions/coordinator.h"
 #include "metadata/leader/transactions/participant.h"
 #include "metadata/leader/transactions/priority_table.h"
+#include "metadata/projects/usage_reporter.h"
 
 namespace tetherfs::metadata {
 
@@ -63,6 +64,8 @@ class Leader {
   WriterMonitor writer_monitor_;
   SubtreeBarriers subtree_barriers_;
   DirectoryPlacement placement_;
+  Retagger retagger_;
+  UsageReporter usage_reporter_;
 };
 
 }  // namespace tetherfs::metadata

@@ -36,6 +36,7 @@ Object make_object(const proto::CreateRequest& request, const proto::Credentials
   object.type = static_cast<ObjectType>(request.type());
   object.mode = object.type == ObjectType::kSymlink ? ACCESSPERMS : request.mode() & kModeMask;
   object.uid = caller.uid();
+  object.project = entry.project;
   object.gid = entry.inherited_gid.value_or(caller.gid());
   object.link_count = object.is_directory() ? 2 : 1;
   if (is_device(object.type)) object.device = request.device();
@@ -62,11 +63,14 @@ MutationResult apply_create(const proto::CreateRequest& request, const LocalMuta
   if (is_device(static_cast<ObjectType>(request.type())) && !is_root(execution.get_caller())) {
     return Error::kNotPermitted;
   }
+  Object object = make_object(request, execution.get_caller(), *entry);
+  const auto admitted =
+      state.usage.check_growth(get_usage_scope(object), {request.content().size(), 1});
+  if (!admitted) return admitted.error();
   if (!check_entries_recalled(execution.get_plan())) return Error::kConflict;
   const auto id = state.objects.allocate();
   if (!id) return id.error();
 
-  Object object = make_object(request, execution.get_caller(), *entry);
   object.id = *id;
   mark_created(object, mutation.point.time);
   state.extents.write_initial_content(object, request.content(), mutation.point.index);
@@ -89,7 +93,7 @@ MutationResult plan_remote_create(const proto::CreateRequest& request, Execution
   const auto created = execution.run_prepared_step(
       {make_object_id(partition, 0),
        Step::CreateDirectory{directory.first_link, static_cast<const Attributes&>(directory),
-                             directory.depth}});
+                             directory.depth, directory.project}});
   if (!created) return created.error();
 
   directory.id = created->attributes.id;

@@ -11,8 +11,9 @@ MutationResult plan_link(const proto::LinkRequest& request, Execution& execution
   if (!entry->is_writable) return Error::kAccessDenied;
   if (execution.get_plan().is_out_of_space()) return Error::kNoSpace;
 
-  const auto added = execution.run_step(
-      {ObjectId{request.object()}, Step::AddLink{link, get_step_barrier_time(request)}});
+  const auto added =
+      execution.run_step({ObjectId{request.object()},
+                          Step::AddLink{link, get_step_barrier_time(request), entry->project}});
   if (!added) return added.error();
 
   // The object is locked until its step is applied, so these will be its attributes.

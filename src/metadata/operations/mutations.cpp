@@ -14,6 +14,7 @@ std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation, Exe
   if (mutation.has_remove()) return plan_remove(mutation.remove(), execution);
   if (mutation.has_rename()) return plan_rename(mutation.rename(), execution);
   if (mutation.has_repair_entry()) return plan_repair_entry(mutation.repair_entry(), execution);
+  if (mutation.has_retag()) return plan_retag(mutation.retag(), execution);
   if (execution.get_plan().has_directory_partition()) {
     return plan_remote_create(mutation.create(), execution, time);
   }

@@ -12,6 +12,7 @@ MutationResult plan_link(const proto::LinkRequest& request, Execution& execution
 MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execution);
 MutationResult plan_rename(const proto::RenameRequest& request, Execution& execution);
 MutationResult plan_repair_entry(const proto::RepairEntryRequest& request, Execution& execution);
+MutationResult plan_retag(const proto::RetagRequest& request, Execution& execution);
 // Creates a directory in the plan's directory_partition.
 MutationResult plan_remote_create(const proto::CreateRequest& request, Execution& execution,
                                   Timestamp time);

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/writers/buffer_reports.h"
@@ -5,13 +6,14 @@
 namespace tetherfs::metadata {
 namespace {
 
-// The move of the object at `old_link`, whose entry has the state `entry`.
+// The move of the object at `old_link`, whose entry has the state `entry`. The arguments must
+// outlive it.
 class LinkMove {
  public:
   LinkMove(Execution& execution, const EntryState& entry, const Link& old_link,
            const Link& new_link, std::optional<std::int64_t> write_barrier_time,
            std::optional<std::int64_t> expected_change_time = std::nullopt)
-      : execution_(execution) {
+      : execution_(execution), entry_(entry), old_link_(old_link), new_link_(new_link) {
     const EntryTarget moved = *entry.target;
     Step step{moved.id, Step::MoveLink{old_link, new_link, entry.requires_owner,
                                        expected_change_time, write_barrier_time}};
@@ -28,12 +30,25 @@ class LinkMove {
     return {};
   }
 
+  // Gives the object the project of its new directory. Requires a successful check_step_result.
+  // Within one project, this retags an object that the traversal of its directory would miss.
+  Result<StepResult> inherit_project(std::uint64_t project) const {
+    if (result_->project == project || is_planted(PlantedBug::kRenameKeepsProject)) return {};
+    hit_probe<"projects.rename_changed_project">();
+    return execution_.run_step(
+        {entry_.target->id, Step::InheritProject{old_link_, new_link_, project,
+                                                 /*checks_quota=*/entry_.project != project}});
+  }
+
   Result<void> check_no_cycle() const {
     return directory_move_ ? execution_.check_no_cycle(*directory_move_) : Result<void>();
   }
 
  private:
   Execution& execution_;
+  const EntryState& entry_;
+  const Link& old_link_;
+  const Link& new_link_;
   Result<StepResult> result_;
   std::optional<DirectoryMove> directory_move_;
 };
@@ -115,17 +130,23 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   if (!source_entry->is_writable || !target_entry.is_writable) return Error::kAccessDenied;
   if (const auto status = move.check_step_result(); !status) return status.error();
 
+  // Its result is used later, so that it is prepared in one round with the next step.
+  const auto retagged = move.inherit_project(target_entry.project);
   if (mode == RenameMode::kExchange) {
     if (const auto status = check_subtree(execution, target_entry); !status) return status.error();
     const LinkMove reverse_move(execution, target_entry, target, source,
                                 get_step_barrier_time(request));
     if (const auto status = reverse_move.check_step_result(); !status) return status.error();
+    const auto reverse_retagged = reverse_move.inherit_project(source_entry->project);
+    if (!retagged) return retagged.error();
+    if (!reverse_retagged) return reverse_retagged.error();
     if (const auto status = reverse_move.check_no_cycle(); !status) return status.error();
     execution.set_entry(source, displaced);
   } else {
     // A host implies feature version 5. The partition's own version may rise during an attempt.
     const auto status = replace_target(execution, *moved, target_entry, target, request.has_host());
     if (!status) return status.error();
+    if (!retagged) return retagged.error();
     execution.set_entry(source, std::nullopt);
   }
   if (const auto status = move.check_no_cycle(); !status) return status.error();

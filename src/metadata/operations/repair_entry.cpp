@@ -63,6 +63,7 @@ MutationResult apply_relink_orphan(const proto::RelinkOrphanRequest& request,
   if (!item) return Error::kWouldBlock;
   object->first_link = item->link;
   object->link_count = 1;
+  object->is_orphan_in_use = false;
   ++object->link_version;
   state.objects.mark_metadata_changed(*object, mutation.point.time);
   state.objects.put(*object);

@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "metadata/operations/queries.h"
+#include "metadata/projects/retag_steps.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -71,6 +72,7 @@ class PageBuilder {
     auto& item = *page_.add_objects();
     protocol::encode(owner_, *item.mutable_attributes());
     item.set_has_dead_extents(owner_.has_dead_extents);
+    *item.mutable_project_tag() = make_project_tag(state_, owner_);
     if (!owner_.first_link.name.empty()) add_link(owner_.first_link);
   }
 
@@ -158,6 +160,7 @@ Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
         return true;
       });
   builder.check_writers();
+  if (page.next_cursor().empty()) page.set_usage_checksum(state.usage.compute_checksum());
   return page;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "metadata/operations/permissions.h"
+#include "metadata/projects/retag_steps.h"
 #include "metadata/writers/buffer_reports.h"
 #include "protocol/conversions.h"
 
@@ -22,6 +23,7 @@ Result<StepResult> check_entry(View& view, ObjectId directory_id, const std::str
       (directory->mode & S_ISVTX) != 0 && !is_owner_or_root(view.get_caller(), *directory);
   if ((directory->mode & S_ISGID) != 0) entry.inherited_gid = directory->gid;
   entry.directory_depth = directory->depth;
+  entry.project = directory->project;
   return result;
 }
 
@@ -33,6 +35,9 @@ Result<StepResult> check_add_link(View& view, const Step& step) {
   const auto stored = check_writes_stored(*object, view.get_command_time(),
                                           step.get_if<Step::AddLink>()->write_barrier_time);
   if (!stored) return stored.error();
+  const auto admitted =
+      view.get_state().usage.check_transfer(*object, step.get_if<Step::AddLink>()->project);
+  if (!admitted) return admitted.error();
   return StepResult{{}, static_cast<const Attributes&>(*object)};
 }
 
@@ -71,13 +76,14 @@ Result<StepResult> check_move_link(View& view, const Step& step, const Step::Mov
   const auto stored =
       check_writes_stored(*object, view.get_command_time(), move.write_barrier_time);
   if (!stored) return stored.error();
-  return {};
+  return StepResult{.project = object->project};
 }
 
 // False only if a faulty coordinator has committed a step whose check failed.
 bool is_applicable(const PartitionState& state, const Step& step, const Object& object) {
   if (step.get_if<Step::CreateDirectory>() != nullptr) return true;
   if (object.is_orphan()) return false;
+  if (step.is_retag()) return true;
   if (const auto* move = step.get_if<Step::MoveLink>()) {
     return state.objects.has_link(object, move->old_link);
   }
@@ -92,6 +98,7 @@ Object make_directory(ObjectId id, const Step::CreateDirectory& creation, Timest
   Object directory{creation.attributes, creation.link};
   directory.id = id;
   directory.depth = creation.depth;
+  directory.project = creation.project;
   mark_created(directory, time);
   return directory;
 }
@@ -106,6 +113,7 @@ Result<StepResult> check_step(View& view, const Step& step) {
   }
   if (step.get_if<Step::AddLink>() != nullptr) return check_add_link(view, step);
   if (step.get_if<Step::CreateDirectory>() != nullptr) return {};
+  if (step.is_retag()) return check_retag_step(view, step);
   return Error::kUnsupported;
 }
 
@@ -120,16 +128,22 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
   if (const auto* creation = step.get_if<Step::CreateDirectory>()) {
     return state.objects.put(make_directory(object->id, *creation, point.time));
   }
+  if (step.is_retag()) return apply_retag_step(state, step, std::move(*object), point.index);
+  const std::uint64_t previous_link_version = object->link_version;
   const Link* removed_link = nullptr;
   if (const auto* addition = step.get_if<Step::AddLink>()) {
     state.objects.add_link(*object, addition->link);
   } else if (const auto* move = step.get_if<Step::MoveLink>()) {
     removed_link = &move->old_link;
     state.objects.move_link(*object, move->old_link, move->new_link);
+    if (move->is_repair) on_first_link_replaced(state, *object, point.index);
   } else {
     const auto& removal = std::get<Step::RemoveLink>(step.kind);
     removed_link = &removal.link;
     state.objects.remove_link(*object, *removed_link);
+    if (object->link_version != previous_link_version) {
+      on_first_link_replaced(state, *object, point.index);
+    }
     if (object->is_orphan())
       state.orphans.push({point.index, object->id, removal.replacement, removal.link});
   }
@@ -149,6 +163,10 @@ bool preview_step(const PartitionState& state, const Step& step, Timestamp time,
   }
   if (const auto* creation = step.get_if<Step::CreateDirectory>()) {
     object = make_directory(object.id, *creation, time);
+    return true;
+  }
+  if (step.is_retag()) {
+    preview_retag_step(step, object);
     return true;
   }
   const bool has_one_link = object.is_directory() || object.link_count == 1;

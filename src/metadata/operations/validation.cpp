@@ -32,6 +32,7 @@ class Validator {
       check_batch(request.report_open().objects(), kMaxOpenReportBatch);
     if (request.has_read_links()) check_batch(request.read_links().objects(), kMaxAttributeBatch);
     if (request.has_read_subtree()) check_subtree_read(request.read_subtree());
+    if (request.has_get_project()) check_local(request.get_project().object());
     if (request.has_prepare()) check_local(request.prepare().step().object());
     if (request.has_flush_writers()) {
       check_local(request.flush_writers().file());
@@ -230,11 +231,11 @@ class Validator {
         return check_file_lock(mutation.set_file_lock());
       case proto::Mutation::kAcceptFile:
         return check_local(mutation.accept_file().object());
-      case proto::Mutation::kRetag:
       case proto::Mutation::kCancel:
         return;
       case proto::Mutation::kRelinkOrphan:
         return check_local(mutation.relink_orphan().object());
+      case proto::Mutation::kRetag:  // Only the leader itself starts one.
       case proto::Mutation::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);
     }

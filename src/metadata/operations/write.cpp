@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <utility>
+#include <vector>
 
 #include "base/limits.h"
 #include "metadata/operations/mutations.h"
@@ -37,6 +39,50 @@ Result<void> check_conditions(const proto::WriteRequest& request, const LocalMut
   return {};
 }
 
+// Returns how many bytes of the data of `request` are not allocated in `file`.
+std::uint64_t count_new_bytes(const proto::WriteRequest& request, const PartitionState& state,
+                              const Object& file, std::uint64_t base_offset) {
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> ranges;
+  for (const proto::Extent& extent : request.extents()) {
+    if (extent.source_case() == proto::Extent::SOURCE_NOT_SET) continue;
+    ranges.emplace_back(base_offset + extent.offset(),
+                        base_offset + protocol::get_end_offset(extent));
+  }
+  std::ranges::sort(ranges);
+  std::uint64_t byte_count = 0;
+  std::uint64_t offset = 0;
+  for (const auto& [begin_offset, end_offset] : ranges) {
+    offset = std::max(offset, begin_offset);
+    if (offset >= end_offset) continue;
+    byte_count += end_offset - offset;
+    state.extents.visit(file.id, offset, [&](const proto::ExtentRecord& record) {
+      const proto::Extent& stored = record.extent();
+      if (stored.offset() >= end_offset) return false;
+      byte_count -= std::min(protocol::get_end_offset(stored), end_offset) -
+                    std::max(stored.offset(), offset);
+      return true;
+    });
+    offset = end_offset;
+  }
+  return byte_count;
+}
+
+// Reads the stored extents only near a limit.
+Result<void> check_quotas(const proto::WriteRequest& request, const PartitionState& state,
+                          const Object& file, std::uint64_t base_offset) {
+  // The write charges an orphan again. Its file count is not checked, because it exists already.
+  const std::uint64_t uncharged_bytes = file.allocated_bytes - get_charge(file).byte_count;
+  const auto check_bytes = [&](std::uint64_t byte_count) {
+    return state.usage.check_growth(get_usage_scope(file),
+                                    {.byte_count = uncharged_bytes + byte_count});
+  };
+  std::uint64_t total_bytes = 0;
+  for (const proto::Extent& extent : request.extents()) total_bytes += extent.length();
+  if (check_bytes(total_bytes) || is_planted(PlantedBug::kWriteIgnoresQuota)) return {};
+  const std::uint64_t new_bytes = count_new_bytes(request, state, file, base_offset);
+  return new_bytes == 0 ? Result<void>() : check_bytes(new_bytes);
+}
+
 Result<void> write_extents(const proto::WriteRequest& request, const LocalMutation& mutation,
                            Object& file) {
   PartitionState& state = mutation.state;
@@ -50,9 +96,12 @@ Result<void> write_extents(const proto::WriteRequest& request, const LocalMutati
       size = std::max(size, base_offset + protocol::get_end_offset(extent));
   }
   if (size > kMaxFileBytes) return Error::kFileTooLarge;
+  if (const auto status = check_quotas(request, state, file, base_offset); !status) return status;
   const auto resized = state.trims.resize(file, size, mutation.point.index);
   if (!resized) return resized;
 
+  file.is_orphan_in_use =
+      file.is_orphan() && state.header.has_feature(protocol::Feature::kProjects);
   state.extents.write(file, request.extents(), base_offset, mutation.point.index);
   const proto::Credentials& caller = mutation.execution.get_caller();
   if (!is_root(caller)) clear_privilege_bits(caller, file);

@@ -44,6 +44,12 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
       return is_record<proto::OwnedChunk>(value);
     case kWindowRow.id:
       return has_numbers(column, 2) && has_numbers(value, 1);
+    case kUsageRow.id:
+    case kRetagRow.id:
+      return column.size() == 2 * sizeof(std::uint64_t) && has_numbers(value, 2);
+    case kQuotaRow.id:
+      return column.size() == 2 * sizeof(std::uint64_t) && has_numbers(value, 6);
+    case kProjectRootRow.id:
     case kFencedTermRow.id:
       return has_numbers(column, 1) && has_numbers(value, 1);
     case kSerialRangeRow.id:
@@ -100,7 +106,7 @@ bool is_cell_valid(storage::RowKey row, std::string_view column, std::string_vie
 
 bool can_effects_change_row(storage::RowKey row) {
   return row.table == kObjectTable || row.table == kSessionTable || row == kHeaderRow ||
-         row == kOrphanRow || row == kWriterIndexRow;
+         row == kOrphanRow || row == kWriterIndexRow || row == kUsageRow || row == kQuotaRow;
 }
 
 bool are_partition_effects_valid(std::string_view effects) {

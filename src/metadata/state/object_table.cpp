@@ -26,9 +26,13 @@ ColumnBuffer make_link_column(const Link& link) {
 
 }  // namespace
 
-ObjectTable::ObjectTable(storage::RowStore& store, Header& header, GroupId partition,
-                         unsigned number_bits)
-    : store_(store), header_(header), partition_(partition), number_bits_(number_bits) {}
+ObjectTable::ObjectTable(storage::RowStore& store, Header& header, UsageTable& usage,
+                         GroupId partition, unsigned number_bits)
+    : store_(store),
+      header_(header),
+      usage_(usage),
+      partition_(partition),
+      number_bits_(number_bits) {}
 
 storage::RowKey ObjectTable::get_row(ObjectId id) const {
   return {kObjectTable, to_underlying(id) & ((std::uint64_t{1} << number_bits_) - 1)};
@@ -60,7 +64,42 @@ Result<Object> ObjectTable::find_including_deleted(ObjectId id) const {
   return object;
 }
 
+void ObjectTable::replace_charge(ObjectId id, UsageScope scope, Usage charge) {
+  if (!is_counted(id)) return;
+  if (const auto stored = find_including_deleted(id)) {
+    if (get_usage_scope(*stored) == scope ||
+        (is_planted(PlantedBug::kOwnerChangeKeepsCharge) && stored->project == scope.project)) {
+      charge = charge - get_charge(*stored);
+    } else {
+      usage_.add_usage(get_usage_scope(*stored), Usage() - get_charge(*stored));
+    }
+  }
+  usage_.add_usage(scope, charge);
+}
+
+// A page ends after a record, or inside a row whose record it has seen.
+void ObjectTable::count_objects(std::size_t max_cell_count) {
+  if (are_all_counted()) return;
+  UsageTable::Counters charges;
+  std::uint64_t next_number = kEndOfNumbers;
+  std::size_t cell_count = 0;
+  store_.scan_table({kObjectTable, header_->first_uncounted_number()}, kRecordColumn,
+                    [&](std::uint64_t number, std::string_view column, std::string_view value) {
+                      if (column == kRecordColumn) {
+                        const Object object = parse_object(number, value);
+                        charges[get_usage_scope(object)] += get_charge(object);
+                      }
+                      if (++cell_count < max_cell_count) return true;
+                      next_number = number + 1;
+                      return false;
+                    });
+  for (const auto& [scope, charge] : charges) usage_.add_usage(scope, charge);
+  header_.update(
+      [&](proto::PartitionHeader& header) { header.set_first_uncounted_number(next_number); });
+}
+
 void ObjectTable::put(const Object& object) {
+  replace_charge(object.id, get_usage_scope(object), get_charge(object));
   encode_record(object, number_bits_, [&](std::string_view bytes) {
     store_.put(get_row(object.id), kRecordColumn, bytes);
   });
@@ -130,6 +169,7 @@ bool ObjectTable::is_number_free(std::uint64_t serial) {
 }
 
 void ObjectTable::erase(ObjectId id) {
+  replace_charge(id, {}, {});
   store_.erase(get_row(id), kRecordColumn);
   store_.release_row(get_row(id));
   header_.update(

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "metadata/projects/usage_table.h"
 #include "metadata/state/header.h"
 #include "metadata/state/object.h"
 #include "tetherfs/result.h"
@@ -17,7 +18,8 @@ namespace tetherfs::metadata {
 // take an Object& change the caller's copy, which the caller then passes to put.
 class ObjectTable {
  public:
-  ObjectTable(storage::RowStore& store, Header& header, GroupId partition, unsigned number_bits);
+  ObjectTable(storage::RowStore& store, Header& header, UsageTable& usage, GroupId partition,
+              unsigned number_bits);
 
   // Call after the content of the store was replaced.
   void forget_free_numbers() { free_run_end_ = 0; }
@@ -26,6 +28,7 @@ class ObjectTable {
   Result<Object> find(ObjectId id) const;
   // As find, but also finds an object that is deleted and not yet erased.
   Result<Object> find_including_deleted(ObjectId id) const;
+  // This and `erase` also update the usage counters.
   void put(const Object& object);
   // As mark_changed, for a change that leaves the size and the bytes. Stores nothing.
   void mark_metadata_changed(Attributes& attributes, Timestamp time) const;
@@ -38,6 +41,15 @@ class ObjectTable {
   std::uint64_t take_recycled_count() { return std::exchange(recycled_count_, 0); }
   // Frees the number of an object whose row has no other cell.
   void erase(ObjectId id);
+
+  // Adds the objects within the next `max_cell_count` cells to the usage counters.
+  void count_objects(std::size_t max_cell_count);
+  [[nodiscard]] bool is_counted(ObjectId id) const {
+    return get_row(id).id < header_->first_uncounted_number();
+  }
+  [[nodiscard]] bool are_all_counted() const {
+    return header_->first_uncounted_number() == kEndOfNumbers;
+  }
 
   [[nodiscard]] bool has_link(const Object& object, const Link& link) const;
   // Returns up to `max_count` of the directories that have a link of `object`, by ascending id.
@@ -53,10 +65,15 @@ class ObjectTable {
   [[nodiscard]] Object parse_object(std::uint64_t number, std::string_view record_bytes) const;
 
  private:
+  static constexpr std::uint64_t kEndOfNumbers = ~std::uint64_t{0};
+
   bool is_number_free(std::uint64_t serial);
+  // Replaces the charge of the stored record of `id`, if it has one, by `charge` in `scope`.
+  void replace_charge(ObjectId id, UsageScope scope, Usage charge);
 
   storage::RowStore& store_;
   Header& header_;
+  UsageTable& usage_;
   GroupId partition_;
   unsigned number_bits_;
   std::uint64_t recycled_count_ = 0;

@@ -62,11 +62,18 @@ void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex 
       hit_probe<"orphan.retained_by_report">();
       item.index = index;
       push(item);
+      mark_in_use(item.object);
     } else {
       writers_.remove_from_index(ObjectId{orphan.object()});
       trims_.delete_object(ObjectId{orphan.object()}, index);
     }
   }
+}
+
+void OrphanQueue::mark_in_use(ObjectId id) {
+  if (!header_.has_feature(protocol::Feature::kProjects)) return;
+  auto object = objects_.find(id);
+  if (object && !std::exchange(object->is_orphan_in_use, true)) objects_.put(*object);
 }
 
 }  // namespace tetherfs::metadata

@@ -20,8 +20,9 @@ class OrphanQueue {
     Link link{};
   };
 
-  OrphanQueue(storage::RowStore& store, TrimQueue& trims, WriterTable& writers)
-      : store_(store), trims_(trims), writers_(writers) {}
+  OrphanQueue(storage::RowStore& store, const Header& header, ObjectTable& objects,
+              TrimQueue& trims, WriterTable& writers)
+      : store_(store), header_(header), objects_(objects), trims_(trims), writers_(writers) {}
 
   void push(const Item& item);
 
@@ -35,7 +36,11 @@ class OrphanQueue {
   void collect(const proto::CollectOrphansCommand& command, LogIndex index);
 
  private:
+  void mark_in_use(ObjectId id);
+
   storage::RowStore& store_;
+  const Header& header_;
+  ObjectTable& objects_;
   TrimQueue& trims_;
   WriterTable& writers_;
 };

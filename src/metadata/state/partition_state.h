@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/projects/retag_queue.h"
 #include "metadata/state/entries/entry_table.h"
 #include "metadata/state/file_lock_table.h"
 #include "metadata/state/header.h"
@@ -25,7 +26,9 @@ struct PartitionState {
         parameters(file_system_parameters),
         store(row_store),
         header(store),
-        objects(store, header, partition, parameters.object_number_bits()),
+        usage(store, header),
+        retags(store),
+        objects(store, header, usage, partition, parameters.object_number_bits()),
         undo_ring(store, header, entry_history),
         entries(store, objects, entry_history, undo_ring, parameters.name_hash_seed()),
         chunks(store, objects),
@@ -35,7 +38,7 @@ struct PartitionState {
         xattrs(store, objects),
         file_locks(store, objects),
         writers(store, header, objects),
-        orphans(store, trims, writers),
+        orphans(store, header, objects, trims, writers),
         sessions(store, header),
         intents(store),
         receipts(store),
@@ -63,6 +66,8 @@ struct PartitionState {
   const proto::FileSystemParameters parameters;
   storage::RowStore& store;
   Header header;
+  UsageTable usage;
+  RetagQueue retags;
   ObjectTable objects;
   UndoRing undo_ring;
   EntryTable entries;

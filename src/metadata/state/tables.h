@@ -41,6 +41,10 @@ inline constexpr storage::RowKey kFencedTermRow{kPartitionTable, 9};    // By ho
 inline constexpr storage::RowKey kUndoRow{kPartitionTable, 10};         // By slot.
 inline constexpr storage::RowKey kWriterIndexRow{kPartitionTable, 20};  // By object id.
 inline constexpr storage::RowKey kSerialRangeRow{kPartitionTable, 30};  // By last serial.
+inline constexpr storage::RowKey kUsageRow{kPartitionTable, 31};        // By project and uid.
+inline constexpr storage::RowKey kQuotaRow{kPartitionTable, 32};        // By project and uid.
+inline constexpr storage::RowKey kRetagRow{kPartitionTable, 33};        // By project and object id.
+inline constexpr storage::RowKey kProjectRootRow{kPartitionTable, 34};  // By object id.
 
 // Columns of an object's row. The record sorts first.
 inline constexpr std::string_view kRecordColumn;

@@ -157,16 +157,33 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
   co_return *attributes;
 }
 
-// The inode counts are 0, which means that there is no fixed number of them.
-Task<Reply> get_file_system_statistics(Upcall upcall) {
+// A limit of the node's project replaces that of the file system.
+Task<Reply> get_file_system_statistics(Upcall upcall, fuse_ino_t node) {
+  const ObjectId object = upcall.get_state().nodes.get_object(node);
   constexpr std::uint64_t kBlockBytes = 4 * kKibibyte;
   const auto usage =
       co_await upcall.get_client().get_space_usage(upcall.get_context_without_groups());
   if (!usage) co_return usage.error();
+  auto quotas =
+      co_await upcall.get_client().get_quotas(upcall.get_context_without_groups(), object);
+  // A server of an earlier release has no quotas.
+  if (quotas.has_error(Error::kUnsupported) || quotas.has_error(Error::kStale))
+    quotas = ProjectQuotas();
+  if (!quotas) co_return quotas.error();
+  const QuotaUsage project = quotas->project.value_or(QuotaUsage());
+  const std::uint64_t free_bytes =
+      project.max_bytes ? *project.max_bytes - std::min(*project.max_bytes, project.byte_count)
+                        : usage->available_bytes;
+  const QuotaUsage& files = project.max_files ? project : quotas->file_system;
+
   struct statvfs statistics{};
   statistics.f_bsize = statistics.f_frsize = kBlockBytes;
-  statistics.f_blocks = usage->total_bytes / kBlockBytes;
-  statistics.f_bfree = statistics.f_bavail = usage->available_bytes / kBlockBytes;
+  statistics.f_blocks = project.max_bytes.value_or(usage->total_bytes) / kBlockBytes;
+  statistics.f_bfree = free_bytes / kBlockBytes;
+  statistics.f_bavail = std::min(free_bytes, usage->available_bytes) / kBlockBytes;
+  statistics.f_files = files.max_files.value_or(0);
+  statistics.f_ffree = statistics.f_favail =
+      statistics.f_files - std::min(statistics.f_files, files.file_count);
   statistics.f_namemax = kMaxNameBytes;
   co_return statistics;
 }
@@ -186,8 +203,8 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     Upcall::serve(request, set_attributes, node, to_attribute_changes(*values, fields),
                   file != nullptr ? std::optional(file->fh) : std::nullopt);
   };
-  operations.statfs = [](fuse_req_t request, fuse_ino_t) {
-    Upcall::serve(request, get_file_system_statistics);
+  operations.statfs = [](fuse_req_t request, fuse_ino_t node) {
+    Upcall::serve(request, get_file_system_statistics, node);
   };
 }
 

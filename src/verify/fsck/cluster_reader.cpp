@@ -76,6 +76,14 @@ Task<std::optional<DirectoryLink>> ClusterReader::get_parent(ObjectId directory)
   co_return link;
 }
 
+Task<std::optional<proto::GetProjectReply>> ClusterReader::get_project(ObjectId object) {
+  proto::Request request;
+  request.mutable_get_project()->set_object(to_underlying(object));
+  const auto response = co_await send_read(object, std::move(request));
+  if (!response) co_return std::nullopt;
+  co_return response->project();
+}
+
 Task<proto::ExtentPage> ClusterReader::read_extents(ObjectId file, std::uint64_t offset,
                                                     std::uint64_t length) {
   proto::Query query;
@@ -136,13 +144,20 @@ Task<void> ClusterReader::scan_partition(GroupId partition, proto::ScanRequest s
 
 Task<std::optional<proto::QueryReply>> ClusterReader::send_query(ObjectId object,
                                                                  proto::Query query) {
+  proto::Request request;
+  *request.mutable_query() = std::move(query);
+  auto response = co_await send_read(object, std::move(request));
+  if (!response) co_return std::nullopt;
+  co_return std::move(*response->mutable_query());
+}
+
+Task<std::optional<proto::Response>> ClusterReader::send_read(ObjectId object,
+                                                              proto::Request request) {
   const GroupId partition = get_partition(object);
   // A partition may have been added since the scan began.
   if (has_failed() || !is_partition(partition)) co_return std::nullopt;
-  proto::Request request;
-  *request.mutable_query() = std::move(query);
   Result<proto::Response> response = co_await send_request(partition, std::move(request));
-  if (response) co_return std::move(*response->mutable_query());
+  if (response) co_return std::move(*response);
   if (!is_absence(response.error())) unavailable_groups_.insert(partition);
   co_return std::nullopt;
 }

@@ -52,6 +52,7 @@ class ClusterReader {
   Task<std::optional<Attributes>> get_attributes(ObjectId object);
   Task<std::optional<DirectoryEntry>> lookup_entry(ObjectId directory, std::string name);
   Task<std::optional<DirectoryLink>> get_parent(ObjectId directory);
+  Task<std::optional<proto::GetProjectReply>> get_project(ObjectId object);
   Task<proto::ExtentPage> read_extents(ObjectId file, std::uint64_t offset, std::uint64_t length);
 
   // A reply has one record per chunk. A group that does not exist lists no chunk.
@@ -72,6 +73,7 @@ class ClusterReader {
   Task<void> scan_partition(GroupId partition, proto::ScanRequest scan, const PageVisitor& visitor,
                             const PageCheck& check);
   Task<std::optional<proto::QueryReply>> send_query(ObjectId object, proto::Query query);
+  Task<std::optional<proto::Response>> send_read(ObjectId object, proto::Request request);
   Task<Result<proto::Response>> send_request(GroupId group, proto::Request request);
 
   runtime::EventLoop& loop_;

@@ -3,12 +3,14 @@
 #include <sys/file.h>
 
 #include <filesystem>
+#include <map>
 #include <sstream>
 #include <string>
 
 #include <absl/strings/ascii.h>
 #include <gmock/gmock.h>
 
+#include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"
@@ -87,6 +89,27 @@ void expect_saved_state(const TestCluster& cluster, const TestMount& mount) {
   EXPECT_THAT(run_admin_command(cluster, {"scrub"}), has_exit_status(0));
 }
 
+void expect_usage_of_new_project(const TestCluster& cluster, const TestMount& mount) {
+  std::map<ino_t, std::uint64_t> block_counts = {{get_stat(mount.get_path() / "files").st_ino, 0}};
+  for (const fs::directory_entry& entry :
+       fs::recursive_directory_iterator(mount.get_path() / "files")) {
+    struct stat attributes{};
+    ASSERT_EQ(lstat(entry.path().c_str(), &attributes), 0);
+    block_counts[attributes.st_ino] = S_ISDIR(attributes.st_mode) ? 0 : attributes.st_blocks;
+  }
+  ASSERT_THAT(run_tetherfs({"project", "create", "/files", "files", "--wait", "--config",
+                            cluster.get_admin_config()}),
+              has_exit_status(0));
+  const CommandResult result = run_tetherfs(
+      {"usage", "--project", "files", "--json", "--config", cluster.get_admin_config()});
+  ASSERT_THAT(result, has_exit_status(0));
+  const auto usage = nlohmann::json::parse(result.output).at(0);
+  EXPECT_EQ(usage["files"], block_counts.size());
+  std::uint64_t rounded_bytes = 0;
+  for (const auto& [inode, block_count] : block_counts) rounded_bytes += block_count * S_BLKSIZE;
+  EXPECT_LT(rounded_bytes - usage["bytes"].get<std::uint64_t>(), block_counts.size() * S_BLKSIZE);
+}
+
 // The parameter is the name of an archive in fixtures/.
 class ReleasedDataTest : public testing::TestWithParam<const char*> {};
 
@@ -113,6 +136,7 @@ TEST_P(ReleasedDataTest, KilledClusterOpensWholeAndSurvivesAForcedRecovery) {
   cluster.wait_until_replicated();
 
   const TestMount mount(cluster, "mount");
+  expect_usage_of_new_project(cluster, mount);
   expect_saved_state(cluster, mount);
   new_files.expect_intact();
   for (int server = 1; server <= kServerCount; ++server) {

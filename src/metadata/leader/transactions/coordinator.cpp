@@ -172,7 +172,7 @@ void Coordinator::begin_recall(const std::optional<MutationResult>& result,
 bool Coordinator::can_stage(const Steps& local_steps) const {
   const ShardContext& shard = term_.shard;
   return shard.options.commits_in_parallel && is_first_attempt_ && !plan_.has_attempt() &&
-         !plan_.locks_home_entries() && !move_slot_.is_acquired() &&
+         !mutation_.has_retag() && !plan_.locks_home_entries() && !move_slot_.is_acquired() &&
          protocol::is_feature_active(shard.cluster_map, protocol::Feature::kParallelCommit) &&
          std::ranges::none_of(
              local_steps, [this](const Step& step) { return term_.wait_queue.is_claimed(step); });

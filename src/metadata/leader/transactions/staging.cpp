@@ -22,8 +22,9 @@ std::optional<proto::ReplyRecord> evaluate_staged_attempt(
   const AttemptId attempt = *get_attempt(execution.get_plan());
   const Timestamp time = *intents.find_staging_record(attempt)->staged_commit_time;
   MutationResult result = *plan_mutation(mutation, execution, time);
+  // No lock covers the quotas that a retag checks.
   const auto is_locked = [&](const Step& step) {
-    return intents.is_held_by(step.get_lock(), attempt);
+    return !step.is_retag() && intents.is_held_by(step.get_lock(), attempt);
   };
   // An unused intent would be dropped without a receipt.
   if (!result || !execution.uses_all_intents() ||

@@ -32,6 +32,7 @@ struct StepEncoder {
   void operator()(const Step::AddLink& addition) const {
     proto::Step::AddLink& body = *message.mutable_add_link();
     encode(addition.link, *body.mutable_link());
+    body.set_project(addition.project);
     if (addition.write_barrier_time) body.set_write_barrier_time(*addition.write_barrier_time);
   }
   void operator()(const Step::RemoveLink& removal) const {
@@ -53,6 +54,17 @@ struct StepEncoder {
     encode(creation.link, *body.mutable_link());
     protocol::encode(creation.attributes, *body.mutable_attributes());
     body.set_depth(creation.depth);
+    body.set_project(creation.project);
+  }
+  void operator()(const Step::InheritProject& inheritance) const {
+    proto::Step::InheritProject& body = *message.mutable_inherit_project();
+    encode(inheritance.old_link, *body.mutable_old_link());
+    encode(inheritance.new_link, *body.mutable_new_link());
+    body.set_project(inheritance.project);
+    body.set_checks_quota(inheritance.checks_quota);
+  }
+  void operator()(const Step::SetProjectRoot& change) const {
+    message.mutable_set_project_root()->set_project(change.project);
   }
 
   proto::Step& message;
@@ -99,7 +111,8 @@ Step decode(const proto::Step& message) {
               Step::SetEntry{message.set_entry().name(), decode_target(message.set_entry())}};
     case proto::Step::kAddLink:
       return {object, Step::AddLink{decode(message.add_link().link()),
-                                    get_write_barrier_time(message.add_link())}};
+                                    get_write_barrier_time(message.add_link()),
+                                    message.add_link().project()}};
     case proto::Step::kRemoveLink:
       return {object, Step::RemoveLink{decode(message.remove_link().link()),
                                        message.remove_link().requires_owner(),
@@ -108,11 +121,17 @@ Step decode(const proto::Step& message) {
       return {object, decode_move(message.move_link())};
     case proto::Step::kCreateDirectory: {
       const proto::Step::CreateDirectory& body = message.create_directory();
-      return {object, Step::CreateDirectory{decode(body.link()),
-                                            protocol::decode(body.attributes()), body.depth()}};
+      return {object,
+              Step::CreateDirectory{decode(body.link()), protocol::decode(body.attributes()),
+                                    body.depth(), body.project()}};
     }
-    case proto::Step::kInheritProject:
+    case proto::Step::kInheritProject: {
+      const proto::Step::InheritProject& body = message.inherit_project();
+      return {object, Step::InheritProject{decode(body.old_link()), decode(body.new_link()),
+                                           body.project(), body.checks_quota()}};
+    }
     case proto::Step::kSetProjectRoot:
+      return {object, Step::SetProjectRoot{message.set_project_root().project()}};
     case proto::Step::KIND_NOT_SET:
       break;
   }
@@ -122,6 +141,7 @@ Step decode(const proto::Step& message) {
 void encode(const Step& step, const Result<StepResult>& result, proto::StepResult& message) {
   message.set_error(encode_status(result));
   if (!result) return;
+  message.set_project(result->project);
   if (step.get_if<Step::AddLink>() != nullptr) {
     protocol::encode(result->attributes, *message.mutable_attributes());
   } else if (step.get_if<Step::CreateDirectory>() != nullptr) {
@@ -133,6 +153,7 @@ void encode(const Step& step, const Result<StepResult>& result, proto::StepResul
     entry.set_requires_owner(result->entry.requires_owner);
     if (result->entry.inherited_gid) entry.set_inherited_gid(*result->entry.inherited_gid);
     entry.set_directory_depth(result->entry.directory_depth);
+    entry.set_project(result->entry.project);
   }
 }
 
@@ -142,8 +163,9 @@ Result<StepResult> decode(const proto::StepResult& message) {
   return StepResult{
       {decode_target(entry), entry.is_writable(), entry.requires_owner(),
        entry.has_inherited_gid() ? std::optional(entry.inherited_gid()) : std::nullopt,
-       entry.directory_depth()},
-      protocol::decode(message.attributes())};
+       entry.directory_depth(), entry.project()},
+      protocol::decode(message.attributes()),
+      message.project()};
 }
 
 }  // namespace tetherfs::metadata

@@ -31,6 +31,7 @@ struct Step {
   struct AddLink {
     Link link;
     std::optional<std::int64_t> write_barrier_time{};
+    std::uint64_t project = 0;
 
     bool operator==(const AddLink&) const = default;
   };
@@ -55,8 +56,22 @@ struct Step {
     Link link;
     Attributes attributes;
     std::uint32_t depth;
+    std::uint64_t project = 0;
 
     bool operator==(const CreateDirectory&) const = default;
+  };
+  struct InheritProject {
+    Link old_link;
+    Link new_link;
+    std::uint64_t project;
+    bool checks_quota;
+
+    bool operator==(const InheritProject&) const = default;
+  };
+  struct SetProjectRoot {
+    std::uint64_t project;
+
+    bool operator==(const SetProjectRoot&) const = default;
   };
 
   // Returns null if the step is of another kind.
@@ -74,6 +89,9 @@ struct Step {
   [[nodiscard]] bool is_publication() const {
     return get_if<AddLink>() != nullptr || get_if<MoveLink>() != nullptr;
   }
+  [[nodiscard]] bool is_retag() const {
+    return get_if<InheritProject>() != nullptr || get_if<SetProjectRoot>() != nullptr;
+  }
   // Returns the lock that an intent for the step holds.
   [[nodiscard]] Lock get_lock() const;
 
@@ -81,11 +99,11 @@ struct Step {
 
   ObjectId object{};
   std::variant<std::monostate, InspectEntry, SetEntry, AddLink, RemoveLink, MoveLink,
-               CreateDirectory>
+               CreateDirectory, InheritProject, SetProjectRoot>
       kind;
 };
 
-// No operation has more steps than the inline capacity.
+// Only a rename between projects has more steps than the inline capacity.
 using Steps = absl::InlinedVector<Step, 5>;
 
 // A directory entry before a mutation, and what the caller may do to it.
@@ -95,11 +113,13 @@ struct EntryState {
   bool requires_owner = false;  // The directory is sticky and the caller does not own it.
   std::optional<std::uint32_t> inherited_gid;  // Set if the directory is setgid.
   std::uint32_t directory_depth = 0;
+  std::uint64_t project = 0;  // Of the directory.
 };
 
 struct StepResult {
-  EntryState entry;       // For InspectEntry and SetEntry.
-  Attributes attributes;  // For AddLink: before the step. For CreateDirectory: only the id.
+  EntryState entry;           // For InspectEntry and SetEntry.
+  Attributes attributes;      // For AddLink: before the step. For CreateDirectory: only the id.
+  std::uint64_t project = 0;  // For MoveLink: that of the object.
 };
 
 void encode(const Step& step, proto::Step& message);

@@ -1,0 +1,67 @@
+# Projects and quotas
+
+## Problem
+
+One user could fill the cluster, and finding that user needed a scan of every file. `df -i` showed 0. A limit must hold across partitions
+without adding a round trip or a log entry to create, write and rename.
+
+## Where a quota is checked
+
+| Option | Result |
+| --- | --- |
+| The leader decides from totals in its memory, and puts a flag in the `Plan` | Not built. Pipelined commands all see the same usage, a rename's target project is unknown before its prepare, and a new leader knows nothing while the control group is down |
+| Partitions lease shares of each quota | Not built. It has no overshoot, but a write near the limit waits for other partitions to return their shares |
+| **Each partition logs the limit and the others' usage, and checks while it applies a command** | Exact within a partition: of 50 pipelined creations, the 10 that fit succeed. It survives a failover without the control group, and servers need no file of limits |
+
+The choice costs one log entry per partition and second while the total of some quota changes. Partitions push their counters, so the control
+loop's poll, whose rate varies tenfold, stays as it was.
+
+The recovery of a staged attempt must compute the result that its first leader computed, and no lock covers a counter. So a remote `mkdir` is checked
+in its prepare, whose result is stored, and a rename that retags an object of its home partition never commits from its staging record.
+
+## Hard links
+
+The first design gave `EXDEV` for a link between projects "unless either is being retagged". No partition knows that, so a link inside a tree that had just been
+moved could fail. It also let a file leave its project for good: link it, rename the link out, and remove that link.
+
+A file now belongs to the project of its first link, and the removal of that link queues the file. `link` never gives `EXDEV`, and neither `fsck` nor the
+simulator's model exempts files with several links.
+
+## Removed files
+
+An orphan is freed after 8.75 minutes by default. Counting it would keep a user at the limit for that long after `rm`. Not counting it would let a process write
+without bound to an unlinked file. It therefore stops counting at once, and counts again after a write or after a report that it is open.
+
+## Retagging
+
+Each child is one ordinary mutation. Batches of local children would save log entries, but would need their own conflict handling.
+On 3 servers of 2 cores, on a machine with a load average near 90, with 225,000 objects:
+
+| Retags in progress per partition | `project create --wait` | `bench publish` meanwhile |
+| --- | --- | --- |
+| 16 directories of 64 entries | 22 s, with a server kill | Not measured apart from the kill |
+| 4 directories of 32 entries | 43 s | p99 24 ms, against 22 ms before |
+
+Small directories need many items at once, and large ones large pages, so up to 16 directories now share 256 retags.
+
+## Cost
+
+`bench publish --clients 128 --seconds 7 --files 1000` on 3 servers of 1 core, alternately, at a load average of 50 to 70. Throughput varied
+twofold between runs, so only the CPU time says anything.
+
+| Build | Server µs per operation | Requests per operation |
+| --- | --- | --- |
+| Before | 254, 256, 246 | 1.15–1.16 |
+| Counters | 245, 238, 267 | 1.13–1.15 |
+| A project, with all three kinds of quota | 265, 221, 257 | 1.13–1.16 |
+
+These runs cannot resolve 5%. In `perf`, the counters, *all* decoding of object records and all cell reads and writes together took 0.9% of the servers'
+cycles in their own code, and 1.2% with the quotas.
+
+Six writers in six directories wrote 11.7 MiB/s against a limit of 60 MiB, and stopped at 70.3 MiB: an overshoot of 0.9 s of writes.
+
+## What failed
+
+- A directory that was created in another partition did not get its parent's project. `fsck` found it in the first manual trial.
+- An `O_APPEND` write is not buffered, so its `EDQUOT` marked nothing, and `job >>out.tmp; mv out.tmp out` published a partial file. It is now a loss like any other.
+- At the file limit `touch` failed and `mkdir` succeeded, because the new directory's partition had older totals. The home partition now checks too.

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <optional>
+
+#include "metadata/state/header.h"
+#include "metadata/state/object.h"
+#include "protocol/usage.h"
+#include "tetherfs/result.h"
+
+namespace tetherfs::metadata {
+
+using protocol::Usage;
+using protocol::UsageScope;
+
+[[nodiscard]] inline UsageScope get_usage_scope(const Object& object) {
+  return {object.project, object.uid};
+}
+
+// Returns what `object` adds to the counter of its scope.
+[[nodiscard]] inline Usage get_charge(const Object& object) {
+  if (object.is_deleted || (object.is_orphan() && !object.is_orphan_in_use)) return {};
+  return {object.allocated_bytes, 1};
+}
+
+// The partition's usage counters, one per project and owner, and its copy of every quota. Both are
+// replicated, so applying a command may check a quota.
+class UsageTable {
+ public:
+  struct Quota {
+    static constexpr std::uint64_t kNoLimit = std::numeric_limits<std::uint64_t>::max();
+
+    Usage limit;
+    Usage local_usage;   // Equals the sum of the counters in the quota's scope.
+    Usage remote_usage;  // Of the other partitions, as last logged.
+  };
+  using Counters = std::map<UsageScope, Usage>;
+
+  UsageTable(storage::RowStore& store, Header& header) : store_(store), header_(header) {}
+
+  // Only ObjectTable calls this. `change` may be a difference that has wrapped.
+  void add_usage(UsageScope scope, Usage change);
+  void set_quotas(const proto::SetQuotasCommand& command);
+
+  // Returns Error::kQuotaExceeded if a nonzero part of `growth` exceeds a quota over `scope`.
+  Result<void> check_growth(UsageScope scope, Usage growth) const;
+  // The same for giving `object` a name in `project`, which its owner's total does not depend on.
+  Result<void> check_transfer(const Object& object, std::uint64_t project) const;
+
+  [[nodiscard]] std::optional<Quota> find_quota(UsageScope scope) const;
+  [[nodiscard]] std::map<UsageScope, Quota> list_quotas() const;
+  // Returns up to `max_count` nonzero counters from `first_scope` on.
+  [[nodiscard]] Counters list_counters(UsageScope first_scope, std::size_t max_count) const;
+  // As ScanReply.usage_checksum.
+  [[nodiscard]] std::uint64_t compute_checksum() const;
+
+ private:
+  void visit_counters(UsageScope first_scope,
+                      absl::FunctionRef<bool(UsageScope, Usage)> visitor) const;
+  [[nodiscard]] bool exceeds_quota(UsageScope scope, Usage growth) const;
+  void put_quota(UsageScope scope, const Quota& quota);
+
+  storage::RowStore& store_;
+  Header& header_;
+};
+
+// An absent limit gives Quota::kNoLimit.
+[[nodiscard]] Usage decode_limit(const proto::Quota& message);
+// The message has the sum of the local and the remote usage.
+[[nodiscard]] proto::Quota encode_quota(UsageScope scope, const UsageTable::Quota& quota);
+
+}  // namespace tetherfs::metadata
