@@ -25,8 +25,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Groups lack a replica, so another failure can stop them. Run tetherfs status.
+      - alert: TetherFSStripesDegraded
+        expr: sum by (cluster) (tetherfs_server_missing_fragments) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Stripes lack fragments, so they survive fewer failures. Run tetherfs status.
       - alert: TetherFSChunksLost
-        expr: tetherfs_server_lost_chunks > 0
+        expr: tetherfs_server_lost_chunks > 0 or tetherfs_server_lost_stripes > 0
         for: 1m
         labels: {severity: critical}
         annotations:

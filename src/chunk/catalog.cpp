@@ -1,11 +1,15 @@
 #include "chunk/catalog.h"
 
+#include <algorithm>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include <fmt/format.h>
 
-#include "base/big_endian.h"
+#include "base/probe.h"
+#include "chunk/catalog_tables.h"
+#include "protocol/stripe.h"
 #include "storage/record.h"
 #include "tetherfs/result.h"
 
@@ -14,26 +18,28 @@ namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
 
-constexpr storage::RowKey kHeaderRow{.table = 1, .id = 0};
 constexpr std::string_view kHeaderColumn;
-// In both tables the row is the chunk's term and the column is its counter.
-constexpr std::uint8_t kChunkTable = 2;
-constexpr std::uint8_t kUnconfirmedTable = 3;
-
-std::string make_column(ChunkKey key) {
-  std::string column;
-  append_big_endian(column, key.counter);
-  return column;
-}
 
 }  // namespace
+
+proto::ChunkCommand::ReplaceFragment make_fragment_replacement(
+    const proto::StripeRecord& stripe, int index, const proto::FragmentRecord& new_fragment) {
+  proto::ChunkCommand::ReplaceFragment replacement;
+  *replacement.mutable_stripe() = stripe.id();
+  replacement.set_index(index);
+  *replacement.mutable_old_id() = stripe.fragments(index).id();
+  *replacement.mutable_fragment() = new_fragment;
+  return replacement;
+}
 
 bool Catalog::is_cell_valid(storage::RowKey row, std::string_view column, std::string_view value) {
   if (row == kHeaderRow) {
     const auto header = storage::try_parse_record<proto::ChunkGroupHeader>(value);
     return header && header->format_version() <= kFormatVersion;
   }
-  if (row.table != kChunkTable && row.table != kUnconfirmedTable) return true;
+  if (row.table < kReplicatedChunkTable || row.table > kCodedChunkTable) {
+    return StripeTable::is_cell_valid(row, column, value);
+  }
   return column.size() == sizeof(ChunkKey::counter) &&
          storage::try_parse_record<proto::ChunkRecord>(value);
 }
@@ -47,6 +53,7 @@ void Catalog::load() {
         header_.format_version(), kFormatVersion));
   }
   header_.set_format_version(kFormatVersion);
+  stripes_.load(header_.stripe_totals());
 }
 
 Catalog::Changes Catalog::apply(const proto::ChunkCommand& command,
@@ -61,7 +68,15 @@ Catalog::Changes Catalog::apply(const proto::ChunkCommand& command,
     store_.erase({kUnconfirmedTable, chunk.term()}, make_column(get_key(chunk)));
   }
   for (const proto::ChunkId& chunk : command.deleted_chunks()) {
-    if (delete_chunk(get_key(chunk))) changes.deleted_chunks.push_back(get_key(chunk));
+    extract_chunk(get_key(chunk), changes);
+    store_.erase({kUnconfirmedTable, chunk.term()}, make_column(get_key(chunk)));
+  }
+  if (command.has_add_stripe()) add_stripe(command.add_stripe(), changes);
+  for (const auto& replacement : command.replaced_fragments())
+    replace_fragment(replacement, changes);
+  // The header of a group that never had a stripe equals that of an earlier release.
+  if (header_.has_stripe_totals() || stripes_.get_totals().stripe_count() > 0) {
+    *header_.mutable_stripe_totals() = stripes_.get_totals();
   }
   if (get_key(command.watermark()) > get_watermark()) {
     *header_.mutable_watermark() = command.watermark();
@@ -71,48 +86,130 @@ Catalog::Changes Catalog::apply(const proto::ChunkCommand& command,
 }
 
 void Catalog::add_chunk(ChunkKey key, const proto::ChunkRecord& record) {
-  store_.put({kChunkTable, key.term}, make_column(key), record.SerializeAsString());
+  store_.put({kReplicatedChunkTable, key.term}, make_column(key), record.SerializeAsString());
   store_.put({kUnconfirmedTable, key.term}, make_column(key), {});
   header_.set_chunk_count(header_.chunk_count() + 1);
   header_.set_byte_count(header_.byte_count() + record.length());
 }
 
-bool Catalog::delete_chunk(ChunkKey key) {
-  const std::optional<proto::ChunkRecord> record = find_chunk(key);
-  if (!record) return false;
-  store_.erase({kChunkTable, key.term}, make_column(key));
-  store_.erase({kUnconfirmedTable, key.term}, make_column(key));
-  header_.set_chunk_count(header_.chunk_count() - 1);
-  header_.set_byte_count(header_.byte_count() - record->length());
-  return true;
+std::optional<proto::ChunkRecord> Catalog::extract_chunk(ChunkKey key, Changes& changes) {
+  if (std::optional<proto::ChunkRecord> record = find_replicated(key)) {
+    store_.erase({kReplicatedChunkTable, key.term}, make_column(key));
+    header_.set_chunk_count(header_.chunk_count() - 1);
+    header_.set_byte_count(header_.byte_count() - record->length());
+    changes.released_chunks.push_back(key);
+    return record;
+  }
+  std::optional<proto::ChunkRecord> record = find_coded(key);
+  if (!record) return std::nullopt;
+  store_.erase({kCodedChunkTable, key.term}, make_column(key));
+  if (auto stripe = stripes_.find_stripe(get_key(record->location().stripe()))) {
+    stripe->set_live_length(stripe->live_length() -
+                            std::min(stripe->live_length(), record->length()));
+    stripe->set_live_chunk_count(stripe->live_chunk_count() - 1);
+    stripes_.update_stripe(*stripe);
+    if (stripe->live_length() == 0) {
+      changes.released_fragments.insert(changes.released_fragments.end(),
+                                        stripe->fragments().begin(), stripe->fragments().end());
+    }
+  }
+  return record;
+}
+
+// A file below the watermark may have been deleted. The proposer releases the files of a command
+// without effect.
+void Catalog::add_stripe(const proto::ChunkCommand::AddStripe& command, Changes& changes) {
+  proto::StripeRecord stripe = command.record();
+  std::uint64_t byte_count = 0;
+  for (const proto::ChunkReference& chunk : command.content().chunks())
+    byte_count += chunk.length();
+  const auto is_abandoned = [this](const proto::FragmentRecord& fragment) {
+    return get_key(fragment.id()) < get_watermark();
+  };
+  if (!protocol::is_stripe_valid(stripe) || stripe.live_length() != 0 ||
+      stripe.data_length() != byte_count || stripes_.find_stripe(get_key(stripe.id())) ||
+      std::ranges::any_of(stripe.fragments(), is_abandoned)) {
+    return;
+  }
+
+  std::uint32_t end_offset = 0;
+  for (const proto::ChunkReference& chunk : command.content().chunks()) {
+    const ChunkKey key = get_key(chunk.id());
+    end_offset += chunk.length();
+    std::optional<proto::ChunkRecord> record = find_chunk(key);
+    if (!record || record->length() != chunk.length()) {
+      hit_probe<"coding.chunk_deleted_during_conversion">();
+      continue;
+    }
+    extract_chunk(key, changes);
+    record->clear_holders();
+    record->clear_write_time_seconds();
+    *record->mutable_location()->mutable_stripe() = stripe.id();
+    record->mutable_location()->set_offset(end_offset - chunk.length());
+    storage::put_record(store_, {kCodedChunkTable, key.term}, make_column(key), *record);
+    stripe.set_live_length(stripe.live_length() + chunk.length());
+    stripe.set_live_chunk_count(stripe.live_chunk_count() + 1);
+  }
+  stripes_.add_stripe(stripe, command.content());
+}
+
+void Catalog::replace_fragment(const proto::ChunkCommand::ReplaceFragment& command,
+                               Changes& changes) {
+  std::optional<proto::StripeRecord> stripe = stripes_.find_stripe(get_key(command.stripe()));
+  if (!stripe || std::cmp_greater_equal(command.index(), stripe->fragments_size())) return;
+  proto::FragmentRecord& fragment = *stripe->mutable_fragments(static_cast<int>(command.index()));
+  const ChunkKey old_key = get_key(command.old_id());
+  const ChunkKey new_key = get_key(command.fragment().id());
+  if (get_key(fragment.id()) != old_key || (new_key != old_key && new_key < get_watermark()))
+    return;
+  if (new_key != old_key) changes.released_fragments.push_back(fragment);
+  fragment = command.fragment();
+  stripes_.update_stripe(*stripe);
 }
 
 std::optional<proto::ChunkRecord> Catalog::find_chunk(ChunkKey key) const {
-  return storage::find_record<proto::ChunkRecord>(store_, {kChunkTable, key.term},
+  std::optional<proto::ChunkRecord> record = find_replicated(key);
+  return record ? record : find_coded(key);
+}
+
+std::optional<proto::ChunkRecord> Catalog::find_replicated(ChunkKey key) const {
+  return storage::find_record<proto::ChunkRecord>(store_, {kReplicatedChunkTable, key.term},
                                                   make_column(key));
 }
 
-bool Catalog::is_listed(ChunkKey key) const {
-  return store_.get({kChunkTable, key.term}, make_column(key)).has_value();
+std::optional<proto::ChunkRecord> Catalog::find_coded(ChunkKey key) const {
+  if (!header_.has_stripe_totals()) return std::nullopt;
+  return storage::find_record<proto::ChunkRecord>(store_, {kCodedChunkTable, key.term},
+                                                  make_column(key));
 }
 
-std::vector<ChunkKey> Catalog::list_chunks(ChunkKey first, std::size_t max_count) const {
-  return list_table(kChunkTable, first, max_count);
+Task<std::optional<Catalog::CodedChunk>> Catalog::load_coded(ChunkKey key) const {
+  if (!header_.has_stripe_totals()) co_return std::nullopt;
+  if (!store_.prefetch_cells({kCodedChunkTable, key.term}, make_column(key), 0)) {
+    co_await store_.wait_for_prefetches();
+  }
+  std::optional<proto::ChunkRecord> record = find_coded(key);
+  if (!record) co_return std::nullopt;
+  const ChunkKey stripe_key = get_key(record->location().stripe());
+  if (!store_.prefetch_cells({kStripeTable, stripe_key.term}, make_column(stripe_key), 0)) {
+    co_await store_.wait_for_prefetches();
+    record = find_coded(key);
+  }
+  auto stripe = record ? stripes_.find_stripe(get_key(record->location().stripe())) : std::nullopt;
+  if (!record || !stripe) co_return std::nullopt;
+  co_return CodedChunk{std::move(*record), std::move(*stripe)};
+}
+
+bool Catalog::is_replicated(ChunkKey key) const {
+  return store_.get({kReplicatedChunkTable, key.term}, make_column(key)).has_value();
+}
+
+std::vector<ChunkKey> Catalog::list_replicated(ChunkKey first, std::size_t max_count) const {
+  return list_keys(store_, kReplicatedChunkTable, first, max_count);
 }
 
 std::vector<ChunkKey> Catalog::list_unconfirmed(ChunkKey first, std::size_t max_count) const {
-  return list_table(kUnconfirmedTable, first, max_count);
-}
-
-std::vector<ChunkKey> Catalog::list_table(std::uint8_t table, ChunkKey first,
-                                          std::size_t max_count) const {
-  std::vector<ChunkKey> keys;
-  store_.scan_table({table, first.term}, make_column(first),
-                    [&](std::uint64_t term, std::string_view column, std::string_view /*value*/) {
-                      keys.push_back({term, read_big_endian(column)});
-                      return keys.size() < max_count;
-                    });
-  return keys;
+  return list_keys(store_, kUnconfirmedTable, first, max_count);
 }
 
 }  // namespace tetherfs::chunk

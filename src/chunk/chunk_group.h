@@ -4,9 +4,10 @@
 #include <string_view>
 
 #include "chunk/catalog.h"
+#include "chunk/coding/stripe_manager.h"
 #include "chunk/files/local_files.h"
 #include "chunk/leader.h"
-#include "chunk/repair/chunk_scrubber.h"
+#include "chunk/repair/scrubber.h"
 #include "chunk/shard_context.h"
 #include "chunk/squashed_reads.h"
 #include "protocol/rpc.pb.h"
@@ -18,19 +19,12 @@ namespace tetherfs::chunk {
 class ChunkGroup final : public replication::StateMachine {
  public:
   // The references must outlive the group.
-  ChunkGroup(ShardContext& shard, replication::Replica& replica)
-      : shard_(shard),
-        replica_(replica),
-        catalog_(replica.get_store()),
-        files_(shard, replica.get_group(), catalog_),
-        scrubber_(shard, replica.get_group(), catalog_, files_),
-        leader_(shard, replica, catalog_, files_),
-        squashed_reads_(shard, replica, catalog_) {}
+  ChunkGroup(ShardContext& shard, replication::Replica& replica);
 
   // Requests are untrusted, and must outlive the Tasks.
 
-  // Answers an admit_chunk, write_chunk, store_chunk, read_chunk, offer_chunks or restore_chunk
-  // request, and takes its data.
+  // Answers an admit_chunk, write_chunk, store_chunk, read_chunk, offer_chunks, restore_chunk or
+  // suspect_fragment request, and takes its data.
   Task<proto::Response> handle_bulk_request(proto::Request& request);
   // Answers a delete_chunks or lookup_chunks request.
   Task<proto::Response> handle_request(const proto::Request& request);
@@ -45,11 +39,11 @@ class ChunkGroup final : public replication::StateMachine {
     return Catalog::is_cell_valid;
   }
   std::any apply(LogIndex index, std::string_view command) override;
-  void on_leadership_gained(Term term) override { leader_.begin_term(term); }
-  void on_leadership_lost() override { leader_.end_term(); }
+  void on_leadership_gained(Term term) override;
+  void on_leadership_lost() override;
   [[nodiscard]] std::optional<raft::ChunkStatus> get_chunk_status() const override;
   void set_writes_paused(bool is_paused) override { leader_.set_writes_paused(is_paused); }
-  void start_chunk_verification() override { scrubber_.start_pass(); }
+  void start_chunk_verification() override;
 
  private:
   Task<Result<void>> store_chunk(proto::StoreChunkRequest& chunk);
@@ -58,14 +52,17 @@ class ChunkGroup final : public replication::StateMachine {
       const proto::OfferChunksRequest& offer) const;
   Task<Result<proto::ReadChunkReply>> read_chunk(const proto::ReadChunkRequest& range);
   Task<Result<proto::LookupChunksReply>> lookup_chunks(const proto::LookupChunksRequest& request);
+  void list_stripes(ChunkKey first, proto::LookupChunksReply& reply) const;
+  Task<ScrubCounts> scrub_chunk(ChunkKey key);
   [[nodiscard]] bool is_valid(const proto::ChunkId& chunk, std::size_t length) const;
 
   ShardContext& shard_;
   replication::Replica& replica_;
   Catalog catalog_;
   LocalFiles files_;
-  ChunkScrubber scrubber_;
+  Scrubber scrubber_;
   Leader leader_;
+  StripeManager stripes_;
   SquashedReadGuard squashed_reads_;
 };
 

@@ -45,7 +45,7 @@ class Distribution {
     if (member == shard_.server) {
       status = co_await files_.store_chunk(SharedChunk(request_, &request_->store_chunk()));
     } else {
-      const Result<proto::Response> response = co_await shard_.send_copy(member, request_);
+      const Result<proto::Response> response = co_await shard_.call_server(member, request_);
       if (!response) status = response.error();
     }
     record_result(member, status);

@@ -9,6 +9,7 @@
 #include "chunk/distribution.h"
 #include "chunk/fencing.h"
 #include "protocol/cluster_map.h"
+#include "protocol/features.h"
 #include "protocol/history.h"
 #include "runtime/timer.h"
 
@@ -58,9 +59,7 @@ Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest
     co_return Error::kOverloaded;
   }
 
-  const ChunkKey key{next_key_.term,
-                     next_key_.counter + (write.checksum() ^ write.owner()) % kMaxCounterStep};
-  next_key_ = key.get_successor();
+  const ChunkKey key = issue_key(write.checksum() ^ write.owner());
   proto::ChunkReference reference;
   *reference.mutable_id() = make_chunk_id(replica_.get_group(), key);
   reference.set_length(write.data().size());
@@ -71,6 +70,21 @@ Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest
   }
   ++shard_.counters.chunks_written;
   co_return reference;
+}
+
+ChunkKey Leader::issue_key(std::uint64_t content_hash) {
+  const ChunkKey key{next_key_.term, next_key_.counter + content_hash % kMaxCounterStep};
+  next_key_ = key.get_successor();
+  return key;
+}
+
+std::shared_ptr<void> Leader::hold_watermark() {
+  const ChunkKey key = issue_key(0);
+  pending_keys_.insert(key);
+  return {this, [this, key](void* /*leader*/) {
+            pending_keys_.erase(key);
+            schedule_watermark();
+          }};
 }
 
 Result<void> Leader::check_writable() const {
@@ -111,6 +125,10 @@ Task<Result<void>> Leader::store_and_log(ChunkKey key, proto::WriteChunkRequest&
   add.mutable_record()->set_owner(write.owner());
   add.mutable_record()->set_length(write.data().size());
   add.mutable_record()->set_checksum(write.checksum());
+  if (protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kErasureCoding)) {
+    add.mutable_record()->set_write_time_seconds(shard_.loop.get_wall_time().time_since_epoch() /
+                                                 std::chrono::seconds(1));
+  }
 
   proto::StoreChunkRequest chunk;
   *chunk.mutable_chunk() = add.chunk();
@@ -152,6 +170,10 @@ Task<Result<void>> Leader::delete_chunks(const proto::DeleteChunksRequest& reque
     const auto record = catalog_.find_chunk(get_key(item.chunk()));
     if (record && record->owner() == item.owner()) *command.add_deleted_chunks() = item.chunk();
   }
+  co_return co_await log_command(std::move(command));
+}
+
+Task<Result<void>> Leader::log_command(proto::ChunkCommand command) {
   const Result<bool> applied = co_await propose(next_key_.term, std::move(command));
   if (!applied) co_return applied.error();
   co_return {};

@@ -39,6 +39,14 @@ class Leader {
   Task<Result<proto::ChunkReference>> write_chunk(proto::WriteChunkRequest& write);
   Task<Result<void>> delete_chunks(const proto::DeleteChunksRequest& request);
 
+  // The next three are for the term in which the replica leads.
+
+  // Returns a new id. `content_hash` should depend on the bytes that get it.
+  [[nodiscard]] ChunkKey issue_key(std::uint64_t content_hash);
+  // Keeps the watermark below the ids that are issued from now on, until the result is released.
+  [[nodiscard]] std::shared_ptr<void> hold_watermark();
+  Task<Result<void>> log_command(proto::ChunkCommand command);
+
  private:
   [[nodiscard]] Result<void> check_writable() const;
   Task<Result<void>> check_owner(ObjectId owner);

@@ -49,6 +49,13 @@ struct ServiceOptions {
   runtime::Duration lost_chunk_delay = std::chrono::minutes(1);
   // A replica verifies each of its chunk files once in this period.
   runtime::Duration scrub_period = std::chrono::weeks(1);
+  // The period with which a leader polls the disks, and looks for stripes to make or to repair.
+  runtime::Duration coding_interval = std::chrono::seconds(1);
+  // The stripes that a server holds in memory, divided among its shards.
+  std::size_t max_conversion_bytes = 256 * kMebibyte;
+  std::size_t max_stripe_repair_bytes = 512 * kMebibyte;
+  // The fragments that one shard holds in memory for the reads of clients.
+  std::size_t max_decode_bytes = 192 * kMebibyte;
   DiskRates builtin_disk_rates{256 * kMebibyte, 128 * kMebibyte};
   DiskRates data_disk_rates{40 * kMebibyte, 40 * kMebibyte, 256 * kKibibyte};
   // A data disk with this many bytes waiting to be written gets chunks only if no other takes them.

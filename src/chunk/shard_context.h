@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "chunk/coding/cluster_disks.h"
 #include "chunk/disks/chunk_queue.h"
 #include "chunk/disks/disk_set.h"
 #include "chunk/full_servers.h"
@@ -36,14 +37,36 @@ struct Counters {
   std::uint64_t chunk_scrub_defects = 0;  // Damaged or absent files that a scrub found.
   std::uint64_t chunks_fetched = 0;
   std::uint64_t chunk_files_removed = 0;
+  std::uint64_t stripes_written = 0;
+  std::uint64_t stripe_bytes_converted = 0;
+  std::uint64_t stripe_bytes_repacked = 0;
+  std::uint64_t degraded_reads = 0;
+  std::uint64_t fragments_scrubbed = 0;
+  std::uint64_t fragments_damaged = 0;
+  std::uint64_t fragments_replaced = 0;
+  std::uint64_t fragment_reads = 0;
+  std::uint64_t fragment_files_removed = 0;
 
   [[nodiscard]] std::map<std::string, std::uint64_t> to_map() const {
-    return {
-        {"chunks_written", chunks_written},           {"chunks_confirmed", chunks_confirmed},
-        {"chunks_collected", chunks_collected},       {"chunk_reads", chunk_reads},
-        {"chunks_damaged", chunks_damaged},           {"chunks_fetched", chunks_fetched},
-        {"chunks_scrubbed", chunks_scrubbed},         {"chunk_scrub_defects", chunk_scrub_defects},
-        {"chunk_files_removed", chunk_files_removed}, {"chunks_refused", chunks_refused}};
+    return {{"chunks_written", chunks_written},
+            {"chunks_confirmed", chunks_confirmed},
+            {"chunks_collected", chunks_collected},
+            {"chunk_reads", chunk_reads},
+            {"chunks_damaged", chunks_damaged},
+            {"chunks_fetched", chunks_fetched},
+            {"chunks_scrubbed", chunks_scrubbed},
+            {"chunk_scrub_defects", chunk_scrub_defects},
+            {"chunk_files_removed", chunk_files_removed},
+            {"chunks_refused", chunks_refused},
+            {"stripes_written", stripes_written},
+            {"stripe_bytes_converted", stripe_bytes_converted},
+            {"stripe_bytes_repacked", stripe_bytes_repacked},
+            {"degraded_reads", degraded_reads},
+            {"fragments_scrubbed", fragments_scrubbed},
+            {"fragments_damaged", fragments_damaged},
+            {"fragments_replaced", fragments_replaced},
+            {"fragment_reads", fragment_reads},
+            {"fragment_files_removed", fragment_files_removed}};
   }
 };
 
@@ -61,8 +84,7 @@ struct ShardContext {
   const replication::TransferLimiter& inbound_snapshots;
   FetchWindow& fetch_window;
   // Like chunk_client.call_replica, but may send `request` from another thread.
-  std::function<Task<Result<proto::Response>>(ServerId, std::shared_ptr<proto::Request> request)>
-      send_copy;
+  ServerCaller call_server;
 
   WriteAdmission write_admission{
       loop,
@@ -72,6 +94,10 @@ struct ShardContext {
   MemoryBudget read_budget{options.max_read_bytes};
   // For the fetches beyond the first of each group.
   MemoryBudget fetch_budget{options.max_fetch_bytes};
+  MemoryBudget conversion_budget{options.max_conversion_bytes / shard_count};
+  MemoryBudget stripe_repair_budget{options.max_stripe_repair_bytes / shard_count};
+  MemoryBudget decode_budget{options.max_decode_bytes};
+  ClusterDisks cluster_disks{loop, cluster_map, options, call_server};
   FullServers full_servers;
   ChunkQueue chunk_queue{loop};
   ReadHistory read_history;

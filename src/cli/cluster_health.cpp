@@ -12,6 +12,7 @@
 #include <fmt/format.h>
 
 #include "cli/admin_connection.h"
+#include "cli/coding_report.h"
 #include "cli/disk_report.h"
 #include "cli/options.h"
 #include "control/placement/replica_planner.h"
@@ -127,6 +128,9 @@ std::string describe_problem(const GroupHealth& group) {
   std::set<std::uint32_t> missing(group.placement.servers().begin(),
                                   group.placement.servers().end());
   for (const std::uint32_t server : group.in_sync_servers) missing.erase(server);
+  if (missing.empty() && group.lacks_fragments()) {
+    return "degraded: fragments are damaged, or on a disk or a server that is down";
+  }
   if (missing.empty()) {
     return fmt::format("degraded: {} of {} replicas exist", group.placement.servers_size(),
                        group.required_replica_count);
@@ -224,6 +228,7 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
   if (std::string shortage = describe_space_shortage(health); !shortage.empty()) {
     problems.push_back(std::move(shortage));
   }
+  std::ranges::move(describe_coding_problems(health), std::back_inserter(problems));
 
   std::map<std::string, std::vector<std::string>> group_names_by_problem;
   for (const GroupHealth& group : health.groups) {

@@ -38,14 +38,6 @@ std::uint64_t get_capacity(const DiskStatus& disk) {
   return disk.has_space() ? disk.space().total_bytes() : disk.record().capacity_bytes();
 }
 
-std::string format_size(std::uint64_t byte_count) {
-  constexpr std::array kUnits{"MiB", "GiB", "TiB", "PiB"};
-  double size = static_cast<double>(byte_count) / kMebibyte;
-  std::size_t unit = 0;
-  for (; size >= 1024 && unit + 1 < kUnits.size(); ++unit) size /= 1024;
-  return fmt::format("{:.1f} {}", size, kUnits.at(unit));
-}
-
 std::string format_duration(std::uint64_t seconds) {
   if (seconds < 120) return fmt::format("{} s", seconds);
   if (seconds < 7200) return fmt::format("{} min", seconds / 60);
@@ -75,6 +67,14 @@ void print_transfers(const ServerHealth& server) {
 
 }  // namespace
 
+std::string format_size(std::uint64_t byte_count) {
+  constexpr std::array kUnits{"MiB", "GiB", "TiB", "PiB"};
+  double size = static_cast<double>(byte_count) / kMebibyte;
+  std::size_t unit = 0;
+  for (; size >= 1024 && unit + 1 < kUnits.size(); ++unit) size /= 1024;
+  return fmt::format("{:.1f} {}", size, kUnits.at(unit));
+}
+
 std::vector<DiskStatus> list_disks(const ServerHealth& server) {
   if (!server.error) return {server.status.disks().begin(), server.status.disks().end()};
   std::vector<DiskStatus> disks;
@@ -83,10 +83,10 @@ std::vector<DiskStatus> list_disks(const ServerHealth& server) {
   return disks;
 }
 
-std::string describe_transfer(const proto::TransferProgress& progress) {
+std::string describe_transfer(const proto::TransferProgress& progress, std::string_view unit) {
   const std::optional<std::uint64_t> seconds = estimate_remaining_seconds(progress);
-  return fmt::format("{} of {} chunks done{}", progress.finished_count(),
-                     progress.finished_count() + progress.remaining_count(),
+  return fmt::format("{} of {} {} done{}", progress.finished_count(),
+                     progress.finished_count() + progress.remaining_count(), unit,
                      seconds ? fmt::format(", about {} left", format_duration(*seconds)) : "");
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include <nlohmann/json.hpp>
@@ -10,11 +12,15 @@
 // How `status` and `disk list` present the disks that hold chunks.
 namespace tetherfs::cli {
 
+// Returns a text such as "1.5 GiB".
+[[nodiscard]] std::string format_size(std::uint64_t byte_count);
+
 // Returns what `server` reports, or what the map has if it does not answer.
 [[nodiscard]] std::vector<proto::DiskStatus> list_disks(const control::ServerHealth& server);
 
 // Returns "N of M chunks done, about T left".
-[[nodiscard]] std::string describe_transfer(const proto::TransferProgress& progress);
+[[nodiscard]] std::string describe_transfer(const proto::TransferProgress& progress,
+                                            std::string_view unit = "chunks");
 
 // Returns one sentence for each disk or directory of `server` that needs attention.
 [[nodiscard]] std::vector<std::string> describe_disk_problems(const control::ServerHealth& server);

@@ -69,8 +69,13 @@ struct GroupHealth {
     return 2 * answering_replica_count > placement.servers_size() && awaited_servers.empty() &&
            !has_lost_majority && !lacks_answering_voters;
   }
+  [[nodiscard]] bool lacks_fragments() const {
+    return leader &&
+           leader->coding().missing_fragment_count() + leader->coding().offline_fragment_count() >
+               0;
+  }
   [[nodiscard]] bool is_fully_replicated() const {
-    return std::ssize(in_sync_servers) >= required_replica_count &&
+    return !lacks_fragments() && std::ssize(in_sync_servers) >= required_replica_count &&
            digests.diverged_servers.empty() && !digests.has_conflict;
   }
 };

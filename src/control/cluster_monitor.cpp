@@ -59,6 +59,7 @@ void ClusterMonitor::record_group(const GroupHealth& health, runtime::MonotonicT
 
   group.voters.clear();
   group.forced_membership.reset();
+  group.coding.reset();
   group.caught_up_servers = health.caught_up_servers;
   group.in_sync_servers = health.in_sync_servers;
   group.digests = health.digests;
@@ -68,6 +69,7 @@ void ClusterMonitor::record_group(const GroupHealth& health, runtime::MonotonicT
   const proto::ReplicaStatus& leader = *health.leader;
   group.voters.assign(leader.membership().voters().begin(), leader.membership().voters().end());
   group.stored_bytes = leader.stored_bytes();
+  if (leader.has_coding()) group.coding = leader.coding();
   if (leader.membership().recovery_term() > placement.recovery_term())
     group.forced_membership = leader.membership();
   if (protocol::is_move_complete(placement, leader))

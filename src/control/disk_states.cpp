@@ -7,6 +7,7 @@
 
 #include "base/config_file.h"
 #include "base/limits.h"
+#include "control/coding_policy.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
 
@@ -149,6 +150,7 @@ std::optional<Refusal> fail_disk(proto::ClusterMap& map, const ClusterObservatio
   const ServerObservation& observed = observation.get_server(server->id());
   if (!observed.is_reachable || find_attached_disk(observed, disk_id) != nullptr) {
     if (auto refusal = check_other_replicas(map, observation, server->id())) return refusal;
+    if (auto refusal = check_spare_fragments(map, observation, server->id())) return refusal;
   }
   record->set_state(DiskRecord::FAILED);
   return std::nullopt;

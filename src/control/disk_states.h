@@ -14,7 +14,7 @@ namespace tetherfs::control {
 void follow_disks(proto::ClusterMap& map, const ClusterObservation& observation);
 
 // Makes the server stop using the disk. Refused if the disk is in use and some chunk group of its
-// server has no other replica with every chunk.
+// server has no other replica with every chunk, or a stripe may need its fragment.
 [[nodiscard]] std::optional<Refusal> fail_disk(proto::ClusterMap& map,
                                                const ClusterObservation& observation,
                                                std::uint64_t disk_id);

@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "control/coding_policy.h"
 #include "control/disk_states.h"
 #include "control/lease_setting.h"
 #include "control/placement/placement.h"
@@ -129,6 +130,7 @@ Outcome drain_server(proto::ClusterMap& map, const ClusterObservation& observati
       return refusal;
     if (Outcome refusal = check_move(topology, *group, observed, server.id())) return refusal;
   }
+  if (Outcome refusal = check_stripe_availability(map, observation, server.id())) return refusal;
   // A server in any other state has no leaders to lose.
   if (is_permanent(server)) server.set_state(ServerInfo::DRAINED);
   server.set_drained_start_id(observation.get_server(server.id()).start_id);
@@ -195,7 +197,8 @@ Outcome remove_server(proto::ClusterMap& map, const ClusterObservation& observat
     return std::nullopt;
   }
   server.set_state(ServerInfo::REMOVING);
-  Outcome refusal = check_removal(map, observation, server.id());
+  Outcome refusal = check_code_capacity(map, observation);
+  if (!refusal) refusal = check_removal(map, observation, server.id());
   if (refusal) server.set_state(old_state);
   return refusal;
 }
@@ -286,6 +289,8 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
       return fail_disk(map, observation, request.fail_disk());
     case proto::MembershipRequest::kRemoveDisk:
       return remove_disk(map, observation, request.remove_disk());
+    case proto::MembershipRequest::kCoding:
+      return change_coding_policy(map, request.coding());
     case proto::MembershipRequest::kReplicaCount:
       return raise_replica_count(*map.mutable_policy(), request.replica_count());
     case proto::MembershipRequest::kAreLeasesDisabled:

@@ -9,6 +9,7 @@
 #include "control/digest_comparison.h"
 #include "protocol/disk.pb.h"
 #include "protocol/raft.pb.h"
+#include "protocol/stripe.pb.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::control {
@@ -42,6 +43,7 @@ struct GroupObservation {
   double requests_per_second = 0;
   bool has_recent_leader_change = false;
   DigestComparison digests;
+  std::optional<proto::CodingStatus> coding;  // From the leader.
 
   [[nodiscard]] bool has_leader() const { return !voters.empty(); }
 };

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "control/coding_policy.h"
 #include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
 
@@ -99,7 +100,8 @@ void erase_removed_servers(proto::ClusterMap& map, const ClusterObservation& obs
     // An old disk may retain replicas that the map does not list, and that a forced recovery needs.
     const ServerObservation& observed = observation.get_server(server.id());
     is_removed[server.id()] = server.state() == ServerInfo::REMOVING &&
-                              !(observed.is_reachable && observed.is_recovering);
+                              !(observed.is_reachable && observed.is_recovering) &&
+                              !may_hold_fragments(map, observation, server.id(), map.version() - 1);
   }
   for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
     for (const proto::ReplicaIdentity& replica : group->replicas())

@@ -244,6 +244,16 @@ proto::ReplicaStatus GroupReplica::get_status() const {
   return status;
 }
 
+LogIndex GroupReplica::get_fully_replicated_index() const {
+  if (!is_leading()) return 0;
+  LogIndex index = get_applied_index();
+  for (const std::uint32_t voter : node_.get_log().get_membership().voters()) {
+    if (ServerId{voter} == shard_.server) continue;
+    index = std::min(index, node_.find_progress(ServerId{voter})->match_index);
+  }
+  return index;
+}
+
 void GroupReplica::add_member_progress(ServerId member, proto::ReplicaStatus& status) const {
   const raft::Progress& progress = *node_.find_progress(member);
   proto::MemberProgress& report = *status.add_members();

@@ -48,6 +48,7 @@ class GroupReplica final : public Replica {
   [[nodiscard]] Term get_applying_term() const override {
     return node_.get_log().get_entry(get_applied_index() + 1).term();
   }
+  [[nodiscard]] LogIndex get_fully_replicated_index() const override;
   [[nodiscard]] LogIndex get_applied_index() const override {
     return store_.get_applied_position().index;
   }

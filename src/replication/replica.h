@@ -90,6 +90,9 @@ class Replica {
   [[nodiscard]] virtual GroupId get_group() const = 0;
   [[nodiscard]] virtual storage::RowStore& get_store() = 0;
   [[nodiscard]] virtual LogIndex get_applied_index() const = 0;
+  // Returns the highest applied index that every voter is known to have in its log. A follower
+  // returns 0.
+  [[nodiscard]] virtual LogIndex get_fully_replicated_index() const = 0;
   // Returns the term of the entry in StateMachine::apply. Valid only during that call.
   [[nodiscard]] virtual Term get_applying_term() const = 0;
   // As of the applied index, so a state machine may depend on it.

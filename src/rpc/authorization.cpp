@@ -37,6 +37,8 @@ Privilege get_required_privilege(const Request& request) {
     // For fsck. They ignore permissions, but show nothing that root could not list.
     case Request::kScan:
     case Request::kLookupChunks:
+    // It returns the bytes of any file.
+    case Request::kReadFragment:
     // It shows the activity of all users.
     case Request::kGetActivity:
       return Privilege::kClient;

@@ -36,6 +36,10 @@ bool is_part_of_transaction(const proto::Request& request) {
          request.has_fence_attempt() || request.has_read_links();
 }
 
+bool is_chunk_store(const proto::Request& request) {
+  return request.has_store_chunk() || request.fragment().has_store();
+}
+
 // Such a request stays active until a lock is released, so it must leave capacity for the renewals,
 // writes and unlock of the lock's holder.
 bool is_lock_wait(const proto::Request& request) {
@@ -244,7 +248,7 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
                                 std::size_t charged_bytes, std::size_t frame_bytes) {
   RpcServer& server = session->server_;
   // The chunks that wait for the disk have a budget of their own.
-  const std::size_t shard_bytes = request.has_store_chunk() ? 0 : charged_bytes;
+  const std::size_t shard_bytes = is_chunk_store(request) ? 0 : charged_bytes;
   if (session->active_call_ids_.empty()) ++server.busy_session_count_;
   session->active_call_ids_.insert(request.call_id());
   session->active_request_bytes_ += charged_bytes;
@@ -336,7 +340,7 @@ bool Session::has_capacity_for(const proto::Request& request, std::size_t charge
   }
   if (is_bulk_request(request) && !has_bulk_capacity_for(get_bulk_object(request))) return false;
   // A chunk that is refused has already crossed the link, and the shard bounds their bytes.
-  if (request.has_store_chunk()) return active_count < shard_limit;
+  if (is_chunk_store(request)) return active_count < shard_limit;
   const bool has_memory =
       charged_bytes <= kSmallRequestBytes ||
       server_.active_request_bytes_ < server_.options_.max_active_request_bytes_per_shard;

@@ -95,7 +95,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                      .options = options.chunk,
                      .inbound_snapshots = shared.snapshot_limiters.inbound,
                      .fetch_window = shared.fetch_window,
-                     .send_copy = std::bind_front(&Shard::send_chunk_copy, this)},
+                     .call_server = std::bind_front(&Shard::send_bulk_request, this)},
       control_context_{.loop = loop_, .pool = pool_, .options = options.control},
       store_(loop_, shared.store_writer, options.store),
       replicas_(loop_, identity.endpoint, identity.shard_count, shared.log, store_, transport_,
@@ -225,8 +225,8 @@ proto::Space Shard::get_own_space() const {
   return space;
 }
 
-Task<Result<proto::Response>> Shard::send_chunk_copy(ServerId server,
-                                                     std::shared_ptr<proto::Request> request) {
+Task<Result<proto::Response>> Shard::send_bulk_request(ServerId server,
+                                                       std::shared_ptr<proto::Request> request) {
   if (transfer_loop_) co_return co_await transfer_loop_->call_replica(server, std::move(request));
   co_return co_await chunk_client_.call_replica(server, *request, runtime::kNoDeadline);
 }
@@ -301,6 +301,10 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
     }
     case proto::Request::kForceRecovery:
       return answer_with_status(force_recovery(GroupId{request.group()}, request.force_recovery()));
+    case proto::Request::kFragment:
+    case proto::Request::kReadFragment:
+    case proto::Request::kGetDisks:
+      return fragments_.handle_request(request);
     case proto::Request::kReadChunk:
       // The sender tries another replica at once.
       if (replicas_.get_disk_monitor().is_stalled(replication::DiskRole::kChunkReader)) {
@@ -310,6 +314,7 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
     case proto::Request::kAdmitChunk:
     case proto::Request::kOfferChunks:
     case proto::Request::kRestoreChunk:
+    case proto::Request::kSuspectFragment:
     case proto::Request::kWriteChunk:
     case proto::Request::kStoreChunk: {
       // Never forwarded, which would put chunks on the connections that carry heartbeats.

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "chunk/chunk_group.h"
+#include "chunk/coding/fragment_service.h"
 #include "chunk/disk_maintenance.h"
 #include "chunk/retired_groups.h"
 #include "control/controller.h"
@@ -96,8 +97,8 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   void release_files(GroupId group) override;
   void resume_file_removals();
   [[nodiscard]] proto::Space get_own_space() const;
-  Task<Result<proto::Response>> send_chunk_copy(ServerId server,
-                                                std::shared_ptr<proto::Request> request);
+  Task<Result<proto::Response>> send_bulk_request(ServerId server,
+                                                  std::shared_ptr<proto::Request> request);
   void offer_applied_map(const proto::ClusterMap& cluster_map);
   Task<proto::Response> handle_with_lease_extensions(proto::Request& request);
   Task<proto::Response> start_scrub(GroupId group);
@@ -127,6 +128,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   chunk::ShardContext chunk_context_;
   std::map<GroupId, chunk::ChunkGroup*> chunk_groups_;  // Owned by their replicas.
   chunk::RetiredGroups retired_groups_{chunk_context_};
+  chunk::FragmentService fragments_{chunk_context_, start_id_};
   control::ShardContext control_context_;
   storage::ShardStore store_;
   replication::PoolTransport transport_{pool_};

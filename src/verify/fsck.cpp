@@ -12,6 +12,7 @@
 #include "verify/fsck/object_sums.h"
 #include "verify/fsck/project_inspector.h"
 #include "verify/fsck/scan_summary.h"
+#include "verify/fsck/stripes.h"
 #include "verify/history_format.h"
 
 namespace tetherfs::verify {
@@ -29,7 +30,7 @@ Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::
         projects.add_page(partition, page);
       },
       [&](const proto::ScanReply& page) { return check_chunk_references(reader, page, report); });
-  co_await count_listed_chunks(reader, report);
+  co_await check_chunk_groups(reader, map, report);
 
   while (!reader.has_failed()) {
     std::vector<ObjectId> suspects = sums.take_nonzero_objects();
@@ -80,6 +81,10 @@ std::string_view get_name(DefectKind kind) {
       return "missing_chunk";
     case DefectKind::kChunkMismatch:
       return "chunk_mismatch";
+    case DefectKind::kInvalidStripe:
+      return "invalid_stripe";
+    case DefectKind::kMisplacedFragments:
+      return "misplaced_fragments";
     case DefectKind::kAliasedDirectory:
       return "aliased_directory";
     case DefectKind::kWriterMismatch:
@@ -99,6 +104,7 @@ std::string format_report(const FsckReport& report) {
   text += fmt::format("allocated bytes: {}, chunks: {}, chunk bytes: {}, unreferenced chunks: {}\n",
                       report.allocated_bytes, report.chunk_count, report.chunk_bytes,
                       report.get_unreferenced_chunk_count());
+  if (report.stripe_count > 0) text += fmt::format("stripes: {}\n", report.stripe_count);
   if (report.incomplete_file_count > 0) {
     text += fmt::format("incomplete files: {} (see `tetherfs fs incomplete list`)\n",
                         report.incomplete_file_count);
@@ -115,6 +121,10 @@ std::string format_report(const FsckReport& report) {
   for (const Defect& defect : report.defects) {
     text += fmt::format("{}: object {}: {}\n", get_name(defect.kind), format_id(defect.object),
                         defect.description);
+  }
+  for (const ObjectId file : report.unreadable_files) {
+    text +=
+        fmt::format("unreadable: object {}: a stripe lacks too many fragments\n", format_id(file));
   }
   if (report.has_spill_failed) text += "a temporary file failed, so the check is incomplete\n";
   if (report.has_unconfirmed_cycle) {

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,6 +33,8 @@ enum class DefectKind : std::uint8_t {
   kWrongChunkUse,            // A file's count of a chunk's bytes disagrees with its extents.
   kMissingChunk,             // An extent references a chunk that its group does not list.
   kChunkMismatch,            // A referenced chunk is listed with another owner or length.
+  kInvalidStripe,            // A stripe's record disagrees with the locations of its chunks.
+  kMisplacedFragments,       // A server or a failure domain has too many of a stripe's fragments.
   kAliasedDirectory,         // Several entries name a directory, or any names the root.
   kWriterMismatch,  // A file's registrations and marks disagree with its record or the index.
   kWrongProject,    // An object lacks the project of its parent, and no retag is pending.
@@ -69,6 +72,7 @@ struct FsckReport {
   std::uint64_t chunk_count = 0;            // Listed by the chunk groups.
   std::uint64_t chunk_bytes = 0;            // Of one replica of each.
   std::uint64_t referenced_chunk_count = 0;
+  std::uint64_t stripe_count = 0;
   // Objects whose records disagreed but which changed during the check, and so were not judged.
   std::uint64_t changed_count = 0;
   std::uint64_t unchecked_usage_count = 0;  // The same for the usage counters of partitions.
@@ -76,6 +80,8 @@ struct FsckReport {
   std::uint64_t scan_count = 0;
 
   std::vector<Defect> defects;
+  // They have bytes in a stripe that lacks too many fragments to be decoded.
+  std::set<ObjectId> unreadable_files;
   // If any group is listed, the check is incomplete.
   std::vector<GroupId> unavailable_groups;
   bool has_spill_failed = false;  // The check is then incomplete too.
@@ -88,8 +94,8 @@ struct FsckReport {
   }
 
   [[nodiscard]] bool is_consistent() const {
-    return defects.empty() && unavailable_groups.empty() && !has_spill_failed &&
-           !has_unconfirmed_cycle;
+    return defects.empty() && unreadable_files.empty() && unavailable_groups.empty() &&
+           !has_spill_failed && !has_unconfirmed_cycle;
   }
 };
 

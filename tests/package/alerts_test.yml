@@ -59,6 +59,18 @@ tests:
               summary: Groups lack a replica, so another failure can stop them. Run tetherfs status.
   - interval: 1m
     input_series:
+      - series: tetherfs_server_missing_fragments{job="tetherfs-server",cluster="main",instance="fs1"}
+        values: 0x29 1x30
+    alert_rule_test:
+      - {eval_time: 29m, alertname: TetherFSStripesDegraded}
+      - eval_time: 50m
+        alertname: TetherFSStripesDegraded
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations:
+              summary: Stripes lack fragments, so they survive fewer failures. Run tetherfs status.
+  - interval: 1m
+    input_series:
       - series: tetherfs_server_lost_chunks{job="tetherfs-server",cluster="main",instance="fs1"}
         values: 0x29 1x30
     alert_rule_test:

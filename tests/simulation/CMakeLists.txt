@@ -35,6 +35,7 @@ endfunction()
 
 if(TETHERFS_SANITIZERS)
   add_simulation_test(fixed_seeds tetherfs_simulator --seeds 20)
+  add_simulation_test(coding tetherfs_simulator --workload coding --seeds 4)
 else()
   # The other probes include some that only a long run is certain to hit.
   add_simulation_test(fixed_seeds tetherfs_simulator --seeds 200 --require-coverage
@@ -45,6 +46,8 @@ else()
                       replication.replica_deleted)
   add_simulation_test(restores tetherfs_simulator --workload restores --seeds 100 --require-coverage
                       --coverage-prefix recovery.sibling recovery.diverged)
+  add_simulation_test(coding tetherfs_simulator --workload coding --seeds 40 --require-coverage
+                      --coverage-prefix coding.)
   add_simulation_test(writers tetherfs_simulator --workload writers --seeds 100 --require-coverage
                       --coverage-prefix writers. client.writer_ subtree.file_flushed)
   add_simulation_test(projects tetherfs_simulator --workload projects --seeds 40 --require-coverage
@@ -81,6 +84,12 @@ if(TETHERFS_PLANTED_BUGS)
               remote-usage-ignored write-ignores-quota)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload projects --planted-bug ${bug}
                         --seeds 400 --expect-violations 1)
+    set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
+  endforeach()
+  foreach(bug stripe-committed-before-sync fragment-deleted-above-watermark fragment-never-collected
+              fragment-loss-ignored)
+    add_simulation_test(detects_${bug} tetherfs_simulator --workload coding --planted-bug ${bug}
+                        --seeds 400 --expect-violations 2)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug no-ancestry-check no-history-span no-diverged-rebuild no-serial-range

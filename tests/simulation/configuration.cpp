@@ -7,6 +7,7 @@
 #include "base/limits.h"
 #include "control/placement/placement.h"
 #include "protocol/conversions.h"
+#include "protocol/features.h"
 
 namespace tetherfs::simulation {
 
@@ -22,8 +23,8 @@ T vary_option(Random& random, T default_value,
   return random.generate_bool(0.5) ? default_value : random.choose_value(alternatives);
 }
 
-proto::ClusterMap generate_cluster_map(Random& random) {
-  std::vector<proto::ServerInfo> servers(random.generate_between(3, 7));
+proto::ClusterMap generate_cluster_map(Random& random, int min_server_count) {
+  std::vector<proto::ServerInfo> servers(random.generate_between(min_server_count, 7));
   for (std::uint32_t index = 0; index < servers.size(); ++index) {
     servers[index].set_id(index + 1);
     servers[index].set_address(format_server_address(index + 1));
@@ -160,7 +161,7 @@ std::string format_server_address(std::uint32_t id) { return fmt::format("server
 
 Configuration generate_configuration(Random& random) {
   Configuration configuration;
-  configuration.cluster_map = generate_cluster_map(random);
+  configuration.cluster_map = generate_cluster_map(random, /*min_server_count=*/3);
   configuration.max_shard_count = random.generate_between(1, 3);
   configuration.data_disk_count = vary_option(random, 0U, {2, 3});
   configuration.max_clock_drift = vary_option(random, 0.0, {0.001, 0.05});
@@ -170,6 +171,25 @@ Configuration generate_configuration(Random& random) {
   configuration.network = generate_network_options(random);
   configuration.server = generate_server_options(random);
   configuration.workload = generate_workload_options(random);
+  return configuration;
+}
+
+proto::ErasureCode generate_code(Random& random) {
+  proto::ErasureCode code;
+  code.set_data_count(random.generate_between(2U, 3U));
+  code.set_parity_count(2);
+  return code;
+}
+
+Configuration generate_coding_configuration(Random& random) {
+  Configuration configuration = generate_configuration(random);
+  configuration.cluster_map = generate_cluster_map(random, /*min_server_count=*/5);
+  configuration.cluster_map.set_feature_version(protocol::kMaxFeatureVersion);
+  proto::CodingPolicy& policy = *configuration.cluster_map.mutable_coding();
+  *policy.mutable_code() = generate_code(random);
+  policy.set_is_conversion_enabled(true);
+  policy.set_encode_after_seconds(0);
+  configuration.server.chunk.coding_interval = random.choose_value<Duration>({50ms, 100ms, 200ms});
   return configuration;
 }
 

@@ -45,6 +45,10 @@ struct Configuration {
 [[nodiscard]] std::string format_server_address(std::uint32_t id);
 
 [[nodiscard]] Configuration generate_configuration(Random& random);
+// The result has at least 5 servers, and converts its chunks at once.
+[[nodiscard]] Configuration generate_coding_configuration(Random& random);
+// Returns a code that fits 5 servers.
+[[nodiscard]] proto::ErasureCode generate_code(Random& random);
 
 // Returns the main parameters on one line.
 [[nodiscard]] std::string format_configuration(const Configuration& configuration);

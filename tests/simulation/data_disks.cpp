@@ -107,7 +107,7 @@ void DataDisks::check_departed_files(const server::Server& server) {
       continue;
     }
     const chunk::Catalog catalog(server.get_store(group));
-    for (const chunk::ChunkKey key : catalog.list_chunks({}, status.chunk_count())) {
+    for (const chunk::ChunkKey key : catalog.list_replicated({}, status.chunk_count())) {
       const std::string name =
           fmt::format("{}/{}/{}", kChunkDirectoryName, chunk::get_group_directory_name(group),
                       chunk::get_chunk_file_name(key));
@@ -134,6 +134,15 @@ void DataDisks::record_crash(bool has_lost_power) {
 bool DataDisks::has_undetected_failure() const {
   return std::ranges::any_of(disks_,
                              [](const Disk& disk) { return disk.is_broken && !disk.is_unplugged; });
+}
+
+SimulatedDisk& DataDisks::get_files(chunk::DiskId id) {
+  return id == chunk::kBuiltinDisk ? data_directory_
+                                   : std::ranges::find(disks_, id, &Disk::id)->files;
+}
+
+bool DataDisks::is_in_use(chunk::DiskId id) const {
+  return id == chunk::kBuiltinDisk || is_usable(*std::ranges::find(disks_, id, &Disk::id));
 }
 
 std::vector<std::string> DataDisks::list_chunk_files() const {

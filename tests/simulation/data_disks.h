@@ -51,6 +51,10 @@ class DataDisks {
   // True if the server uses a disk whose files are about to be lost.
   [[nodiscard]] bool has_undetected_failure() const;
 
+  // Both also take chunk::kBuiltinDisk.
+  [[nodiscard]] SimulatedDisk& get_files(chunk::DiskId id);
+  [[nodiscard]] bool is_in_use(chunk::DiskId id) const;
+
   // Both cover the data directory and the mounted disks. A name may appear once for each.
   [[nodiscard]] std::vector<std::string> list_chunk_files() const;
   void flip_random_bit(const std::string& name);

@@ -13,7 +13,7 @@ namespace tetherfs::simulation {
 namespace {
 
 // Above the tables of every kind of group.
-constexpr std::uint8_t kTableCount = 8;
+constexpr std::uint8_t kTableCount = 16;
 
 bool is_permanent(GroupId group, storage::RowKey row, std::string_view column,
                   std::string_view value) {

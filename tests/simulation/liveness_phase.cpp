@@ -11,6 +11,7 @@
 #include "base/limits.h"
 #include "base/probe.h"
 #include "simulation/leak_check.h"
+#include "simulation/stripe_checker.h"
 #include "verify/history_format.h"
 
 namespace tetherfs::simulation {
@@ -47,6 +48,7 @@ class LivenessPhase {
       if (!node.list_chunk_files().empty()) hit_probe<"simulator.leak_check_has_chunk_files">();
     }
     check_settled_tree();
+    if (testbed_.configuration.cluster_map.has_coding()) check_coding();
     remove_application_files();
 
     const std::vector<EntryHint> entries = read_tree();
@@ -337,6 +339,15 @@ class LivenessPhase {
     });
     if (is_freed) return;
     throw SeedFailure(Outcome::kViolation, "space was not freed:\n" + find_leaks(testbed_.cluster));
+  }
+
+  // Only a scrub finds every flipped bit. Everything else must need none.
+  void check_coding() {
+    if (testbed_.membership.has_damaged_chunks()) testbed_.membership.start_scrubs();
+    if (poll_until([&] { return describe_unfinished_coding(testbed_.cluster).empty(); })) return;
+    throw SeedFailure(Outcome::kViolation, "coding did not finish:\n" +
+                                               describe_unfinished_coding(testbed_.cluster) +
+                                               testbed_.cluster.format_replicas());
   }
 
   void check_replicas() {

@@ -69,7 +69,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--workload", arguments.workload,
                  "Run only this workload (default: library and mounts)")
-      ->check(CLI::IsMember({"library", "mounts", "projects", "restores", "writers"}));
+      ->check(CLI::IsMember({"coding", "library", "mounts", "projects", "restores", "writers"}));
   app.add_flag("--verbose", arguments.is_verbose, "Print the whole log and history of each seed");
   CLI::Option* coverage = app.add_flag("--require-coverage", arguments.is_coverage_required,
                                        "Fail unless the seeds together hit each probe");
@@ -88,11 +88,14 @@ void add_options(CLI::App& app, Arguments& arguments) {
 SeedResult run_workloads(const Arguments& arguments, std::uint64_t seed) {
   if (arguments.workload == "writers") return writers::run_writers(seed, arguments.is_verbose);
   if (arguments.workload == "projects") {
-    return run_seed(seed, arguments.is_verbose, /*has_projects=*/true);
+    return run_seed(seed, arguments.is_verbose, generate_configuration, /*has_projects=*/true);
   }
   if (arguments.workload == "restores") return run_restore_seed(seed, arguments.is_verbose);
   if (arguments.workload == "mounts") return mounts::run_mounts(seed, arguments.is_verbose);
-  SeedResult library_result = run_seed(seed, arguments.is_verbose);
+  if (arguments.workload == "coding") {
+    return run_seed(seed, arguments.is_verbose, generate_coding_configuration);
+  }
+  SeedResult library_result = run_seed(seed, arguments.is_verbose, generate_configuration);
   if (arguments.workload == "library" || library_result.outcome != Outcome::kPassed)
     return library_result;
   SeedResult result = mounts::run_mounts(seed, arguments.is_verbose);

@@ -11,6 +11,7 @@
 
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
+#include "simulation/stripe_checker.h"
 #include "storage/log/segmented_log.h"
 
 namespace tetherfs::simulation {
@@ -200,7 +201,9 @@ void MembershipFaults::roll_back_disk(ServerNode& target, const ServerNode::Imag
 
 void MembershipFaults::damage_chunks(ServerNode& target) {
   if (is_data_missing()) return;
+  if (fragment_damage_server_ == ServerId{}) fragment_damage_server_ = target.get_id();
   for (const std::string& name : target.list_chunk_files()) {
+    if (is_fragment_path(name) && target.get_id() != fragment_damage_server_) continue;
     if (name.ends_with(".tmp") || !random_.generate_bool(0.7) ||
         !damaged_chunk_files_.emplace(name, target.get_id()).second)
       continue;
@@ -247,7 +250,8 @@ void MembershipFaults::update_servers() {
     if (recovering_node_ == &node) recovering_node_ = nullptr;
   }
   if (dead_node_ != nullptr) update_dead_server(map);
-  if (recovering_node_ != nullptr && cluster_.is_recovered(*recovering_node_)) {
+  if (recovering_node_ != nullptr && cluster_.is_recovered(*recovering_node_) &&
+      (!map.has_coding() || are_fragments_available(cluster_))) {
     spdlog::info("{} has recovered its data", recovering_node_->get_address());
     hit_probe<"simulator.disk_recovered">();
     recovering_node_ = nullptr;
@@ -345,6 +349,7 @@ void MembershipFaults::replace_disk(ServerNode& target, const ServerNode::Image&
     hit_probe<"simulator.disk_restored_with_evidence">();
   if (evidence.empty()) hit_probe<"simulator.disk_restored_without_evidence">();
   recovering_node_ = &target;
+  replaced_servers_.insert(target.get_id());
   target.restart_on_image(image, std::move(evidence));
 }
 

@@ -13,6 +13,7 @@ namespace tetherfs::simulation {
 
 // Changes the set of servers and destroys stored data, as far as the documented guarantees allow:
 // at most one server lacks its data at a time, and at most one copy of a chunk is destroyed.
+// Bits of fragments flip on only one server, so a stripe lacks at most two.
 // A fault that would exceed those limits has no effect.
 class MembershipFaults {
  public:
@@ -42,10 +43,14 @@ class MembershipFaults {
   void remove_data_disk(ServerNode& target);
   void fill_data_disk(ServerNode& target);
   void stall_data_disk(ServerNode& target);
+  // Checks the fragments. Sometimes also changes the code, or crashes a server while a stripe is
+  // being written.
+  void disturb_coding();
   // Requests a scrub of every group.
   void start_scrubs();
 
   [[nodiscard]] bool can_lose_data(const ServerNode& target);
+  [[nodiscard]] bool has_damaged_chunks() const { return !damaged_chunk_files_.empty(); }
   // Replaces the image of each running server with a small probability.
   void capture_images();
   // Acts as an operator: stops removed servers, restarts the clients that are pinned to them, and
@@ -84,6 +89,8 @@ class MembershipFaults {
   AdminNode admin_;
   std::map<ServerId, ServerNode::Image> images_;
   std::map<std::string, ServerId> damaged_chunk_files_;
+  ServerId fragment_damage_server_{};
+  std::set<ServerId> replaced_servers_;  // They have lost files of their data directories.
   std::set<ServerId> removal_targets_;
   std::set<ServerId> removed_servers_;
   ServerNode* dead_node_ = nullptr;

@@ -67,6 +67,7 @@ void run_round(Testbed& testbed, std::optional<ProjectWorkload>& projects) {
   for (int burst_count = random.generate_between(1, 6); burst_count > 0; --burst_count) {
     testbed.simulation.run_for(random.generate_duration({20ms, 400ms}));
     testbed.membership.update_servers();
+    if (testbed.configuration.cluster_map.has_coding()) testbed.membership.disturb_coding();
     record_clock_errors(testbed);
     testbed.queue_scenarios(random.generate_between(1, 4));
     if (random.generate_bool(0.3)) testbed.start_applications();
@@ -132,11 +133,11 @@ void count_operations(const verify::History& history, Counters& counters) {
 
 }  // namespace
 
-SeedResult run_seed(std::uint64_t seed, bool is_verbose, bool has_projects) {
+SeedResult run_seed(std::uint64_t seed, bool is_verbose, Configuration (*generate)(Random&),
+                    bool has_projects) {
   Simulation simulation(seed);
   Trace trace(simulation, is_verbose);
-  Testbed testbed(simulation, trace.get_recorder(),
-                  generate_configuration(simulation.get_random()));
+  Testbed testbed(simulation, trace.get_recorder(), generate(simulation.get_random()));
   spdlog::info(format_configuration(testbed.configuration));
   std::optional<ProjectWorkload> projects;
   if (has_projects) projects.emplace(testbed);

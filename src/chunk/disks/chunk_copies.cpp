@@ -69,21 +69,6 @@ Task<void> remove_other_copies(LocalChunk chunk, const DiskList& holders, const 
   }
 }
 
-Task<Result<void>> write_to_disk(LocalChunk chunk, DataDisk& disk, SharedChunk content,
-                                 WriteKind kind) {
-  const std::size_t byte_count = kChunkHeaderBytes + content->data().size();
-  if (!disk.is_writable() || disk.is_stalled()) co_return Error::kUnavailable;
-  if (!disk.is_builtin() && !disk.has_space(byte_count, kind)) co_return Error::kNoSpace;
-  std::shared_ptr<void> reservation = disk.reserve_queue(byte_count);
-  DiskCall call = make_call(chunk, disk, Queue::kWrite);
-  call.directory_mode = DataDisk::DirectoryMode::kCreate;
-  co_return co_await call_disk(call, [&disk, content = std::move(content), byte_count, kind,
-                                      reservation =
-                                          std::move(reservation)](runtime::Disk& directory) {
-    return disk.run_write(byte_count, kind, [&] { return write_chunk_file(directory, *content); });
-  });
-}
-
 // Returns the first of `disks` that has taken `content`.
 Task<Result<DataDisk*>> write_to_first_disk(LocalChunk chunk, DiskList disks, SharedChunk content,
                                             WriteKind kind) {
@@ -91,7 +76,8 @@ Task<Result<DataDisk*>> write_to_first_disk(LocalChunk chunk, DiskList disks, Sh
   bool has_skipped_disk = false;
   bool has_stalled_disk = false;
   for (DataDisk* disk : disks) {
-    const Result<void> status = co_await write_to_disk(chunk, *disk, content, kind);
+    const Result<void> status =
+        co_await write_to_disk(make_call(chunk, *disk, Queue::kWrite), content, kind);
     if (status) {
       if (has_skipped_disk) hit_probe<"chunk.write_bypassed_disk">();
       co_return disk;
@@ -135,6 +121,20 @@ Task<Result<void>> sync_group_directory(DiskCall call) {
   return call_disk(call, [](runtime::Disk& directory) {
     directory.sync_directory();
     return Result<void>();
+  });
+}
+
+Task<Result<void>> write_to_disk(DiskCall call, SharedChunk content, WriteKind kind) {
+  DataDisk& disk = call.disk;
+  const std::size_t byte_count = kChunkHeaderBytes + content->data().size();
+  if (!disk.is_writable() || disk.is_stalled()) co_return Error::kUnavailable;
+  if (!disk.is_builtin() && !disk.has_space(byte_count, kind)) co_return Error::kNoSpace;
+  std::shared_ptr<void> reservation = disk.reserve_queue(byte_count);
+  call.directory_mode = DataDisk::DirectoryMode::kCreate;
+  co_return co_await call_disk(call, [&disk, content = std::move(content), byte_count, kind,
+                                      reservation =
+                                          std::move(reservation)](runtime::Disk& directory) {
+    return disk.run_write(byte_count, kind, [&] { return write_chunk_file(directory, *content); });
   });
 }
 

@@ -27,6 +27,8 @@ enum class ExistingFile : std::uint8_t { kNone, kPossible };
 
 // Makes the completed renames and removals in the directory of `call` durable.
 Task<Result<void>> sync_group_directory(DiskCall call);
+// As write_chunk_file, within the space that the disk of `call` has for `kind`.
+Task<Result<void>> write_to_disk(DiskCall call, SharedChunk content, WriteKind kind);
 
 // Stores the chunk on the first disk in rank order that takes it. Gives Error::kNoSpace if some
 // disk is full and none with space is stalled, and otherwise fails as write_chunk_file does.

@@ -21,6 +21,10 @@ constexpr std::size_t kMinScrubBytes = 256 * kKibibyte;
 
 }  // namespace
 
+std::string get_directory_name(GroupId group, FileKind kind) {
+  return get_group_directory_name(group) + (kind == FileKind::kFragment ? ".fragments" : "");
+}
+
 DataDisk::DataDisk(DiskRuntime runtime, const ServiceOptions& options, FailureHandler on_failure)
     : id_(runtime.id),
       path_(std::move(runtime.path)),
@@ -122,12 +126,12 @@ Result<void> DataDisk::access_volume(absl::FunctionRef<Result<void>(Volume&)> op
   }
 }
 
-Result<runtime::Disk*> DataDisk::open_group_directory(Volume& volume, GroupId group,
+Result<runtime::Disk*> DataDisk::open_group_directory(Volume& volume, GroupId group, FileKind kind,
                                                       DirectoryMode mode) {
   const std::scoped_lock lock(volume.mutex);
-  std::unique_ptr<runtime::Disk>& directory = volume.group_directories[group];
+  std::unique_ptr<runtime::Disk>& directory = volume.group_directories[{group, kind}];
   if (directory) return directory.get();
-  const std::string name = get_group_directory_name(group);
+  const std::string name = get_directory_name(group, kind);
   if (mode == DirectoryMode::kOpen && !volume.directory->has_subdirectory(name)) {
     return Error::kNotFound;
   }
@@ -140,10 +144,10 @@ Result<runtime::Disk*> DataDisk::open_group_directory(Volume& volume, GroupId gr
   return directory.get();
 }
 
-Result<void> DataDisk::access_directory(GroupId group, DirectoryMode mode,
+Result<void> DataDisk::access_directory(GroupId group, FileKind kind, DirectoryMode mode,
                                         absl::FunctionRef<void(runtime::Disk&)> operation) {
   return access_volume([&](Volume& volume) -> Result<void> {
-    const Result<runtime::Disk*> directory = open_group_directory(volume, group, mode);
+    const Result<runtime::Disk*> directory = open_group_directory(volume, group, kind, mode);
     if (!directory) return directory.error();
     operation(**directory);
     return {};

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include <absl/functional/function_ref.h>
 
@@ -35,7 +36,7 @@ inline constexpr runtime::Duration kDiskTickInterval = std::chrono::milliseconds
 struct DiskRuntime {
   DiskId id = kBuiltinDisk;
   std::string path;  // For messages.
-  // Has one subdirectory per group. Released when the disk is detached and its operations end.
+  // Has the directories of the groups. Released when the disk is detached and its operations end.
   std::shared_ptr<runtime::Disk> directory;
   Executors executors;  // Must outlive the server.
   // Without `total_bytes`, the space is unlimited. `repair_bytes` is left to DataDisk.
@@ -48,6 +49,11 @@ struct DiskRuntime {
 
 // Which space a write may use. The last 5% of a data disk are for kRepair.
 enum class WriteKind : std::uint8_t { kNewChunk, kRepair };
+
+// A group has one directory on a disk for each kind.
+enum class FileKind : std::uint8_t { kChunk, kFragment };
+
+[[nodiscard]] std::string get_directory_name(GroupId group, FileKind kind);
 
 // One attachment of a disk to a running server. A disk that returns gets a new object. Thread-safe,
 // except for `tick`.
@@ -103,7 +109,7 @@ class DataDisk : public std::enable_shared_from_this<DataDisk> {
   // Calls `operation` with the directory of `group`. Gives Error::kNotFound if that is absent, if
   // the disk is detached, or if `operation` throws, which fails the disk. A failed sync is thus
   // never retried.
-  Result<void> access_directory(GroupId group, DirectoryMode mode,
+  Result<void> access_directory(GroupId group, FileKind kind, DirectoryMode mode,
                                 absl::FunctionRef<void(runtime::Disk&)> operation);
   // For the `operation` of access_directory. Calls `write` if the disk takes `byte_count` bytes of
   // `kind`, and otherwise gives Error::kNoSpace, or Error::kUnavailable if it is not writable.
@@ -130,12 +136,12 @@ class DataDisk : public std::enable_shared_from_this<DataDisk> {
     std::function<proto::Space()> measure_space;
     std::function<void()> probe_disk;
     std::mutex mutex;  // Held while a directory is created, until that is durable.
-    std::map<GroupId, std::unique_ptr<runtime::Disk>> group_directories;
+    std::map<std::pair<GroupId, FileKind>, std::unique_ptr<runtime::Disk>> group_directories;
   };
 
   [[nodiscard]] std::shared_ptr<Volume> get_volume() const;
   Result<void> access_volume(absl::FunctionRef<Result<void>(Volume&)> operation);
-  static Result<runtime::Disk*> open_group_directory(Volume& volume, GroupId group,
+  static Result<runtime::Disk*> open_group_directory(Volume& volume, GroupId group, FileKind kind,
                                                      DirectoryMode mode);
   void start_measurement(bool includes_probe);
 

@@ -17,6 +17,7 @@ struct DiskCall {
   DataDisk& disk;
   GroupId group;
   DataDisk::Queue queue;
+  FileKind file_kind = FileKind::kChunk;
   DataDisk::DirectoryMode directory_mode = DataDisk::DirectoryMode::kOpen;
   bool fails_on_stall = false;  // With Error::kUnavailable. Only for a call without effects.
 };
@@ -45,7 +46,7 @@ Task<Outcome> call_disk(DiskCall call, Function function) {
                           [call, promise = promise, function = std::move(function)]() mutable {
                             Outcome outcome = Error::kNotFound;
                             const Result<void> status = call.disk.access_directory(
-                                call.group, call.directory_mode,
+                                call.group, call.file_kind, call.directory_mode,
                                 [&](runtime::Disk& directory) { outcome = function(directory); });
                             if (!status) outcome = status.error();
                             storage::post_result(call.loop, std::move(promise), std::move(outcome));

@@ -202,6 +202,15 @@ DiskList DiskSet::list_disks() const {
   return disks;
 }
 
+Result<DataDisk*> DiskSet::find_disk(DiskId id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end()) return Error::kUnavailable;
+  if (entry->second.is_attached()) return entry->second.disk;
+  return entry->second.record.state() >= DiskRecord::FAILED ? Error::kNotFound
+                                                            : Error::kUnavailable;
+}
+
 DiskList DiskSet::rank_disks(GroupId group, ChunkKey key) const {
   DiskList disks = list_disks();
   if (disks.size() <= 1) return disks;

@@ -55,6 +55,11 @@ class DiskSet {
   // True if a disk that is neither failed nor removed is detached, so an absent file may return.
   [[nodiscard]] bool has_offline_disk() const;
   [[nodiscard]] DiskList list_disks() const;
+  // Gives Error::kNotFound if the disk has failed or was removed, and Error::kUnavailable if it is
+  // not attached for another reason.
+  [[nodiscard]] Result<DataDisk*> find_disk(DiskId id) const;
+  // Its threads remain after its removal.
+  [[nodiscard]] DataDisk& get_builtin_disk() const { return *builtin_disk_; }
   // Returns the attached disks in the order in which to look for the chunk: first those that are
   // being removed, so that a search cannot miss a file that moves, and then by capacity-weighted
   // rendezvous hashing.

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kMaxConcurrentMoves = 8;
 // After a pass that has left files, such as for lack of space.
 constexpr runtime::Duration kRetryDelay = std::chrono::seconds(1);
+// Fragments take hours to leave a large disk, and their listings must not keep it busy.
+constexpr int kListingPauseFactor = 4;
 
 class Evacuation {
  public:
@@ -36,7 +38,9 @@ class Evacuation {
         workers.push_back(move_queued_files());
       }
       co_await runtime::when_all(shard_.loop, std::move(workers));
-      if (remaining_count_ > 0) co_await runtime::sleep_for(shard_.loop, kRetryDelay);
+      if (remaining_count_ > 0)
+        co_await runtime::sleep_for(shard_.loop,
+                                    std::max(kRetryDelay, kListingPauseFactor * listing_duration_));
     }
   }
 
@@ -44,6 +48,8 @@ class Evacuation {
   // Returns false if the evacuation has ended.
   Task<bool> list_remaining_files() {
     files_.clear();
+    const std::uint64_t earlier_fragment_count = std::exchange(fragment_count_, 0);
+    const runtime::MonotonicTime start_time = shard_.loop.get_monotonic_time();
     std::vector<GroupId> groups;
     for (const proto::GroupPlacement& placement : shard_.cluster_map.chunk_groups()) {
       const GroupId group{placement.group()};
@@ -52,12 +58,19 @@ class Evacuation {
     for (const GroupId group : groups) co_await list_files(group);
     // The listing of a detached disk is empty.
     if (disk_.is_detached()) co_return false;
-    remaining_count_ = files_.size();
+    listing_duration_ = shard_.loop.get_monotonic_time() - start_time;
+    finished_count_ += earlier_fragment_count - std::min(earlier_fragment_count, fragment_count_);
+    remaining_count_ = files_.size() + fragment_count_;
     report_progress();
-    co_return !files_.empty();
+    co_return remaining_count_ > 0;
   }
 
   Task<void> list_files(GroupId group) {
+    // The leaders of their groups move or delete these.
+    const ChunkFileList fragments = co_await list_disk_files(
+        {shard_.loop, disk_, group, DataDisk::Queue::kBackground, FileKind::kFragment});
+    fragment_count_ += fragments.chunks.size() + fragments.temporary_files.size();
+
     const DiskCall call{shard_.loop, disk_, group, DataDisk::Queue::kBackground};
     const ChunkFileList files = co_await list_disk_files(call);
     for (const ChunkKey key : files.temporary_files) {
@@ -104,6 +117,8 @@ class Evacuation {
   const DamageHandler& on_damage_;
   runtime::MonotonicTime start_time_ = shard_.loop.get_monotonic_time();
   std::deque<std::pair<GroupId, ChunkKey>> files_;
+  std::uint64_t fragment_count_ = 0;
+  runtime::Duration listing_duration_{};
   std::uint64_t finished_count_ = 0;
   std::uint64_t remaining_count_ = 0;
 };

@@ -12,8 +12,8 @@ using DamageHandler = std::function<void(GroupId, ChunkKey)>;
 
 // Moves the files of the groups of `shard_index` from `disk`, which has Role::kRemoving, to the
 // other disks while they are in use, and reports to the DiskSet. Returns when a listing has found
-// no file, or when `disk` is detached. The files are the only state, so a restart resumes the work.
-// The shard's map must have every group that has files.
+// neither a chunk nor a fragment, or when `disk` is detached. The files are the only state, so a
+// restart resumes the work. The shard's map must have every group that has files.
 Task<void> evacuate_disk(ShardContext& shard, ShardIndex shard_index, DataDisk& disk,
                          DamageHandler on_damage);
 

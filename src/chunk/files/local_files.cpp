@@ -46,7 +46,7 @@ void LocalFiles::follow_changes(const Catalog::Changes& changes) {
     const Defect defect = file ? file.mapped() : Defect::kAbsent;
     if (defect != Defect::kNone) repair_defect(*key, defect);
   }
-  for (const ChunkKey key : changes.deleted_chunks) {
+  for (const ChunkKey key : changes.released_chunks) {
     fetcher_.remove_chunk(key);
     queue_removal(key);
   }
@@ -64,10 +64,10 @@ Task<Result<void>> LocalFiles::write_file(SharedChunk chunk) {
   const ChunkKey key = get_key(chunk->chunk());
   const auto reservation = shard_.store_budget.try_reserve(chunk->data().size());
   if (!reservation) co_return Error::kOverloaded;
-  const bool is_listed = catalog_.is_listed(key);
+  const bool is_replicated = catalog_.is_replicated(key);
   const bool is_new = !recent_keys_.contains(key) &&
-                      (is_listed ? fetcher_.is_absent(key) : !undecided_files_.contains(key));
-  if (!is_listed) {
+                      (is_replicated ? fetcher_.is_absent(key) : !undecided_files_.contains(key));
+  if (!is_replicated) {
     if (key < catalog_.get_watermark()) {
       hit_probe<"chunk.late_copy_refused">();
       co_return Error::kChunkExpired;
@@ -118,7 +118,7 @@ Task<bool> LocalFiles::verify_chunk(const proto::ReadChunkRequest& range) {
   }
   // The read also fails if the file is shorter than the catalog says.
   const Defect defect = read ? read->defect : Defect::kDamaged;
-  if (defect == Defect::kNone || !catalog_.is_listed(key)) co_return false;
+  if (defect == Defect::kNone || !catalog_.is_replicated(key)) co_return false;
   repair_defect(key, defect);
   co_return true;
 }
@@ -131,7 +131,7 @@ proto::OfferChunksReply::State LocalFiles::get_offer_state(ChunkKey key) const {
 }
 
 void LocalFiles::record_defect(ChunkKey key, Defect defect) {
-  if (catalog_.is_listed(key)) {
+  if (catalog_.is_replicated(key)) {
     repair_defect(key, defect);
   } else if (const auto file = undecided_files_.find(key); file != undecided_files_.end()) {
     file->second = defect;
@@ -186,7 +186,7 @@ Task<void> LocalFiles::reconcile_files() {
     record_defect(key, Defect::kDamaged);
   }
   for (ChunkKey first;;) {
-    const std::vector<ChunkKey> keys = catalog_.list_chunks(first, kReconciliationBatch);
+    const std::vector<ChunkKey> keys = catalog_.list_replicated(first, kReconciliationBatch);
     for (const ChunkKey key : keys) {
       if (!std::ranges::binary_search(files.chunks, key)) fetcher_.add_chunk(key, Defect::kAbsent);
     }
@@ -198,7 +198,7 @@ Task<void> LocalFiles::reconcile_files() {
 }
 
 void LocalFiles::reconcile_file(ChunkKey key) {
-  if (catalog_.is_listed(key)) {
+  if (catalog_.is_replicated(key)) {
     fetcher_.remove_if_absent(key);
   } else if (key < catalog_.get_watermark()) {
     hit_probe<"chunk.unlisted_file_removed_by_reconciliation">();
@@ -213,7 +213,7 @@ Task<void> LocalFiles::remove_duplicates(std::vector<ChunkKey> keys) {
     const Result<runtime::Duration> delay = co_await directory_.consolidate_files(key);
     if (delay.has_error(Error::kCorrupt)) record_defect(key, Defect::kDamaged);
     // A deletion has removed only one of the files.
-    if (!catalog_.is_listed(key) && key < catalog_.get_watermark()) queue_removal(key);
+    if (!catalog_.is_replicated(key) && key < catalog_.get_watermark()) queue_removal(key);
     if (delay) co_await runtime::sleep_for(shard_.loop, *delay);
   }
 }
@@ -222,7 +222,7 @@ Task<void> LocalFiles::remove_duplicates(std::vector<ChunkKey> keys) {
 void LocalFiles::remove_abandoned_files() {
   const auto end = undecided_files_.lower_bound(catalog_.get_watermark());
   for (auto file = undecided_files_.begin(); file != end; ++file) {
-    if (!catalog_.is_listed(file->first)) {
+    if (!catalog_.is_replicated(file->first)) {
       hit_probe<"chunk.abandoned_file_removed">();
       queue_removal(file->first);
     }

@@ -18,7 +18,8 @@ namespace tetherfs::chunk {
 // The chunk files of one replica, which it keeps equal to its catalog.
 //
 // A file usually arrives before the entry that lists it, and is undecided until then. It is removed
-// once the watermark passes it unlisted. A listed chunk without an intact file is fetched.
+// once the watermark passes it unlisted. A replicated chunk without an intact file is fetched, and
+// the file of a chunk that has moved into a stripe is removed.
 class LocalFiles {
  public:
   // `shard` and `catalog` must outlive this object.

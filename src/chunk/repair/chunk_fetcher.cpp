@@ -97,7 +97,7 @@ Task<Result<void>> ChunkFetcher::fetch_chunk(ChunkKey key) {
 }
 
 void ChunkFetcher::record_lost_chunk(ChunkKey key) {
-  const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
+  const std::optional<proto::ChunkRecord> record = catalog_.find_replicated(key);
   if (!record || !missing_chunks_.contains(key)) return;
   spdlog::error("{} of object {} is lost: no replica is intact", directory_.get_path(key),
                 record->owner());
@@ -140,12 +140,12 @@ Task<Result<void>> ChunkFetcher::restore_chunk(ChunkKey key) {
   const bool has_file = co_await directory_.find_file(key) != nullptr;
   if (shard_.disks.get_generation() != generation) co_return Error::kInterrupted;
   if (has_file) remove_if_absent(key);
-  const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
+  const std::optional<proto::ChunkRecord> record = catalog_.find_replicated(key);
   if (record && missing_chunks_.contains(key)) {
     Result<SharedChunk> chunk = co_await download_chunk(key, *record);
     if (!chunk) co_return chunk.error();
     // Otherwise the file would be written after its removal.
-    if (catalog_.is_listed(key)) {
+    if (catalog_.is_replicated(key)) {
       const Result<void> status = co_await directory_.write_file(
           std::move(*chunk), WriteKind::kRepair, ExistingFile::kPossible);
       if (!status) co_return status;
@@ -186,7 +186,7 @@ Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
 
 // Keeps the remaining blocks of a lost chunk on every replica.
 Task<Result<void>> ChunkFetcher::copy_intact_blocks(ChunkKey key) {
-  const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
+  const std::optional<proto::ChunkRecord> record = catalog_.find_replicated(key);
   if (!record) co_return {};
   // Only a file with an intact header gives Error::kInvalidArgument for a range past its end. One
   // read thus replaces one per block if no replica has such a file.
@@ -213,7 +213,7 @@ Task<Result<void>> ChunkFetcher::copy_intact_blocks(ChunkKey key) {
 
 Task<Result<void>> ChunkFetcher::merge_blocks(PartialChunk chunk, MergePolicy policy) {
   const ChunkKey key = get_key(chunk.id);
-  const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
+  const std::optional<proto::ChunkRecord> record = catalog_.find_replicated(key);
   if (!record || !missing_chunks_.contains(key)) co_return {};
   // With Defect::kAbsent, a partial file would count as a complete copy.
   missing_chunks_[key] = Defect::kDamaged;

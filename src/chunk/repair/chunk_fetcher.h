@@ -15,9 +15,9 @@
 
 namespace tetherfs::chunk {
 
-// Copies the listed chunks that a replica lacks from the group's replicas, several at a time and
-// within the repair rate of each disk. It retries a chunk until it succeeds or the chunk is no
-// longer listed.
+// Copies the replicated chunks that a replica lacks from the group's replicas, several at a time
+// and within the repair rate of each disk. It retries a chunk until it succeeds or the chunk is no
+// longer replicated.
 //
 // A chunk that no replica can supply is *lost*. It remains missing, but neither delays other chunks
 // nor keeps the group from moving. Those of its blocks that some replica has are still copied.

@@ -5,11 +5,13 @@
 
 #include <fmt/format.h>
 
+#include "cli/coding_report.h"
 #include "cli/commands.h"
 #include "cli/membership.h"
 #include "cli/options.h"
 #include "control/placement/placement.h"
 #include "control/placement/topology.h"
+#include "protocol/stripe.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -19,6 +21,9 @@ struct ConfigureArguments {
   std::optional<std::uint32_t> lost_server_seconds;
   std::optional<std::uint32_t> replica_count;
   std::string leases;
+  std::string erasure_code;
+  std::optional<std::uint32_t> encode_after_seconds;
+  std::string fragment_collection;
 };
 
 void set_lost_server_seconds(const client::ClientConfig& config, std::uint32_t seconds) {
@@ -50,8 +55,38 @@ void set_leases(const client::ClientConfig& config, const std::string& setting) 
   fmt::print("Leases are {}.\n", map.are_leases_disabled() ? "off" : "on");
 }
 
+// A CLI::Validator.
+std::string check_erasure_code(const std::string& text) {
+  const std::optional<proto::ErasureCode> code = protocol::parse_code(text);
+  if (text == "off" || (code && protocol::is_code_valid(*code))) return "";
+  return fmt::format(
+      "the value is \"{}\"; expected off, or K+M with K from {} to {} and M from {} to {}", text,
+      protocol::kMinDataFragmentCount, protocol::kMaxDataFragmentCount,
+      protocol::kMinParityFragmentCount, protocol::kMaxParityFragmentCount);
+}
+
+void change_coding_policy(const client::ClientConfig& config, const ConfigureArguments& arguments) {
+  proto::MembershipRequest request;
+  if (!arguments.erasure_code.empty()) {
+    *request.mutable_coding()->mutable_code() =
+        protocol::parse_code(arguments.erasure_code).value_or(proto::ErasureCode());
+  }
+  if (arguments.encode_after_seconds) {
+    request.mutable_coding()->set_encode_after_seconds(*arguments.encode_after_seconds);
+  }
+  if (!arguments.fragment_collection.empty())
+    request.mutable_coding()->set_resumes_fragment_collection(true);
+  if (!request.has_coding()) return;
+  const proto::ClusterMap map =
+      change_membership(config, request, "configure erasure coding", kMaxTimeoutSeconds);
+  fmt::print("{}\n", describe_coding_policy(map.coding()));
+  if (request.coding().resumes_fragment_collection())
+    fmt::print("Unlisted fragments are being deleted.\n");
+}
+
 int configure_cluster(const ConfigureArguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
+  change_coding_policy(config, arguments);
   if (arguments.lost_server_seconds)
     set_lost_server_seconds(config, *arguments.lost_server_seconds);
   if (arguments.replica_count) raise_replica_count(config, *arguments.replica_count);
@@ -80,8 +115,23 @@ void add_configure_command(CLI::App& app) {
       .add_option("--leases", arguments->leases,
                   "Whether leaders and client caches use leases, which assume bounded clock drift")
       ->check(CLI::IsMember({"on", "off"}));
+  settings
+      .add_option(
+          "--erasure-code", arguments->erasure_code,
+          "Convert file data to stripes of K data and M parity fragments, or stop converting")
+      ->check(check_erasure_code)
+      ->type_name("K+M|off");
+  settings
+      .add_option("--encode-after-seconds", arguments->encode_after_seconds,
+                  "The age at which file data is converted; 21600 at first")
+      ->type_name("N");
+  settings
+      .add_option("--fragment-collection", arguments->fragment_collection,
+                  "Delete the fragments that a forced recovery has left unlisted")
+      ->check(CLI::IsMember({"on"}));
   set_examples(command, {"tetherfs configure --config admin.toml --lost-server-seconds 600",
                          "tetherfs configure --config admin.toml --replicas 3",
+                         "tetherfs configure --config admin.toml --erasure-code 11+4",
                          "tetherfs configure --config admin.toml --leases off"});
   set_action(command, [arguments] { return configure_cluster(*arguments); });
 }

@@ -82,6 +82,7 @@ Result<verify::FsckReport> check_cluster(const FsckArguments& arguments) {
 Conclusion get_conclusion(const verify::FsckReport& report) {
   if (report.is_consistent()) return {"consistent", kExitSuccess};
   if (!report.defects.empty()) return {"inconsistent", kExitFailure};
+  if (!report.unreadable_files.empty()) return {"damaged", kExitFailure};
   return {report.has_unconfirmed_cycle ? "unverified" : "unavailable", kExitUnavailable};
 }
 
@@ -97,16 +98,21 @@ void print_json(const verify::FsckReport& report) {
                {"chunk_count", report.chunk_count},
                {"chunk_bytes", report.chunk_bytes},
                {"unreferenced_chunk_count", report.get_unreferenced_chunk_count()},
+               {"stripe_count", report.stripe_count},
                {"scan_count", report.scan_count},
                {"changed_count", report.changed_count},
                {"unchecked_usage_count", report.unchecked_usage_count},
                {"unavailable_groups", report.unavailable_groups},
+               {"unreadable_files", Json::array()},
                {"defects", Json::array()}};
   for (const verify::Defect& defect : report.defects) {
     // A string, because many JSON readers round integers above 2^53.
     json["defects"].push_back({{"kind", get_name(defect.kind)},
                                {"object", std::to_string(to_underlying(defect.object))},
                                {"description", defect.description}});
+  }
+  for (const ObjectId file : report.unreadable_files) {
+    json["unreadable_files"].push_back(std::to_string(to_underlying(file)));
   }
   fmt::print("{}\n", json.dump(2));
 }

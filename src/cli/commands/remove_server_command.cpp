@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/coding_report.h"
 #include "cli/commands.h"
 #include "cli/membership.h"
 #include "cli/options.h"
@@ -33,6 +34,12 @@ std::string describe_removal_progress(const ClusterHealth& health, ServerId serv
     if (!protocol::has_replica_on(group.placement, server)) continue;
     ++replica_count;
     byte_count += group.leader ? group.leader->stored_bytes() : 0;
+  }
+  if (replica_count == 0 && health.map->coding().has_code()) {
+    const std::vector<std::string> problems = describe_coding_problems(health);
+    return fmt::format("server {} has no replica left; {} fragments have yet to be replaced{}{}",
+                       info->id(), sum_coding_status(health).repair().remaining_count(),
+                       problems.empty() ? "" : "; ", fmt::join(problems, "; "));
   }
   return fmt::format("server {} has {} replicas with {} MiB left; {} moves are in progress",
                      info->id(), replica_count, byte_count / kMebibyte, count_moves(health));

@@ -102,11 +102,17 @@ const proto::ReplicaStatus* find_replica(const ClusterHealth& health, std::uint3
 }
 
 // Returns true while the replica has work left.
-bool add_replica(const proto::ReplicaStatus& replica, ScrubReport& report) {
-  report.chunk_file_count += replica.chunk_count();
-  report.verified_file_count += replica.scrub().verified_chunk_count();
-  report.defective_file_count += replica.scrub().defective_chunk_count();
-  report.unrepaired_file_count += replica.missing_chunk_count();
+bool add_replica(const proto::ReplicaStatus& replica, std::uint64_t coded_chunk_count,
+                 ScrubReport& report) {
+  const proto::ScrubStatus& scrub = replica.scrub();
+  const proto::StripeTotals& stripes = replica.coding().totals();
+  report.chunk_file_count += replica.chunk_count() -
+                             std::min(replica.chunk_count(), coded_chunk_count) +
+                             stripes.fragment_count();
+  report.verified_file_count += scrub.verified_chunk_count() + scrub.verified_fragment_count();
+  report.defective_file_count += scrub.defective_chunk_count() + scrub.defective_fragment_count();
+  report.unrepaired_file_count +=
+      replica.missing_chunk_count() + replica.coding().missing_fragment_count();
   return !replica.scrub().has_digest() || replica.scrub().is_verifying_chunks();
 }
 
@@ -119,12 +125,18 @@ void add_group(const ClusterHealth& health, const GroupHealth& group, const Scru
   if (rebuilt_server != 0) {
     report.rebuilt_replicas.push_back(fmt::format("{} on server {}", name, rebuilt_server));
   }
+  const proto::CodingStatus coding = group.leader ? group.leader->coding() : proto::CodingStatus();
+  if (coding.offline_fragment_count() > 0) {
+    report.problems.push_back(
+        fmt::format("{} fragments of {} were not scrubbed: their disks or servers are down",
+                    coding.offline_fragment_count(), name));
+  }
   bool is_running = rebuilt_server != 0 && group.placement.has_move();
   for (const std::uint32_t server : group.placement.servers()) {
     const proto::ReplicaStatus* replica = find_replica(health, server, group.placement.group());
     if (server == rebuilt_server || history.get_problems().contains(server)) continue;
     if (replica != nullptr && replica->scrub().index() >= index) {
-      is_running |= add_replica(*replica, report);
+      is_running |= add_replica(*replica, coding.totals().chunk_count(), report);
     } else if (replica != nullptr && replica->applied_index() < index) {
       is_running = true;
     } else {

@@ -9,6 +9,7 @@
 
 #include "base/config_file.h"
 #include "cli/cluster_health.h"
+#include "cli/coding_report.h"
 #include "cli/commands.h"
 #include "cli/disk_report.h"
 #include "cli/membership.h"
@@ -149,6 +150,7 @@ void print_json(const std::string& file_system_id, const ClusterHealth& health,
                {"state", get_cluster_state_name(health)},
                {"problems", describe_problems(health)},
                {"remedies", Json::array()},
+               {"coding", encode_coding(health)},
                {"servers", Json::array()},
                {"groups", Json::array()},
                {"moves", Json::array()}};
@@ -186,6 +188,7 @@ void print_text(const std::string& file_system_id, const ClusterHealth& health,
   }
   fmt::print("\n");
   print_disks(health);
+  print_coding(health);
   if (count_moves(health) > 0) fmt::print("\nMoves in progress:\n");
   for (const GroupHealth& group : health.groups) {
     if (group.placement.has_move()) fmt::print("  {}\n", describe_move(group));
@@ -209,7 +212,8 @@ std::string describe_progress(const ClusterHealth& health) {
   if (degraded_count == 0 && changing_count == 0 && count_moves(health) == 0) return "";
   if (std::string shortage = describe_space_shortage(health); !shortage.empty()) return shortage;
   return fmt::format(
-      "{} groups lack a replica, {} moves are in progress, {} servers are joining or leaving",
+      "{} groups lack a replica or a fragment, {} moves are in progress, {} servers are joining or "
+      "leaving",
       degraded_count, count_moves(health), changing_count);
 }
 

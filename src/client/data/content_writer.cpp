@@ -95,7 +95,7 @@ Task<Result<void>> upload_block(Session& session, ObjectId file, WriteBlock& blo
     if (now >= deadline) break;
     TransferWindow::Slot slot(window, block.data.size());
     auto chunk = co_await session.get_chunk_client().write_chunk(
-        file, block.data, std::min(deadline, now + kUploadTimeout));
+        file, block.ranges.front().offset, block.data, std::min(deadline, now + kUploadTimeout));
     if (chunk.has_error(Error::kUnavailable)) continue;
     if (!chunk) co_return chunk.error();
     slot.record_success();

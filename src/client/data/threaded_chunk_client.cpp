@@ -62,13 +62,13 @@ Task<Result<Value>> ThreadedChunkClient::run_on_worker(Transfer transfer) {
 }
 
 Task<Result<proto::ChunkReference>> ThreadedChunkClient::write_chunk(
-    ObjectId owner, SharedBytes data, runtime::MonotonicTime deadline) {
+    ObjectId owner, std::uint64_t file_offset, SharedBytes data, runtime::MonotonicTime deadline) {
   if (data.size() < kMinThreadedBytes) {
-    return local_client_.write_chunk(owner, std::move(data), deadline);
+    return local_client_.write_chunk(owner, file_offset, std::move(data), deadline);
   }
   return run_on_worker<proto::ChunkReference>(
       [=, data = std::move(data)](rpc::ChunkClient& chunks) mutable {
-        return chunks.write_chunk(owner, std::move(data), deadline);
+        return chunks.write_chunk(owner, file_offset, std::move(data), deadline);
       });
 }
 

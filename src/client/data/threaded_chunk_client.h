@@ -18,7 +18,8 @@ class ThreadedChunkClient final : public rpc::ChunkClient {
                       rpc::ClusterChunkClient& local_client);
   ~ThreadedChunkClient() override;
 
-  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, SharedBytes data,
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, std::uint64_t file_offset,
+                                                  SharedBytes data,
                                                   runtime::MonotonicTime deadline) override;
   Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
                                        std::uint32_t length,

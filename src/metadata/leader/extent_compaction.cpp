@@ -176,8 +176,8 @@ Task<void> repack(LeaderTerm& term, const Object& file, const std::vector<Fragme
       extent.set_data(data->substr(extent.slice().offset(), extent.length()));
     }
   } else {
-    const auto chunk =
-        co_await shard.chunk_client.write_chunk(file.id, SharedBytes(std::move(*data)), deadline);
+    const auto chunk = co_await shard.chunk_client.write_chunk(
+        file.id, replacement.new_extents(0).offset(), SharedBytes(std::move(*data)), deadline);
     if (!chunk) co_return;
     for (proto::Extent& extent : *replacement.mutable_new_extents()) {
       *extent.mutable_slice()->mutable_chunk() = *chunk;

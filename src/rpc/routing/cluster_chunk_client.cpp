@@ -1,5 +1,7 @@
 #include "rpc/routing/cluster_chunk_client.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <numeric>
 #include <span>
@@ -53,6 +55,17 @@ std::size_t compute_group_stride(const proto::ClusterMap& map) {
   return stride;
 }
 
+// A *run* is the range of a file that fills one stripe. Successive runs go to different servers.
+// They start at the second chunk, because the first is short if the file begins with inline bytes.
+const proto::GroupPlacement& choose_run_group(const proto::ClusterMap& map, ObjectId file,
+                                              std::uint64_t file_offset) {
+  const std::uint64_t run_bytes = std::max(map.coding().code().data_count(), 1U) * kMaxChunkBytes;
+  const std::uint64_t first_index = XXH3_64bits(&file, sizeof file) % map.chunk_groups_size();
+  const std::uint64_t run_index = (file_offset + run_bytes - kMaxChunkBytes) / run_bytes;
+  const std::uint64_t index = first_index + run_index * compute_group_stride(map);
+  return map.chunk_groups(static_cast<int>(index % map.chunk_groups_size()));
+}
+
 // Starts at an active server that `rotation` selects. Empty if a forced recovery has removed
 // `group` from `map`.
 std::vector<ServerId> order_for_reading(const proto::ClusterMap& map, GroupId group,
@@ -95,18 +108,23 @@ ClusterChunkClient::ClusterChunkClient(runtime::EventLoop& loop, runtime::Networ
     : loop_(loop), router_(router), pool_(loop, network, std::move(identity), options) {}
 
 Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId owner,
+                                                                    std::uint64_t file_offset,
                                                                     SharedBytes data,
                                                                     MonotonicTime deadline) {
   if (data.size() == 0 || data.size() > kMaxChunkBytes) co_return Error::kInvalidArgument;
   proto::Request request;
   request.mutable_write_chunk()->set_owner(to_underlying(owner));
 
+  bool joins_run =
+      data.size() == kMaxChunkBytes && get_cluster_map()->coding().is_conversion_enabled();
   absl::flat_hash_set<std::uint32_t> full_groups;
   Backoff backoff(kMinBackoff, kMaxBackoff);
   Backoff overload_backoff(kMinOverloadBackoff, kMaxOverloadBackoff);
   for (SharedClusterMap map = update_cluster_map();
        std::cmp_less(full_groups.size(), map->chunk_groups_size()); map = update_cluster_map()) {
-    const proto::GroupPlacement& group = choose_group(*map);
+    const proto::GroupPlacement& group = std::exchange(joins_run, false)
+                                             ? choose_run_group(*map, owner, file_offset)
+                                             : choose_group(*map);
     if (full_groups.contains(group.group())) continue;
     Result<proto::Response> response =
         co_await call_leader(*map, group, request, data.get_view(), deadline);
@@ -231,7 +249,7 @@ Task<Result<void>> ClusterChunkClient::read_from_replicas(
   std::size_t defective_count = 0;
   bool is_listed = false;
   for (const ServerId server : hosts) {
-    Result<proto::Response> response = co_await call_replica(server, request, deadline);
+    Result<proto::Response> response = co_await read_from_replica(server, request, deadline);
     if (response) {
       if (accept_reply(*response->mutable_read_chunk(), *request.mutable_read_chunk(), data)) {
         co_return {};
@@ -250,6 +268,26 @@ Task<Result<void>> ClusterChunkClient::read_from_replicas(
   const bool is_corrupt =
       is_listed && defective_count == hosts.size() && newest_map_version_ <= map->version();
   co_return is_corrupt ? Error::kCorrupt : Error::kUnavailable;
+}
+
+// If the server of a fragment fails, the replica reads or decodes the range itself.
+Task<Result<proto::Response>> ClusterChunkClient::read_from_replica(ServerId server,
+                                                                    proto::Request& request,
+                                                                    MonotonicTime deadline) {
+  request.mutable_read_chunk()->set_accepts_redirect(true);
+  Result<proto::Response> response = co_await call_replica(server, request, deadline);
+  if (!response || !response->read_chunk().has_redirect()) co_return response;
+
+  const ServerId holder{response->read_chunk().redirect_server()};
+  if (protocol::find_server(*get_cluster_map(), holder) != nullptr) {
+    proto::Request fragment_request;
+    fragment_request.set_group(request.group());
+    *fragment_request.mutable_read_fragment() = response->read_chunk().redirect();
+    response = co_await call_replica(holder, fragment_request, deadline);
+    if (response) co_return response;
+  }
+  request.mutable_read_chunk()->set_accepts_redirect(false);
+  co_return co_await call_replica(server, request, deadline);
 }
 
 Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,

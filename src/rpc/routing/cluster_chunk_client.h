@@ -33,8 +33,10 @@ class ClusterChunkClient final : public ChunkClient {
   ClusterChunkClient(runtime::EventLoop& loop, runtime::Network& network, Identity identity,
                      Router& router, PoolOptions options = kBulkPoolOptions);
 
-  // Successive chunks go to groups with different leaders.
-  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, SharedBytes data,
+  // Successive chunks go to groups with different leaders. With erasure coding, as many as fill a
+  // stripe go to one group, so that the deletion of the file leaves no garbage in that stripe.
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, std::uint64_t file_offset,
+                                                  SharedBytes data,
                                                   runtime::MonotonicTime deadline) override;
   // Succeeds if each block of the range is intact on some reachable replica.
   Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,
@@ -74,6 +76,8 @@ class ClusterChunkClient final : public ChunkClient {
   Task<Result<void>> read_from_replicas(proto::Request& request, std::string& data,
                                         runtime::MonotonicTime deadline,
                                         const std::vector<ServerId>& abandoned_servers);
+  Task<Result<proto::Response>> read_from_replica(ServerId server, proto::Request& request,
+                                                  runtime::MonotonicTime deadline);
 
   runtime::EventLoop& loop_;
   Router& router_;

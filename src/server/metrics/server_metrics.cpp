@@ -65,6 +65,16 @@ void add_replica_metrics(const proto::ReplicaStatus& replica, std::uint32_t grou
                     replica.missing_chunk_count());
   metrics.add_gauge("tetherfs_server_lost_chunks", "Missing chunks that no replica can supply.",
                     replica.lost_chunk_count());
+  const proto::CodingStatus& coding = replica.coding();
+  metrics.add_gauge("tetherfs_server_coded_bytes", "File data in the stripes of the led groups.",
+                    coding.totals().live_bytes());
+  metrics.add_gauge("tetherfs_server_fragment_bytes", "The space that those stripes take.",
+                    coding.totals().fragment_bytes());
+  metrics.add_gauge("tetherfs_server_missing_fragments",
+                    "Their fragments that are damaged, or on a disk or a server that is down.",
+                    coding.missing_fragment_count() + coding.offline_fragment_count());
+  metrics.add_gauge("tetherfs_server_lost_stripes", "Stripes with too few fragments for a repair.",
+                    coding.lost_stripe_count());
 }
 
 }  // namespace

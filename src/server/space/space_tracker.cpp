@@ -2,14 +2,12 @@
 
 #include <algorithm>
 #include <chrono>
-#include <functional>
-#include <set>
-#include <string>
 #include <utility>
 #include <vector>
 
 #include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
+#include "protocol/stripe.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -19,24 +17,19 @@ namespace {
 constexpr runtime::Duration kReportLifetime = std::chrono::milliseconds(250);
 constexpr runtime::Duration kRequestTimeout = std::chrono::milliseconds(250);
 
-// A server without a failure domain is identified by its id.
-using DomainBytes = std::map<std::pair<std::string, std::uint32_t>, std::uint64_t>;
-
-// Returns how many bytes fit `replica_count` times. A domain takes at most one copy of each, so the
-// largest domains may have space that stays unused.
-std::uint64_t compute_replicated_bytes(const DomainBytes& domains, std::uint32_t replica_count) {
-  std::multiset<std::uint64_t, std::greater<>> sizes;
-  std::uint64_t total_bytes = 0;
-  for (const auto& [domain, byte_count] : domains) {
-    if (byte_count > 0) sizes.insert(byte_count);
-    total_bytes += byte_count;
+// Returns how many bytes of files fit into `domains`, once they are converted.
+std::uint64_t compute_file_bytes(const protocol::DomainBytes& domains,
+                                 const proto::ClusterMap& map) {
+  const proto::ErasureCode& code = map.coding().code();
+  if (map.coding().is_conversion_enabled() && protocol::is_code_valid(code)) {
+    const std::uint32_t fragment_count = protocol::get_fragment_count(code);
+    const std::uint64_t raw_bytes =
+        protocol::compute_usable_bytes(domains, fragment_count, code.parity_count());
+    if (raw_bytes > 0) return raw_bytes / fragment_count * code.data_count();
   }
-  for (const std::uint64_t byte_count : sizes) {
-    if (replica_count == 1 || byte_count <= total_bytes / replica_count) break;
-    total_bytes -= byte_count;
-    --replica_count;
-  }
-  return total_bytes / replica_count;
+  const auto replica_count = static_cast<std::uint32_t>(std::max<std::size_t>(
+      std::min<std::size_t>(control::get_group_size(map), domains.size()), 1));
+  return protocol::compute_usable_bytes(domains, replica_count, 1) / replica_count;
 }
 
 }  // namespace
@@ -93,22 +86,19 @@ Task<proto::Space> SpaceTracker::measure_file_system() {
   for (const proto::ServerInfo& server : map->servers()) {
     ++server_counts_by_volume[reports_[ServerId{server.id()}].space.volume_id()];
   }
-  DomainBytes total_bytes;
-  DomainBytes available_bytes;
+  protocol::DomainBytes total_bytes;
+  protocol::DomainBytes available_bytes;
   for (const proto::ServerInfo& server : map->servers()) {
     const proto::Space& space = reports_[ServerId{server.id()}].space;
     if (space.total_bytes() == 0) continue;  // The server has not answered yet.
-    const std::pair domain(server.failure_domain(),
-                           server.failure_domain().empty() ? server.id() : 0);
+    const protocol::FailureDomain domain = protocol::get_failure_domain(*map, server.id());
     const std::uint64_t server_count = server_counts_by_volume[space.volume_id()];
     total_bytes[domain] += space.total_bytes() / server_count;
     available_bytes[domain] += space.available_bytes() / server_count;
   }
-  const auto replica_count = static_cast<std::uint32_t>(std::max<std::size_t>(
-      std::min<std::size_t>(control::get_group_size(*map), total_bytes.size()), 1));
   proto::Space sum;
-  sum.set_total_bytes(compute_replicated_bytes(total_bytes, replica_count));
-  sum.set_available_bytes(compute_replicated_bytes(available_bytes, replica_count));
+  sum.set_total_bytes(compute_file_bytes(total_bytes, *map));
+  sum.set_available_bytes(compute_file_bytes(available_bytes, *map));
   co_return sum;
 }
 

@@ -80,13 +80,6 @@ Task<void> check_batch(ClusterReader& reader, const Batch& batch, FsckReport& re
   }
 }
 
-Task<void> count_group(ClusterReader& reader, GroupId group, FsckReport& report) {
-  const auto reply = co_await reader.lookup_chunks(group, {});
-  if (!reply) co_return;
-  report.chunk_count += reply->chunk_count();
-  report.chunk_bytes += reply->byte_count();
-}
-
 }  // namespace
 
 Task<void> check_chunk_references(ClusterReader& reader, const proto::ScanReply& page,
@@ -94,12 +87,6 @@ Task<void> check_chunk_references(ClusterReader& reader, const proto::ScanReply&
   const std::vector<Batch> batches = make_batches(page);
   co_await reader.run_concurrently(batches.size(), [&](std::size_t index) {
     return check_batch(reader, batches[index], report);
-  });
-}
-
-Task<void> count_listed_chunks(ClusterReader& reader, FsckReport& report) {
-  co_await reader.run_concurrently(reader.get_chunk_group_count(), [&](std::uint32_t index) {
-    return count_group(reader, GroupId{to_underlying(kFirstChunkGroup) + index}, report);
   });
 }
 

@@ -14,7 +14,4 @@ namespace tetherfs::verify {
 Task<void> check_chunk_references(ClusterReader& reader, const proto::ScanReply& page,
                                   FsckReport& report);
 
-// Adds the totals of every chunk group to `report`.
-Task<void> count_listed_chunks(ClusterReader& reader, FsckReport& report);
-
 }  // namespace tetherfs::verify

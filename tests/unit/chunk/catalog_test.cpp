@@ -41,12 +41,12 @@ TEST_F(CatalogTest, RepeatedDeletionAndLateConfirmationHaveNoEffect) {
 
   proto::ChunkCommand command;
   *command.add_deleted_chunks() = addition_.add().chunk();
-  EXPECT_THAT(catalog_.apply(command, kMembershipVersion).deleted_chunks, ElementsAre(kKey));
+  EXPECT_THAT(catalog_.apply(command, kMembershipVersion).released_chunks, ElementsAre(kKey));
   *command.add_confirmed_chunks() = addition_.add().chunk();
-  EXPECT_THAT(catalog_.apply(command, kMembershipVersion).deleted_chunks, IsEmpty());
+  EXPECT_THAT(catalog_.apply(command, kMembershipVersion).released_chunks, IsEmpty());
 
   catalog_.load();
-  EXPECT_THAT(catalog_.list_chunks({}, 10), IsEmpty());
+  EXPECT_THAT(catalog_.list_replicated({}, 10), IsEmpty());
   EXPECT_THAT(catalog_.list_unconfirmed({}, 10), IsEmpty());
   EXPECT_EQ(catalog_.get_byte_count(), 0);
   EXPECT_EQ(catalog_.get_watermark(), kKey.get_successor());

@@ -107,7 +107,7 @@ void ChunkCluster::restart_server(std::uint32_t server) {
 
 Task<Result<proto::ChunkReference>> ChunkCluster::start_write(std::string data,
                                                               runtime::Duration timeout) {
-  return chunk_client_.write_chunk(file_, SharedBytes(std::move(data)), make_deadline(timeout));
+  return chunk_client_.write_chunk(file_, 0, SharedBytes(std::move(data)), make_deadline(timeout));
 }
 
 Result<proto::ChunkReference> ChunkCluster::write_chunk(std::string data,

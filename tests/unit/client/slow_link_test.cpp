@@ -13,7 +13,8 @@ class SlowChunkClient final : public rpc::ChunkClient {
   SlowChunkClient(runtime::EventLoop& loop, runtime::Duration time_per_byte)
       : loop_(loop), time_per_byte_(time_per_byte) {}
 
-  Task<Result<proto::ChunkReference>> write_chunk(ObjectId /*owner*/, SharedBytes data,
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId /*owner*/, std::uint64_t /*file_offset*/,
+                                                  SharedBytes data,
                                                   runtime::MonotonicTime deadline) override {
     for (auto now = loop_.get_monotonic_time(); now < deadline; now = loop_.get_monotonic_time()) {
       idle_time_ = std::max(idle_time_, now) + time_per_byte_ * static_cast<int>(data.size());

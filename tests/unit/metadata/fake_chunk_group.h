@@ -29,7 +29,8 @@ class FakeChunkGroup final : public rpc::ChunkClient {
     return chunk;
   }
 
-  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, SharedBytes data,
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, std::uint64_t /*file_offset*/,
+                                                  SharedBytes data,
                                                   runtime::MonotonicTime /*deadline*/) override {
     const proto::ChunkReference chunk = store_chunk(owner, std::string(data.get_view()));
     co_await runtime::sleep_for(loop_, kTransferTime);

@@ -125,6 +125,7 @@ class FakeReplica final : public replication::Replica {
   GroupId get_group() const override { return group_; }
   MapRowStore& get_store() override { return store_; }
   LogIndex get_applied_index() const override { return applied_index_; }
+  LogIndex get_fully_replicated_index() const override { return applied_index_; }
   Term get_applying_term() const override { return term_; }
   proto::Membership get_applied_membership() const override { return {}; }
   std::optional<ServerId> get_leader() const override { return ServerId{1}; }

@@ -54,7 +54,8 @@ TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
                                    "update_lease", "report_open_batch", "poll_writer_callbacks",
                                    "flush_writers", "get_project", "get_usage"));
   EXPECT_THAT(list_requests(kClient, kSquashedClient),
-              UnorderedElementsAre("scan", "lookup_chunks", "list_writers", "get_activity"));
+              UnorderedElementsAre("scan", "lookup_chunks", "read_fragment", "list_writers",
+                                   "get_activity"));
   EXPECT_THAT(list_requests(kAdmin, kClient),
               UnorderedElementsAre("add_trust_policy", "change_membership", "force_recovery",
                                    "scrub", "declare_host_dead", "change_projects"));

@@ -16,9 +16,10 @@ class DelayedChunkClient final : public rpc::ChunkClient {
   DelayedChunkClient(runtime::EventLoop& loop, rpc::ChunkClient& chunks)
       : loop_(loop), chunks_(chunks) {}
 
-  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, SharedBytes data,
+  Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, std::uint64_t file_offset,
+                                                  SharedBytes data,
                                                   runtime::MonotonicTime deadline) override {
-    return chunks_.write_chunk(owner, std::move(data), deadline);
+    return chunks_.write_chunk(owner, file_offset, std::move(data), deadline);
   }
 
   Task<Result<std::string>> read_chunk(proto::ChunkReference chunk, std::uint32_t offset,

@@ -1,0 +1,310 @@
+#include "chunk/coding/converter.h"
+
+#include <algorithm>
+#include <chrono>
+#include <iterator>
+#include <map>
+#include <utility>
+
+#include "base/probe.h"
+#include "chunk/coding/computation.h"
+#include "chunk/coding/fragment_writer.h"
+#include "chunk/coding/reed_solomon.h"
+#include "protocol/chunk_checksum.h"
+#include "protocol/stripe.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::chunk {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The chunks that one round sorts.
+constexpr std::size_t kMaxPlannedChunkCount = 4096;
+constexpr std::uint64_t kMaxGarbagePercent = 4;
+// A replica with less free space than this gets no more chunks soon, so their age is ignored.
+constexpr double kShortSpaceShare = 0.15;
+// In units of ServiceOptions::coding_interval. The delay lets a large write or deletion finish,
+// which avoids small stripes and the repacking of chunks that are about to go.
+constexpr int kSettleIntervalCount = 5;
+constexpr int kRetryIntervalCount = 30;
+constexpr runtime::Duration kReadTimeout = 30s;
+constexpr std::size_t kMaxConcurrentReads = 8;
+
+struct EncodedStripe {
+  std::vector<std::string> fragments;
+  std::vector<std::uint64_t> checksums;
+};
+
+EncodedStripe encode_with_checksums(const proto::ErasureCode& code,
+                                    std::vector<std::string> chunks) {
+  EncodedStripe stripe{.fragments = encode_stripe(code, std::move(chunks))};
+  for (const std::string& fragment : stripe.fragments) {
+    stripe.checksums.push_back(protocol::compute_data_checksum(fragment));
+  }
+  return stripe;
+}
+
+// The fragments of the result have no locations.
+proto::StripeRecord make_stripe(const proto::ErasureCode& code, std::size_t byte_count) {
+  proto::StripeRecord stripe;
+  *stripe.mutable_code() = code;
+  stripe.set_data_length(byte_count);
+  stripe.set_fragment_length((byte_count + code.data_count() - 1) / code.data_count());
+  while (std::cmp_less(stripe.fragments_size(), protocol::get_fragment_count(code))) {
+    stripe.add_fragments();
+  }
+  return stripe;
+}
+
+bool can_place_stripe(const ShardContext& shard, const proto::StripeRecord& stripe) {
+  FragmentPlacement placement(shard.cluster_map, shard.cluster_disks.list_online_disks(), stripe);
+  for (int index = 0; index < stripe.fragments_size(); ++index) {
+    if (!placement.choose_disk(index, 0)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+Converter::Converter(const GroupContext& group, FragmentReconciler& reconciler)
+    : group_(group), reconciler_(reconciler) {
+  task_.spawn(convert_periodically());
+}
+
+Task<void> Converter::convert_periodically() {
+  const runtime::Duration interval = shard_.options.coding_interval;
+  runtime::MonotonicTime repacking_time = shard_.loop.get_monotonic_time();
+  for (bool has_progressed = false;;) {
+    co_await runtime::sleep_for(shard_.loop,
+                                std::exchange(has_progressed, false) ? kScanPause : interval);
+    const proto::ErasureCode code = shard_.cluster_map.coding().code();
+    if (!protocol::is_code_valid(code) || !shard_.cluster_disks.has_polled_all_servers()) continue;
+    lacks_targets_ =
+        !can_place_stripe(shard_, make_stripe(code, code.data_count() * kMaxChunkBytes));
+    if (lacks_targets_) continue;
+
+    const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+    absl::erase_if(retry_times_, [now](const auto& item) { return item.second <= now; });
+    if (shard_.cluster_map.coding().is_conversion_enabled()) {
+      has_progressed |= co_await write_stripes(code, co_await plan_conversion(code));
+    }
+    has_progressed |= co_await write_stripes(code, co_await plan_recoding(code));
+    if (now < repacking_time) continue;
+    has_progressed |= co_await write_stripes(code, co_await plan_repacking(code));
+    repacking_time = now + kSettleIntervalCount * interval;
+  }
+}
+
+bool Converter::is_space_short() const {
+  std::map<ServerId, OnlineDisk> sums;
+  for (const OnlineDisk& disk : shard_.cluster_disks.list_online_disks()) {
+    if (!disk.is_writable) continue;
+    sums[disk.address.server].total_bytes += disk.total_bytes;
+    sums[disk.address.server].free_bytes += disk.free_bytes;
+  }
+  const proto::Membership membership = group_.replica.get_applied_membership();
+  return std::ranges::any_of(membership.voters(), [&](std::uint32_t voter) {
+    const auto sum = sums.find(ServerId{voter});
+    return sum != sums.end() && sum->second.get_free_share() < kShortSpaceShare;
+  });
+}
+
+// A write time in the future is that of a wrong clock, and must not delay the later chunks.
+runtime::Duration Converter::get_age(const ListedChunk& chunk) const {
+  const std::chrono::seconds write_time(
+      static_cast<std::uint32_t>(chunk.record.write_time_seconds()));
+  return std::chrono::abs(shard_.loop.get_wall_time().time_since_epoch() - write_time);
+}
+
+// A replica may still receive the file of a chunk that is above the watermark.
+Task<std::vector<StripePlan>> Converter::plan_conversion(proto::ErasureCode code) {
+  if (group_.catalog.get_replicated_count() == 0) co_return {};
+  const runtime::Duration delay = protocol::get_encode_delay(shard_.cluster_map.coding());
+  const runtime::Duration min_age = is_space_short() ? runtime::Duration::zero() : delay;
+  const ChunkKey end = group_.catalog.get_watermark();
+  std::vector<ListedChunk> chunks;
+  std::vector<ChunkKey> keys = group_.catalog.list_replicated(first_replicated_key_, 1);
+  first_replicated_key_ = keys.empty() ? end : std::min(keys.front(), end);
+  for (bool is_at_end = keys.empty(); !is_at_end && chunks.size() < kMaxPlannedChunkCount;) {
+    for (const ChunkKey key : keys) {
+      ListedChunk chunk{key, group_.catalog.find_replicated(key).value_or(proto::ChunkRecord())};
+      is_at_end = key >= end || get_age(chunk) < min_age;
+      if (is_at_end) break;
+      if (!is_deferred(key)) chunks.push_back(std::move(chunk));
+    }
+    co_await runtime::sleep_for(shard_.loop, kScanPause);
+    if (!is_at_end) keys = group_.catalog.list_replicated(keys.back().get_successor(), kScanBatch);
+    is_at_end |= keys.empty();
+  }
+
+  std::vector<StripePlan> plans = plan_stripes(std::move(chunks), code);
+  const auto has_waited = [&](const ListedChunk& chunk) {
+    return get_age(chunk) >= 2 * delay + kSettleIntervalCount * shard_.options.coding_interval;
+  };
+  if (!plans.empty() && !plans.back().is_full &&
+      std::ranges::none_of(plans.back().chunks, has_waited)) {
+    plans.pop_back();
+  }
+  co_return plans;
+}
+
+Task<std::vector<StripePlan>> Converter::plan_repacking(proto::ErasureCode code) {
+  std::uint64_t freed_bytes = 0;
+  const auto has_excess_garbage = [&] {
+    const proto::StripeTotals& totals = group_.stripes.get_totals();
+    const std::uint64_t data_bytes =
+        totals.data_bytes() - std::min(freed_bytes, totals.data_bytes());
+    return 100 * totals.live_bytes() < (100 - kMaxGarbagePercent) * data_bytes;
+  };
+  if (!has_excess_garbage()) co_return {};
+  std::vector<ListedChunk> chunks;
+  for (const ChunkKey key : group_.stripes.list_sparse_stripes(kScanBatch)) {
+    if (!has_excess_garbage() || chunks.size() >= kMaxPlannedChunkCount) break;
+    const std::optional<proto::StripeRecord> stripe = group_.stripes.find_stripe(key);
+    if (!stripe || !append_live_chunks(key, chunks)) continue;
+    hit_probe<"coding.sparse_stripe_repacked">();
+    freed_bytes += stripe->data_length() - stripe->live_length();
+    co_await runtime::sleep_for(shard_.loop, kScanPause);
+  }
+  co_return plan_stripes(std::move(chunks), code);
+}
+
+Task<std::vector<StripePlan>> Converter::plan_recoding(proto::ErasureCode code) {
+  const auto has_other_code = [&](const auto& item) {
+    return !protocol::are_codes_equal(item.code(), code);
+  };
+  std::vector<ListedChunk> chunks;
+  while (chunks.empty() &&
+         std::ranges::any_of(group_.stripes.get_totals().codes(), has_other_code)) {
+    const std::vector<ChunkKey> keys = group_.stripes.list_stripes(recoding_cursor_, kScanBatch);
+    recoding_cursor_ = {};
+    if (keys.empty()) break;
+    for (const ChunkKey key : keys) {
+      recoding_cursor_ = key.get_successor();
+      const std::optional<proto::StripeRecord> stripe = group_.stripes.find_stripe(key);
+      if (stripe && has_other_code(*stripe)) append_live_chunks(key, chunks);
+      if (chunks.size() >= kMaxChunkBatch) break;
+    }
+    co_await runtime::sleep_for(shard_.loop, kScanPause);
+  }
+  co_return plan_stripes(std::move(chunks), code);
+}
+
+bool Converter::append_live_chunks(ChunkKey stripe, std::vector<ListedChunk>& chunks) const {
+  const proto::StripeContent content = group_.stripes.get_content(stripe);
+  const std::size_t initial_count = chunks.size();
+  for (const proto::ChunkReference& chunk : content.chunks()) {
+    const ChunkKey key = get_key(chunk.id());
+    std::optional<proto::ChunkRecord> record = group_.catalog.find_coded(key);
+    if (!record || get_key(record->location().stripe()) != stripe) continue;
+    if (is_deferred(key)) {
+      chunks.resize(initial_count);
+      return false;
+    }
+    chunks.push_back({key, std::move(*record)});
+  }
+  return true;
+}
+
+Task<bool> Converter::write_stripes(proto::ErasureCode code, std::vector<StripePlan> plans) {
+  const std::uint64_t initial_count = committed_count_;
+  for (StripePlan& plan : plans) {
+    const proto::StripeRecord stripe = make_stripe(code, plan.byte_count);
+    if (!can_place_stripe(shard_, stripe)) break;
+    co_await jobs_.start_job(std::size_t{stripe.fragment_length()} * stripe.fragments_size(),
+                             write_stripe(code, std::move(plan)));
+  }
+  co_await jobs_.wait_for_jobs();
+  co_return committed_count_ > initial_count;
+}
+
+Task<void> Converter::write_stripe(proto::ErasureCode code, StripePlan plan) {
+  std::vector<Result<std::string>> results = co_await read_chunks(plan.chunks);
+  proto::ChunkCommand command;
+  std::vector<std::string> chunks;
+  std::size_t byte_count = 0;
+  std::size_t repacked_bytes = 0;
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    if (!results[index]) continue;
+    proto::ChunkReference& chunk = *command.mutable_add_stripe()->mutable_content()->add_chunks();
+    *chunk.mutable_id() = make_chunk_id(group_.id, plan.chunks[index].key);
+    chunk.set_length(results[index]->size());
+    byte_count += chunk.length();
+    if (plan.chunks[index].record.has_location()) repacked_bytes += chunk.length();
+    chunks.push_back(std::move(*results[index]));
+  }
+  if (byte_count == 0) co_return;
+  proto::StripeRecord& stripe = *command.mutable_add_stripe()->mutable_record();
+  stripe = make_stripe(code, byte_count);
+  EncodedStripe encoded =
+      co_await run_computation(shard_, [code, chunks = std::move(chunks)]() mutable {
+        return encode_with_checksums(code, std::move(chunks));
+      });
+
+  FragmentWriter writer(group_, reconciler_,
+                        {shard_.cluster_map, shard_.cluster_disks.list_online_disks(), stripe});
+  std::vector<Task<Result<proto::FragmentRecord>>> writes;
+  for (int index = 0; index < stripe.fragments_size(); ++index) {
+    writes.push_back(writer.store_fragment(index, std::move(encoded.fragments[index]),
+                                           encoded.checksums[index]));
+  }
+  stripe.clear_fragments();
+  for (const auto& fragment : co_await runtime::when_all(shard_.loop, std::move(writes))) {
+    if (!fragment) co_return hit_probe<"coding.conversion_abandoned">();
+    *stripe.add_fragments() = *fragment;
+  }
+  *stripe.mutable_id() = make_chunk_id(group_.id, group_.leader.issue_key(0));
+  if (!co_await writer.commit_fragments(std::move(command))) co_return;
+  ++committed_count_;
+  ++shard_.counters.stripes_written;
+  shard_.counters.stripe_bytes_converted += byte_count - repacked_bytes;
+  shard_.counters.stripe_bytes_repacked += repacked_bytes;
+}
+
+Task<std::vector<Result<std::string>>> Converter::read_chunks(
+    const std::vector<ListedChunk>& chunks) {
+  std::vector<Result<std::string>> results;
+  std::vector<Task<Result<std::string>>> reads;
+  for (const ListedChunk& chunk : chunks) {
+    reads.push_back(read_chunk(chunk));
+    if (reads.size() < kMaxConcurrentReads && &chunk != &chunks.back()) continue;
+    auto batch = co_await runtime::when_all(shard_.loop, std::exchange(reads, {}));
+    std::ranges::move(batch, std::back_inserter(results));
+  }
+  co_return results;
+}
+
+Task<Result<std::string>> Converter::read_chunk(const ListedChunk& chunk) {
+  if (!group_.catalog.is_listed(chunk.key)) co_return Error::kChunkExpired;
+  const std::uint32_t length = chunk.record.length();
+  proto::ReadChunkRequest range;
+  *range.mutable_chunk() = make_chunk_id(group_.id, chunk.key);
+  range.set_length(length);
+  Result<std::string> data = std::string();
+  if (!chunk.record.has_location()) {
+    auto reply = co_await group_.files.read_chunk(range);
+    if (reply) data = std::move(*reply->mutable_data());
+  }
+  if (data->size() != length) {
+    proto::ChunkReference reference;
+    *reference.mutable_id() = range.chunk();
+    reference.set_length(length);
+    data = co_await shard_.chunk_client.read_chunk(reference, 0, length,
+                                                   shard_.loop.get_monotonic_time() + kReadTimeout);
+  }
+  if (data) {
+    data = co_await run_computation(
+        shard_, [bytes = std::move(*data), checksum = chunk.record.checksum()]() mutable {
+          const bool is_intact = protocol::compute_data_checksum(bytes) == checksum;
+          return is_intact ? Result<std::string>(std::move(bytes)) : Error::kCorrupt;
+        });
+  }
+  if (!data && group_.catalog.is_listed(chunk.key)) {
+    retry_times_[chunk.key] =
+        shard_.loop.get_monotonic_time() + kRetryIntervalCount * shard_.options.coding_interval;
+  }
+  co_return data;
+}
+
+}  // namespace tetherfs::chunk

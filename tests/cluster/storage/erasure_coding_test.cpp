@@ -1,0 +1,112 @@
+// The commands of erasure coding, on real servers and disks.
+#include <filesystem>
+#include <string>
+
+#include <gmock/gmock.h>
+
+#include "cluster/server/membership_fixture.h"
+#include "cluster/storage/data_disk_fixture.h"
+#include "cluster/support/command_matchers.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr int kServerCount = 4;
+
+// Each server has one data disk, and so one fragment of each stripe.
+class CodedClusterTest : public DataDiskTest {
+ protected:
+  void start_cluster() {
+    cluster_.emplace(kServerCount, Arguments{"--partitions=4"});
+    for (int server = 1; server <= kServerCount; ++server) add_disk(server);
+    ASSERT_THAT(run_admin_command(*cluster_,
+                                  {"configure", "--erasure-code=2+2", "--encode-after-seconds=0"}),
+                has_output("Chunks are converted to the erasure code 2+2 after 0 s.\n"));
+    write_coded_files();
+  }
+
+  void write_coded_files() {
+    ASSERT_TRUE(write_files(8, 300 * kKibibyte));
+    ASSERT_TRUE(wait_for_only_listed_files());
+  }
+
+  [[nodiscard]] bool wait_for_only_listed_files() const {
+    return wait_until([&] {
+      const nlohmann::json status = get_status(*cluster_);
+      std::size_t file_count = 0;
+      for (const LoopDisk& disk : disks_) file_count += disk.count_chunk_files();
+      return status["state"] == "healthy" && status["coding"]["fragment_count"] == file_count;
+    });
+  }
+};
+
+TEST_F(CodedClusterTest, RefusesWhatTheServersCannotHoldAndEmptiesADisk) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  EXPECT_THAT(run_admin_command(*cluster_, {"configure", "--erasure-code=4"}),
+              has_failure(2, "expected off, or K+M"));
+  EXPECT_THAT(run_admin_command(*cluster_, {"configure", "--erasure-code=11+4"}),
+              has_failure(1, "the code 11+4 needs 15 servers"));
+  EXPECT_THAT(run_admin_command(*cluster_, {"remove-server", "4"}),
+              has_failure(1, "the code 2+2 needs 4 servers"));
+
+  add_disk(1);
+  ASSERT_THAT(run_disk_command(*cluster_, {"remove", get_id(disks_.front())}), has_exit_status(0));
+  EXPECT_EQ(disks_.front().count_chunk_files(), 0);
+  EXPECT_TRUE(wait_for_only_listed_files());
+  expect_intact_files();
+}
+
+TEST_F(CodedClusterTest, FailedDiskThatIsAddedAgainRestoresLostStripes) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  for (const LoopDisk& disk : disks_) {
+    if (&disk != &disks_.back()) disk.fail();
+  }
+  ASSERT_TRUE(wait_for_problem("stripes lack too many fragments"));
+  EXPECT_THAT(run_admin_command(*cluster_, {"fsck"}).output, HasSubstr("The tree is damaged"));
+
+  int server = 0;
+  for (const LoopDisk& disk : disks_) {
+    if (++server == kServerCount) break;
+    ASSERT_TRUE(wait_for_state(disk, "failed"));
+    disk.unmount();
+    disk.mount();
+    ASSERT_THAT(run_disk_add(*cluster_, server, {disk.get_path()}), has_exit_status(0));
+  }
+  EXPECT_TRUE(wait_for_only_listed_files());
+  expect_intact_files();
+}
+
+TEST_F(CodedClusterTest, ForcedRecoveryRetainsUnlistedFragmentsUntilCollectionResumes) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  const auto copy_directories = [&](const char* source, const char* target) {
+    cluster_->stop();
+    for (int server = 1; server <= kServerCount; ++server) {
+      const fs::path directory = cluster_->get_server_directory(server);
+      fs::remove_all(directory / target);
+      fs::copy(directory / source, directory / target, fs::copy_options::recursive);
+    }
+  };
+  const std::size_t backup_file_count = files_.size();
+  copy_directories("data", "backup");
+  cluster_->start();
+  write_coded_files();
+  files_.resize(backup_file_count);
+  copy_directories("backup", "data");
+  run_tetherfs({"cluster", "start", cluster_->get_directory(), "--timeout-seconds=2"});
+  ASSERT_TRUE(wait_until([&] {
+    run_admin_command(*cluster_, {"force-recovery", "--accept-data-loss"});
+    return get_status(*cluster_)["state"] == "healthy";
+  }));
+
+  EXPECT_TRUE(wait_for_problem("unlisted fragments from before a forced recovery are retained"));
+  EXPECT_THAT(run_admin_command(*cluster_, {"configure", "--fragment-collection=on"}),
+              has_exit_status(0));
+  EXPECT_TRUE(wait_for_only_listed_files());
+  expect_intact_files();
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
