@@ -17,7 +17,7 @@ PRESET_TESTS = test-release test-planted test-asan test-tsan
 
 # Each step uses JOBS cores by itself.
 .NOTPARALLEL:
-.PHONY: black-box build check demo package test test-debian-kernel test-large-models lint format clean test-packages $(PRESET_TESTS)
+.PHONY: black-box build check demo package test test-debian-kernel test-large-models test-upgrade lint format clean test-packages $(PRESET_TESTS)
 
 build:
 	@scripts/install_packages.sh build
@@ -65,6 +65,19 @@ test-debian-kernel:
 	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
 	cmake --build build/release -j $(JOBS) --target cluster_test kernel_contract_test
 	scripts/test_on_debian_kernel.sh build/release
+
+# A rolling upgrade from the previous release, which is built once from the git history.
+PREVIOUS_RELEASE = 42d504e
+PREVIOUS_SOURCE = build/$(PREVIOUS_RELEASE)
+PREVIOUS_BINARY = $(PREVIOUS_SOURCE)/build/release/tetherfs
+test-upgrade: test-packages build $(PREVIOUS_BINARY)
+	/usr/bin/python3 -B tests/upgrade/rolling_upgrade.py $(PREVIOUS_BINARY) build/release/tetherfs
+
+$(PREVIOUS_SOURCE)/build/release/tetherfs:
+	mkdir -p $(PREVIOUS_SOURCE)
+	git archive --output $(PREVIOUS_SOURCE)/source.tar $(PREVIOUS_RELEASE)
+	tar -x -f $(PREVIOUS_SOURCE)/source.tar -C $(PREVIOUS_SOURCE)
+	$(MAKE) -C $(PREVIOUS_SOURCE) build JOBS=$(JOBS)
 
 # The SPIN models with larger bounds. Each search takes up to several minutes and gigabytes.
 test-large-models: test-packages

@@ -49,6 +49,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Two limits of timestamps](limit-timestamps.md)
 - [Listings on the client and the mount](listings.md)
 - [What a lock fences and stores](lock-scope.md)
+- [Which losses a truncation supersedes](loss-after-truncation.md)
 - [Membership: how replicas follow the cluster map](membership.md)
 - [Metrics and `top`](metrics.md)
 - [Model checking and fuzzing within the time of CI](model-checking.md)
@@ -85,3 +86,4 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Transactions across partitions](transactions.md)
 - [Locks and stores that the kernel does not report](unreported-locks.md)
 - [The mount's own cost](upcall-cost.md)
+- [Unstored writes during an upgrade](upgrade-window.md)

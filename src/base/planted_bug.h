@@ -33,6 +33,7 @@ enum class PlantedBug : std::uint8_t {
   kNoAbandonedMark,
   kLossReportIgnored,
   kLateLossBlocksRerun,
+  kTruncationSupersedesLaterLoss,
   kNoDirectoryBarrier,
   kSubtreeIgnoresIntents,
   kSubtreeIsNotConfirmed,

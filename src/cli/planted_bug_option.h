@@ -39,6 +39,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"revoked-writer-commits", PlantedBug::kRevokedWriterCommits},
       {"no-abandoned-mark", PlantedBug::kNoAbandonedMark},
       {"loss-report-ignored", PlantedBug::kLossReportIgnored},
+      {"truncation-supersedes-later-loss", PlantedBug::kTruncationSupersedesLaterLoss},
       {"late-loss-blocks-rerun", PlantedBug::kLateLossBlocksRerun},
       {"no-directory-barrier", PlantedBug::kNoDirectoryBarrier},
       {"subtree-ignores-intents", PlantedBug::kSubtreeIgnoresIntents},

@@ -47,6 +47,8 @@ if(TETHERFS_PLANTED_BUGS)
   add_writer_detection_test(no-abandoned-mark OnlyTheSilentOneOfTwoWritersIsRevoked)
   add_writer_detection_test(loss-report-ignored LossThatIsReportedDuringTheBarrierFailsIt)
   add_writer_detection_test(late-loss-blocks-rerun LateLossReportDoesNotBlockARerun)
+  add_writer_detection_test(truncation-supersedes-later-loss
+                            LostStoreThatFollowsATruncationBlocksPublication)
   add_writer_detection_test(no-directory-barrier RenameWaitsForAWriterBelowTheDirectory)
   add_writer_detection_test(subtree-ignores-intents FileWhoseMoveIsNotYetResolvedIsFound)
   add_writer_detection_test(subtree-is-not-confirmed FileThatMovesBetweenTwoReadsOfTheWalkIsFound)

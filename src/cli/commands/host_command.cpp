@@ -14,8 +14,9 @@
 namespace tetherfs::cli {
 namespace {
 
-// A host that has just crashed counts as alive until its sessions have not polled for 10 s.
-constexpr int kMaxPassCount = 13;
+// A host that has just crashed counts as alive until its sessions have had no poll for 10 s. A poll
+// lasts up to 3 s.
+constexpr int kMaxPassCount = 16;
 constexpr runtime::Duration kPassInterval = std::chrono::seconds(1);
 
 struct HostArguments {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/planted_bug.h"
 #include "base/probe.h"
 #include "runtime/timer.h"
@@ -14,6 +16,8 @@ constexpr std::chrono::milliseconds kPollTimeout{4500};
 constexpr std::chrono::milliseconds kRetryDelay{100};
 // Those 10 s, less a margin for the drift of clocks.
 constexpr std::chrono::seconds kMaxSilence{9};
+// The leader waits 60 s, which include the delivery of the callback.
+constexpr std::chrono::seconds kCallbackTimeout{30};
 
 }  // namespace
 
@@ -110,8 +114,15 @@ Task<void> CallbackPoller::send_poll(GroupId id, Partition& partition,
 Task<void> CallbackPoller::run_callback(Partition& partition, CallbackId id,
                                         proto::WriterCallback callback) {
   hit_probe<"client.writer_called_back">();
+  const ObjectId file{callback.file()};
+  auto overdue_entry = overdue_files_.end();
+  runtime::Timer timeout(session_.get_loop());
+  timeout.start_after(kCallbackTimeout, [&] { overdue_entry = overdue_files_.insert(file); });
+  const absl::Cleanup remove_entry = [&] {
+    if (overdue_entry != overdue_files_.end()) overdue_files_.erase(overdue_entry);
+  };
   if (!is_planted(PlantedBug::kCallbackStoresNothing)) {
-    co_await handler_(ObjectId{callback.file()},
+    co_await handler_(file,
                       callback.includes_pages() && !is_planted(PlantedBug::kCallbackSkipsPages));
   }
   partition.finished_callbacks.insert(partition.running_callbacks.extract(id));

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "client/notifier.h"
@@ -34,6 +35,11 @@ class CallbackPoller {
   // `confirmation_time` from a revocation for silence.
   [[nodiscard]] runtime::MonotonicTime get_expiry_time(
       GroupId partition, runtime::MonotonicTime confirmation_time) const;
+
+  // Returns whether a callback has run for so long that its registration may be revoked as stalled.
+  [[nodiscard]] bool has_overdue_callback(ObjectId file) const {
+    return overdue_files_.contains(file);
+  }
 
   // `partition` is polled while it has more additions than removals.
   void add_registration(GroupId partition);
@@ -70,6 +76,7 @@ class CallbackPoller {
   std::uint64_t last_number_ = 0;  // Of a registration or a barrier.
   std::uint64_t progress_ = 0;
   std::map<GroupId, Partition> partitions_;
+  std::multiset<ObjectId> overdue_files_;
   runtime::TaskScope scope_;
 };
 

@@ -47,6 +47,7 @@ Task<Result<void>> FileWriter::write_back(const Call& call, Descriptor descripto
   const auto status =
       co_await buffer_write(call, descriptor, offset, data, baseline, /*is_write_back=*/true);
   if (status) co_return status;
+  record_arrival();
   // From a flush, Error::kUnavailable would mean that the bytes are still buffered.
   record_loss(status.has_error(Error::kUnavailable) ? Error::kOutcomeUnknown : status.error(),
               std::array{WriteBlock::Range{offset, static_cast<std::uint32_t>(data.size())}});
@@ -58,7 +59,12 @@ Task<Result<void>> FileWriter::prepare_fill(runtime::MonotonicTime deadline) {
   external_caches_.record_fill();
   if (!external_caches_.needs_registration()) co_return {};
   if (const auto loaded = co_await session_.load_cluster_map(deadline); !loaded) co_return loaded;
-  if (!is_running_) wake();
+  if (!is_running_ || !can_register()) wake();
+  while (!can_register() && needs_page_report() && !page_report_.is_confirmed()) {
+    if (update_error_) co_return *update_error_;
+    if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
+    external_caches_.record_fill();
+  }
   if (!can_register() || is_planted(PlantedBug::kFillBeforeRegistration)) co_return {};
   const auto status = co_await wait_for_registration(deadline, /*is_write_back=*/false);
   external_caches_.record_fill();
@@ -143,6 +149,7 @@ void FileWriter::record_truncation(const FileChange& change, std::uint64_t error
   if (errors_.get_count() != error_count) return;
   errors_.record_truncation();
   services_.lost_writes.record_truncation(file_, 0);
+  if (buffer_.is_empty()) has_unordered_bytes_ = false;
   if (std::exchange(unreported_loss_, std::nullopt)) wake();
 }
 
@@ -179,6 +186,7 @@ Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descrip
         co_await wait_for_admission(call, descriptor, source.sequence, is_write_back);
     if (!status) co_return status;
     const std::size_t byte_count = buffer_.write(source, offset, data, baseline);
+    record_arrival();
     services_.inputs.record_write(file_);
     services_.unused_registration_count = 0;
     if (lease_pin) lease_pin_ = LockLeases::copy_pin(lease_pin);
@@ -215,6 +223,12 @@ Task<Result<void>> FileWriter::wait_for_admission(const Call& call, Descriptor d
       co_return {};
     }
   }
+}
+
+void FileWriter::record_arrival() {
+  if (is_planted(PlantedBug::kTruncationSupersedesLaterLoss)) return;
+  has_unordered_bytes_ |= !registration_.is_held() || registration_.is_expired() ||
+                          services_.poller.has_overdue_callback(file_);
 }
 
 // A write-back needs no confirmation, because its bytes were accepted long before.

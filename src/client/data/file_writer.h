@@ -9,6 +9,7 @@
 
 #include "client/data/cached_file.h"
 #include "client/data/descriptor_errors.h"
+#include "client/data/page_report.h"
 #include "client/data/registration.h"
 #include "client/data/write_buffer.h"
 #include "client/locks/lock_leases.h"
@@ -31,7 +32,8 @@ struct Descriptor {
 //      incomplete, before any call that meets it returns.
 //   4. Otherwise the last commit of a flush, or a second without writes, releases the registration.
 //
-// Before Feature::kRegisteredWriters, a write is committed before it returns.
+// Before Feature::kRegisteredWriters, a write is committed before it returns, and a fill waits for
+// a PageReport.
 //
 // Only `run` sends commits and updates of the registration, and it waits only for servers. The
 // FileWriter is used only on the client's event loop. See docs/file-data.md.
@@ -102,6 +104,12 @@ class FileWriter {
   void adopt_registration(const proto::WriterUpdate& update, const FileChange& creation);
   // Call after this client's truncation to zero. `error_count` is that of get_errors before it.
   void record_truncation(const FileChange& change, std::uint64_t error_count);
+  // Call around this client's rename or link of the file, which its PageReport would fail.
+  void start_publication() { ++publication_count_; }
+  void finish_publication() {
+    --publication_count_;
+    if (is_running_) wake();
+  }
 
  private:
   using State = Registration::State;
@@ -116,6 +124,7 @@ class FileWriter {
                                   bool is_write_back);
   Task<Result<void>> wait_for_admission(const Call& call, Descriptor descriptor,
                                         std::uint64_t sequence, bool is_write_back);
+  void record_arrival();
   [[nodiscard]] bool can_accept_bytes(bool is_write_back) const;
   Task<Result<void>> wait_for_registration(runtime::MonotonicTime deadline, bool is_write_back);
   Task<Result<void>> write_through(const Call& call, std::uint64_t offset, std::string_view data,
@@ -127,12 +136,16 @@ class FileWriter {
   [[nodiscard]] Credentials get_credentials() const { return credentials_.value_or(Credentials{}); }
   [[nodiscard]] bool has_work() const;
   [[nodiscard]] bool needs_registration() const;
+  [[nodiscard]] bool needs_page_report() const;
   [[nodiscard]] bool can_release() const;
   [[nodiscard]] std::optional<Task<void>> select_step();
   Task<void> wait_for_event();
   Task<void> commit_batch();
   Task<Result<FileChange>> send_update(proto::WriterUpdate::Action action);
   Task<void> register_writer();
+  Task<void> send_page_report(bool is_pending);
+  Task<void> replace_page_report();
+  void record_refusal(Error error);
   Task<void> confirm_registration();
   Task<void> release_registration();
   Task<void> report_loss();
@@ -162,10 +175,16 @@ class FileWriter {
   std::size_t waiter_count_ = 0;  // Of the writes and fills that have yet to use it.
   bool has_writes_ = false;       // Under this registration.
   bool is_release_requested_ = false;
+  // A buffered or lost byte has arrived while the registration was not certain to be valid. It may
+  // therefore follow another client's truncation, which then does not supersede its loss.
+  bool has_unordered_bytes_ = false;
   runtime::MonotonicTime release_time_;
   // The latest change time that precedes the pages of a client that cannot register.
   Timestamp page_change_time_;
   Timestamp own_truncation_time_;
+  PageReport page_report_{session_, file_};
+  bool is_page_report_replaced_ = false;
+  std::size_t publication_count_ = 0;
 
   DescriptorErrors errors_;
   std::optional<Error> unreported_loss_;
@@ -173,6 +192,7 @@ class FileWriter {
   std::optional<Error> update_error_;
   runtime::MonotonicTime retry_time_;
   runtime::TaskScope evictions_;
+  runtime::TaskScope write_backs_;
 };
 
 }  // namespace tetherfs::client

@@ -43,11 +43,16 @@ void FileWriter::wake() {
 
 bool FileWriter::has_work() const {
   return !buffer_.is_empty() || unreported_loss_ || !registration_.is_absent() ||
-         needs_registration() || evictions_.get_task_count() > 0;
+         needs_registration() || evictions_.get_task_count() > 0 || page_report_.may_exist();
 }
 
 bool FileWriter::needs_registration() const {
   return waiter_count_ > 0 || external_caches_.needs_registration();
+}
+
+bool FileWriter::needs_page_report() const {
+  return external_caches_.needs_registration() && !is_page_report_replaced_ &&
+         publication_count_ == 0;
 }
 
 bool FileWriter::can_release() const {
@@ -71,6 +76,8 @@ std::optional<Task<void>> FileWriter::select_step() {
   if (update_error_) return std::nullopt;
   if (buffer_.is_empty()) {
     if (unreported_loss_) return report_loss();
+    if (page_report_.may_exist() && !needs_page_report())
+      return send_page_report(/*is_pending=*/false);
     if (state == State::kHeld ? can_release()
                               : state != State::kAbsent && evictions_.get_task_count() == 0) {
       return release_registration();
@@ -78,6 +85,8 @@ std::optional<Task<void>> FileWriter::select_step() {
   }
   if (state == State::kAbsent && needs_registration() && can_register()) return register_writer();
   if (state == State::kHeld && registration_.is_expired()) return confirm_registration();
+  if (!can_register() && needs_page_report() && page_report_.needs_renewal())
+    return send_page_report(/*is_pending=*/true);
   return std::nullopt;
 }
 
@@ -114,6 +123,7 @@ Task<void> FileWriter::commit_batch() {
     cache_.record_change(*change, start_sequence);
     services_.history.record_commit(change->attributes);
     if (registration_.is_absent()) has_writes_ = false;
+    if (!needs_drain()) has_unordered_bytes_ = false;
   } else {
     hit_probe<"client.buffered_writes_discarded">();
     record_loss(change.has_error(Error::kWouldBlock) ? Error::kWriterRevoked : change.error(),
@@ -134,8 +144,7 @@ Task<Result<FileChange>> FileWriter::send_update(Update::Action action) {
     cache_.update_attributes(result->attributes, start_sequence);
   } else if (result.error() != Error::kWriterRevoked && result.error() != Error::kOutcomeUnknown) {
     // An unknown outcome is no refusal: the loop repeats the update, and no write fails for it.
-    update_error_ = result.error();
-    retry_time_ = loop_.get_monotonic_time() + kRetryDelay;
+    record_refusal(result.error());
   }
   if (registration_.is_absent()) has_writes_ = false;
   co_return result;
@@ -144,6 +153,26 @@ Task<Result<FileChange>> FileWriter::send_update(Update::Action action) {
 Task<void> FileWriter::register_writer() {
   std::ignore = co_await send_update(Update::REGISTER);
   release_time_ = loop_.get_monotonic_time() + kIdleTimeout;
+  if (registration_.is_held() && page_report_.may_exist())
+    write_backs_.spawn(replace_page_report());
+}
+
+Task<void> FileWriter::send_page_report(bool is_pending) {
+  const auto status = co_await page_report_.send_report(get_credentials(), is_pending);
+  if (!status && status.error() != Error::kOutcomeUnknown) record_refusal(status.error());
+}
+
+// A barrier that began before the registration waits only for the report.
+Task<void> FileWriter::replace_page_report() {
+  co_await external_caches_.run_action(ExternalCaches::Action::kWriteBack, runtime::kNoDeadline);
+  is_page_report_replaced_ = true;
+  buffer_.seal();
+  changed_.notify_all();
+}
+
+void FileWriter::record_refusal(Error error) {
+  update_error_ = error;
+  retry_time_ = loop_.get_monotonic_time() + kRetryDelay;
 }
 
 Task<void> FileWriter::confirm_registration() {
@@ -167,8 +196,7 @@ Task<void> FileWriter::report_loss() {
   const auto status = co_await send_report();
   if (status.has_error(Error::kOutcomeUnknown)) co_return;
   if (!status && status.error() != Error::kStale) {
-    update_error_ = status.error();
-    retry_time_ = loop_.get_monotonic_time() + kRetryDelay;
+    record_refusal(status.error());
     co_return;
   }
   // The registration has ended before a loss that happened meanwhile.
@@ -179,15 +207,17 @@ Task<void> FileWriter::report_loss() {
                                                    : cache_.get_attributes().change_time);
   }
   unreported_loss_.reset();
+  has_unordered_bytes_ = false;
 }
 
 Task<Result<void>> FileWriter::send_report() {
   if (!can_register())
-    co_return co_await send_loss_report(session_, get_credentials(), file_,
-                                        cache_.get_attributes().change_time);
+    co_return co_await send_buffer_report(session_, get_credentials(), file_,
+                                          proto::BufferReport::LOST,
+                                          cache_.get_attributes().change_time);
   // Only the bytes of a revoked writer may be older than a truncation that it has not seen.
-  if (registration_.is_absent() &&
-      (unreported_loss_ != Error::kWriterRevoked || !registration_.has_number())) {
+  if (has_unordered_bytes_ ||
+      (registration_.is_absent() && unreported_loss_ != Error::kWriterRevoked)) {
     const Call call{.credentials = get_credentials()};
     const auto state = co_await read_writer_state(session_, services_.poller, call, file_);
     if (!state) co_return state.error();

@@ -48,9 +48,10 @@ class LostWrites {
 
   // Fails with the error of the loss if the servers would not stop a wrong publication of `file`.
   Task<Result<void>> check_publication(const Call& call, ObjectId file);
-  // The same for each file that may be below `directory`. Before Feature::kRegisteredWriters, this
-  // fails if any file with a loss still has a name.
-  Task<Result<void>> check_directory_publication(const Call& call, ObjectId directory);
+  // Fails with the error of a loss that the servers do not know, if its file may be below
+  // `directory`.
+  Task<Result<void>> check_directory_publication(runtime::MonotonicTime deadline,
+                                                 ObjectId directory);
   // Returns the cause of a loss in `file` in place of Error::kWriteLost, and otherwise `error`.
   [[nodiscard]] Error explain_error(ObjectId file, Error error) const;
 
@@ -68,9 +69,7 @@ class LostWrites {
   enum class Rerun : std::uint8_t { kNone, kTruncated, kPublished };
 
   void limit_record_count();
-  // Returns the recorded files below `directory`, and those whose names are not all known.
-  Task<Result<std::vector<ObjectId>>> list_files_below(runtime::MonotonicTime deadline,
-                                                       ObjectId directory);
+  [[nodiscard]] bool is_enforced_by_servers(const Record& record) const;
   // Erases the record of a file that is published or freed.
   Task<Result<Rerun>> find_rerun(const Call& call, ObjectId file);
 

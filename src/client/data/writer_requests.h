@@ -21,9 +21,9 @@ Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
                                        runtime::MonotonicTime deadline, ObjectId file,
                                        proto::WriterBarrier::Purpose purpose);
 
-// Reports a loss before Feature::kRegisteredWriters, unless the file was truncated to zero after it
-// had `change_time`. Does nothing before Feature::kBufferReports.
-Task<Result<void>> send_loss_report(Session& session, Credentials credentials, ObjectId file,
-                                    Timestamp change_time);
+// For use before Feature::kRegisteredWriters. The report counts as EMPTY if the file was truncated
+// to zero after it had `change_time`. Does nothing before Feature::kBufferReports.
+Task<Result<void>> send_buffer_report(Session& session, Credentials credentials, ObjectId file,
+                                      proto::BufferReport::State state, Timestamp change_time);
 
 }  // namespace tetherfs::client

@@ -56,18 +56,18 @@ class SessionActivity {
     entry.progress_tick = tick_;
   }
 
-  [[nodiscard]] bool is_silent(std::uint64_t session) const {
+  [[nodiscard]] bool is_silent(std::uint64_t session, Tick timeout = kSilenceTimeout) const {
     const auto entry = sessions_.find(session);
-    return tick_ - (entry == sessions_.end() ? reset_tick_ : entry->second.message_tick) >=
-           kSilenceTimeout;
+    return tick_ - (entry == sessions_.end() ? reset_tick_ : entry->second.message_tick) >= timeout;
   }
 
-  // Records that a barrier waits for `session`. Returns whether it is silent, and has also stayed
-  // so for kReconnectTimeout since the first such wait.
+  // Records that a barrier waits for `session`. Returns whether kReconnectTimeout has passed both
+  // since it became silent and since the first such wait.
   [[nodiscard]] bool record_conflict(std::uint64_t session) {
     std::optional<Tick>& conflict_tick = find_or_insert(session).conflict_tick;
     if (!conflict_tick) conflict_tick = tick_;
-    return tick_ - *conflict_tick >= kReconnectTimeout && is_silent(session);
+    return tick_ - *conflict_tick >= kReconnectTimeout &&
+           is_silent(session, kSilenceTimeout + kReconnectTimeout);
   }
 
   // Returns whether a callback that began at `start_tick` has waited kProgressTimeout for progress.

@@ -69,6 +69,8 @@ Task<Result<proto::PollWriterCallbacksReply>> WriterMonitor::handle_poll(
   activity_.record_poll(request.session(), request.progress());
   auto reply = co_await rounds_.handle_poll(request);
   if (!term_.is_active()) co_return Error::kNotLeader;
+  // An outage may have begun at any time while the poll was held.
+  activity_.record_message(request.session());
   co_return reply;
 }
 

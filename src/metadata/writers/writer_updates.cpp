@@ -88,6 +88,7 @@ MutationResult apply_accept_file(const proto::AcceptFileRequest& request,
     return Error::kAccessDenied;
   }
   mutation.state.writers.clear_marks(*file);
+  file->is_published = true;
   mutation.state.writers.put_file(*file);
   return make_attributes_reply(*file);
 }

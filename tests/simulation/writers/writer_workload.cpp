@@ -223,7 +223,11 @@ Task<void> WriterWorkload::check_final_state(WriterNode& node, Output& output) {
   if (status && last.number > 1) hit_probe<"writers.rerun_published">();
   // A cache keeps its registration after a truncation or a flush.
   const bool may_be_abandoned = std::ranges::any_of(output.attempts, &Attempt::has_crashed);
-  if (status.has_error(Error::kWriteLost) ||
+  // A client that is cut off cannot order a write-back against the truncation.
+  const bool may_be_marked = std::ranges::any_of(output.attempts, [](const Attempt& attempt) {
+    return attempt.uses_cache && !attempt.has_succeeded;
+  });
+  if ((status.has_error(Error::kWriteLost) && !may_be_marked) ||
       (status.has_error(Error::kFileAbandoned) && !may_be_abandoned)) {
     report_violation(output, fmt::format("the complete output cannot be published: {}",
                                          get_message(status.error())));

@@ -157,7 +157,7 @@ TEST_F(WriterBarrierTest, SilentWriterIsRevokedOnlyOnConflict) {
   run_for(5min);
   EXPECT_TRUE(send_update(Update::KEEP, "data"));
   const Call& open = start(make_open());
-  EXPECT_TRUE(is_waiting(open, 10s));
+  EXPECT_TRUE(is_waiting(open, 12s));
   EXPECT_FALSE(is_waiting(open, 1s));
   EXPECT_TRUE(send_update(Update::KEEP, "more").has_error(Error::kWriterRevoked));
   EXPECT_TRUE(send_update(Update::RELEASE, "more").has_error(Error::kWriterRevoked));
@@ -190,7 +190,7 @@ TEST_F(WriterBarrierTest, NewLeaderRestartsTheTimeout) {
   const Call& open = start(make_open());
   run_for(9s);
   fail_over();
-  EXPECT_TRUE(is_waiting(open, 10s));
+  EXPECT_TRUE(is_waiting(open, 12s));
   EXPECT_FALSE(is_waiting(open, 1s));
 }
 

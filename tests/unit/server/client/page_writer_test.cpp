@@ -1,6 +1,8 @@
 // The registration that covers a mount's modified pages, and the commits that its descriptors cost.
 #include <gmock/gmock.h>
 
+#include "protocol/features.h"
+#include "server/message_file.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {
@@ -11,11 +13,26 @@ using namespace std::chrono_literals;
 // The mount has one descriptor of "out", whose only page starts as "empty".
 class PageWriterTest : public testing::Test {
  protected:
-  PageWriterTest() {
+  explicit PageWriterTest(const ServerOptions& options = {},
+                          std::optional<protocol::Feature> feature = {})
+      : cluster_(1, options) {
+    if (feature) restart_servers(*feature);
     simulation_.run_for(5s);
     file_ =
         run_task(other_->create_file({}, kRootId, "out", {.content = page_})).value().attributes;
     descriptor_ = open_descriptor(file_);
+  }
+
+  // Activates the feature version of `feature`.
+  void restart_servers(protocol::Feature feature) {
+    proto::ClusterMap map = cluster_.get_map();
+    map.set_version(map.version() + 1);
+    map.set_feature_version(to_underlying(feature));
+    for (const std::uint32_t server : cluster_.list_running_servers()) {
+      cluster_.stop_server(server);
+      write_message_file(cluster_.get_disk(server), kClusterMapFileName, map);
+      cluster_.restart_server(server);
+    }
   }
 
   template <typename T>
@@ -119,7 +136,7 @@ TEST_F(PageWriterTest, RevokedMountWithCleanPagesRemovesItsMark) {
   EXPECT_TRUE(run_task(descriptor_->prepare_page_fill({})).has_error(Error::kWriterRevoked));
 }
 
-TEST_F(PageWriterTest, StoresOfARevokedMountNeitherOverwriteNorBlockTheRerun) {
+TEST_F(PageWriterTest, StoresOfARevokedMountDoNotOverwriteTheRerun) {
   modify_page();
   disconnect_mount();
   for (const std::uint32_t server : cluster_.list_running_servers())
@@ -131,7 +148,41 @@ TEST_F(PageWriterTest, StoresOfARevokedMountNeitherOverwriteNorBlockTheRerun) {
   EXPECT_TRUE(run_task(descriptor_->commit_writes({})).has_error(Error::kWriterRevoked));
   EXPECT_TRUE(run_task(descriptor_->prepare_truncation({})).has_error(Error::kWriterRevoked));
   EXPECT_EQ(read_file(file_.id).data, "rerun");
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+}
+
+TEST_F(PageWriterTest, LostStoreThatFollowsATruncationBlocksPublication) {
+  ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
+  disconnect_mount();
+  rerun_job();
+  page_ = "later";
+  reconnect_mount();
+  EXPECT_TRUE(run_task(descriptor_->commit_writes({})).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+}
+
+TEST_F(PageWriterTest, WriteBackThatPrecedesTheRevocationDoesNotBlockTheRerun) {
+  modify_page();
+  disconnect_mount();
+  runtime::TaskScope scope;
+  scope.spawn(write_back_page());
+  rerun_job();
+  reconnect_mount();
+  EXPECT_EQ(read_file(file_.id).data, "rerun");
   EXPECT_TRUE(publish_file());
+}
+
+TEST_F(PageWriterTest, OutageOfUnderTenSecondsRevokesAtNoPhaseOfThePoll) {
+  ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
+  for (int round = 10; round < 41; ++round) {
+    simulation_.run_for((round - 10) * 100ms);
+    page_ = "run" + std::to_string(round);
+    disconnect_mount();
+    runtime::Timer timer(cluster_.get_client_loop());
+    timer.start_after(9900ms, [this] { simulation_.get_network().heal_partitions(); });
+    ASSERT_TRUE(run_task(other_->create_link({}, file_.id, kRootId, page_))) << round;
+    ASSERT_EQ(read_file(file_.id).data, page_);
+  }
 }
 
 TEST_F(PageWriterTest, OutageWithoutAConflictLosesNoStore) {
@@ -151,7 +202,6 @@ TEST_F(PageWriterTest, LaterOpenOnARevokedMountGetsAUsableDescriptor) {
   const auto later = open_descriptor(read_file(file_.id).attributes);
   EXPECT_TRUE(run_task(later->write({}, 5, " again")) && run_task(later->commit_writes({})));
   EXPECT_EQ(read_file(file_.id).data, "rerun again");
-  EXPECT_TRUE(publish_file());
 }
 
 TEST_F(PageWriterTest, ConcurrentWritesAndConnectionResetsLeaveNoRegistration) {
@@ -225,6 +275,48 @@ TEST_F(PageWriterTest, CancelledCreationLeavesNoRegistration) {
   ASSERT_TRUE(run_task(other_->lookup({}, kRootId, "new")).value().has_writers);
   reconnect_mount();
   EXPECT_FALSE(run_task(other_->lookup({}, kRootId, "new")).value().has_writers);
+}
+
+// The servers stay at feature version 4 until they are restarted.
+class UpgradingPageWriterTest : public PageWriterTest {
+ protected:
+  UpgradingPageWriterTest()
+      : PageWriterTest(make_idle_controller_options(), protocol::Feature::kBufferReports) {}
+
+  static ServerOptions make_idle_controller_options() {
+    ServerOptions options;
+    options.control.poll_interval = options.control.busy_poll_interval = 24h;
+    return options;
+  }
+};
+
+TEST_F(UpgradingPageWriterTest, PagesFailTheRenameOfAnotherClientUntilTheLastClose) {
+  modify_page();
+  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
+  run_task(write_back_page());
+  descriptor_.reset();
+  ASSERT_TRUE(publish_file());
+  EXPECT_EQ(read_file(file_.id).data, "store");
+}
+
+TEST_F(UpgradingPageWriterTest, OwnRenameStoresThePagesAndThenReportsThemAgain) {
+  modify_page();
+  ASSERT_TRUE(run_task(mount_->rename({}, kRootId, "out", kRootId, "new", RenameMode::kReplace)));
+  EXPECT_EQ(read_file(file_.id).data, "store");
+  ASSERT_TRUE(run_task(mount_->create_link({}, file_.id, kRootId, "out")));
+  simulation_.run_for(100ms);
+  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
+}
+
+TEST_F(UpgradingPageWriterTest, FirstRenameAfterTheActivationWaitsForThePages) {
+  modify_page();
+  disconnect_mount();
+  restart_servers(protocol::Feature::kRegisteredWriters);
+  runtime::Timer timer(cluster_.get_client_loop());
+  timer.start_after(6s, [this] { simulation_.get_network().heal_partitions(); });
+  ASSERT_TRUE(publish_file());
+  EXPECT_EQ(read_file(file_.id).data, "store");
+  EXPECT_TRUE(read_file(file_.id).attributes.has_writers);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Renames that meet both the unstored writes of a failed job and the output of its rerun.
 #include <gtest/gtest.h>
 
+#include "protocol/conversions.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {
@@ -109,6 +110,22 @@ TEST_F(RerunPublicationTest, LostWriteKeepsBlockingTheOutputOfAnUnfinishedRerun)
   write_output();
   simulation_.run_for(30s);
   EXPECT_TRUE(rename_file(first_job_, "out", "done").has_error(Error::kLockLost));
+}
+
+TEST_F(RerunPublicationTest, AcceptedOutputOfARerunCanBePublishedByTheFirstJob) {
+  change_output({.size = 0});
+  write_output();
+  reconnect_first_job();
+  ASSERT_FALSE(rename_file(first_job_, "out", "done"));
+  proto::Request request;
+  proto::Mutation& mutation = *request.mutable_mutation();
+  mutation.mutable_id()->set_client(1);
+  mutation.mutable_id()->set_sequence(1);
+  mutation.mutable_id()->set_first_send_time(
+      protocol::encode_time(cluster_.get_client_loop().get_wall_time()));
+  mutation.mutable_accept_file()->set_object(to_underlying(output_.id));
+  ASSERT_TRUE(cluster_.call_leader(get_partition(output_.id), request));
+  EXPECT_TRUE(rename_file(first_job_, "out", "done"));
 }
 
 TEST_F(RerunPublicationTest, WaitingRenameAlsoWaitsForTheFileThatReplacesItsSource) {

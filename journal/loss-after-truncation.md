@@ -1,0 +1,30 @@
+# Which losses a truncation supersedes
+
+## Problem
+
+A truncation to zero cancelled every loss of a writer that it had revoked, so that a failed job could not block its rerun. But a mapping accepts stores without an upcall.
+A store that followed the truncation was lost, and after its `close` any other client could publish the file without it.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Every loss marks the file | Each job that returns from an outage with a buffered write would block its finished rerun |
+| A truncation keeps the `abandoned` mark of a writer with pages | After a host's crash, a rerun of any program that maps its output would need an operator |
+| A loss is superseded only if its bytes reached the client while the registration was certain to be valid | Chosen. Those bytes precede the revocation, and so the truncation |
+
+The same rule covers a writer that is revoked as stalled. Its polls succeed, so it went on accepting writes. Bytes that arrive once a callback has run for 30 s now count as unordered.
+
+The price is a false mark: a mapper whose stores did precede the truncation blocks the rerun's rename when it returns. `fs incomplete list` shows that.
+A rename before the mapper's return still succeeds. No `msync` or `close` has then returned for the store, so it can be ordered before the truncation.
+
+## The 7 s outage
+
+Leaders counted the 10 s from a poll's arrival, although they hold it for 3 s. They now count from its answer, and add the 2 s for a reconnection instead of including them.
+A dead writer therefore delays a barrier by 12 to 15 s.
+
+## The failed job's own renames
+
+A client that has lost a write also refused to rename any directory above the rerun's output, or any directory at all if the file had two links. No command showed or ended that state.
+For directories, the servers' mark is now the only truth once the loss is reported. The refusal stays for the file itself, as in 42d504e: without it,
+`prog > tmp; mv tmp out` on a host that returns from an outage publishes the unfinished output of its rerun. `fs incomplete accept` now ends it.

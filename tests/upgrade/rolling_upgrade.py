@@ -1,0 +1,153 @@
+"""Usage: rolling_upgrade.py OLD_BINARY NEW_BINARY
+
+Upgrades three servers one at a time, while mounts of both releases publish files and read each
+other's. No call may fail, and every published file must be complete.
+"""
+import concurrent.futures
+import contextlib
+import errno
+import itertools
+import mmap
+import os
+import pathlib
+import random
+import sys
+import tempfile
+import threading
+
+from testbed import SERVER_COUNT, Testbed, wait_until
+
+FILE_SIZES = (1, 3000, 33_000, 1_500_000)
+
+
+def generate_content(name):
+    generator = random.Random(name)
+    return generator.randbytes(generator.choice(FILE_SIZES))
+
+
+def check_content(path):
+    assert path.read_bytes() == generate_content(path.name), f"{path} has wrong content"
+
+
+def try_rename(source, target):
+    """Returns False if the rename fails with EIO."""
+    try:
+        source.rename(target)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return False
+    return True
+
+
+class Publisher:
+    """Writes files through `writer`, and renames and reads them through `reader`."""
+
+    def __init__(self, executor, stop, writer, reader):
+        self.names = []
+        self.future = executor.submit(self.publish_files, stop, writer, reader)
+
+    def publish_files(self, stop, writer, reader):
+        while not stop.wait(0.05):
+            name = f"{writer.name}-{reader.name}-{len(self.names)}"
+            (writer / "staging" / name).write_bytes(generate_content(name))
+            check_content((reader / "staging" / name).rename(reader / "results" / name))
+            self.names.append(name)
+
+    def wait_for_progress(self):
+        expected_count = len(self.names) + 3
+        wait_until(lambda: len(self.names) >= expected_count or self.future.done(),
+                   "a publisher makes progress")
+        if self.future.done():
+            self.future.result()
+
+
+def check_buffered_write(writer, reader, stage):
+    name = f"buffered-{writer.name}-{reader.name}-{stage}"
+    with open(writer / "staging" / name, "wb", buffering=0) as file:
+        file.write(b"buffered")
+        published = (reader / "staging" / name).rename(reader / "results" / name)
+        assert published.read_bytes() == b"buffered", f"{name} lacks its buffered write"
+
+
+def abandon_file(testbed, name):
+    mountpoint = testbed.start_mount(testbed.old_binary, "crashed")
+    descriptor = os.open(mountpoint / name, os.O_CREAT | os.O_WRONLY)
+    os.write(descriptor, b"unstored")
+    testbed.kill_daemon(mountpoint)
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
+
+
+def check_abandoned_file(testbed, mountpoints, name):
+    # On a loaded machine the daemon may have stored the write before it was killed.
+    if (mountpoints[0] / name).read_bytes():
+        return
+    for mountpoint in mountpoints:
+        assert not try_rename(mountpoint / name, mountpoint / "results" / name)
+    assert f"/{name}" in testbed.run_admin_command("fs", "incomplete", "list")
+    testbed.run_admin_command("fs", "incomplete", "accept", f"/{name}")
+    assert try_rename(mountpoints[0] / name, mountpoints[0] / "results" / name)
+
+
+def check_mapped_store(mapping, reader, value):
+    """Returns whether `reader` could rename the mapped file, which must then have `value`."""
+    mapping[0] = value
+    if not try_rename(reader / "mapped", reader / "results" / "mapped"):
+        return False
+    assert (reader / "results" / "mapped").read_bytes()[0] == value, "a mapped store is missing"
+    (reader / "results" / "mapped").rename(reader / "mapped")
+    return True
+
+
+def run_upgrade(testbed):
+    testbed.start_old_servers()
+    old_version = testbed.get_feature_version()
+    old, second_old = (testbed.start_mount(testbed.old_binary, name) for name in ("old", "old2"))
+    new = testbed.start_mount(testbed.new_binary, "new")
+    for name in ("staging", "results"):
+        (old / name).mkdir()
+    abandon_file(testbed, "abandoned")
+    (new / "mapped").write_bytes(bytes(mmap.PAGESIZE))
+    with open(new / "mapped", "r+b") as file:
+        mapping = testbed.enter_context(mmap.mmap(file.fileno(), 0))
+
+    pairs = [(old, old), (old, second_old), (old, new), (new, old)]
+    stop = threading.Event()
+    executor = concurrent.futures.ThreadPoolExecutor(len(pairs))
+    testbed.callback(stop.set)
+    publishers = [Publisher(executor, stop, *pair) for pair in pairs]
+    for stage in range(SERVER_COUNT + 1):
+        if stage > 0:
+            testbed.upgrade_server(stage)
+        if stage == SERVER_COUNT:
+            wait_until(lambda: testbed.get_feature_version() > old_version, "the version rises")
+        check_mapped_store(mapping, old, stage + 1)
+        for pair, publisher in zip(pairs, publishers):
+            check_buffered_write(*pair, stage)
+            publisher.wait_for_progress()
+    stop.set()
+    for publisher in publishers:
+        publisher.future.result()
+
+    wait_until(lambda: check_mapped_store(mapping, old, 255), "the mapped file can be renamed")
+    check_abandoned_file(testbed, [old, new], "abandoned")
+    names = list(itertools.chain.from_iterable(publisher.names for publisher in publishers))
+    verifier = testbed.start_mount(testbed.new_binary, "verifier")
+    for name in names:
+        check_content(verifier / "results" / name)
+    for command in ("fsck", "scrub"):
+        testbed.run_admin_command(command)
+    print(f"PASSED: {len(names)} files were published during the upgrade.")
+
+
+def main():
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    with tempfile.TemporaryDirectory(prefix="tetherfs-upgrade-") as directory:
+        with Testbed(pathlib.Path(directory), *map(os.path.abspath, sys.argv[1:])) as testbed:
+            run_upgrade(testbed)
+
+
+if __name__ == "__main__":
+    main()

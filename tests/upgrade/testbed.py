@@ -1,0 +1,69 @@
+"""A local cluster and its mounts, each of which may run another release."""
+import contextlib
+import json
+import os
+import select
+import signal
+import subprocess
+import time
+
+TIMEOUT_SECONDS = 120
+SERVER_COUNT = 3
+
+
+def wait_until(condition, description):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"timed out waiting until {description}"
+        time.sleep(0.05)
+
+
+def run_command(*arguments):
+    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True,
+                          timeout=TIMEOUT_SECONDS).stdout
+
+
+class Testbed(contextlib.ExitStack):
+    """Its exit unmounts every mount and stops the servers."""
+
+    def __init__(self, directory, old_binary, new_binary):
+        super().__init__()
+        self.directory = directory
+        self.cluster = directory / "cluster"
+        self.old_binary = old_binary
+        self.new_binary = new_binary
+        self.daemons = {}
+
+    def start_old_servers(self):
+        self.callback(run_command, self.new_binary, "cluster", "stop", self.cluster)
+        run_command(self.old_binary, "cluster", "start", self.cluster,
+                    "--servers", str(SERVER_COUNT), "--cores", "2")
+
+    def upgrade_server(self, number):
+        process = os.pidfd_open(int((self.cluster / f"server-{number}" / "pid").read_text()))
+        signal.pidfd_send_signal(process, signal.SIGTERM)
+        assert select.select([process], [], [], TIMEOUT_SECONDS)[0], f"server {number} still runs"
+        os.close(process)
+        run_command(self.new_binary, "cluster", "start", self.cluster)
+        self.run_admin_command("status", "--wait")
+
+    def run_admin_command(self, *arguments):
+        return run_command(self.new_binary, *arguments, "--config", self.cluster / "admin.toml")
+
+    def get_feature_version(self):
+        return json.loads(self.run_admin_command("status", "--wait", "--json"))["feature_version"]
+
+    def start_mount(self, binary, name):
+        mountpoint = self.directory / name
+        mountpoint.mkdir()
+        daemon = self.daemons[mountpoint] = subprocess.Popen(
+            [binary, "mount", "--foreground", "--config", self.cluster / "client.toml", mountpoint])
+        self.callback(subprocess.run, ["fusermount3", "-uzq", mountpoint])
+        self.callback(self.kill_daemon, mountpoint)
+        wait_until(lambda: mountpoint.is_mount() or daemon.poll() is not None, f"{name} is mounted")
+        assert daemon.poll() is None, f"the daemon of {name} has exited"
+        return mountpoint
+
+    def kill_daemon(self, mountpoint):
+        self.daemons[mountpoint].kill()
+        self.daemons[mountpoint].wait()
