@@ -41,8 +41,9 @@ On 3 servers of 2 cores, on a machine with a load average near 90, with 225,000 
 | --- | --- | --- |
 | 16 directories of 64 entries | 22 s, with a server kill | Not measured apart from the kill |
 | 4 directories of 32 entries | 43 s | p99 24 ms, against 22 ms before |
+| **Up to 16 directories that share 256 entries** | 26 s, at a load average near 70 | p99 40 ms, against 22 ms before |
 
-Small directories need many items at once, and large ones large pages, so up to 16 directories now share 256 retags.
+Small directories need many items at once, and large ones large pages. Each figure is from one run.
 
 ## Cost
 

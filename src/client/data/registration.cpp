@@ -10,13 +10,14 @@ using Update = proto::WriterUpdate;
 
 Update Registration::start_update(Update::Action action) {
   Update update;
-  if (action == Update::REGISTER) {
+  // The loss of an append may be the first update.
+  if (action == Update::REGISTER || !has_number()) {
     update = poller_.make_registration();
   } else {
-    update.set_action(action);
     update.set_session(session_);
     update.set_registration(number_);
   }
+  update.set_action(action);
   if (action == Update::REPORT_LOSS)
     update.set_truncation_version(protocol::encode_time(truncation_time_));
   previous_state_ = state_;
