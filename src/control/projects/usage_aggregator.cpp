@@ -83,7 +83,8 @@ void UsageAggregator::clear_partition(PartitionReports& partition) {
 
 // The change belongs to the next report.
 void UsageAggregator::add_usage(UsageScope scope, Usage change) {
-  if ((totals_[scope] += change) == Usage()) totals_.erase(scope);
+  const Usage usage = totals_[scope] += change;
+  if (usage == Usage()) totals_.erase(scope);
   file_system_usage_ += change;
   for (const UsageScope quota_scope : scope.list_quota_scopes()) {
     const auto total = quota_totals_.find(quota_scope);
