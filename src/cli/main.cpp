@@ -12,6 +12,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
+#include "cli/commands/mount_command.h"
 #include "cli/mount_helper.h"
 #include "cli/options.h"
 #include "cli/planted_bug_option.h"
@@ -87,6 +88,17 @@ int run_command_line(int argument_count, char** arguments) {
   return kExitSuccess;
 }
 
+// The command line is that of the mount, and was parsed by its first daemon.
+int run_role(mount::ProcessRole role) {
+#ifdef TETHERFS_PLANTED_BUGS
+  CLI::App app;
+  std::string planted_bug_name;
+  add_planted_bug_option(app, planted_bug_name);
+  app.parse(std::vector<std::string>());
+#endif
+  return run_mount_process(role);
+}
+
 }  // namespace
 }  // namespace tetherfs::cli
 
@@ -95,6 +107,8 @@ int main(int argument_count, char** arguments) {
     tetherfs::cli::reserve_standard_descriptors();
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tetherfs"));
     tetherfs::runtime::raise_descriptor_limit();
+    if (const auto role = tetherfs::mount::find_process_role())
+      return tetherfs::cli::run_role(*role);
     if (argument_count > 0 && tetherfs::cli::is_mount_helper_name(arguments[0])) {
       return tetherfs::cli::run_mount_helper(argument_count, arguments);
     }

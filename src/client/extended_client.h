@@ -13,6 +13,7 @@
 namespace tetherfs::client {
 
 class MetadataCache;
+class Recovery;
 
 // An entry that a mutation removes, replaces or moves.
 struct EntryOperand {
@@ -56,6 +57,7 @@ class ExtendedClient : public Client {
   virtual Task<void> wait_for_cancelled_mutations() = 0;
 
   [[nodiscard]] virtual LockFence& get_lock_fence() = 0;
+  [[nodiscard]] virtual Recovery& get_recovery() = 0;
   // Runs while `owner` has locks on `file`, whose unlock it must have requested. Meanwhile each
   // client's test_lock without a timeout waits for that unlock.
   virtual Task<void> announce_unlock(ObjectId file, LockOwner owner) = 0;

@@ -21,11 +21,15 @@ struct DescriptorOptions {
   // writes were lost, whose bytes the pages may still show.
   std::function<void(std::optional<std::uint64_t> previous_version, const Attributes& file)>
       on_change{};
+  // Set for a descriptor of a predecessor, to its ExtendedFile::get_error_count_at_open.
+  std::optional<std::uint64_t> restored_error_count{};
 };
 
 // The File behind a descriptor of the mount. It is not part of the public API.
 class ExtendedFile : public File {
  public:
+  [[nodiscard]] virtual std::uint64_t get_error_count_at_open() const = 0;
+
   // Await this before bytes enter the page cache through any descriptor, and at an open that can
   // modify pages which are already cached. If any descriptor can modify pages, it registers the
   // client as a writer. It waits only for servers.

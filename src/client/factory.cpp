@@ -14,6 +14,7 @@
 #include "client/operations/mutations.h"
 #include "client/operations/queries.h"
 #include "client/operations/xattrs.h"
+#include "client/recovery/recovery.h"
 #include "client/session.h"
 
 namespace tetherfs::client {
@@ -287,6 +288,8 @@ class ClusterClient final : public ExtendedClient {
     return session_.wait_for_cancelled_mutations();
   }
   [[nodiscard]] LockFence& get_lock_fence() override { return session_.get_lock_fence(); }
+
+  [[nodiscard]] Recovery& get_recovery() override { return recovery_; }
   Task<void> close_cache() override { return session_.close_cache(); }
   [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }
 
@@ -321,6 +324,7 @@ class ClusterClient final : public ExtendedClient {
   ContentReader content_{session_};
   FileTable files_{session_, content_, open_reporter_};
   LockManager locks_{session_, files_};
+  Recovery recovery_{session_, open_reporter_, files_, locks_};
 };
 
 }  // namespace

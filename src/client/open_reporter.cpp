@@ -28,6 +28,14 @@ void OpenReporter::release(ObjectId object) {
   }
 }
 
+void OpenReporter::report_at_once() {
+  if (retentions_.empty()) return;
+  for (auto& [object, retention] : retentions_)
+    retention.start_time = runtime::MonotonicTime::min();
+  scope_.cancel_all();
+  scope_.spawn(report_while_retained());
+}
+
 Task<void> OpenReporter::report_while_retained() {
   if (!co_await session_.load_cluster_map(runtime::kNoDeadline)) co_return;
   runtime::EventLoop& loop = session_.get_loop();
@@ -138,7 +146,7 @@ Task<void> OpenReporter::report_to_partition(GroupId partition, runtime::Monoton
 
 proto::ReportOpenRequest OpenReporter::make_report(GroupId partition, std::size_t max_id_count) {
   proto::ReportOpenRequest report = sets_.at(partition).make_report(++last_version_, max_id_count);
-  report.set_client(session_.get_client_id());
+  report.set_client(session_.get_instance_id());
   return report;
 }
 

@@ -39,6 +39,8 @@ class OpenReporter {
   void retain(ObjectId object);
   // Does nothing if `object` is not retained.
   void release(ObjectId object);
+  // For objects that a predecessor has retained, whose next report may be due.
+  void report_at_once();
 
  private:
   struct Retention {

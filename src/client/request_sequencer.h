@@ -25,12 +25,19 @@ class RequestSequencer {
   class Reservation {
    public:
     Reservation(RequestSequencer& sequencer, GroupId partition, std::uint64_t session_index = 0)
+        : Reservation(sequencer, partition, session_index, ++sequencer.last_sequence_) {}
+    // For the mutations of a predecessor, in ascending order of `sequence`.
+    Reservation(RequestSequencer& sequencer, GroupId partition, std::uint64_t session_index,
+                std::uint64_t sequence)
         : in_progress_(sequencer.in_progress_),
           session_(partition, session_index),
-          sequence_(++sequencer.last_sequence_) {
+          sequence_(sequence) {
       in_progress_.emplace(std::pair(session_, sequence_), sequencer.mutation_counts_[session_]++);
     }
-    Reservation(const Reservation&) = delete;
+    Reservation(Reservation&& other) noexcept
+        : in_progress_(other.in_progress_),
+          session_(std::move(other.session_)),
+          sequence_(std::exchange(other.sequence_, 0)) {}
     Reservation& operator=(const Reservation&) = delete;
     ~Reservation() { in_progress_.erase({session_, sequence_}); }
 
@@ -45,6 +52,8 @@ class RequestSequencer {
     SessionKey session_;
     std::uint64_t sequence_;
   };
+
+  void set_last_sequence(std::uint64_t sequence) { last_sequence_ = sequence; }
 
   // True if another mutation could make `partition` discard the reply to one that is in progress.
   [[nodiscard]] bool is_window_full(GroupId partition, std::uint64_t session_index = 0) const {

@@ -61,14 +61,14 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
                  const ClientOptions& options, const ChunkClientDecorator& decorate_chunks)
     : loop_(loop),
       file_system_(config.file_system),
-      client_id_(loop.generate_random()),
+      instance_id_(loop.generate_random()),
       host_(encode_host(config.host)),
       pool_(loop, network,
             {.file_system_id = to_underlying(config.file_system), .client = config.description},
             rpc::kClientPoolOptions),
       router_(loop, pool_, rpc::make_seed_map(config.servers),
               make_router_options(config, options)),
-      leases_(loop, pool_, router_, client_id_,
+      leases_(loop, pool_, router_, instance_id_,
               options.cache_bytes.value_or(options.pinned_server ? 0 : config.cache_bytes)),
       chunks_(loop, network,
               {.file_system_id = to_underlying(config.file_system), .client = config.description},
@@ -76,7 +76,9 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
       decorated_chunks_(decorate_chunks ? decorate_chunks(chunks_) : nullptr) {}
 
 Call Session::start_call(Context context) const {
-  Call call{.credentials = std::move(context.credentials), .sequence = fence_.allocate_sequence()};
+  Call call{.credentials = std::move(context.credentials),
+            .sequence = fence_.allocate_sequence(),
+            .operation_id = context.operation_id};
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   const auto max_timeout =
       std::chrono::floor<std::chrono::milliseconds>(runtime::kNoDeadline - now);
@@ -154,6 +156,8 @@ Task<Result<proto::QueryReply>> Session::send_query(const Call& call, GroupId pa
 
 Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, GroupId partition,
                                                           proto::Mutation mutation) {
+  if (auto result = operations_.take_inherited_result(call.operation_id, mutation))
+    co_return std::move(*result);
   // The reply that carries the map also gives the first estimate of server time.
   if (const auto status = co_await start_request(partition, call.deadline); !status) {
     co_return status.error();
@@ -172,13 +176,19 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
       window_opened_.notify_all();
     }
   };
-  const RequestSequencer::Reservation reservation(sequencer_, partition, session_index);
+  OperationLog::Retention retention{{sequencer_, partition, session_index}};
+  const RequestSequencer::Reservation& reservation = retention.reservation;
   proto::RequestId& id = *mutation.mutable_id();
   id.set_client(client_id_ + session_index);
   id.set_sequence(reservation.get_sequence());
   id.set_first_send_time(protocol::encode_time(estimate_server_time()));
   id.set_watermark(reservation.get_watermark());
   protocol::encode(call.credentials, *mutation.mutable_credentials());
+  retention.record = operations_.save_mutation(call, partition, session_index, mutation);
+  bool may_be_applied = true;
+  const absl::Cleanup retain_mutation = [&] {
+    if (may_be_applied) operations_.retain_mutation(call.operation_id, std::move(retention));
+  };
   proto::Request request;
   request.set_group(to_underlying(partition));
   request.set_accepts_quota_error(true);
@@ -186,8 +196,37 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   auto response = co_await (fence_.has_dependency(call.sequence)
                                 ? send_fenced_mutation(call, std::move(request))
                                 : leases_.send_mutation(std::move(request), call.deadline));
+  may_be_applied = response || response.error() == Error::kOutcomeUnknown;
   if (!response) co_return response.error();
   co_return std::move(*response->mutable_mutation());
+}
+
+void Session::set_identity(std::uint64_t client_id, std::uint64_t first_number) {
+  client_id_ = client_id;
+  sequencer_.set_last_sequence(first_number);
+  fence_.set_last_sequence(first_number);
+}
+
+Task<void> Session::resend_mutation(OperationLog::InheritedMutation& inherited) {
+  const Call call{.sequence = inherited.fence_sequence};
+  if (!co_await start_request(inherited.partition, call.deadline)) co_return;
+  proto::Request request;
+  request.set_group(to_underlying(inherited.partition));
+  request.set_may_be_applied(true);
+  request.set_accepts_quota_error(true);
+  *request.mutable_mutation() = inherited.mutation;
+  const auto response = co_await (fence_.has_dependency(call.sequence)
+                                      ? send_fenced_mutation(call, std::move(request))
+                                      : leases_.send_mutation(std::move(request), call.deadline));
+  if (response) {
+    inherited.result = response->mutation();
+  } else if (response.error() != Error::kIncompatible) {
+    inherited.result = response.error();
+  }
+}
+
+void Session::finish_operation(std::uint64_t operation_id) {
+  if (operations_.finish_operation(operation_id)) window_opened_.notify_all();
 }
 
 // Each attempt ends, in the servers too, before any lock can expire.

@@ -14,6 +14,7 @@
 #include "client/data/transfer_window.h"
 #include "client/extended_client.h"
 #include "client/mutation_window.h"
+#include "client/recovery/operation_log.h"
 #include "client/request_sequencer.h"
 #include "protocol/features.h"
 #include "protocol/rpc.pb.h"
@@ -32,7 +33,10 @@ namespace tetherfs::client {
 struct Call {
   Credentials credentials;
   runtime::MonotonicTime deadline = runtime::kNoDeadline;
-  std::uint64_t sequence = 0;  // See LockFence. With 0, the call depends on no lock.
+  std::uint64_t sequence = 0;      // See LockFence. With 0, the call depends on no lock.
+  std::uint64_t operation_id = 0;  // As in Context.
+  // If not 0, a successful mutation stores the saved writes of its file up to this number.
+  std::uint64_t last_write_number = 0;
 };
 
 // Returns a ChunkClient that a session uses instead of its own, which is the argument.
@@ -50,6 +54,8 @@ class Session {
   [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] FileSystemId get_file_system() const { return file_system_; }
   [[nodiscard]] std::uint64_t get_client_id() const { return client_id_; }
+  // Unlike the client id, this is never that of a predecessor.
+  [[nodiscard]] std::uint64_t get_instance_id() const { return instance_id_; }
   [[nodiscard]] const proto::WriterHost& get_host() const { return host_; }
 
   // Returns the memory in the pages that all DirectoryReaders have fetched and not yet returned.
@@ -115,6 +121,15 @@ class Session {
   [[nodiscard]] LockLeases& get_lock_leases() { return lock_leases_; }
   [[nodiscard]] LockFence& get_lock_fence() { return fence_; }
 
+  // For Recovery
+
+  // Call before the first request. Later sequence numbers exceed `first_number`.
+  void set_identity(std::uint64_t client_id, std::uint64_t first_number);
+  [[nodiscard]] OperationLog& get_operations() { return operations_; }
+  // Sets the result of `inherited`. Waits without limit.
+  Task<void> resend_mutation(OperationLog::InheritedMutation& inherited);
+  void finish_operation(std::uint64_t operation_id);
+
  private:
   Task<Result<proto::Response>> send_fenced_mutation(const Call& call, proto::Request request);
   // Returns the outcome of `original` if it was applied, and otherwise Error::kLockLost.
@@ -126,7 +141,8 @@ class Session {
 
   runtime::EventLoop& loop_;
   const FileSystemId file_system_;
-  const std::uint64_t client_id_;
+  const std::uint64_t instance_id_;
+  std::uint64_t client_id_ = instance_id_;
   const proto::WriterHost host_;
   rpc::ConnectionPool pool_;
   rpc::Router router_;
@@ -139,6 +155,7 @@ class Session {
   TransferWindow small_upload_window_{loop_};
   TransferWindow large_upload_window_{loop_};
   RequestSequencer sequencer_;
+  OperationLog operations_{sequencer_};
   LockLeases lock_leases_{loop_};
   mutable LockFence fence_{lock_leases_};  // start_call allocates a sequence number.
   std::map<GroupId, MutationWindow> mutation_windows_;

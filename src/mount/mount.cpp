@@ -1,8 +1,6 @@
 #include "mount/mount.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -19,7 +17,6 @@
 
 #include "client/data/threaded_chunk_client.h"
 #include "client/factory.h"
-#include "mount/device/connection_reaper.h"
 #include "mount/device/device_reader.h"
 #include "mount/device/init_flags.h"
 #include "mount/device/read_ahead.h"
@@ -29,6 +26,8 @@
 #include "mount/mountpoint.h"
 #include "mount/operations/operations.h"
 #include "mount/root_binding.h"
+#include "mount/takeover/daemon_process.h"
+#include "mount/takeover/reaper_monitor.h"
 #include "mount/upcall.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/net/tcp_network.h"
@@ -46,6 +45,8 @@ constexpr std::chrono::seconds kShutdownTimeout{30};
 // Leaves time for the second drain if one file is unavailable.
 constexpr std::chrono::seconds kFirstDrainTimeout{25};
 constexpr std::chrono::seconds kUnlockTimeout{10};
+constexpr int kMaxMetricsAttempts = 20;
+constexpr std::chrono::milliseconds kMetricsRetryDelay{250};
 
 fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
   fuse_lowlevel_ops operations{};
@@ -95,13 +96,11 @@ fuse_session* create_session(MountState** state, const MountOptions& mount_optio
   return session;
 }
 
-// Sends no upcall. Returns nothing on an error.
-std::optional<dev_t> read_device_number(const fs::path& path) {
-  struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0) {
-    return std::nullopt;
-  }
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
+void encode_options(const MountOptions& options, proto::MountDescription& description) {
+  description.set_config_path(options.config_path);
+  description.set_is_foreground(options.is_foreground);
+  if (!options.metrics_address.empty()) description.set_metrics_address(options.metrics_address);
+  if (options.uses_readdirplus) description.set_uses_readdirplus(true);
 }
 
 // Blocks or unblocks the signals of TerminationWatcher in the calling thread.
@@ -118,7 +117,39 @@ Task<void> connect_to_cluster(client::ExtendedClient& client) {
   std::ignore = co_await client.get_space_usage({});
 }
 
-Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are_writes_stored) {
+// The address was free before the mount, whose callers must not fail now. A thread of a predecessor
+// may keep it until its upcall is answered.
+Task<void> serve_metrics(MountState& state, std::string address,
+                         std::optional<MountMetrics>& metrics) {
+  for (int attempt = 1; !metrics; ++attempt) {
+    try {
+      metrics.emplace(state, address);
+    } catch (const SetupError& error) {
+      if (attempt == kMaxMetricsAttempts)
+        co_return spdlog::error("serving no metrics: {}", error.what());
+    }
+    co_await runtime::sleep_for(state.loop, kMetricsRetryDelay);
+  }
+}
+
+// The successor continues as after a crash. Returning the grants only spares others a wait.
+Task<void> exit_for_successor(client::ExtendedClient& client) {
+  co_await client.close_cache();
+  _exit(EXIT_SUCCESS);
+}
+
+Task<void> recover_and_serve(MountState& state, runtime::Callback start_serving) {
+  co_await state.saved.recover();
+  start_serving();
+  state.polls.spawn(connect_to_cluster(state.client));
+  state.polls.spawn(poll_owners(state));
+  state.polls.spawn(poll_directory_paths(state));
+  state.polls.spawn(state.bind_sources.refresh_periodically());
+  state.polls.spawn(state.saved.clean_up_periodically());
+}
+
+Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, const Connection& connection,
+                     bool& are_writes_stored) {
   const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kShutdownTimeout;
   const std::uint64_t lost_write_count = state.client.get_lost_write_count();
   state.polls.cancel_all();
@@ -126,6 +157,7 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are
   state.is_draining = true;
   const auto first_drain =
       co_await state.client.drain_writes({.timeout = kFirstDrainTimeout}, std::nullopt);
+  connection.write_reaper(Connection::kNoSuccessor);
   state.is_stopping = true;
   state.upcalls.cancel_all();
   state.reconnector.stop();
@@ -158,14 +190,21 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, bool& are
 // A subdirectory keeps the node id and generation that it has on every other mount.
 Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& options)
     : path_(path),
-      metrics_address_(options.metrics_address),
-      root_object_(root.id),
-      root_node_(root.id == kRootId ? NodeTable::make_root_node(root.file_system)
-                                    : to_underlying(root.id)),
+
       mount_session_(create_session(&state_, options), fuse_session_destroy),
       session_(create_session(&state_, options), fuse_session_destroy) {
   set_termination_mask(SIG_BLOCK);
-  const BoundRoot bound_root{root_node_, to_entry({.id = root.id}, root.file_system).generation};
+  proto::MountDescription& description = connection_.description;
+  encode_options(options, description);
+  description.set_mountpoint(path);
+  description.set_file_system(to_underlying(root.file_system));
+  description.set_root_object(to_underlying(root.id));
+  description.set_root_node(root.id == kRootId ? NodeTable::make_root_node(root.file_system)
+                                               : to_underlying(root.id));
+  connection_.state_file = runtime::create_memory_file("tetherfs-state");
+  connection_.control_file = runtime::create_memory_file("tetherfs-control");
+  const BoundRoot bound_root{description.root_node(),
+                             to_entry({.id = root.id}, root.file_system).generation};
   if (!mount_with_bound_root(*session_, path, bound_root, [this] { connect_session(); })) {
     // The handle of an unbound root would open another directory on the next such mount.
     if (root.id != kRootId) {
@@ -173,12 +212,27 @@ Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& optio
                                    path.string()));
     }
     while (has_disconnected_mount(path)) detach_mount(path);
-    root_node_ = FUSE_ROOT_ID;
+    description.set_root_node(FUSE_ROOT_ID);
     mount_session_.reset(create_session(&state_, options));
     session_.reset(create_session(&state_, options));
     connect_session();
   }
-  device_number_ = read_device_number(path);
+  description.set_device_number(read_device_number(path).value_or(0));
+}
+
+Mount::Mount(Handover handover, const MountOptions& options)
+    : path_(handover.connection.description.mountpoint()),
+      connection_(std::move(handover.connection)),
+      handover_socket_(std::move(handover.socket)),
+      mount_session_(nullptr, fuse_session_destroy),
+      session_(
+          create_session(&state_, {.uses_readdirplus = connection_.description.uses_readdirplus()}),
+          fuse_session_destroy) {
+  set_termination_mask(SIG_BLOCK);
+  encode_options(options, connection_.description);
+  if (!attach_device(*session_, connection_.device.get()))
+    throw SetupError(fmt::format("cannot use the FUSE device of {}", path_.string()));
+  process_init_upcall();
 }
 
 void Mount::connect_session() {
@@ -190,25 +244,47 @@ void Mount::connect_session() {
       fuse_session_receive_buf(session_.get(), &init) <= 0) {
     throw SetupError(fmt::format("cannot mount on {}", path_.string()));
   }
+  connection_.device =
+      runtime::FileDescriptor(fcntl(fuse_session_fd(session_.get()), F_DUPFD_CLOEXEC, 0));
+  connection_.description.set_init_upcall(init.mem, init.size);
+  process_init_upcall();
+}
+
+// libfuse serves nothing before an INIT. The kernel ignores a successor's reply to it.
+void Mount::process_init_upcall() {
+  std::string bytes = connection_.description.init_upcall();
+  const fuse_buf init{.size = bytes.size(), .mem = bytes.data()};
   has_direct_mmap_ = negotiate_init_flags(init);
   fuse_session_process_buf(session_.get(), &init);
 }
 
 // libfuse unmounts by path. After a lazy unmount or a move, that may name another file system.
 Mount::~Mount() {
-  const bool is_topmost = read_device_number(path_) == device_number_;
-  session_.reset();  // An open device would make the unmount wait for upcalls.
-  if (is_topmost) fuse_session_unmount(mount_session_.get());
+  if (handover_socket_.is_open()) return;  // The predecessor's reaper is still responsible.
+  const bool is_topmost = read_device_number(path_) == connection_.description.device_number() &&
+                          !connection_.has_ended();
+  // An open device would make the unmount wait for upcalls.
+  session_.reset();
+  connection_.device = {};
+  try {
+    if (is_topmost && mount_session_) fuse_session_unmount(mount_session_.get());
+    if (is_topmost && !mount_session_) detach_mount(path_);
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+  }
 }
 
-bool Mount::serve(client::ClientConfig config) {
+bool Mount::serve(client::ClientConfig config, runtime::Callback on_serving) {
   if (utsname system{}; uname(&system) == 0)
     config.host.has_asynchronous_unmap = strverscmp(system.release, "6.16") < 0;
+  proto::MountDescription& description = connection_.description;
+  describe_process(description);  // The process may have forked.
   if (config.description) {
-    config.description->set_process_id(getpid());  // The process may have forked.
+    config.description->set_process_id(getpid());
     config.description->set_mountpoint(path_.string());
   }
-  const ConnectionReaper reaper(fuse_session_fd(session_.get()), path_);
+  runtime::StateStore store(
+      runtime::FileDescriptor(fcntl(connection_.state_file.get(), F_DUPFD_CLOEXEC, 0)));
   runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, client::load_key(config));
   const auto client =
@@ -217,30 +293,46 @@ bool Mount::serve(client::ClientConfig config) {
       });
   MountState state{loop, *client, *session_, path_};
   state_ = &state;
-  state.nodes.set_root(root_object_, root_node_);
+  state.nodes.set_root(ObjectId{description.root_object()}, description.root_node());
+  state.syscall_threads.set_mount_device(description.device_number());
   if (has_direct_mmap_) state.kernel.set_direct_mmap();
-  raise_read_ahead(path_);
+  if (mount_session_) raise_read_ahead(path_);
+  state.saved.attach_store(store);
+
   std::optional<MountMetrics> metrics;
-  try {
-    if (!metrics_address_.empty()) metrics.emplace(state, metrics_address_);
-  } catch (const SetupError& error) {
-    // The address was free before the mount, whose callers must not fail now.
-    spdlog::error("serving no metrics: {}", error.what());
-  }
+  std::optional<DeviceReader> reader;
+  runtime::TaskScope tasks;
+  const ReaperMonitor reaper(loop, connection_, [&] {
+    if (!state.is_stopping) tasks.spawn(exit_for_successor(*client));
+  });
+  handover_socket_ = {};
+
   bool are_writes_stored = false;
   runtime::TaskScope shutdown;
+  runtime::Timer recovery_timeout(loop);
   const auto start_shutdown = [&] {
-    if (shutdown.get_task_count() == 0) shutdown.spawn(shut_down(state, loop, are_writes_stored));
+    if (reader && shutdown.get_task_count() == 0) {
+      shutdown.spawn(shut_down(state, loop, connection_, are_writes_stored));
+    } else if (!reader && !recovery_timeout.is_pending()) {
+      recovery_timeout.start_after(kShutdownTimeout, [&loop] {
+        spdlog::error("writes may be lost: the cluster did not answer within {} s",
+                      kShutdownTimeout.count());
+        loop.stop();
+      });
+    }
   };
-  const DeviceReader reader(loop, state, start_shutdown);
   const runtime::TerminationWatcher termination(loop, start_shutdown);
   set_termination_mask(SIG_UNBLOCK);
-  state.polls.spawn(connect_to_cluster(*client));
-  state.polls.spawn(poll_owners(state));
-  state.polls.spawn(poll_directory_paths(state));
-  state.polls.spawn(state.bind_sources.refresh_periodically());
+  const auto start_serving = [&] {
+    if (!description.metrics_address().empty())
+      tasks.spawn(serve_metrics(state, description.metrics_address(), metrics));
+    reader.emplace(loop, state, start_shutdown);
+    if (on_serving) on_serving();
+    if (recovery_timeout.is_pending()) start_shutdown();
+    recovery_timeout.cancel();
+  };
+  loop.post([&] { tasks.spawn(recover_and_serve(state, start_serving)); });
   loop.run();
-  state_ = nullptr;
   return are_writes_stored;
 }
 

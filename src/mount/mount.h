@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "client/config.h"
+#include "mount/takeover/handover.h"
+#include "runtime/event_loop.h"
 #include "tetherfs/handle.h"
 
 struct fuse_session;
@@ -28,6 +30,9 @@ struct MountOptions {
   std::string metrics_address;      // Empty serves no metrics.
   // Options that libfuse passes to the kernel, such as "ro" and "noexec".
   std::vector<std::string> kernel_options;
+  // For the successor that the reaper starts. The path is absolute.
+  std::filesystem::path config_path;
+  bool is_foreground = false;
 };
 
 // One mounted file system. Construction leaves no thread and opens no socket, so the process may
@@ -38,6 +43,9 @@ class Mount {
   // users, and any other only to its user. It replaces a disconnected mount. `root` is the
   // directory to mount, and one other than kRootId requires CAP_SYS_ADMIN.
   Mount(const std::filesystem::path& path, const Handle& root, const MountOptions& options);
+  // Continues the mount of a predecessor, after stop_predecessor. Of `options`, it uses the last
+  // two and a metrics address that is not empty.
+  Mount(Handover handover, const MountOptions& options);
   Mount(const Mount&) = delete;
   Mount& operator=(const Mount&) = delete;
   // Unmounts, if the file system is still the topmost one at its path.
@@ -46,23 +54,22 @@ class Mount {
   // Answers upcalls on the calling thread until the file system is unmounted, or until SIGINT,
   // SIGTERM or SIGHUP. Then waits up to 30 s for buffered writes to be stored, and releases all
   // locks. Returns false if writes were lost meanwhile, or not stored in time. Call once.
-  [[nodiscard]] bool serve(client::ClientConfig config);
+  [[nodiscard]] bool serve(client::ClientConfig config, runtime::Callback on_serving = nullptr);
 
  private:
   using Session = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
 
   // Mounts in the calling thread's mount namespace, connects `session_`, and answers INIT.
   void connect_session();
+  void process_init_upcall();
 
   std::filesystem::path path_;
-  std::string metrics_address_;
-  ObjectId root_object_;
-  std::uint64_t root_node_;  // The kernel's node id.
+  Connection connection_;
+  runtime::FileDescriptor handover_socket_;  // Until this daemon has taken over.
   bool has_direct_mmap_ = false;
-  std::optional<dev_t> device_number_;
-  MountState* state_ = nullptr;  // Set during serve. Its address is the session's user data.
+  MountState* state_ = nullptr;  // Set by serve. Its address is the session's user data.
   // libfuse does not let a session that it has mounted use custom I/O functions. So the first only
-  // mounts and unmounts, and the second answers the upcalls.
+  // mounts and unmounts, and the second answers the upcalls. A successor has only the second.
   Session mount_session_;
   Session session_;
 };

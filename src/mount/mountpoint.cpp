@@ -5,6 +5,7 @@
 #include <spawn.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -64,6 +65,14 @@ fs::path validate_mountpoint(const fs::path& mountpoint) {
   return error ? fs::canonical(mountpoint) : path;
 }
 
+std::optional<dev_t> read_device_number(const fs::path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0) {
+    return std::nullopt;
+  }
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
 std::optional<ExistingMount> find_mount(const fs::path& mountpoint) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/thread-self/mounts", "re"),
                                                     endmntent);
@@ -74,6 +83,9 @@ std::optional<ExistingMount> find_mount(const fs::path& mountpoint) {
     topmost_mount.reset();
     if (entry->mnt_type == kFileSystemType) {
       topmost_mount = {entry->mnt_fsname, hasmntopt(entry, MNTOPT_RO) != nullptr};
+      for (const char* option : {"noexec", "sync", "dirsync"}) {
+        if (hasmntopt(entry, option) != nullptr) topmost_mount->restrictions.emplace_back(option);
+      }
     }
   }
   return topmost_mount;

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 // Inspects a mountpoint in the calling thread's mount namespace. No function waits for a cluster.
 // Each `mountpoint` is a result of validate_mountpoint, except in that function.
@@ -11,11 +14,15 @@ namespace tetherfs::mount {
 struct ExistingMount {
   std::string source;  // See MountOptions.
   bool is_read_only = false;
+  std::vector<std::string> restrictions{};  // Those of MountOptions::kernel_options.
 };
 
 // Returns the absolute path of `mountpoint`, which may have a disconnected mount. Throws SetupError
 // if it is no directory or if FUSE is unavailable.
 [[nodiscard]] std::filesystem::path validate_mountpoint(const std::filesystem::path& mountpoint);
+
+// Sends no upcall. Returns nothing on an error.
+[[nodiscard]] std::optional<dev_t> read_device_number(const std::filesystem::path& path);
 
 // Returns the topmost mount on `mountpoint`, if that is a TetherFS mount.
 [[nodiscard]] std::optional<ExistingMount> find_mount(const std::filesystem::path& mountpoint);

@@ -73,9 +73,11 @@ void NodeTable::pin_node(fuse_ino_t node, const NodeEntry& entry) {
   if (!pin) pin = {make_key(entry), entry.parent};
   if (pin->parent != entry.parent) pin->parent = 0;
   pinned_nodes_[pin->entry] = node;
+  saved_nodes_.mark_changed(node);
 }
 
 void NodeTable::add_reference(fuse_ino_t node) {
+  saved_nodes_.mark_changed(node);
   if (++nodes_[node].reference_count == 1 && is_alias(node))
     aliases_.emplace(get_object(node), node);
 }
@@ -84,6 +86,7 @@ void NodeTable::remove_references(fuse_ino_t node, std::uint64_t count) {
   const auto record = nodes_.find(node);
   if (record == nodes_.end()) return;  // The kernel holds the root without a lookup.
   Node& state = record->second;
+  saved_nodes_.mark_changed(node);
   state.reference_count -= std::min(count, state.reference_count);
   if (state.reference_count > 0) return;
   if (state.pin) {
@@ -120,6 +123,7 @@ std::optional<fuse_ino_t> NodeTable::unpin_entry(const NodeEntry& entry) {
   std::optional<Pin>& pin = nodes_.at(node).pin;
   if (!pin || pin->parent != entry.parent) return std::nullopt;
   pin.reset();
+  saved_nodes_.mark_changed(node);
   pinned_nodes_.erase(pinned);
   return node;
 }

@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "mount/fuse.h"
 #include "mount/tree/dentry_table.h"
+#include "runtime/state/saved_table.h"
 
 namespace tetherfs::mount {
 
@@ -95,6 +96,12 @@ class NodeTable {
   void record_removal(const NodeEntry& entry);
   void record_rename(const NodeEntry& source, const NodeEntry& target, bool is_exchange);
 
+  // For SavedMount. This table and its DentryTable mark the nodes that they change.
+  [[nodiscard]] runtime::SavedTable& get_saved_nodes() { return saved_nodes_; }
+  // Returns false if the kernel has no reference to `node`.
+  [[nodiscard]] bool encode(fuse_ino_t node, proto::SavedNode& saved) const;
+  void restore(fuse_ino_t node, const proto::SavedNode& saved);
+
  private:
   using EntryKey = std::pair<ObjectId, std::string>;
 
@@ -126,7 +133,8 @@ class NodeTable {
   absl::btree_set<std::pair<ObjectId, fuse_ino_t>> aliases_;
   // The node that was last pinned to each entry. Earlier ones keep their pins.
   absl::flat_hash_map<EntryKey, fuse_ino_t> pinned_nodes_;
-  DentryTable directories_;
+  runtime::SavedTable saved_nodes_;
+  DentryTable directories_{&saved_nodes_};
 };
 
 }  // namespace tetherfs::mount

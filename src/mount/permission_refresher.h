@@ -55,6 +55,11 @@ class PermissionRefresher {
   // Call for attributes that are sent without waiting, as in READDIRPLUS.
   void record_unordered_reply(fuse_ino_t node, const struct stat& attributes);
   void remove_node(fuse_ino_t node) { inodes_.erase(node); }
+  [[nodiscard]] bool contains(fuse_ino_t node) const { return inodes_.contains(node); }
+  // `permissions` is the result of a predecessor's find_permissions.
+  void restore(fuse_ino_t node, std::optional<Permissions> permissions) {
+    inodes_[node] = {permissions};
+  }
   // Returns the permissions of the kernel's inode, or nothing if it may have any of several.
   [[nodiscard]] std::optional<Permissions> find_permissions(fuse_ino_t node) const {
     const auto inode = inodes_.find(node);

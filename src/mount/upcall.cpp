@@ -194,7 +194,9 @@ Context Upcall::get_context() const {
 
 Context Upcall::get_context_without_groups() const {
   const fuse_ctx& caller = *fuse_req_ctx(request_);
-  return {.credentials = {.uid = caller.uid, .gid = caller.gid}, .timeout = std::nullopt};
+  return {.credentials = {.uid = caller.uid, .gid = caller.gid},
+          .timeout = std::nullopt,
+          .operation_id = header_.id};
 }
 
 Context Upcall::get_permitted_context(ObjectId object, std::uint32_t access_mask) const {
@@ -241,6 +243,7 @@ void Upcall::send_reply(Reply reply) const {
     state.upcall_recorder->record_reply(header_.opcode, error == nullptr ? 0 : to_errno(*error),
                                         state.loop.get_monotonic_time() - header_.arrival_time);
   }
+  state.saved.prepare_reply(*this, reply);
   if (auto* entry = std::get_if<fuse_entry_param>(&reply)) {
     entry->ino = state.nodes.get_kernel_node(entry->ino);
   }

@@ -25,6 +25,7 @@
 #include "mount/node_table.h"
 #include "mount/permission_refresher.h"
 #include "mount/prefetch/operand_prefetcher.h"
+#include "mount/takeover/saved_mount.h"
 #include "mount/threads/killed_callers.h"
 #include "mount/threads/operand_tracker.h"
 #include "mount/threads/orphan_open_filter.h"
@@ -43,6 +44,7 @@ namespace tetherfs::mount {
 struct UpcallHeader {
   std::uint32_t opcode = 0;
   fuse_ino_t node = 0;
+  std::uint64_t id = 0;                   // As in UpcallLog.
   runtime::MonotonicTime arrival_time{};  // Set only with an UpcallRecorder.
 };
 
@@ -52,6 +54,7 @@ struct MountState {
   client::ExtendedClient& client;
   fuse_session& session;
   std::filesystem::path mountpoint{};
+  SavedMount saved{*this};
   SyscallThreadPool syscall_threads{loop, mountpoint};
   NodeTable nodes{loop.generate_random()};
   DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};

@@ -7,6 +7,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/planted_bug.h"
+#include "protocol/conversions.h"
+#include "protocol/saved_state.pb.h"
 #include "vfs/attributes.h"
 #include "vfs/open_file.h"
 #include "vfs/page_cache.h"
@@ -14,6 +16,7 @@
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 #include "vfs/running_programs.h"
+#include "vfs/saved_inodes.h"
 #include "vfs/size_poller.h"
 #include "vfs/truncation.h"
 #include "vfs/writes.h"
@@ -233,5 +236,42 @@ std::string_view FileSystem::take_failure_reason(NodeId node) {
 }
 
 void FileSystem::stop() { parts_->services.background.cancel_all(); }
+
+void FileSystem::attach_store(runtime::StateStore& store,
+                              std::function<void(NodeId)> commit_inode) {
+  parts_->services.store = &store;
+  parts_->services.commit_inode = std::move(commit_inode);
+}
+
+void FileSystem::encode_inode(NodeId node, proto::SavedInode& saved) const {
+  vfs::encode_inode(*parts_->services.inodes.find_inode(node), saved);
+}
+
+void FileSystem::encode_descriptor(const OpenFile& descriptor, proto::SavedDescriptor& saved) {
+  descriptor.encode(saved);
+}
+
+void FileSystem::restore_inode(NodeId node, ObjectId file, const proto::SavedInode& saved) {
+  vfs::restore_inode(*parts_->services.inodes.get_or_add_inode(node, {.id = file}), saved);
+}
+
+OpenFile* FileSystem::restore_descriptor(const proto::SavedDescriptor& saved) {
+  const proto::SavedDescriptor::File& open = saved.file();
+  const Attributes file{.id = ObjectId{saved.object()}, .mode = saved.mode()};
+  const OpenRequest request{
+      .flags = open.open_flags(),
+      .credentials = protocol::decode(open.credentials()),
+      .restored = RestoredOpen{open.uses_direct_io(), open.error_count_at_open()}};
+  const InodePointer inode = parts_->services.inodes.get_or_add_inode(open.node(), file);
+  const std::optional<std::uint64_t> program_version = inode->program_version;
+  auto descriptor = std::make_unique<OpenFile>(parts_->services, inode, file, request);
+  inode->program_version = program_version;
+  OpenFile* const pointer = descriptor.get();
+  parts_->descriptors.emplace(pointer, std::move(descriptor));
+  parts_->size_poller.start_polling();
+  return pointer;
+}
+
+void FileSystem::restore_baselines() { vfs::restore_baselines(parts_->services); }
 
 }  // namespace tetherfs::vfs

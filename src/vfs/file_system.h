@@ -1,15 +1,22 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "client/extended_client.h"
+#include "runtime/state/state_store.h"
 #include "vfs/cache_policy.h"
 #include "vfs/kernel.h"
 #include "vfs/requests.h"
+
+namespace tetherfs::proto {
+class SavedDescriptor;
+class SavedInode;
+}  // namespace tetherfs::proto
 
 namespace tetherfs::vfs {
 
@@ -106,6 +113,18 @@ class FileSystem {
   [[nodiscard]] std::string_view take_failure_reason(NodeId node);
   // Cancels the background tasks. Call when no further upcall is answered.
   void stop();
+
+  // Takeover. The caller saves an inode before each reply that concerns it, and a descriptor before
+  // the reply to its open. A successor calls the three restore functions in this order.
+
+  // `commit_inode` must save the inode and commit `store`, which must outlive the FileSystem.
+  void attach_store(runtime::StateStore& store, std::function<void(NodeId)> commit_inode);
+  // Requires `contains`.
+  void encode_inode(NodeId node, proto::SavedInode& saved) const;
+  static void encode_descriptor(const OpenFile& descriptor, proto::SavedDescriptor& saved);
+  void restore_inode(NodeId node, ObjectId file, const proto::SavedInode& saved);
+  [[nodiscard]] OpenFile* restore_descriptor(const proto::SavedDescriptor& saved);
+  void restore_baselines();
 
  private:
   struct Parts;

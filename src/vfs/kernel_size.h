@@ -6,6 +6,10 @@
 
 #include "vfs/kernel.h"
 
+namespace tetherfs::proto {
+class SavedInode;
+}
+
 namespace tetherfs::vfs {
 
 class OpenFile;
@@ -118,6 +122,10 @@ class KernelSize {
     return !replaced_sizes_.empty() && replaced_sizes_.front().sequence <= sequence;
   }
   void clear_replaced_sizes();
+
+  // In saved_inodes.cpp.
+  void encode(proto::SavedInode& saved) const;
+  void restore(const proto::SavedInode& saved);
 
  private:
   template <typename Predicate>

@@ -56,7 +56,8 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
       open_flags_(request.flags),
       is_writable_((request.flags & O_ACCMODE) != O_RDONLY),
       can_modify_pages_((request.flags & O_ACCMODE) == O_RDWR),
-      uses_direct_io_(should_use_direct_io(services, file, request)) {
+      uses_direct_io_(request.restored ? request.restored->uses_direct_io
+                                       : should_use_direct_io(services, file, request)) {
   ++inode_->descriptor_count;
   record_program_open(services, *inode_, file, open_flags_);
   if (is_writable_) ++inode_->writable_descriptor_count;
@@ -69,6 +70,7 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
   }
   client::DescriptorOptions options{.is_writable = is_writable_, .credentials = credentials_};
   options.cache.is_writable = can_modify_pages_;
+  if (request.restored) options.restored_error_count = request.restored->error_count;
   options.cache.evict = [&services, id = file.id] { return evict_file(services, id); };
   options.cache.refresh = [&services, id = file.id] { return refresh_after_lock(services, id); };
   options.cache.write_back = [&services, id = file.id] { return write_back_file(services, id); };

@@ -7,6 +7,10 @@
 #include "vfs/requests.h"
 #include "vfs/services.h"
 
+namespace tetherfs::proto {
+class SavedDescriptor;
+}
+
 namespace tetherfs::vfs {
 
 // One open file description of a regular file. It counts as a descriptor of its inode while it
@@ -36,6 +40,9 @@ class OpenFile {
   // Call around each write-back. The first returns true after a long run of single pages.
   [[nodiscard]] bool start_write_back(bool is_single_page);
   void finish_write_back() { --write_back_count_; }
+
+  // In saved_inodes.cpp.
+  void encode(proto::SavedDescriptor& saved) const;
 
  private:
   Services& services_;

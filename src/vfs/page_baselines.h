@@ -7,6 +7,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "runtime/state/state_store.h"
+
 namespace tetherfs::vfs {
 
 // The bytes that each cached page of one file had when it was last clean. The kernel writes back
@@ -30,10 +32,16 @@ class PageBaselines {
   [[nodiscard]] std::uint64_t start_eviction() { return ++generation_; }
   void finish_eviction(std::uint64_t generation);
 
+  // In saved_inodes.cpp. A page's record is removed with it.
+  void save_pages(runtime::StateStore& store, std::uint64_t node, std::uint64_t offset,
+                  std::uint64_t length);
+  void restore_page(runtime::StateStore::Record record);
+
  private:
   struct Page {
     std::string bytes;
     std::uint64_t generation = 0;  // At its latest read.
+    runtime::StateStore::Record record{};
   };
 
   std::size_t page_bytes_;

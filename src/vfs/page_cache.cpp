@@ -5,6 +5,7 @@
 
 #include "base/planted_bug.h"
 #include "vfs/padding.h"
+#include "vfs/saved_inodes.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -97,6 +98,7 @@ void record_page_content(Services& services, Inode& inode, std::uint64_t offset,
   if (inode.mappable_descriptor_count == 0) return;
   services.baseline_bytes -= inode.baselines.get_byte_count();
   inode.baselines.record_read(offset, length, data);
+  save_baselines(services, inode, offset, length);
   services.baseline_bytes += inode.baselines.get_byte_count();
   limit_baseline_memory(services);
 }

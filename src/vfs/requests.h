@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "tetherfs/types.h"
@@ -17,11 +18,18 @@ struct Caller {
 // The kernel's __FMODE_EXEC, which marks an open by execve(2).
 inline constexpr int kOpenForExecution = 0x20;
 
+// What a predecessor has decided at the open of a descriptor.
+struct RestoredOpen {
+  bool uses_direct_io = false;
+  std::uint64_t error_count = 0;  // See client::DescriptorOptions.
+};
+
 struct OpenRequest {
   ThreadId thread = 0;
   int flags = 0;            // Those of open(2).
   Credentials credentials;  // They must have permitted `flags`.
   bool is_created = false;  // By this upcall.
+  std::optional<RestoredOpen> restored{};
 };
 
 struct ReadRequest {

@@ -75,6 +75,7 @@ Task<ResizeStatus> run_resize(Services& services, InodePointer inode, std::uint6
   if (sizes.get_recorded() < sizes.get_max()) status = co_await lower_size(services, inode, caller);
   if (sizes.get_recorded() > sizes.get_min()) {
     const std::uint64_t min_size = sizes.get_min_after_raise();
+    if (services.commit_inode) services.commit_inode(inode->node);
     co_await services.kernel.raise_size(inode->node, sizes.get_recorded());
     sizes.finish_raise(min_size);
   }

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "client/extended_client.h"
 #include "runtime/task_scope.h"
@@ -28,6 +29,9 @@ struct Services {
   client::ExtendedClient& client;
   Kernel& kernel;
   CachePolicy cache_policy;
+  // As in FileSystem::attach_store.
+  runtime::StateStore* store = nullptr;
+  std::function<void(NodeId)> commit_inode{};
   InodeTable inodes{loop, kernel};
   std::size_t baseline_bytes = 0;  // Of all inodes.
   bool is_evicting_baselines = false;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/planted_bug.h"
+#include "client/recovery/recovery.h"
 #include "vfs/resize.h"
 
 namespace tetherfs::vfs {
@@ -113,8 +114,21 @@ Task<WritePosition> find_write_position(Services& services, const OpenFile& desc
   co_return call == CallType::kAsyncIo ? WritePosition::kAmbiguousAsync : WritePosition::kAmbiguous;
 }
 
+std::uint64_t skip_written_bytes(Services& services, std::uint64_t operation_id,
+                                 WriteRequest& request) {
+  const std::uint64_t byte_count =
+      services.client.get_recovery().get_written_byte_count(operation_id);
+  request.offset += byte_count;
+  request.data.erase(0, byte_count);
+  return byte_count;
+}
+
 Task<Result<void>> store_write(Services& services, Context context, OpenFile& descriptor,
                                WriteRequest request, WritePosition position) {
+  // The predecessor has made the checks, which its own bytes would now fail.
+  if (skip_written_bytes(services, context.operation_id, request) > 0 &&
+      (position != WritePosition::kEnd || request.data.empty()))
+    position = WritePosition::kOffset;
   if (position == WritePosition::kEnd)
     return descriptor.get_file().append(std::move(context), std::move(request.data));
   if (position == WritePosition::kAmbiguousAsync)

@@ -22,6 +22,10 @@ enum class WritePosition : std::uint8_t {
 Task<WritePosition> find_write_position(Services& services, const OpenFile& descriptor,
                                         const WriteRequest& request);
 
+// Removes from `request` the prefix that a predecessor has written, and returns its length.
+std::uint64_t skip_written_bytes(Services& services, std::uint64_t operation_id,
+                                 WriteRequest& request);
+
 // An ambiguous write fails with Error::kWouldBlock instead of replacing bytes that another client
 // has stored beyond i_size. Its repetition then has the right effect in either case. If it is
 // already buffered when the other client stores them, it is lost, which the next call reports.

@@ -12,6 +12,7 @@
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
+#include "vfs/saved_inodes.h"
 #include "vfs/write_storage.h"
 
 namespace tetherfs::vfs {
@@ -32,7 +33,8 @@ Task<void> send_remaining_pages(Services& services, NodeId node) {
 
 // No upcall follows a munmap(2), so the client commits each write-back, and reports a loss in FLUSH
 // and FSYNC. After an error here, close(2) would send no FLUSH, and so would release no lock.
-Task<void> write_back_pages(Services& services, OpenFile& descriptor, WriteRequest request) {
+Task<void> write_back_pages(Services& services, std::uint64_t operation_id, OpenFile& descriptor,
+                            WriteRequest request) {
   Inode& inode = *descriptor.get_inode();
   // An eviction writes one page at a time, which would take a commit per page.
   if (descriptor.start_write_back(request.data.size() <= services.get_page_bytes()))
@@ -44,9 +46,15 @@ Task<void> write_back_pages(Services& services, OpenFile& descriptor, WriteReque
     inode.running_write_backs.erase(index);
     inode.changed.notify_all();
   };
-  std::string baseline = inode.baselines.exchange(request.offset, request.data);
-  co_await descriptor.get_file().write_back(descriptor.get_context(), request.offset,
-                                            std::move(baseline), std::move(request.data));
+  const std::uint64_t offset = request.offset;
+  const std::uint64_t length = request.data.size();
+  std::string baseline = inode.baselines.exchange(offset, request.data);
+  baseline.erase(0, skip_written_bytes(services, operation_id, request));
+  Context context = descriptor.get_context();
+  context.operation_id = operation_id;
+  co_await descriptor.get_file().write_back(std::move(context), request.offset, std::move(baseline),
+                                            std::move(request.data));
+  save_baselines(services, inode, offset, length);
 }
 
 // The writer may keep its last page locked, so this must not wait for a resize.
@@ -91,6 +99,7 @@ Task<Result<void>> write_through_pages(Services& services, Context context, Open
   const std::uint64_t offset = request.offset;
   const std::uint64_t end_offset = offset + request.data.size();
   inode->baselines.exchange(offset, request.data);
+  save_baselines(services, *inode, offset, request.data.size());
   // A page that is overwritten whole enters the cache without a READ.
   const std::uint64_t page_bytes = services.get_page_bytes();
   const std::size_t prefix_bytes = std::min(-offset % page_bytes, request.data.size());
@@ -209,7 +218,7 @@ Task<Result<void>> serve_write(Services& services, Context context, OpenFile& de
   const InodePointer inode = descriptor.get_inode();
   reset_alias_versions(services, *inode);
   if (request.is_write_back) {
-    co_await write_back_pages(services, descriptor, std::move(request));
+    co_await write_back_pages(services, context.operation_id, descriptor, std::move(request));
     co_return {};
   }
   const ThreadId thread = request.thread;

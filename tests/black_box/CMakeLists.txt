@@ -28,6 +28,8 @@ endfunction()
 
 add_black_box_test(short_run cluster --duration-seconds 30)
 add_black_box_test(cut_link cluster --faults cut-link,cut-link-one-way --duration-seconds 12)
+add_black_box_test(takeover cluster --workload mount --faults take-over-mount,kill --servers 3
+                   --duration-seconds 12)
 add_black_box_test(hot_path cluster --promises hot-path --hot-path-clients 160 --servers 3
                    --faults kill,pause,isolate,discard-replies --duration-seconds 6)
 
@@ -51,6 +53,8 @@ if(TETHERFS_PLANTED_BUGS)
 
   add_planted_bug_test(no-ancestor-validation mount atomic-rename none)
   add_planted_bug_test(no-stored-reply mount exactly-once discard-replies)
+  add_planted_bug_test(replayed-upcall-applies-again mount exactly-once take-over-mount)
+  add_planted_bug_test(takeover-drops-writes mount publication take-over-mount)
   add_planted_scenario_test(no-generation-check handle handle-identity none --object-number-bits 7
                             --orphan-grace-seconds 1 --partitions 1)
   add_planted_bug_test(only-first-extent-stored mount publication none)

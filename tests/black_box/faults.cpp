@@ -233,9 +233,22 @@ void discard_replies(Fault& fault) {
 void kill_mount(Fault& fault) {
   LocalMount& mount = fault.testbed.mounts[fault.mount_index];
   const FaultIntervals::Scope outage(fault.testbed.intervals, {.killed_mount = fault.mount_index});
-  mount.send_signal(SIGKILL);
+  mount.kill_daemon();
   sleep_for(fault.duration / 4);
   mount.start_daemon();
+}
+
+// No call may fail, and no lock or write may be lost, so the checkers are not told of it.
+void take_over_mount(Fault& fault) {
+  LocalMount& mount = fault.testbed.mounts[fault.mount_index];
+  for (int count = 0; count < 6; ++count) {
+    sleep_for(fault.draw_integer(0, 200) * 1ms);
+    if (fault.draw_integer(0, 2) == 0) {
+      mount.replace_daemon();
+    } else {
+      mount.restart_daemon();
+    }
+  }
 }
 
 void pause_mount(Fault& fault) {
@@ -311,6 +324,7 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"delay-inbound", Resource::kServer, delay_inbound_and_isolate},
     {"discard-replies", Resource::kNone, discard_replies},
     {"kill-mount", Resource::kMount, kill_mount},
+    {"take-over-mount", Resource::kMount, take_over_mount},
     {"pause-mount", Resource::kMount, pause_mount},
     {"freeze-mount", Resource::kMount, freeze_mount_repeatedly},
     {"cut-off-host", Resource::kMount, cut_off_host},

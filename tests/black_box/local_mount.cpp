@@ -23,7 +23,7 @@ LocalMount::Daemon::Daemon(const LocalMount& owner, const fs::path& path)
       watchdog(cluster_test::start_watchdog(process.get_pid(), path, owner.watchdog_timeout_)) {}
 
 LocalMount::Daemon::~Daemon() {
-  kill(process.get_pid(), SIGKILL);
+  cluster_test::kill_without_successor(current_pid);
   cluster_test::run_command({"fusermount3", "-uzq", mountpoint});
   std::error_code ignored;
   fs::remove(mountpoint, ignored);
@@ -55,15 +55,39 @@ void LocalMount::start_daemon() {
   fs::rename(new_link_path, link_path_);
 }
 
+void LocalMount::kill_daemon() const {
+  require_running();
+  cluster_test::kill_without_successor(cluster_test::wait_for_daemon(daemons_.back().mountpoint));
+}
+
+void LocalMount::restart_daemon() {
+  send_signal(SIGKILL);
+  Daemon& daemon = daemons_.back();
+  daemon.current_pid = cluster_test::wait_for_daemon(daemon.mountpoint, daemon.current_pid);
+}
+
+void LocalMount::replace_daemon() {
+  require_running();
+  Daemon& daemon = daemons_.back();
+  daemon.replacements.emplace_back(cluster_test::redirect_output(
+      {binary_, "mount", "--takeover", "--foreground", "--timeout-seconds=80", "--config",
+       client_config_, daemon.mountpoint},
+      log_path_));
+  daemon.current_pid = cluster_test::wait_for_daemon(daemon.mountpoint, daemon.current_pid);
+  daemon.replacements.remove_if([](const cluster_test::Process& process) {
+    return !cluster_test::is_process_running(process.get_pid());
+  });
+}
+
 void LocalMount::send_signal(int signal) const {
   require_running();
-  kill(daemons_.back().process.get_pid(), signal);
+  kill(daemons_.back().current_pid, signal);
 }
 
 void LocalMount::send_signal_to_all(int signal) const {
   send_signal(signal);
   std::error_code ignored;
-  const fs::path threads_path = fmt::format("/proc/{}/task", daemons_.back().process.get_pid());
+  const fs::path threads_path = fmt::format("/proc/{}/task", daemons_.back().current_pid);
   for (const fs::path& thread_path : fs::directory_iterator(threads_path, ignored)) {
     std::ifstream children(thread_path / "children");
     for (pid_t child = 0; children >> child;) kill(child, signal);
@@ -71,7 +95,7 @@ void LocalMount::send_signal_to_all(int signal) const {
 }
 
 void LocalMount::require_running() const {
-  if (cluster_test::is_process_running(daemons_.back().process.get_pid())) return;
+  if (cluster_test::is_process_running(daemons_.back().current_pid)) return;
   throw ViolationError(
       "no-crash",
       fmt::format("the daemon of {} has exited. Its log ends with:\n{}", link_path_.string(),

@@ -24,6 +24,12 @@ class LocalMount {
 
   // Returns when the new daemon serves, which needs an available cluster.
   void start_daemon();
+  // Ends the mount as a crash of its host would.
+  void kill_daemon() const;
+  // Each keeps the mount working, and returns when the next daemon has taken over. The first sends
+  // SIGKILL, and the second runs `tetherfs mount --takeover`, which needs an available cluster.
+  void restart_daemon();
+  void replace_daemon();
   void send_signal(int signal) const;
   // Like send_signal, also to each process that the daemon has started.
   void send_signal_to_all(int signal) const;
@@ -38,6 +44,8 @@ class LocalMount {
     std::filesystem::path mountpoint;
     cluster_test::Process process;
     cluster_test::Process watchdog;
+    pid_t current_pid = process.get_pid();  // Or that of its latest successor.
+    std::list<cluster_test::Process> replacements;
   };
 
   std::filesystem::path binary_;

@@ -15,7 +15,6 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
-#include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
 
 #include "base/ids.h"
@@ -27,6 +26,8 @@
 #include "metrics/endpoint.h"
 #include "mount/fuse.h"
 #include "mount/mountpoint.h"
+#include "mount/takeover/daemon_process.h"
+#include "mount/takeover/reaper.h"
 #include "runtime/file_descriptor.h"
 #include "tetherfs/blocking_client.h"
 
@@ -102,13 +103,109 @@ int report_unusable_cluster(const MountArguments& arguments, Error error) {
   return kExitUnavailable;
 }
 
+void require_file_system(const client::ClientConfig& config, std::uint64_t mounted_file_system) {
+  if (to_underlying(config.file_system) == mounted_file_system) return;
+  throw SetupError(fmt::format("{} is for the file system {:016x}, but the mount is of {:016x}",
+                               config.source_path.string(), to_underlying(config.file_system),
+                               mounted_file_system));
+}
+
+// A takeover changes nothing that the kernel knows. Returns the arguments for a replacement of
+// `existing`, should its connection have ended.
+MountArguments inherit_arguments(MountArguments arguments, const client::ClientConfig& config,
+                                 const mount::ExistingMount& existing) {
+  std::pair<std::string, std::string> source =
+      absl::StrSplit(existing.source, absl::MaxSplits(':', 1));
+  if (source.second.empty()) {
+    source.second = "/";  // Earlier releases name neither.
+  } else {
+    require_file_system(config, std::strtoull(source.first.c_str(), nullptr, /*base=*/16));
+  }
+  const std::string subdirectory = normalize_subdirectory(arguments.subdirectory);
+  if (subdirectory != "/" && subdirectory != source.second)
+    throw SetupError(fmt::format("--subdir {}: the mount is of {}", subdirectory, source.second));
+  if (arguments.is_read_only && !existing.is_read_only)
+    throw SetupError("--read-only: the mount is writable; use mount -o remount,ro");
+  arguments.subdirectory = source.second;
+  arguments.is_read_only = existing.is_read_only;
+  arguments.options.kernel_options = existing.restrictions;
+  return arguments;
+}
+
+int run_takeover(const MountArguments& arguments) {
+  const client::ClientConfig config = client::load_client_config(arguments.config_path);
+  const std::filesystem::path mountpoint = mount::validate_mountpoint(arguments.mountpoint);
+  const auto existing = mount::find_mount(mountpoint);
+  if (!existing)
+    throw SetupError(fmt::format("--takeover: {} is not a TetherFS mount", mountpoint.string()));
+  const MountArguments replacement = inherit_arguments(arguments, config, *existing);
+  // A key that the servers refuse must not replace a working daemon.
+  if (const auto root = read_root(arguments, "/"); !root)
+    return report_unusable_cluster(arguments, root.error());
+
+  mount::MountOptions options = arguments.options;
+  options.config_path = std::filesystem::absolute(arguments.config_path);
+  mount::BackgroundStart background;
+  if (!options.is_foreground) {
+    closefrom(STDERR_FILENO + 1);
+    if (const std::optional<int> exit_status = background.fork_daemon()) return *exit_status;
+  }
+  while (std::optional<mount::Handover> handover = mount::request_handover(mountpoint)) {
+    const proto::MountDescription& predecessor = handover->connection.description;
+    if (options.uses_readdirplus && !predecessor.uses_readdirplus())
+      throw SetupError("--readdirplus: only a new mount can turn it on");
+    if (!options.metrics_address.empty() &&
+        options.metrics_address != predecessor.metrics_address()) {
+      validate_metrics_address(options.metrics_address);
+    }
+    if (!mount::stop_predecessor(*handover)) continue;
+    handover->connection.write_crash_count(0);
+    mount::Mount mount(std::move(*handover), options);
+    start_background_purging();
+    const auto detach = [&] {
+      if (options.is_foreground) return;
+      mount::log_to_syslog();
+      background.finish();
+    };
+    return mount.serve(config, detach) ? kExitSuccess : kExitFailure;
+  }
+  spdlog::warn(
+      "{} has lost its daemon and its fuse-reaper, so a new mount replaces it. Descriptors and "
+      "working directories on the old one keep failing",
+      mountpoint.string());
+  return run_mount(replacement);
+}
+
+int run_successor() {
+  mount::Handover handover = mount::inherit_handover();
+  const proto::MountDescription& predecessor = handover.connection.description;
+  const mount::MountOptions options{.config_path = predecessor.config_path(),
+                                    .is_foreground = predecessor.is_foreground()};
+  const client::ClientConfig config = client::load_client_config(options.config_path);
+  require_file_system(config, predecessor.file_system());
+  if (!mount::stop_predecessor(handover)) return kExitFailure;
+  mount::Mount mount(std::move(handover), options);
+  start_background_purging();
+  return mount.serve(config) ? kExitSuccess : kExitFailure;
+}
+
 }  // namespace
+
+int run_mount_process(mount::ProcessRole role) {
+  try {
+    return role == mount::ProcessRole::kReaper ? mount::run_reaper() : run_successor();
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+    return kExitFailure;
+  }
+}
 
 int run_mount(const MountArguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
   const std::filesystem::path mountpoint = mount::validate_mountpoint(arguments.mountpoint);
   const std::string subdirectory = normalize_subdirectory(arguments.subdirectory);
   mount::MountOptions options = arguments.options;
+  options.config_path = std::filesystem::absolute(arguments.config_path);
   options.source = fmt::format("{:016x}:{}", to_underlying(config.file_system), subdirectory);
   if (arguments.is_read_only) options.kernel_options.emplace_back("ro");
   const auto is_done = [&] {
@@ -120,14 +217,14 @@ int run_mount(const MountArguments& arguments) {
   const auto root = read_root(arguments, subdirectory);
   if (!root) return report_unusable_cluster(arguments, root.error());
   // A caller that reads an inherited pipe to its end would otherwise wait for the daemon.
-  if (!arguments.is_foreground) closefrom(STDERR_FILENO + 1);
+  if (!options.is_foreground) closefrom(STDERR_FILENO + 1);
   runtime::FileDescriptor config_lock = lock_config_file(arguments.config_path);
   if (is_done()) return kExitSuccess;
   mount::Mount mount(mountpoint, *root, options);
   config_lock = {};
-  if (!arguments.is_foreground) {
+  if (!options.is_foreground) {
     if (fuse_daemonize(/*foreground=*/0) != 0) return kExitFailure;
-    spdlog::set_default_logger(spdlog::syslog_logger_mt("mount", "tetherfs", LOG_PID, LOG_DAEMON));
+    mount::log_to_syslog();
   }
   start_background_purging();
   return mount.serve(config) ? kExitSuccess : kExitFailure;
@@ -138,6 +235,8 @@ void add_mount_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("mount", "Mount the file system; umount ends it");
   add_config_option(command, arguments->config_path);
   command.add_option("MOUNTPOINT", arguments->mountpoint, "An existing directory")->required();
+  command.add_flag("--takeover", arguments->is_takeover,
+                   "Replace the daemon of the mount on MOUNTPOINT, under running jobs");
   command.add_flag("--read-only", arguments->is_read_only, "Refuse all changes with EROFS");
   command
       .add_option("--subdir", arguments->subdirectory, "Mount this directory instead of the root")
@@ -146,7 +245,7 @@ void add_mount_command(CLI::App& app) {
       .add_option("--metrics-address", arguments->options.metrics_address,
                   "Serve /metrics for Prometheus; :PORT listens on loopback")
       ->type_name("HOST:PORT");
-  command.add_flag("--foreground", arguments->is_foreground,
+  command.add_flag("--foreground", arguments->options.is_foreground,
                    "Run until unmounted, and log to standard error instead of syslog");
   command.add_flag("--readdirplus", arguments->options.uses_readdirplus,
                    "Give the kernel the attributes of listed entries");
@@ -157,9 +256,12 @@ void add_mount_command(CLI::App& app) {
       ->capture_default_str();
   set_examples(command,
                {"tetherfs mount --config client.toml /mnt/tetherfs",
+                "tetherfs mount --takeover --config client.toml /mnt/tetherfs",
                 "mount -t tetherfs /etc/tetherfs/client.toml /data -o ro,subdir=/reference",
                 "umount /mnt/tetherfs    # fusermount3 -u, unless you are root"});
-  set_action(command, [arguments] { return run_mount(*arguments); });
+  set_action(command, [arguments] {
+    return arguments->is_takeover ? run_takeover(*arguments) : run_mount(*arguments);
+  });
 }
 
 }  // namespace tetherfs::cli

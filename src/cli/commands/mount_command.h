@@ -5,6 +5,7 @@
 #include <string>
 
 #include "mount/mount.h"
+#include "mount/takeover/child_process.h"
 
 namespace tetherfs::cli {
 
@@ -16,7 +17,7 @@ struct MountArguments {
   std::string subdirectory = "/";
   mount::MountOptions options;
   bool is_read_only = false;
-  bool is_foreground = false;
+  bool is_takeover = false;
   // If the mountpoint has a working TetherFS mount, succeed if that is the requested one and fail
   // otherwise, instead of covering it.
   bool is_idempotent = false;
@@ -26,5 +27,8 @@ struct MountArguments {
 // Returns the exit status, or throws. Without `is_foreground`, the calling process exits with
 // status 0 once the file system is mounted, and the function returns only in the daemon.
 [[nodiscard]] int run_mount(const MountArguments& arguments);
+
+// The main function of a process that a mount has started. Returns the exit status.
+[[nodiscard]] int run_mount_process(mount::ProcessRole role);
 
 }  // namespace tetherfs::cli

@@ -139,6 +139,17 @@ class BufferedFile final : public ExtendedFile {
     co_return co_await content_.seek(call, id_, offset, target);
   }
 
+  // Makes this a descriptor that a predecessor has opened, and that may have written.
+  void restore(std::uint64_t error_count_at_open) {
+    descriptor_.error_count_at_open = error_count_at_open;
+    has_written_ = is_writable_descriptor_;
+    if (is_revoked()) external_caches_.revoke_cache(cache_position_.value());
+  }
+
+  [[nodiscard]] std::uint64_t get_error_count_at_open() const override {
+    return descriptor_.error_count_at_open;
+  }
+
   Task<Result<void>> prepare_page_fill(Context context) override {
     if (is_writer_ && is_revoked()) co_return Error::kWriterRevoked;
     const auto status = co_await writer_.prepare_fill(start_call(context).deadline);
@@ -286,7 +297,7 @@ class BufferedFile final : public ExtendedFile {
   const std::shared_ptr<FileState> state_;
   FileWriter& writer_ = state_->writer;
   ExternalCaches& external_caches_ = state_->cache.get_external_caches();
-  const Descriptor descriptor_ = files_.make_descriptor(*state_);
+  Descriptor descriptor_ = files_.make_descriptor(*state_);
   const bool is_writable_descriptor_;
   const bool has_private_cache_;  // A writable one, which is filled by `read`.
   bool follows_other_writers_;
@@ -315,8 +326,10 @@ std::unique_ptr<ExtendedFile> open_descriptor(Session& session, FileTable& files
                               .on_change = std::move(options.on_change)};
   const auto state = files.open(file);
   if (options.is_writable) state->writer.record_credentials(options.credentials);
-  return std::make_unique<BufferedFile>(session, files, content, file, std::move(entry),
-                                        options.is_writable);
+  auto descriptor = std::make_unique<BufferedFile>(session, files, content, file, std::move(entry),
+                                                   options.is_writable);
+  if (options.restored_error_count) descriptor->restore(*options.restored_error_count);
+  return descriptor;
 }
 
 }  // namespace tetherfs::client

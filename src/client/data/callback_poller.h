@@ -26,6 +26,12 @@ class CallbackPoller {
   CallbackPoller(Session& session, Handler handler)
       : session_(session), handler_(std::move(handler)) {}
 
+  // Call before any other function. Later numbers exceed `first_number`.
+  void set_identity(std::uint64_t session_id, std::uint64_t first_number) {
+    session_id_ = session_id;
+    last_number_ = progress_ = first_number;
+  }
+
   // Returns the REGISTER of a new registration.
   [[nodiscard]] proto::WriterUpdate make_registration();
   // Returns the request for the barrier of a writable open.

@@ -29,7 +29,9 @@ Task<Result<FileChange>> commit_runs(Session& session, const Call& call, WriteTa
     for (const auto& run : find_changes(baseline, data.substr(0, range.length), range.length)) {
       if (runs.get_free_bytes() == 0) {
         WriteBlock full_block = runs.take_block();
-        auto change = co_await commit_block(session, call, target, full_block);
+        Call partial_call = call;
+        partial_call.last_write_number = 0;
+        auto change = co_await commit_block(session, partial_call, target, full_block);
         if (!change) co_return change;
         change->prepend(earlier_blocks);
         earlier_blocks = *change;

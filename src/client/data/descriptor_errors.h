@@ -5,6 +5,10 @@
 
 #include "tetherfs/result.h"
 
+namespace tetherfs::proto {
+class SavedFile;
+}
+
 namespace tetherfs::client {
 
 // The errors that the Files of one object repeat. A loss fails each File that is open when it
@@ -31,6 +35,9 @@ class DescriptorErrors {
   }
 
   void record_truncation() { error_.reset(); }
+
+  void encode(proto::SavedFile& saved) const;
+  void restore(const proto::SavedFile& saved);
 
  private:
   std::optional<Error> error_;

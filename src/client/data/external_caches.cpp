@@ -40,6 +40,12 @@ void ExternalCaches::revoke_caches() {
   has_had_writable_pages_ = false;
 }
 
+void ExternalCaches::revoke_cache(Position position) {
+  update_counts(*position, -1);
+  position->is_revoked = true;
+  update_counts(*position, 1);
+}
+
 bool ExternalCaches::may_be_modified() const {
   return private_writer_count_ > 0 || revoked_count_ > 0 || (page_writer_count_ > 0 && has_pages_);
 }

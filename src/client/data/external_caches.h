@@ -35,6 +35,7 @@ class ExternalCaches {
   [[nodiscard]] Position add_cache(Entry entry);
   void remove_cache(Position position);
   void revoke_caches();
+  void revoke_cache(Position position);
 
   // Returns whether a writable cache may hold bytes.
   [[nodiscard]] bool may_be_modified() const;

@@ -62,11 +62,13 @@ std::shared_ptr<FileState> FileTable::open(const Attributes& file) {
   const auto start_writer = [this, id = file.id] { scope_.spawn(run_writer(find(id))); };
   const auto remove_state = [this, id = file.id](FileState* state) {
     states_.erase(id);
+    services_.saved_files.mark_changed(to_underlying(id));
     std::default_delete<FileState>()(state);
   };
   std::shared_ptr<FileState> state(
       new FileState(open_reporter_, services_, file, std::move(start_writer)), remove_state);
   states_.emplace(file.id, state);
+  services_.saved_files.mark_changed(to_underlying(file.id));
   return state;
 }
 
@@ -228,7 +230,7 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
   if (options.prepares_writes) {
     if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
       co_return loaded.error();
-    if (should_register_early()) update = poller_.make_registration();
+    if (should_register_early(call)) update = poller_.make_registration();
   }
   bool is_outcome_known = !update;
   const absl::Cleanup release_if_unknown = [&] {
@@ -284,7 +286,7 @@ Task<Result<FileChange>> FileTable::resize(const Call& call, ObjectId file,
   const std::uint64_t size = changes.size.value();
   const std::uint64_t error_count = state ? state->writer.get_errors().get_count() : 0;
   std::optional<proto::WriterUpdate> update;
-  if (size == 0 && state && state->writable_descriptor_count > 0 && should_register_early())
+  if (size == 0 && state && state->writable_descriptor_count > 0 && should_register_early(call))
     update = state->writer.start_registration();
   Result<FileChange> change = Error::kOutcomeUnknown;
   const absl::Cleanup finish_registration = [&] {
@@ -321,7 +323,9 @@ Task<void> FileTable::handle_callback(ObjectId file, bool includes_pages) const 
   co_await state->writer.drain_for_callback();
 }
 
-bool FileTable::should_register_early() const {
+bool FileTable::should_register_early(const Call& call) const {
+  // The result would not be of a mutation that has carried this registration.
+  if (session_.get_operations().has_inherited_result(call.operation_id)) return false;
   return session_.is_feature_active(protocol::Feature::kRegisteredWriters) &&
          services_.unused_registration_count < kMaxUnusedRegistrationCount;
 }

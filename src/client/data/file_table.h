@@ -46,6 +46,10 @@ class FileTable {
   [[nodiscard]] LostWrites& get_lost_writes() { return lost_writes_; }
   [[nodiscard]] const LostWrites& get_lost_writes() const { return lost_writes_; }
   [[nodiscard]] InputTracker& get_inputs() { return inputs_; }
+  [[nodiscard]] CallbackPoller& get_poller() { return poller_; }
+  // For Recovery, after the inherited mutations have their results. Does not commit `store`. The
+  // caller must call FileWriter::resume for each result.
+  [[nodiscard]] std::vector<std::shared_ptr<FileState>> attach_store(runtime::StateStore& store);
 
   // Attributes
 
@@ -109,7 +113,8 @@ class FileTable {
   Task<void> drain_input(ObjectId file, runtime::MonotonicTime deadline) const;
   Task<void> handle_callback(ObjectId file, bool includes_pages) const;
   Task<void> revalidate_cache(std::shared_ptr<FileState> state);
-  [[nodiscard]] bool should_register_early() const;
+  [[nodiscard]] bool should_register_early(const Call& call) const;
+  void restore_writes(runtime::StateStore& store);
   Task<void> release_unknown_creation(EntryOperand entry, Credentials credentials,
                                       proto::WriterUpdate update);
   Task<Result<FileChange>> resize(const Call& call, ObjectId file, AttributeChanges changes,

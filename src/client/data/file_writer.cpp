@@ -58,6 +58,7 @@ Task<Result<void>> FileWriter::prepare_fill(runtime::MonotonicTime deadline) {
   if (!external_caches_.may_be_modified()) page_change_time_ = cache_.get_attributes().change_time;
   external_caches_.record_fill();
   if (!external_caches_.needs_registration()) co_return {};
+  mark_changed();
   if (const auto loaded = co_await session_.load_cluster_map(deadline); !loaded) co_return loaded;
   if (!is_running_ || !can_register()) wake();
   while (!can_register() && needs_page_report() && !page_report_.is_confirmed()) {
@@ -68,6 +69,7 @@ Task<Result<void>> FileWriter::prepare_fill(runtime::MonotonicTime deadline) {
   if (!can_register() || is_planted(PlantedBug::kFillBeforeRegistration)) co_return {};
   const auto status = co_await wait_for_registration(deadline, /*is_write_back=*/false);
   external_caches_.record_fill();
+  mark_changed();
   co_return status;
 }
 
@@ -87,10 +89,14 @@ Task<Result<void>> FileWriter::drain_with_later_writes(runtime::MonotonicTime de
 
 Task<Result<std::optional<Attributes>>> FileWriter::drain_with_changes(
     Call call, proto::SetAttributesRequest changes) {
-  const auto attached = std::make_shared<AttachedChanges>(
-      AttachedChanges{.credentials = call.credentials, .request = std::move(changes)});
+  const auto attached =
+      std::make_shared<AttachedChanges>(AttachedChanges{.credentials = call.credentials,
+                                                        .request = std::move(changes),
+                                                        .operation_id = call.operation_id});
   // The changes may depend on other locks than the block.
-  if (session_.get_lock_fence().has_locks() || !buffer_.attach_changes(attached))
+  if (session_.get_lock_fence().has_locks() ||
+      session_.get_operations().has_inherited_result(call.operation_id) ||
+      !buffer_.attach_changes(attached))
     co_return std::optional<Attributes>();
   // Copy programs set the mode and the times just before they close the file.
   const auto drained = co_await drain(call.deadline, Release::kAfterWrites);
@@ -145,6 +151,7 @@ void FileWriter::adopt_registration(const proto::WriterUpdate& update, const Fil
 void FileWriter::record_truncation(const FileChange& change, std::uint64_t error_count) {
   own_truncation_time_ = page_change_time_ = change.attributes.change_time;
   registration_.set_truncation_time(own_truncation_time_);
+  mark_changed();
   // A write that was lost meanwhile may have followed the truncation.
   if (errors_.get_count() != error_count) return;
   errors_.record_truncation();
@@ -187,6 +194,7 @@ Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descrip
     if (!status) co_return status;
     const std::size_t byte_count = buffer_.write(source, offset, data, baseline);
     record_arrival();
+    session_.get_operations().record_accepted_bytes(call.operation_id, byte_count);
     services_.inputs.record_write(file_);
     services_.unused_registration_count = 0;
     if (lease_pin) lease_pin_ = LockLeases::copy_pin(lease_pin);

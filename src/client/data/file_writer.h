@@ -111,8 +111,28 @@ class FileWriter {
     if (is_running_) wake();
   }
 
+  // Recovery, in recovery/saved_files.cpp. The writer sends no mutation from `restore` to `resume`.
+
+  void encode(proto::SavedFile& saved) const;
+  void restore(const proto::SavedFile& saved);
+  // For an update of a predecessor that has succeeded.
+  void apply_inherited_update(const proto::WriterUpdate& update, const Credentials& credentials);
+  // `bytes` are the data and the baseline in `record`.
+  void restore_write(const proto::SavedWrite& saved, std::string_view bytes,
+                     runtime::StateStore::Record record, bool is_lost);
+  // Call after the Files of the predecessor are open again.
+  void resume();
+
  private:
   using State = Registration::State;
+
+  struct RestoredCaches {
+    bool has_writable_pages = false;
+    bool has_revoked_pages = false;
+  };
+
+  // Call after a change of anything that `encode` saves.
+  void mark_changed() { services_.saved_files.mark_changed(to_underlying(file_)); }
 
   // A registration is released this long after its last write.
   static constexpr std::chrono::seconds kIdleTimeout{1};
@@ -165,6 +185,7 @@ class FileWriter {
   Notifier changed_{loop_};
   runtime::Timer wake_timer_{loop_};
   bool is_running_ = false;
+  std::optional<RestoredCaches> restored_;  // Until `resume`.
 
   WriteBuffer buffer_{services_, changed_, file_};
   LockLeases::Pin lease_pin_;                 // For the buffered writes.

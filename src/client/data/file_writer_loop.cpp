@@ -23,6 +23,7 @@ Task<void> FileWriter::run() {
     if (update_error_ && loop_.get_monotonic_time() >= retry_time_) update_error_.reset();
     if (std::optional<Task<void>> step = select_step()) {
       co_await *step;
+      mark_changed();
       changed_.notify_all();
     } else {
       co_await wait_for_event();
@@ -34,6 +35,8 @@ Task<void> FileWriter::run() {
 }
 
 void FileWriter::wake() {
+  mark_changed();
+  if (restored_) return;
   if (is_running_) return changed_.notify_all();
   if (!has_work()) return;
   is_running_ = true;
@@ -252,6 +255,7 @@ void FileWriter::revoke_descriptors(Timestamp change_time) {
   const bool has_writable_bytes = external_caches_.needs_registration();
   external_caches_.revoke_caches();
   if (has_writable_bytes) evictions_.spawn(evict_revoked_caches());
+  mark_changed();
 }
 
 // The caches' modified bytes arrive as write-backs, each of which is a loss. If there is none, the

@@ -32,6 +32,7 @@ void erase_range(std::map<std::uint64_t, std::uint64_t>& ranges, std::uint64_t o
 void LostWrites::record_loss(ObjectId file, Error error,
                              std::span<const WriteBlock::Range> ranges) {
   Record& record = records_[file];
+  saved_.mark_changed(to_underlying(file));
   record.error = error;
   record.truncation_time.reset();
   if (!ranges.empty()) record.has_failed_write = false;
@@ -45,29 +46,38 @@ void LostWrites::record_loss(ObjectId file, Error error,
 
 void LostWrites::record_revocation(ObjectId file, Timestamp truncation_time) {
   records_.try_emplace(file, Record{Error::kWriterRevoked, truncation_time, loss_count_});
+  saved_.mark_changed(to_underlying(file));
   limit_record_count();
 }
 
 void LostWrites::limit_record_count() {
   if (records_.size() <= kMaxRecordCount) return;
   const auto get_number = [](const auto& entry) { return entry.second.number; };
-  records_.erase(std::ranges::min_element(records_, {}, get_number));
+  erase_record(std::ranges::min_element(records_, {}, get_number)->first);
+}
+
+LostWrites::Record* LostWrites::find_record_to_change(ObjectId file) {
+  const auto record = records_.find(file);
+  if (record == records_.end()) return nullptr;
+  saved_.mark_changed(to_underlying(file));
+  return &record->second;
+}
+
+void LostWrites::erase_record(ObjectId file) {
+  if (records_.erase(file) > 0) saved_.mark_changed(to_underlying(file));
 }
 
 void LostWrites::record_report(ObjectId file, Timestamp truncation_time) {
-  if (const auto record = records_.find(file); record != records_.end())
-    record->second.truncation_time = truncation_time;
+  if (Record* record = find_record_to_change(file)) record->truncation_time = truncation_time;
 }
 
 void LostWrites::record_failed_write(ObjectId file) {
-  if (const auto record = records_.find(file); record != records_.end())
-    record->second.has_failed_write = true;
+  if (Record* record = find_record_to_change(file)) record->has_failed_write = true;
 }
 
 void LostWrites::record_write(ObjectId file, std::uint64_t offset, std::uint64_t length) {
-  const auto record = records_.find(file);
-  if (record != records_.end() && length > 0)
-    erase_range(record->second.missing_ranges, offset, offset + length);
+  Record* record = find_record_to_change(file);
+  if (record != nullptr && length > 0) erase_range(record->missing_ranges, offset, offset + length);
 }
 
 void LostWrites::record_append(ObjectId file, std::uint64_t offset, std::uint64_t length) {
@@ -77,7 +87,7 @@ void LostWrites::record_append(ObjectId file, std::uint64_t offset, std::uint64_
 }
 
 void LostWrites::record_truncation(ObjectId file, std::uint64_t size) {
-  if (size == 0) records_.erase(file);
+  if (size == 0) erase_record(file);
   record_write(file, size, kMaxFileBytes - size);
 }
 
@@ -93,8 +103,7 @@ Task<Result<void>> LostWrites::take_error(const Call& call, ObjectId file) {
 }
 
 void LostWrites::acknowledge_loss(ObjectId file) {
-  if (const auto record = records_.find(file); record != records_.end())
-    record->second.missing_ranges.clear();
+  if (Record* record = find_record_to_change(file)) record->missing_ranges.clear();
 }
 
 Task<Result<void>> LostWrites::check_publication(const Call& call, ObjectId file) {
@@ -154,7 +163,7 @@ Task<Result<LostWrites::Rerun>> LostWrites::find_rerun(const Call& call, ObjectI
   if (state && state->truncation_time <= *truncation_time) co_return Rerun::kNone;
   if (state && !state->is_published) co_return Rerun::kTruncated;
   const auto record = records_.find(file);
-  if (record != records_.end() && record->second.number == number) records_.erase(record);
+  if (record != records_.end() && record->second.number == number) erase_record(file);
   co_return Rerun::kPublished;
 }
 

@@ -9,6 +9,7 @@
 #include "client/data/callback_poller.h"
 #include "client/data/content_writer.h"
 #include "client/session.h"
+#include "runtime/state/saved_table.h"
 
 namespace tetherfs::client {
 
@@ -21,6 +22,9 @@ class LostWrites {
  public:
   // The references must outlive the LostWrites.
   LostWrites(Session& session, CallbackPoller& poller) : session_(session), poller_(poller) {}
+
+  // For Recovery.
+  void attach_store(runtime::StateStore& store);
 
   [[nodiscard]] bool is_empty() const { return records_.empty(); }
   // Returns how often writes to any file were lost.
@@ -70,6 +74,9 @@ class LostWrites {
 
   void limit_record_count();
   [[nodiscard]] bool is_enforced_by_servers(const Record& record) const;
+  // Returns null if `file` has no record. The result may be changed until the caller suspends.
+  [[nodiscard]] Record* find_record_to_change(ObjectId file);
+  void erase_record(ObjectId file);
   // Erases the record of a file that is published or freed.
   Task<Result<Rerun>> find_rerun(const Call& call, ObjectId file);
 
@@ -77,6 +84,7 @@ class LostWrites {
   CallbackPoller& poller_;
   std::map<ObjectId, Record> records_;
   std::uint64_t loss_count_ = 0;
+  runtime::SavedTable saved_;
 };
 
 }  // namespace tetherfs::client

@@ -5,6 +5,10 @@
 #include "client/data/callback_poller.h"
 #include "client/data/file_change.h"
 
+namespace tetherfs::proto {
+class SavedFile;
+}
+
 namespace tetherfs::client {
 
 // What one client knows of its registration as a writer of one file. It builds the WriterUpdates
@@ -51,6 +55,12 @@ class Registration {
   // Call with the outcome of each update, and with Error::kOutcomeUnknown if it is cancelled. Also
   // accepts a REGISTER from CallbackPoller::make_registration.
   void finish_update(const proto::WriterUpdate& update, const Result<FileChange>& result);
+
+  // In recovery/saved_files.cpp. A restored registration is unconfirmed.
+  void encode(proto::SavedFile& saved) const;
+  void restore(const proto::SavedFile& saved);
+  // For an update of a predecessor that has succeeded.
+  void apply_inherited_update(const proto::WriterUpdate& update);
 
  private:
   void set_state(State state);

@@ -19,6 +19,8 @@ constexpr std::size_t kReservedBytesPerPartition = 8 * kMebibyte;
 constexpr std::size_t kMaxBytesPerFile = 64 * kMebibyte;
 // Scattered short writes fill blocks with few bytes but many ranges.
 constexpr std::size_t kMaxBlocksPerFile = 64;
+// An overwrite takes no space in a block, but is saved like any other write.
+constexpr std::size_t kMaxRecordBytesPerBlock = 2 * kMaxChunkBytes;
 constexpr std::chrono::seconds kSealDelay{1};
 
 }  // namespace
@@ -96,7 +98,8 @@ Task<bool> WriteBuffer::wait_for_space(runtime::MonotonicTime deadline) {
 }
 
 std::size_t WriteBuffer::write(const WriteSource& source, std::uint64_t offset,
-                               std::string_view data, std::string_view baseline) {
+                               std::string_view data, std::string_view baseline,
+                               runtime::StateStore::Record* record) {
   // The baselines of a block are concatenated in the order of their offsets.
   const bool fits_baseline =
       baseline.empty() ? open_baseline_.empty()
@@ -123,7 +126,13 @@ std::size_t WriteBuffer::write(const WriteSource& source, std::uint64_t offset,
   partition_bytes_ += added_bytes;
   end_offset_ = std::max(end_offset_, offset + data.size());
   last_write_time_ = session_.estimate_commit_time();
-  if (open_block_.get_free_bytes() == 0) seal();
+  if (services_.store != nullptr) {
+    open_records_.push_back(
+        record != nullptr ? std::move(*record)
+                          : save_write(source, offset, data, baseline.substr(0, data.size())));
+    open_record_bytes_ += open_records_.back().get_bytes().size();
+  }
+  if (open_block_.get_free_bytes() == 0 || open_record_bytes_ >= kMaxRecordBytesPerBlock) seal();
   return data.size();
 }
 
@@ -133,7 +142,9 @@ void WriteBuffer::seal() {
   sealed_blocks_.push_back({.block = open_block_.take_block(),
                             .baseline = std::exchange(open_baseline_, {}),
                             .source = open_source_,
-                            .hole = std::exchange(open_hole_, {})});
+                            .hole = std::exchange(open_hole_, {}),
+                            .records = std::exchange(open_records_, {})});
+  open_record_bytes_ = 0;
   uploads_.spawn(upload(sealed_blocks_.back()));
 }
 
@@ -232,7 +243,10 @@ std::size_t WriteBuffer::count_batch_blocks() const {
 
 Task<Result<FileChange>> WriteBuffer::send_batch(std::size_t block_count, WriteTarget target) {
   const SealedBlock& first = sealed_blocks_.front();
-  const Call call{.credentials = first.source.credentials, .sequence = first.source.sequence};
+  const auto& last_records = sealed_blocks_[block_count - 1].records;
+  const Call call{.credentials = first.source.credentials,
+                  .sequence = first.source.sequence,
+                  .last_write_number = last_records.empty() ? 0 : last_records.back().get_key()};
   if (!first.baseline.empty()) {
     co_return co_await commit_changes(session_, services_.content, call, target, first.block,
                                       first.baseline);
@@ -242,7 +256,10 @@ Task<Result<FileChange>> WriteBuffer::send_batch(std::size_t block_count, WriteT
   for (std::size_t index = 0; index < block_count; ++index)
     batch.push_back(&sealed_blocks_[index].block);
   if (const auto changes = sealed_blocks_[block_count - 1].changes.lock()) {
-    const Call changing_call{.credentials = changes->credentials, .sequence = call.sequence};
+    const Call changing_call{.credentials = changes->credentials,
+                             .sequence = call.sequence,
+                             .operation_id = changes->operation_id,
+                             .last_write_number = call.last_write_number};
     WriteTarget changed_target = target;
     changed_target.attribute_changes = &changes->request;
     changes->may_be_applied = true;

@@ -15,6 +15,10 @@
 #include "client/notifier.h"
 #include "runtime/task_scope.h"
 
+namespace tetherfs::proto {
+class SavedWrite;
+}
+
 namespace tetherfs::client {
 
 // Who made a write, and under which locks.
@@ -32,6 +36,7 @@ struct WriteSource {
 struct AttachedChanges {
   Credentials credentials;
   proto::SetAttributesRequest request;
+  std::uint64_t operation_id = 0;  // As in Context.
   bool may_be_applied = false;
   std::optional<Attributes> result{};
 };
@@ -72,9 +77,12 @@ class WriteBuffer {
   // Returns false at `deadline`.
   Task<bool> wait_for_space(runtime::MonotonicTime deadline);
   // Buffers a prefix of `data` and returns its length. `baseline` is empty, or as in
-  // File::write_changes.
+  // File::write_changes. `record` is null unless a predecessor has saved the write.
   std::size_t write(const WriteSource& source, std::uint64_t offset, std::string_view data,
-                    std::string_view baseline);
+                    std::string_view baseline, runtime::StateStore::Record* record = nullptr);
+  // As FileWriter::restore_write.
+  void restore_write(const proto::SavedWrite& saved, std::string_view bytes,
+                     runtime::StateStore::Record record);
   void seal();
   // Seals the open block and commits `changes` with it, unless they have expired by then. Returns
   // false and does nothing if there is no open block of the same user.
@@ -119,11 +127,15 @@ class WriteBuffer {
     HoleRange hole;
     std::optional<Result<void>> upload_status{};
     std::weak_ptr<AttachedChanges> changes{};
+    std::vector<runtime::StateStore::Record> records{};  // Of its writes, if they are saved.
   };
 
   // Calls `visitor` with the offset and bytes of each buffered part of a range, oldest first.
   void visit_range(std::uint64_t offset, std::uint64_t length,
                    absl::FunctionRef<void(std::uint64_t, std::string_view)> visitor) const;
+  [[nodiscard]] runtime::StateStore::Record save_write(const WriteSource& source,
+                                                       std::uint64_t offset, std::string_view data,
+                                                       std::string_view baseline) const;
   Task<void> upload(SealedBlock& sealed);
   [[nodiscard]] std::size_t count_batch_blocks() const;
   Task<Result<FileChange>> send_batch(std::size_t block_count, WriteTarget target);
@@ -141,6 +153,8 @@ class WriteBuffer {
   std::string open_baseline_;
   WriteSource open_source_;
   HoleRange open_hole_;
+  std::vector<runtime::StateStore::Record> open_records_;
+  std::size_t open_record_bytes_ = 0;
   runtime::Timer seal_timer_{session_.get_loop()};
 
   std::deque<SealedBlock> sealed_blocks_;

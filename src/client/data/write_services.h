@@ -9,6 +9,7 @@
 #include "client/data/input_tracker.h"
 #include "client/data/lost_writes.h"
 #include "client/notifier.h"
+#include "runtime/state/saved_table.h"
 
 namespace tetherfs::client {
 
@@ -28,6 +29,11 @@ struct WriteServices {
 
   // The registrations that have ended without a write, since the last write to any file.
   std::size_t unused_registration_count = 0;
+
+  // See Recovery. The store is null unless one is attached.
+  runtime::StateStore* store = nullptr;
+  runtime::SavedTable saved_files{};
+  std::uint64_t last_write_number = 0;
 };
 
 }  // namespace tetherfs::client

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <limits>
@@ -56,6 +57,14 @@ class LockFence {
   // Waits for renewals until each lock on which the change `sequence` depends is confirmed. Fails
   // with Error::kLockLost if one has expired, or with Error::kUnavailable at `deadline`.
   Task<Result<void>> confirm_locks(std::uint64_t sequence, runtime::MonotonicTime deadline);
+
+  // For Recovery
+
+  void set_last_sequence(std::uint64_t sequence) { sequence_ = sequence; }
+  [[nodiscard]] std::uint64_t get_expired_sequence() const { return expired_sequence_; }
+  void raise_expired_sequence(std::uint64_t sequence) {
+    expired_sequence_ = std::max(expired_sequence_, sequence);
+  }
 
  private:
   static constexpr std::uint64_t kNoUnlock = std::numeric_limits<std::uint64_t>::max();

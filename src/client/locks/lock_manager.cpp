@@ -11,6 +11,7 @@
 #include "base/logger.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
+#include "client/locks/lock_conversions.h"
 #include "client/operations/handle_batches.h"
 #include "client/run_concurrently.h"
 #include "runtime/timer.h"
@@ -34,35 +35,11 @@ bool is_valid(const LockRange& range) {
          range.last_byte <= kLastLockByte;
 }
 
-proto::FileLockRange encode_range(const LockRange& range) {
-  proto::FileLockRange message;
-  message.set_mode(static_cast<proto::FileLockRange::Mode>(range.mode));
-  message.set_first_byte(range.first_byte);
-  message.set_last_byte(range.last_byte);
-  message.set_pid(range.pid);
-  return message;
-}
-
-LockRange decode_range(const proto::FileLockRange& message) {
-  return {.mode = static_cast<LockMode>(message.mode()),
-          .first_byte = message.first_byte(),
-          .last_byte = message.last_byte(),
-          .pid = message.pid()};
-}
-
-proto::FileLockOwner encode_owner(const Session& session, LockOwner owner) {
-  proto::FileLockOwner message;
-  message.set_client(session.get_client_id());
-  message.set_token(owner.token);
-  message.set_is_flock(owner.kind == LockKind::kFlock);
-  return message;
-}
-
 template <typename Request>
 void encode_request(const Session& session, ObjectId file, LockOwner owner, const LockRange& range,
                     Request& request) {
   request.set_object(to_underlying(file));
-  *request.mutable_owner() = encode_owner(session, owner);
+  *request.mutable_owner() = encode_owner(session.get_client_id(), owner);
   *request.mutable_range() = encode_range(range);
 }
 
@@ -121,7 +98,7 @@ Task<void> LockManager::announce_unlock(ObjectId file, LockOwner owner) {
   proto::RenewLeaseRequest& renewal = *request.mutable_renew_lease();
   renewal.set_client(session_.get_client_id());
   renewal.set_unlocking_object(to_underlying(file));
-  *renewal.mutable_unlocking_owner() = encode_owner(session_, owner);
+  *renewal.mutable_unlocking_owner() = encode_owner(session_.get_client_id(), owner);
   for (const LockedFile* locked = find_file(file);
        locked != nullptr && locked->held_ranges.contains(owner); locked = find_file(file)) {
     std::ignore = co_await session_.send_request(get_partition(file), request,
@@ -195,6 +172,7 @@ Task<Result<void>> LockManager::enqueue_change(const Call& call, ObjectId file, 
   locked.id = file;
   std::erase_if(locked.queued_changes, [](const auto& queued) { return queued->is_cancelled(); });
   locked.queued_changes.push_back(change);
+  saved_.mark_changed(to_underlying(file));
   update_unlocking(locked);
   if (change->is_full_unlock())
     session_.get_lock_fence().record_unlock_request({file, owner}, call.sequence);
@@ -210,6 +188,8 @@ Task<Result<void>> LockManager::enqueue_change(const Call& call, ObjectId file, 
   }
   const Result<void> status = co_await change->result.get_future();
   change->is_grant_received.set_value(status.has_value());
+  if (status) change->unreceived_parts.clear();
+  saved_.mark_changed(to_underlying(file));
   co_return status;
 }
 
@@ -218,6 +198,7 @@ Task<void> LockManager::run_changes(LockedFile& file) {
     file.running_change = std::move(file.queued_changes.front());
     file.queued_changes.pop_front();
     if (!file.running_change->is_cancelled()) co_await run_change(file, *file.running_change);
+    saved_.mark_changed(to_underlying(file.id));
   }
   file.running_change.reset();
   const ObjectId id = file.id;
@@ -226,6 +207,8 @@ Task<void> LockManager::run_changes(LockedFile& file) {
 
 Task<void> LockManager::run_change(LockedFile& file, Change& change) {
   if (change.is_barrier) co_return change.result.set_value({});
+  if (change.is_reversal)
+    co_return change.result.set_value(co_await store_range(file, change.owner, change.range));
   const auto held = file.held_ranges.find(change.owner);
   const std::vector<LockRange> previous_parts = split_by_held_mode(
       held != file.held_ranges.end() ? held->second : protocol::LockRanges(), change.range);
@@ -235,6 +218,10 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
     co_return change.result.set_value({});
   }
 
+  for (const LockRange& part : previous_parts) {
+    if (part.mode < mode) change.unreceived_parts.push_back(part);
+  }
+  saved_.mark_changed(to_underlying(file.id));
   change.is_started_downgrade = mode == LockMode::kShared && mode < strongest.mode;
   const Call call;
   if (mode < strongest.mode) {
@@ -258,9 +245,8 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
   hit_probe<"client.unclaimed_lock_grant_reverted">();
   // Another process may have written under the lease of this grant.
   std::ignore = co_await files_.drain(call, file.id);
-  for (const LockRange& part : previous_parts) {
-    if (part.mode < mode) std::ignore = co_await store_range(file, change.owner, part);
-  }
+  for (const LockRange& part : change.unreceived_parts)
+    std::ignore = co_await store_range(file, change.owner, part);
 }
 
 Task<void> LockManager::write_back_caches() {
@@ -358,6 +344,8 @@ void LockManager::record_range(LockedFile& file, LockOwner owner, const LockRang
                                bool has_expired) {
   protocol::LockRanges& ranges = file.held_ranges[owner];
   ranges = protocol::set_lock_range(ranges, encode_range(range));
+  saved_.mark_changed(to_underlying(file.id));
+  if (has_expired) saved_.mark_changed(kFenceKey);
   if (ranges.empty()) {
     file.held_ranges.erase(owner);
     session_.get_lock_fence().record_release({file.id, owner}, has_expired);
@@ -384,6 +372,7 @@ void LockManager::set_lease(LockedFile& file, std::uint64_t lease) {
     if (!pids.empty()) scope_.spawn(log_expiry(file.id, std::move(pids)));
   }
   file.lease = lease;
+  saved_.mark_changed(to_underlying(file.id));
   files_.get_lock_leases().set_lease(file.id, lease);
 }
 
@@ -397,12 +386,13 @@ Task<void> LockManager::log_expiry(ObjectId file, std::set<std::uint32_t> pids) 
       fmt::join(pids, ", "), path ? *path : "an unknown path", to_underlying(file));
 }
 
-Task<void> LockManager::renew_while_locked(GroupId partition) {
+Task<void> LockManager::renew_while_locked(GroupId partition, bool is_overdue) {
   runtime::EventLoop& loop = session_.get_loop();
   const auto loaded = co_await session_.load_cluster_map(runtime::kNoDeadline);
   const runtime::Duration interval =
       loaded ? session_.get_lock_lease_period() / kRenewalsPerLease : kResendDelay;
-  runtime::MonotonicTime next_time = loop.get_monotonic_time() + interval;
+  runtime::MonotonicTime next_time = loop.get_monotonic_time();
+  if (!is_overdue) next_time += interval;
   while (true) {
     co_await runtime::sleep_for(loop, next_time - std::min(next_time, loop.get_monotonic_time()));
     if (partitions_[partition].empty() && !files_.get_lock_leases().is_lease_pinned(partition))

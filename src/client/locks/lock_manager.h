@@ -13,7 +13,12 @@
 #include "client/session.h"
 #include "protocol/lock_ranges.h"
 #include "runtime/future.h"
+#include "runtime/state/saved_table.h"
 #include "runtime/task_scope.h"
+
+namespace tetherfs::proto {
+class SavedLocks;
+}
 
 namespace tetherfs::client {
 
@@ -34,6 +39,11 @@ class LockManager {
   Task<void> announce_unlock(ObjectId file, LockOwner owner);
   Task<Result<void>> release_all_locks(Call call);
 
+  // For Recovery. The first restores the locks and renews their leases. The second starts the
+  // unlocks that were in progress, and reverts each grant that its caller had not received.
+  void attach_store(runtime::StateStore& store);
+  void resume_changes();
+
  private:
   struct Change {
     LockOwner owner;
@@ -43,6 +53,9 @@ class LockManager {
     runtime::Promise<bool> is_grant_received;
     bool has_caller = true;
     bool is_started_downgrade = false;
+    bool is_reversal = false;  // The partition may have more than `held_ranges` shows.
+    // The previous modes of the bytes that it upgrades, until its caller has received the grant.
+    std::vector<LockRange> unreceived_parts{};
 
     [[nodiscard]] bool is_full_unlock() const {
       return !is_barrier && range.mode == LockMode::kUnlocked && range.first_byte == 0 &&
@@ -70,6 +83,11 @@ class LockManager {
   };
   using LockedFiles = std::map<ObjectId, LockedFile>;
 
+  static constexpr std::uint64_t kFenceKey = 0;  // In `saved_`, whose other keys are files.
+
+  static void encode_change(const Change& change, proto::SavedLocks& saved);
+  void restore_file(std::uint64_t id, const proto::SavedLocks& saved);
+
   [[nodiscard]] const LockedFile* find_file(ObjectId file) const;
   Task<Result<void>> submit_change(const Call& call, ObjectId file, LockOwner owner,
                                    LockRange range);
@@ -89,7 +107,7 @@ class LockManager {
   void update_unlocking(const LockedFile& file);
   void set_lease(LockedFile& file, std::uint64_t lease);
   Task<void> log_expiry(ObjectId file, std::set<std::uint32_t> pids);
-  Task<void> renew_while_locked(GroupId partition);
+  Task<void> renew_while_locked(GroupId partition, bool is_overdue = false);
   Task<void> renew_lease(GroupId partition, runtime::MonotonicTime deadline);
 
   Session& session_;
@@ -99,6 +117,7 @@ class LockManager {
   std::uint64_t started_write_back_count_ = 0;
   std::uint64_t finished_write_back_count_ = 0;
   Notifier write_back_finished_{session_.get_loop()};
+  runtime::SavedTable saved_;
   runtime::TaskScope scope_;
 };
 

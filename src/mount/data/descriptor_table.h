@@ -64,6 +64,21 @@ class DescriptorTable {
     return descriptors_.at(descriptor).stream;
   }
 
+  // For SavedMount
+
+  [[nodiscard]] bool contains(std::uint64_t descriptor) const {
+    return descriptors_.contains(descriptor);
+  }
+  [[nodiscard]] ObjectId get_object(std::uint64_t descriptor) const {
+    return descriptors_.at(descriptor).object;
+  }
+  template <typename Visitor>
+  void visit_descriptors(Visitor visitor) const {
+    for (const auto& [number, descriptor] : descriptors_) visitor(number, descriptor.object);
+  }
+  void set_last_descriptor(std::uint64_t descriptor) { last_descriptor_ = descriptor; }
+  void restore(std::uint64_t descriptor, ObjectId object, vfs::OpenFile* file, std::uint32_t mode);
+
  private:
   struct Descriptor {
     ObjectId object{};

@@ -23,6 +23,14 @@ void DirectoryStream::restart(std::uint64_t after_cookie, std::unique_ptr<Direct
   page_start_ = after_cookie;
   page_ = {};
   has_snapshot_ = false;
+  has_page_change_ = true;
+}
+
+std::optional<ListingOptions> DirectoryStream::find_missing_reader() const {
+  if (reader_ || !has_snapshot_) return std::nullopt;
+  return ListingOptions{
+      .after_cookie = page_.entries.empty() ? page_start_ : page_.entries.back().cookie,
+      .version = version_};
 }
 
 Task<Result<std::span<const DirectoryEntry>>> DirectoryStream::read_entries(
@@ -37,7 +45,8 @@ Task<Result<std::span<const DirectoryEntry>>> DirectoryStream::read_entries(
       spdlog::warn("readdir fails with EIO: {}", get_message(page.error()));
     }
     if (!page) co_return page.error();
-    has_snapshot_ = true;
+    has_snapshot_ = has_page_change_ = true;
+    version_ = page->version;
     page_start_ = after_cookie;
     page_ = std::move(*page);
     if (after_cookie < kDotDotCookie) {

@@ -2,10 +2,16 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "tetherfs/directory_reader.h"
+
+namespace tetherfs::proto {
+class SavedListing;
+}
 
 namespace tetherfs::mount {
 
@@ -29,6 +35,17 @@ class DirectoryStream {
   // They are valid until the next call. Requires can_continue, or a restart at `after_cookie`.
   Task<Result<std::span<const DirectoryEntry>>> read_entries(std::uint64_t after_cookie);
 
+  // Takeover. A restored stream has its page, and needs a reader before read_entries.
+
+  // Returns whether the result of `encode` has changed since the last call.
+  [[nodiscard]] bool take_page_change() { return std::exchange(has_page_change_, false); }
+  // Returns false if there is no snapshot to continue.
+  [[nodiscard]] bool encode(proto::SavedListing& saved) const;
+  void restore(const proto::SavedListing& saved);
+  // Returns the options of the reader that the stream needs.
+  [[nodiscard]] std::optional<ListingOptions> find_missing_reader() const;
+  void set_reader(std::unique_ptr<DirectoryReader> reader) { reader_ = std::move(reader); }
+
  private:
   [[nodiscard]] bool is_in_page(std::uint64_t after_cookie) const;
 
@@ -37,6 +54,8 @@ class DirectoryStream {
   std::uint64_t page_start_ = 0;  // The cookie that precedes `page_`.
   DirectoryPage page_;
   bool has_snapshot_ = false;  // `reader_` has returned a page.
+  std::uint64_t version_ = 0;  // Of that snapshot.
+  bool has_page_change_ = false;
 };
 
 }  // namespace tetherfs::mount

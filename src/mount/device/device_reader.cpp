@@ -4,9 +4,9 @@
 #include <linux/fuse.h>
 
 #include <cerrno>
-#include <cstdlib>
 #include <system_error>
 #include <utility>
+#include <vector>
 
 #include "base/limits.h"
 #include "mount/operations/syncfs.h"
@@ -35,43 +35,55 @@ DeviceReader::DeviceReader(runtime::EpollEventLoop& loop, MountState& state,
       device_(loop, fuse_session_fd(&state.session), {.is_readable = true},
               [this](runtime::Readiness /*readiness*/) { read_upcalls(); }) {
   fcntl(fuse_session_fd(&state.session), F_SETFL, O_NONBLOCK);
+  const UpcallLog& log = state.saved.get_upcalls();
+  for (const std::uint64_t id : log.list_ids()) {
+    std::vector<char> bytes(log.get_bytes(id).begin(), log.get_bytes(id).end());
+    dispatch_upcall({.size = bytes.size(), .mem = bytes.data()});
+  }
 }
-
-DeviceReader::~DeviceReader() { std::free(buffer_.mem); }
 
 void DeviceReader::read_upcalls() {
   std::size_t byte_count = 0;
   int caller_count = 0;
   std::uint32_t last_thread = 0;
   for (int count = 0; count < kMaxUpcallsPerWakeUp && byte_count < kMaxBytesPerWakeUp; ++count) {
-    const int result = fuse_session_receive_buf(&state_.session, &buffer_);
+    state_.saved.remove_answered_upcalls();
+    fuse_buf upcall{.mem = state_.saved.get_upcalls().get_read_buffer()};
+    const int result = fuse_session_receive_buf(&state_.session, &upcall);
     if (result == -EAGAIN || result == -EINTR) break;
     if (result < 0) throw std::system_error(-result, std::generic_category(), "reading /dev/fuse");
     if (result == 0) {
       device_.set_interest({});
       return on_unmount_();
     }
+    state_.saved.get_upcalls().save_upcall();
     byte_count += result;
     state_.poller.record_upcall();
-    const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
-    const fuse_ino_t root_node = state_.nodes.get_kernel_node(FUSE_ROOT_ID);
-    if (!translate_root_node(state_.session, root_node, buffer_)) continue;
-    if (header.opcode == FUSE_SYNCFS) {
-      state_.upcalls.spawn(serve_syncfs(state_, header));
-      continue;
-    }
+    const auto& header = *static_cast<const fuse_in_header*>(upcall.mem);
     if (has_waiting_caller(header) &&
         (std::exchange(last_thread, header.pid) != header.pid || header.pid == kUnknownThread) &&
         ++caller_count >= kMinBacklogCallerCount) {
       state_.replies.record_backlog();
     }
-    state_.current_header = {header.opcode, header.nodeid};
-    if (state_.upcall_recorder != nullptr)
-      state_.current_header.arrival_time = state_.loop.get_monotonic_time();
-    state_.current_upcall = {static_cast<const char*>(buffer_.mem), header.len};
-    fuse_session_process_buf(&state_.session, &buffer_);
-    state_.current_upcall = {};
+    dispatch_upcall(upcall);
   }
+}
+
+void DeviceReader::dispatch_upcall(const fuse_buf& upcall) {
+  const auto& header = *static_cast<const fuse_in_header*>(upcall.mem);
+  const bool is_refused = state_.saved.get_predecessors().must_refuse(header);
+  if (is_refused) write_raw_reply(state_.session, header, EINTR);
+  if (is_refused ||
+      !translate_root_node(state_.session, state_.nodes.get_kernel_node(FUSE_ROOT_ID), upcall)) {
+    return state_.saved.get_upcalls().record_reply(header.unique);
+  }
+  if (header.opcode == FUSE_SYNCFS) return state_.upcalls.spawn(serve_syncfs(state_, header));
+  state_.current_header = {header.opcode, header.nodeid, header.unique};
+  if (state_.upcall_recorder != nullptr)
+    state_.current_header.arrival_time = state_.loop.get_monotonic_time();
+  state_.current_upcall = {static_cast<const char*>(upcall.mem), header.len};
+  fuse_session_process_buf(&state_.session, &upcall);
+  state_.current_upcall = {};
 }
 
 }  // namespace tetherfs::mount

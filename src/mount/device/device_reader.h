@@ -10,19 +10,19 @@ namespace tetherfs::mount {
 // needs no hand-over between threads. Calls `on_unmount` once, after the last upcall.
 class DeviceReader {
  public:
-  // Destroy the reader after `loop` has finished.
+  // First serves the upcalls that a predecessor has left unanswered. Destroy the reader after
+  // `loop` has finished.
   DeviceReader(runtime::EpollEventLoop& loop, MountState& state, runtime::Callback on_unmount);
   DeviceReader(const DeviceReader&) = delete;
   DeviceReader& operator=(const DeviceReader&) = delete;
-  ~DeviceReader();
 
  private:
   void read_upcalls();
+  void dispatch_upcall(const fuse_buf& upcall);
 
   MountState& state_;
   runtime::Callback on_unmount_;
   runtime::DescriptorWatcher device_;
-  fuse_buf buffer_{};  // libfuse allocates its memory with malloc.
 };
 
 }  // namespace tetherfs::mount

@@ -10,6 +10,8 @@
 #include <cstring>
 #include <utility>
 
+#include "mount/upcall.h"
+
 namespace tetherfs::mount {
 namespace {
 
@@ -32,14 +34,18 @@ ssize_t read_upcall(int device, void* buffer, std::size_t size, void* /*user_dat
 }
 
 // `parts` are a header and, unless that has an error, the results.
-ssize_t write_reply(int device, iovec* parts, int part_count, void* /*user_data*/) {
+ssize_t write_reply(int device, iovec* parts, int part_count, void* user_data) {
   if (const std::uint64_t flags = std::exchange(added_init_flags, 0);
       flags != 0 && part_count == 2) {
     auto& results = *static_cast<fuse_init_out*>(parts[1].iov_base);
     results.flags |= static_cast<std::uint32_t>(flags);
     results.flags2 |= flags >> 32;
   }
-  return writev(device, parts, part_count);
+  const ssize_t result = writev(device, parts, part_count);
+  const std::uint64_t id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
+  MountState* const state = *static_cast<MountState**>(user_data);
+  if (id != 0 && state != nullptr) state->saved.get_upcalls().record_reply(id);
+  return result;
 }
 
 }  // namespace

@@ -14,6 +14,10 @@
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
 
+namespace tetherfs::proto {
+class SavedLockOwners;
+}
+
 namespace tetherfs::mount {
 
 // Maps the kernel's lock owners to the client's, and releases locks when descriptors are closed.
@@ -61,6 +65,12 @@ class KernelLocks {
   void release_descriptor_locks(ObjectId file, std::uint64_t descriptor);
   // Call just before each FLUSH is answered.
   void record_flush(ObjectId file, std::uint64_t descriptor);
+
+  // In takeover/saved_tables.cpp.
+  void encode(ObjectId file, proto::SavedLockOwners& saved) const;
+  void restore(ObjectId file, const proto::SavedLockOwners& saved);
+  // Call for each restored descriptor that may have requested a lock.
+  void restore_descriptor(ObjectId file, std::uint64_t descriptor);
 
  private:
   using Descriptors = std::vector<std::shared_ptr<LockingDescriptor>>;

@@ -9,8 +9,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/extended_client.h"
+#include "mount/data/descriptor_table.h"
 #include "mount/node_table.h"
 #include "vfs/file_system.h"
+
+namespace tetherfs::proto {
+class SavedLockOwners;
+}
 
 namespace tetherfs::mount {
 
@@ -55,6 +60,11 @@ class WalIndexGuard {
   // index, which ends the transactions that already have their locks.
   Task<Result<void>> admit_io(ObjectId file);
   Task<void> release_descriptor(ObjectId file, std::uint64_t descriptor);
+
+  // In takeover/saved_tables.cpp.
+  void encode(ObjectId file, const DescriptorTable& descriptors,
+              proto::SavedLockOwners& saved) const;
+  void restore(ObjectId file, const proto::SavedLockOwners& saved);
 
  private:
   struct Index {

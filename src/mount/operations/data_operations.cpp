@@ -24,6 +24,7 @@ Context get_write_context(const Upcall& upcall, std::uint64_t descriptor) {
   if ((upcall.get_state().descriptors.get_mode_at_open(descriptor) & (S_ISUID | S_ISGID)) != 0)
     return upcall.get_context();
   Context context = vfs::FileSystem::get_context(get_open_file(upcall, descriptor));
+  context.operation_id = upcall.get_header().id;
   return context.credentials.uid == 0 ? upcall.get_context_without_groups() : context;
 }
 

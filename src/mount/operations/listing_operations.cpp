@@ -36,6 +36,10 @@ Task<Result<Entries>> read_entries(const Upcall& upcall, const ListingRequest& r
         client.open_directory(context, request.directory, {.after_cookie = request.after_cookie}),
         std::move(dots));
   }
+  if (const auto options = stream.find_missing_reader()) {
+    stream.set_reader(
+        upcall.get_client().open_directory(upcall.get_context(), request.directory, *options));
+  }
   co_return co_await stream.read_entries(request.after_cookie);
 }
 

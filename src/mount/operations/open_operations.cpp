@@ -156,6 +156,7 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
 Task<Reply> release_descriptor(Upcall upcall, fuse_ino_t node, ObjectId object,
                                std::uint64_t descriptor) {
   MountState& state = upcall.get_state();
+  if (!state.descriptors.contains(descriptor)) co_return EmptyReply{};  // A repeated upcall.
   if (vfs::OpenFile* file = state.descriptors.find_open_file(descriptor))
     state.files.release(*file);
   state.descriptors.remove(descriptor);

@@ -10,7 +10,10 @@ namespace tetherfs::mount {
 // The kernel has already written the modified pages back.
 Task<void> serve_syncfs(MountState& state, fuse_in_header request) {
   int error = ENOTCONN;
-  const absl::Cleanup send_reply = [&] { write_raw_reply(state.session, request, error); };
+  const absl::Cleanup send_reply = [&] {
+    write_raw_reply(state.session, request, error);
+    state.saved.get_upcalls().record_reply(request.unique);
+  };
   if (state.is_stopping) co_return;
   co_await state.client.drain_buffers();
   const std::uint64_t lost_write_count = state.client.get_lost_write_count();

@@ -83,6 +83,8 @@ class SyscallThreadPool {
   Task<Handle> acquire();
   [[nodiscard]] bool contains(pid_t thread) const;
   [[nodiscard]] std::optional<dev_t> get_mount_device() const { return device_; }
+  // The default is the device that the mountpoint had at the construction.
+  void set_mount_device(dev_t device) { device_ = device; }
 
   // Call on a SyscallThread. Returns an O_PATH descriptor of the mount's root without an upcall, or
   // -1 if no path in the daemon's mount namespace leads to it.
@@ -96,7 +98,7 @@ class SyscallThreadPool {
 
   runtime::EventLoop& loop_;
   const std::filesystem::path mountpoint_;
-  const std::optional<dev_t> device_;
+  std::optional<dev_t> device_;
   bool is_stopping_ = false;
   std::size_t running_count_ = 0;  // Of functions.
   client::Notifier function_returned_{loop_};

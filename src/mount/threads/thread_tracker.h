@@ -11,6 +11,10 @@
 #include "mount/threads/thread_map.h"
 #include "tetherfs/types.h"
 
+namespace tetherfs::proto {
+class SavedThread;
+}
+
 namespace tetherfs::mount {
 
 // The id of every thread outside the daemon's PID namespace.
@@ -42,6 +46,10 @@ class ThreadTracker {
   void finish_call(pid_t thread) { threads_[thread] = {}; }
 
   [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
+
+  // In takeover/saved_tables.cpp. The first returns false if the state affects no later upcall.
+  [[nodiscard]] bool encode(pid_t thread, proto::SavedThread& saved);
+  void restore(pid_t thread, const proto::SavedThread& saved);
 
  private:
   struct Lookup {

@@ -144,6 +144,7 @@ Dentry& DentryTable::attach(fuse_ino_t node, ObjectId object, const NodeEntry& e
   dentry.entry = entry;
   dentry.is_hashed = true;
   dentry.version = ++last_sequence_;
+  mark_changed(node);
   return dentry;
 }
 
@@ -151,6 +152,7 @@ void DentryTable::unhash_node(fuse_ino_t node) {
   if (Dentry* dentry = find(node); dentry != nullptr && dentry->is_hashed) {
     dentry->is_hashed = false;
     dentry->version = ++last_sequence_;
+    mark_changed(node);
   }
 }
 
@@ -231,6 +233,7 @@ void DentryTable::record_ancestors(Dentry& dentry) const {
 
 void DentryTable::suspect_node(fuse_ino_t node) {
   dentries_.at(node).suspected_by = start_observation();
+  mark_changed(node);
 }
 
 void DentryTable::release_entry(fuse_ino_t node, const NodeEntry& entry) {

@@ -13,7 +13,12 @@
 #include <absl/container/inlined_vector.h>
 
 #include "mount/fuse.h"
+#include "runtime/state/saved_table.h"
 #include "tetherfs/types.h"
+
+namespace tetherfs::proto {
+class SavedNode;
+}
 
 namespace tetherfs::mount {
 
@@ -76,6 +81,8 @@ struct Dentry {
 class DentryTable {
  public:
   using NodeList = absl::InlinedVector<fuse_ino_t, 2>;
+
+  explicit DentryTable(runtime::SavedTable* saved_nodes = nullptr) : saved_nodes_(saved_nodes) {}
 
   // Returns the name that `node` has while its real name is being looked up.
   [[nodiscard]] static std::string make_temporary_name(fuse_ino_t node);
@@ -142,6 +149,10 @@ class DentryTable {
   // Like attach, for the reply to a caller's LOOKUP.
   Dentry& attach_lookup_result(fuse_ino_t node, ObjectId object, const NodeEntry& entry);
 
+  // In takeover/saved_tables.cpp.
+  void encode(fuse_ino_t node, proto::SavedNode& saved_node) const;
+  void restore(fuse_ino_t node, const proto::SavedNode& saved_node);
+
  private:
   struct EntryHash {
     std::size_t operator()(const NodeEntry& entry) const {
@@ -158,10 +169,14 @@ class DentryTable {
   static constexpr std::size_t kMaxPastEntryCount = 256;
   static constexpr std::size_t kMaxFormerAncestorCount = 128;
 
+  void mark_changed(fuse_ino_t node) {
+    if (saved_nodes_ != nullptr) saved_nodes_->mark_changed(node);
+  }
   void record_ancestors(Dentry& dentry) const;
   void suspect_node(fuse_ino_t node);
   void release_entry(fuse_ino_t node, const NodeEntry& entry);
 
+  runtime::SavedTable* saved_nodes_;
   std::uint64_t last_sequence_ = 0;
   std::size_t alias_count_ = 0;
   absl::flat_hash_map<fuse_ino_t, Dentry> dentries_;

@@ -70,7 +70,8 @@ class MountHelperTest : public MountTest {
   }
 
   void kill_daemon() const {
-    for (const pid_t daemon : list_daemons()) kill(daemon, SIGKILL);
+    EXPECT_EQ(try_stat(mountpoint), 0);  // The daemon then has its reaper.
+    for (const pid_t daemon : list_daemons()) kill_without_successor(daemon);
     ASSERT_TRUE(wait_until([&] { return try_stat(mountpoint) == ENOTCONN; }));
   }
 

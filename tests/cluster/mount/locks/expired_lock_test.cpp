@@ -131,7 +131,7 @@ TEST_F(MountExpiredLockTest, ReadThatWaitsForAFencedCommitDoesNotDeadlock) {
   EXPECT_EQ(byte_count.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
   kill(mount_a->get_pid(), SIGCONT);
   if (byte_count.wait_for(std::chrono::seconds(20)) == std::future_status::timeout) {
-    kill(mount_a->get_pid(), SIGKILL);
+    kill_without_successor(mount_a->get_pid());
     FAIL() << "pread did not return within 20 s";
   }
 }
@@ -158,7 +158,7 @@ TEST_F(MountExpiredLockTest, ReadAheadThatFillsTheKernelsQueueDoesNotDeadlock) {
   EXPECT_TRUE(wait_until([&] { return request_count >= kQueueLength; }));
   kill(mount_a->get_pid(), SIGCONT);
   if (error.wait_for(std::chrono::seconds(60)) == std::future_status::timeout) {
-    kill(mount_a->get_pid(), SIGKILL);
+    kill_without_successor(mount_a->get_pid());
     FAIL() << "fsync did not return within 60 s";
   }
   EXPECT_EQ(error.get(), EIO);

@@ -28,8 +28,17 @@ namespace fs = std::filesystem;
 constexpr const char* kWatchdogScript = R"(
   trap '' HUP INT TERM
   for second in $(seq "$4"); do test -e "/proc/$1/exe" && sleep 1 || break; done >/dev/null 2>&1
+  for comm in $(grep -lsx fuse-reaper /proc/[0-9]*/comm); do
+    grep -qszxF "$3" "${comm%comm}cmdline" && read -r reaper _ _ parent _ <"${comm%comm}stat" &&
+      kill -TERM "$reaper" && grep -qszxF "$3" "/proc/$parent/cmdline" && kill -KILL "$parent"
+  done
   kill -KILL "$2"
   fusermount3 -uzq "$3")";
+
+// Returns 0 if the main thread of `process` has no child.
+pid_t find_child(pid_t process) {
+  return std::atoi(read_text_file(fmt::format("/proc/{0}/task/{0}/children", process)).c_str());
+}
 
 fs::path create_mountpoint(const fs::path& path) {
   fs::create_directory(path);
@@ -88,6 +97,31 @@ bool is_mounted(const fs::path& path) {
          std::string::npos;
 }
 
+pid_t wait_for_daemon(const fs::path& mountpoint, pid_t predecessor) {
+  const std::string argument = '\0' + mountpoint.string() + '\0';
+  pid_t daemon = 0;
+  const auto has_daemon = [&] {
+    for (const fs::path& process : fs::directory_iterator("/proc")) {
+      daemon = std::atoi(process.filename().c_str());
+      if (daemon == predecessor ||
+          read_text_file(process / "cmdline").find(argument) == std::string::npos)
+        continue;
+      // A successor has the name of its parent until it executes the program.
+      if (read_text_file(process / "comm") == "fuse-reaper\n") continue;
+      const pid_t child = find_child(daemon);
+      if (read_text_file(fmt::format("/proc/{}/comm", child)) == "fuse-reaper\n") return true;
+    }
+    return false;
+  };
+  if (!wait_until(has_daemon)) throw std::runtime_error("no daemon serves " + mountpoint.string());
+  return daemon;
+}
+
+void kill_without_successor(pid_t daemon) {
+  if (const pid_t reaper = find_child(daemon)) kill(reaper, SIGTERM);
+  kill(daemon, SIGKILL);
+}
+
 Process start_watchdog(pid_t daemon, const fs::path& mountpoint, std::chrono::seconds timeout) {
   return Process({"sh", "-c", kWatchdogScript, "watchdog", std::to_string(getpid()),
                   std::to_string(daemon), mountpoint, std::to_string(timeout.count())});
@@ -121,14 +155,29 @@ std::string TestMount::stop_daemon() {
     EXPECT_EQ(result.exit_status, expected_exit_status_) << result;
     log = result.output + result.error_output;
   });
+  EXPECT_TRUE(wait_until([this] { return !is_process_running(get_pid()); }));
   if (is_mounted(path_)) run_command({"fusermount3", "-uz", path_});
   return log;
 }
 
 void TestMount::kill_daemon() {
-  expected_exit_status_ = 128 + SIGKILL;
-  kill(get_pid(), SIGKILL);
+  if (get_pid() == daemon_.get_pid()) expected_exit_status_ = 128 + SIGKILL;
+  kill_without_successor(get_pid());
   EXPECT_TRUE(wait_until([this] { return !is_process_running(get_pid()); }));
+}
+
+void TestMount::restart_daemon(int signal) {
+  if (get_pid() == daemon_.get_pid()) expected_exit_status_ = 128 + signal;
+  kill(get_pid(), signal);
+  current_pid_ = wait_for_daemon(path_, get_pid());
+}
+
+void TestMount::replace_daemon(const TestCluster& cluster) {
+  const CommandResult result = run_tetherfs({"mount", "--takeover", "--timeout-seconds", "60",
+                                             "--config", cluster.get_client_config(), path_});
+  if (result.exit_status != 0)
+    throw std::runtime_error("takeover failed: " + testing::PrintToString(result));
+  current_pid_ = wait_for_daemon(path_, get_pid());
 }
 
 void MountTest::SetUp() {

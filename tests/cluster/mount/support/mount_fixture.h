@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <csignal>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -21,9 +22,17 @@ namespace tetherfs::cluster_test {
 
 [[nodiscard]] bool is_mounted(const std::filesystem::path& path);
 
+// Returns the daemon that has a reaper and whose command line names `mountpoint`, once that is not
+// `predecessor`. Throws std::runtime_error after a timeout.
+pid_t wait_for_daemon(const std::filesystem::path& mountpoint, pid_t predecessor = 0);
+
+// Sends SIGKILL, after it has told the reaper to start no successor. The connection then ends, and
+// the servers see what they would after a crash of the host.
+void kill_without_successor(pid_t daemon);
+
 // A thread that waits for a FUSE reply cannot be killed. While the returned process runs, it kills
-// `daemon` and unmounts `mountpoint` if the test exits or exceeds `timeout`, whose default is below
-// that of CTest.
+// `daemon` or its successor and unmounts `mountpoint` if the test exits or exceeds `timeout`, whose
+// default is below that of CTest.
 [[nodiscard]] Process start_watchdog(pid_t daemon, const std::filesystem::path& mountpoint,
                                      std::chrono::seconds timeout = std::chrono::minutes(4));
 
@@ -48,16 +57,23 @@ class TestMount {
   ~TestMount();
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-  [[nodiscard]] pid_t get_pid() const { return daemon_.get_pid(); }
+  [[nodiscard]] pid_t get_pid() const { return current_pid_; }
 
-  // Sends SIGKILL and returns when the daemon has exited.
+  // Calls kill_without_successor, and returns when the daemon has exited.
   void kill_daemon();
+  // Sends `signal`, and returns when the reaper's successor has taken over.
+  void restart_daemon(int signal = SIGKILL);
+  // Runs `tetherfs mount --takeover`, which must succeed.
+  void replace_daemon(const TestCluster& cluster);
+  // Of the first daemon.
+  void set_expected_exit_status(int exit_status) { expected_exit_status_ = exit_status; }
   // Unmounts as the destructor does, and returns the daemon's log.
   std::string stop_daemon();
 
  private:
   std::filesystem::path path_;
   Process daemon_;
+  pid_t current_pid_ = daemon_.get_pid();  // Or that of its latest successor.
   Process watchdog_;
   int expected_exit_status_ = 0;
   bool is_stopped_ = false;

@@ -1,0 +1,59 @@
+#include "client/recovery/recovery.h"
+
+#include <utility>
+
+#include "client/data/file_table.h"
+#include "client/locks/lock_manager.h"
+#include "client/open_reporter.h"
+#include "client/session.h"
+#include "protocol/saved_state.pb.h"
+#include "runtime/state/saved_table.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::client {
+
+void Recovery::attach_store(runtime::StateStore& store,
+                            std::function<bool(std::uint64_t)> is_running) {
+  store_ = &store;
+  proto::SavedClient identity;
+  identity.set_client_id(session_.get_client_id());
+  identity.set_writer_session(session_.get_loop().generate_random() | 1);
+  for (const auto& record : store.take_records(proto::SAVED_CLIENT))
+    identity = runtime::parse_saved_message<proto::SavedClient>(record.get_bytes());
+  identity_ = runtime::save_message(store, proto::SAVED_CLIENT, /*key=*/0, identity);
+
+  session_.set_identity(identity.client_id(), store.get_first_number());
+  files_.get_poller().set_identity(identity.writer_session(), store.get_first_number());
+  session_.get_operations().attach_store(store, std::move(is_running));
+  locks_.attach_store(store);
+}
+
+Task<void> Recovery::recover() {
+  std::vector<Task<void>> resends;
+  for (auto& inherited : session_.get_operations().get_inherited_mutations())
+    resends.push_back(session_.resend_mutation(inherited));
+  if (!resends.empty()) co_await runtime::when_all(session_.get_loop(), std::move(resends));
+  // These two steps are one transaction: no write that a removed mutation has stored remains.
+  restored_files_ = files_.attach_store(*store_);
+  session_.get_operations().finish_recovery();
+}
+
+void Recovery::finish_recovery() {
+  for (const auto& state : std::exchange(restored_files_, {})) state->writer.resume();
+  locks_.resume_changes();
+  open_reporter_.report_at_once();
+}
+
+void Recovery::finish_operation(std::uint64_t operation_id) {
+  session_.finish_operation(operation_id);
+}
+
+std::uint64_t Recovery::get_written_byte_count(std::uint64_t operation_id) const {
+  return session_.get_operations().get_written_byte_count(operation_id);
+}
+
+bool Recovery::has_locks(ObjectId file) const {
+  return session_.get_lock_leases().get_lease(file) != 0;
+}
+
+}  // namespace tetherfs::client

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "runtime/state/state_store.h"
+#include "tetherfs/task.h"
+#include "tetherfs/types.h"
+
+namespace tetherfs::client {
+
+class FileTable;
+class LockManager;
+class OpenReporter;
+class Session;
+struct FileState;
+
+// Keeps in a StateStore whatever no server has: the client's identity, its mutations in progress,
+// its buffered writes, registrations, write errors and locks. A client that attaches the same store
+// later continues as the same client. See docs/takeover.md.
+//
+// Call attach_store before any other use of the client, and then recover. Then open the Files that
+// were open, and call finish_recovery without a suspension. Only then repeat the operations.
+class Recovery {
+ public:
+  Recovery(Session& session, OpenReporter& open_reporter, FileTable& files, LockManager& locks)
+      : session_(session), open_reporter_(open_reporter), files_(files), locks_(locks) {}
+
+  // `store` must outlive the client. `is_running` is as in OperationLog.
+  void attach_store(runtime::StateStore& store, std::function<bool(std::uint64_t)> is_running);
+  // Waits without limit for the outcome of each mutation that the predecessor may have sent.
+  Task<void> recover();
+  void finish_recovery();
+
+  // Call once no successor can repeat the operation.
+  void finish_operation(std::uint64_t operation_id);
+  // Returns how many bytes at the start of a repeated write must be skipped.
+  [[nodiscard]] std::uint64_t get_written_byte_count(std::uint64_t operation_id) const;
+  [[nodiscard]] bool has_locks(ObjectId file) const;
+
+ private:
+  Session& session_;
+  OpenReporter& open_reporter_;
+  FileTable& files_;
+  LockManager& locks_;
+  runtime::StateStore* store_ = nullptr;
+  runtime::StateStore::Record identity_;
+  std::vector<std::shared_ptr<FileState>> restored_files_;
+};
+
+}  // namespace tetherfs::client

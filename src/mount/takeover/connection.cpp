@@ -1,0 +1,156 @@
+#include "mount/takeover/connection.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/un.h>
+
+#include <array>
+#include <cstring>
+#include <fstream>
+#include <random>
+#include <set>
+#include <string>
+#include <system_error>
+#include <tuple>
+
+#include <fmt/core.h>
+
+namespace tetherfs::mount {
+namespace {
+
+using runtime::FileDescriptor;
+using Descriptors = std::array<int, 3>;
+
+constexpr off_t kReaperOffset = 0;
+constexpr off_t kCrashCountOffset = sizeof(int);
+constexpr std::size_t kMaxDescriptionBytes = 65536;
+
+struct Message {
+  explicit Message(std::string content) : bytes(std::move(content)) {}
+
+  std::string bytes;
+  iovec part{bytes.data(), bytes.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(Descriptors))> control{};
+  msghdr header{.msg_iov = &part,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+};
+
+int read_number(const FileDescriptor& file, off_t offset) {
+  int number = 0;
+  std::ignore = pread(file.get(), &number, sizeof number, offset);
+  return number;
+}
+
+std::string make_address_prefix(dev_t device_number) {
+  return fmt::format("tetherfs-mount-{}-", device_number);
+}
+
+// `call` is bind(2) or connect(2). Returns a closed descriptor if it fails.
+FileDescriptor open_socket(const std::string& name, int (*call)(int, const sockaddr*, socklen_t)) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t length = name.copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  FileDescriptor endpoint(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (call(endpoint.get(), reinterpret_cast<const sockaddr*>(&address),
+           offsetof(sockaddr_un, sun_path) + 1 + length) != 0) {
+    return {};
+  }
+  return endpoint;
+}
+
+}  // namespace
+
+bool Connection::has_ended() const {
+  pollfd error_event{.fd = device.get()};
+  return poll(&error_event, 1, /*timeout=*/0) > 0;
+}
+
+pid_t Connection::read_reaper() const { return read_number(control_file, kReaperOffset); }
+
+void Connection::write_reaper(pid_t reaper) const {
+  std::ignore = pwrite(control_file.get(), &reaper, sizeof reaper, kReaperOffset);
+}
+
+int Connection::read_crash_count() const { return read_number(control_file, kCrashCountOffset); }
+
+void Connection::write_crash_count(int count) const {
+  std::ignore = pwrite(control_file.get(), &count, sizeof count, kCrashCountOffset);
+}
+
+bool send_connection(const FileDescriptor& socket, const Connection& connection) {
+  const Descriptors descriptors{connection.device.get(), connection.state_file.get(),
+                                connection.control_file.get()};
+  Message message(connection.description.SerializeAsString());
+  cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
+  rights->cmsg_len = CMSG_LEN(sizeof descriptors);
+  rights->cmsg_level = SOL_SOCKET;
+  rights->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(rights), descriptors.data(), sizeof descriptors);
+  return sendmsg(socket.get(), &message.header, MSG_NOSIGNAL) > 0;
+}
+
+std::optional<Connection> receive_connection(const FileDescriptor& socket) {
+  Message message(std::string(kMaxDescriptionBytes, '\0'));
+  const ssize_t length = recvmsg(socket.get(), &message.header, MSG_CMSG_CLOEXEC);
+  const cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
+  Descriptors descriptors{};
+  if (length <= 0 || rights == nullptr || rights->cmsg_len != CMSG_LEN(sizeof descriptors))
+    return std::nullopt;
+  std::memcpy(descriptors.data(), CMSG_DATA(rights), sizeof descriptors);
+  Connection connection{FileDescriptor(descriptors[0]),
+                        FileDescriptor(descriptors[1]),
+                        FileDescriptor(descriptors[2]),
+                        {}};
+  if (!connection.description.ParseFromArray(message.bytes.data(), static_cast<int>(length)))
+    return std::nullopt;
+  return connection;
+}
+
+bool send_byte(const FileDescriptor& socket) { return send(socket.get(), "", 1, MSG_NOSIGNAL) > 0; }
+
+bool receive_byte(const FileDescriptor& socket) {
+  char byte = 0;
+  return TEMP_FAILURE_RETRY(read(socket.get(), &byte, 1)) > 0;
+}
+
+bool wait_for_input(const FileDescriptor& socket, std::chrono::milliseconds timeout) {
+  pollfd event{.fd = socket.get(), .events = POLLIN};
+  return poll(&event, 1, static_cast<int>(timeout.count())) > 0;
+}
+
+ucred get_peer(const FileDescriptor& socket) {
+  ucred peer{.uid = static_cast<uid_t>(-1)};
+  socklen_t length = sizeof peer;
+  getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &length);
+  return peer;
+}
+
+FileDescriptor listen_for_successors(dev_t device_number) {
+  std::random_device random;
+  FileDescriptor listener = open_socket(
+      fmt::format("{}{:08x}{:08x}", make_address_prefix(device_number), random(), random()), bind);
+  if (!listener.is_open() || listen(listener.get(), SOMAXCONN) != 0)
+    throw std::system_error(errno, std::generic_category(), "creating the socket of fuse-reaper");
+  return listener;
+}
+
+std::vector<FileDescriptor> connect_to_listeners(dev_t device_number) {
+  const std::string prefix = " @" + make_address_prefix(device_number);
+  // An accepted socket has the address of its listener.
+  std::set<std::string> names;
+  std::ifstream table("/proc/self/net/unix");
+  for (std::string line; std::getline(table, line);) {
+    if (const std::size_t position = line.find(prefix); position != std::string::npos)
+      names.insert(line.substr(position + 2));
+  }
+  std::vector<FileDescriptor> sockets;
+  for (const std::string& name : names) {
+    FileDescriptor socket = open_socket(name, connect);
+    if (socket.is_open() && fcntl(socket.get(), F_SETFL, 0) == 0)
+      sockets.push_back(std::move(socket));
+  }
+  return sockets;
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,190 @@
+#include "mount/takeover/saved_mount.h"
+
+#include <chrono>
+#include <cstring>
+#include <variant>
+
+#include "client/recovery/recovery.h"
+#include "mount/upcall.h"
+#include "protocol/saved_state.pb.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::mount {
+namespace {
+
+constexpr std::chrono::seconds kCleanUpInterval{5};
+
+}  // namespace
+
+void SavedMount::attach_store(runtime::StateStore& store) {
+  store_ = &store;
+  predecessors_.attach_store(store);
+  upcalls_.attach_store(store, fuse_session_fd(&state_.session));
+  state_.client.get_recovery().attach_store(store,
+                                            std::bind_front(&UpcallLog::contains, &upcalls_));
+  state_.files.attach_store(store, [this](fuse_ino_t node) {
+    state_.nodes.get_saved_nodes().mark_changed(node);
+    store_->commit();
+  });
+  attach_nodes();
+  threads_.attach<proto::SavedThread>(store, proto::SAVED_THREAD,
+                                      std::bind_front(&ThreadTracker::encode, &state_.threads),
+                                      std::bind_front(&ThreadTracker::restore, &state_.threads));
+}
+
+Task<void> SavedMount::recover() {
+  co_await state_.client.get_recovery().recover();
+  attach_descriptors();
+  state_.files.restore_baselines();
+  attach_locks();
+  state_.client.get_recovery().finish_recovery();
+  store_->commit();
+}
+
+Task<void> SavedMount::clean_up_periodically() {
+  while (true) {
+    co_await runtime::sleep_for(state_.loop, kCleanUpInterval);
+    remove_answered_upcalls();
+    predecessors_.remove_exited_processes();
+    threads_.mark_saved_keys_changed();
+    store_->commit();
+    store_->release_unused_memory();
+  }
+}
+
+void SavedMount::prepare_reply(const Upcall& upcall, const Reply& reply) {
+  if (store_ == nullptr) return;
+  const UpcallHeader& header = upcall.get_header();
+  runtime::SavedTable& nodes = state_.nodes.get_saved_nodes();
+  // The NodeTable marks its own changes. The permissions of an inode change only with its first
+  // reply, with a mutation's, and with one to the daemon's threads.
+  if (state_.files.contains(header.node) || header.opcode == FUSE_SETATTR ||
+      upcall.get_caller().is_daemon ||
+      (header.node == FUSE_ROOT_ID && !nodes.contains(FUSE_ROOT_ID))) {
+    nodes.mark_changed(header.node);
+  }
+  const auto* opened = std::get_if<fuse_file_info>(&reply);
+  if (const auto* entry = std::get_if<fuse_entry_param>(&reply)) {
+    nodes.mark_changed(entry->ino);
+  } else if (const auto* created = std::get_if<CreateReply>(&reply)) {
+    nodes.mark_changed(created->entry.ino);
+    opened = &created->file;
+  }
+  if (opened != nullptr) {
+    opening_upcall_ = header.id;
+    descriptors_.mark_changed(opened->fh);
+  }
+
+  switch (header.opcode) {
+    case FUSE_LOOKUP:
+    case FUSE_OPEN:
+      threads_.mark_changed(upcall.get_thread());
+      break;
+    case FUSE_READDIR:
+    case FUSE_READDIRPLUS:
+      if (state_.descriptors.get_stream(get_descriptor(upcall)).take_page_change())
+        listings_.mark_changed(get_descriptor(upcall));
+      break;
+    case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
+      descriptors_.mark_changed(get_descriptor(upcall));
+      listings_.mark_changed(get_descriptor(upcall));
+      [[fallthrough]];
+    case FUSE_FLUSH:
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+      lock_owners_.mark_changed(to_underlying(state_.nodes.get_object(header.node)));
+      break;
+    default:
+      break;
+  }
+  store_->commit();
+}
+
+void SavedMount::remove_answered_upcalls() {
+  upcalls_.remove_answered_upcalls(
+      [this](std::uint64_t id) { state_.client.get_recovery().finish_operation(id); });
+}
+
+void SavedMount::attach_nodes() {
+  const auto encode = [this](fuse_ino_t node, proto::SavedNode& saved) {
+    const auto permissions = state_.permissions.find_permissions(node);
+    if (node == FUSE_ROOT_ID ? !state_.permissions.contains(node)
+                             : !state_.nodes.encode(node, saved))
+      return false;
+    if (permissions) {
+      saved.set_mode(permissions->mode);
+      saved.set_uid(permissions->uid);
+      saved.set_gid(permissions->gid);
+    }
+    saved.set_is_retained_fifo(state_.retained_fifos.contains(node));
+    if (state_.files.contains(node)) state_.files.encode_inode(node, *saved.mutable_inode());
+    return true;
+  };
+  const auto restore = [this](fuse_ino_t node, const proto::SavedNode& saved) {
+    const ObjectId object{saved.object()};
+    if (node != FUSE_ROOT_ID) state_.nodes.restore(node, saved);
+    const PermissionRefresher::Permissions permissions{saved.mode(), saved.uid(), saved.gid()};
+    state_.permissions.restore(node, saved.mode() != 0 ? std::optional(permissions) : std::nullopt);
+    if (saved.is_retained_fifo()) state_.client.retain(state_.retained_fifos[node] = object);
+    if (saved.has_inode()) state_.files.restore_inode(node, object, saved.inode());
+  };
+  state_.nodes.get_saved_nodes().attach<proto::SavedNode>(*store_, proto::SAVED_NODE, encode,
+                                                          restore);
+}
+
+void SavedMount::attach_descriptors() {
+  DescriptorTable& table = state_.descriptors;
+  table.set_last_descriptor(store_->get_first_number());
+  const auto encode = [this, &table](std::uint64_t descriptor, proto::SavedDescriptor& saved) {
+    if (!table.contains(descriptor)) return false;
+    saved.set_object(to_underlying(table.get_object(descriptor)));
+    saved.set_mode(table.get_mode_at_open(descriptor));
+    saved.set_upcall(opening_upcall_);
+    if (const vfs::OpenFile* file = table.find_open_file(descriptor))
+      vfs::FileSystem::encode_descriptor(*file, saved);
+    return true;
+  };
+  const auto restore = [&](std::uint64_t descriptor, const proto::SavedDescriptor& saved) {
+    if (upcalls_.contains(saved.upcall())) return descriptors_.mark_changed(descriptor);
+    table.restore(descriptor, ObjectId{saved.object()},
+                  saved.has_file() ? state_.files.restore_descriptor(saved) : nullptr,
+                  saved.mode());
+  };
+  descriptors_.attach<proto::SavedDescriptor>(*store_, proto::SAVED_DESCRIPTOR, encode, restore);
+
+  const auto encode_listing = [&table](std::uint64_t descriptor, proto::SavedListing& saved) {
+    return table.contains(descriptor) && table.get_stream(descriptor).encode(saved);
+  };
+  const auto restore_listing = [&](std::uint64_t descriptor, const proto::SavedListing& saved) {
+    table.get_stream(descriptor).restore(saved);
+  };
+  listings_.attach<proto::SavedListing>(*store_, proto::SAVED_LISTING, encode_listing,
+                                        restore_listing);
+}
+
+void SavedMount::attach_locks() {
+  const auto encode = [this](std::uint64_t file, proto::SavedLockOwners& saved) {
+    state_.locks.encode(ObjectId{file}, saved);
+    state_.wal_indexes.encode(ObjectId{file}, state_.descriptors, saved);
+    return saved.ByteSizeLong() > 0;
+  };
+  const auto restore = [this](std::uint64_t file, const proto::SavedLockOwners& saved) {
+    state_.locks.restore(ObjectId{file}, saved);
+    state_.wal_indexes.restore(ObjectId{file}, saved);
+  };
+  lock_owners_.attach<proto::SavedLockOwners>(*store_, proto::SAVED_LOCK_OWNERS, encode, restore);
+  state_.descriptors.visit_descriptors([this](std::uint64_t descriptor, ObjectId file) {
+    if (lock_owners_.contains(to_underlying(file)) || state_.client.get_recovery().has_locks(file))
+      state_.locks.restore_descriptor(file, descriptor);
+  });
+}
+
+std::uint64_t SavedMount::get_descriptor(const Upcall& upcall) const {
+  std::uint64_t descriptor = 0;
+  std::memcpy(&descriptor, &upcalls_.get_bytes(upcall.get_header().id)[sizeof(fuse_in_header)],
+              sizeof descriptor);
+  return descriptor;
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,196 @@
+// The functions with which SavedMount encodes and restores the tables of a MountState.
+
+#include <array>
+#include <cstring>
+
+#include "client/locks/lock_conversions.h"
+#include "mount/upcall.h"
+#include "protocol/saved_state.pb.h"
+
+namespace tetherfs::mount {
+
+bool NodeTable::encode(fuse_ino_t node, proto::SavedNode& saved) const {
+  const auto record = nodes_.find(node);
+  if (record == nodes_.end() || record->second.reference_count == 0) return false;
+  saved.set_object(to_underlying(get_object(node)));
+  saved.set_reference_count(record->second.reference_count);
+  if (const std::optional<Pin>& pin = record->second.pin) {
+    saved.mutable_pin()->set_parent(to_underlying(pin->entry.first));
+    saved.mutable_pin()->set_name(pin->entry.second);
+    saved.set_pin_parent_node(pin->parent);
+    const auto latest = pinned_nodes_.find(pin->entry);
+    saved.set_is_latest_pin(latest != pinned_nodes_.end() && latest->second == node);
+  }
+  directories_.encode(node, saved);
+  return true;
+}
+
+void NodeTable::restore(fuse_ino_t node, const proto::SavedNode& saved) {
+  const ObjectId object{saved.object()};
+  if (!is_portable(node)) alias_objects_.emplace(node, object);
+  if (is_alias(node)) aliases_.emplace(object, node);
+  Node& record = nodes_[node];
+  record.reference_count = saved.reference_count();
+  if (saved.has_pin()) {
+    const EntryKey entry(ObjectId{saved.pin().parent()}, saved.pin().name());
+    record.pin = {entry, saved.pin_parent_node()};
+    if (saved.is_latest_pin()) pinned_nodes_[entry] = node;
+  }
+  if (saved.has_dentry()) directories_.restore(node, saved);
+}
+
+void DentryTable::encode(fuse_ino_t node, proto::SavedNode& saved_node) const {
+  const auto record = dentries_.find(node);
+  if (record == dentries_.end()) return;
+  const Dentry& dentry = record->second;
+  proto::SavedNode::Dentry& saved = *saved_node.mutable_dentry();
+  saved.mutable_entry()->set_parent(dentry.entry.parent);
+  saved.mutable_entry()->set_name(dentry.entry.name);
+  saved.set_is_hashed(dentry.is_hashed);
+  saved.set_is_pinned(dentry.is_pinned);
+  saved.set_is_private(dentry.is_private);
+  saved.set_is_obsolete(dentry.is_obsolete);
+  saved.set_needs_last_parent(dentry.needs_last_parent);
+  saved.set_is_verified(dentry.is_verified());
+  saved.mutable_former_ancestors()->Add(dentry.former_ancestors.begin(),
+                                        dentry.former_ancestors.end());
+}
+
+void DentryTable::restore(fuse_ino_t node, const proto::SavedNode& saved_node) {
+  const proto::SavedNode::Dentry& saved = saved_node.dentry();
+  const Dentry& dentry = dentries_[node] = {
+      .object = ObjectId{saved_node.object()},
+      .entry = {saved.entry().parent(), saved.entry().name()},
+      .is_hashed = saved.is_hashed(),
+      .is_pinned = saved.is_pinned(),
+      .is_private = saved.is_private(),
+      .is_obsolete = saved.is_obsolete(),
+      .needs_last_parent = saved.needs_last_parent(),
+      .former_ancestors = {saved.former_ancestors().begin(), saved.former_ancestors().end()},
+      .suspected_by = saved.is_verified() ? ObservationId{} : start_observation()};
+  if (node != to_underlying(dentry.object)) ++alias_count_;
+  if (dentry.is_hashed || !find_node(dentry.entry)) nodes_by_entry_[dentry.entry] = node;
+  nodes_by_object_.emplace(dentry.object, node);
+}
+
+bool ThreadTracker::encode(pid_t thread, proto::SavedThread& saved) {
+  const Thread& state = threads_[thread];
+  if (const std::optional<Lookup>& lookup = state.last_lookup) {
+    saved.mutable_last_entry()->set_parent(to_underlying(lookup->directory));
+    saved.mutable_last_entry()->set_name(lookup->name);
+    saved.set_last_node(lookup->node);
+    saved.set_previous_node(lookup->previous_node.value_or(0));
+  }
+  saved.set_last_found_object(to_underlying(state.last_found_object.value_or(ObjectId{})));
+  saved.set_is_repeating_open(state.is_repeating_open);
+  return state.last_lookup || state.is_repeating_open;
+}
+
+void ThreadTracker::restore(pid_t thread, const proto::SavedThread& saved) {
+  Thread& state = threads_[thread];
+  if (saved.has_last_entry()) {
+    state.last_lookup = {
+        ObjectId{saved.last_entry().parent()}, saved.last_entry().name(), saved.last_node(),
+        saved.previous_node() != 0 ? std::optional(saved.previous_node()) : std::nullopt};
+  }
+  if (saved.last_found_object() != 0) state.last_found_object = ObjectId{saved.last_found_object()};
+  state.is_repeating_open = saved.is_repeating_open();
+}
+
+void DescriptorTable::restore(std::uint64_t descriptor, ObjectId object, vfs::OpenFile* file,
+                              std::uint32_t mode) {
+  if (open_counts_[object]++ == 0) client_.retain(object);
+  Descriptor& record = descriptors_[descriptor];
+  record.object = object;
+  record.file = file;
+  record.mode = mode;
+  record_writer(descriptor, /*lock_owner=*/0);
+}
+
+bool DirectoryStream::encode(proto::SavedListing& saved) const {
+  saved.set_version(version_);
+  saved.set_page_start(page_start_);
+  saved.set_is_last(page_.is_last);
+  std::string& bytes = *saved.mutable_entries();
+  for (const DirectoryEntry& entry : page_.entries) {
+    const std::array numbers{entry.cookie, to_underlying(entry.id)};
+    bytes.append(reinterpret_cast<const char*>(numbers.data()), sizeof numbers);
+    bytes += static_cast<char>(entry.type);
+    bytes += static_cast<char>(entry.name.size());
+    bytes += entry.name;
+  }
+  return has_snapshot_;
+}
+
+void DirectoryStream::restore(const proto::SavedListing& saved) {
+  has_snapshot_ = true;
+  version_ = saved.version();
+  page_start_ = saved.page_start();
+  page_.is_last = saved.is_last();
+  for (std::string_view bytes = saved.entries(); !bytes.empty();) {
+    std::array<std::uint64_t, 2> numbers{};
+    bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(numbers.data()), sizeof numbers));
+    const std::string_view name = bytes.substr(2, static_cast<unsigned char>(bytes.at(1)));
+    page_.entries.push_back(
+        {std::string(name), ObjectId{numbers[1]}, static_cast<ObjectType>(bytes[0]), numbers[0]});
+    if (numbers[0] <= kDotDotCookie) prefix_.push_back(page_.entries.back());
+    bytes.remove_prefix(2 + name.size());
+  }
+}
+
+void KernelLocks::encode(ObjectId file, proto::SavedLockOwners& saved) const {
+  for (auto entry = latest_descriptors_.lower_bound({file, 0});
+       entry != latest_descriptors_.end() && entry->first.first == file; ++entry) {
+    (*saved.mutable_latest_descriptors())[entry->first.second] = entry->second;
+  }
+}
+
+void KernelLocks::restore(ObjectId file, const proto::SavedLockOwners& saved) {
+  for (const auto& [owner, descriptor] : saved.latest_descriptors())
+    latest_descriptors_[{file, owner}] = descriptor;
+}
+
+// It may already be closed, with its RELEASE in the kernel's queue.
+void KernelLocks::restore_descriptor(ObjectId file, std::uint64_t descriptor) {
+  add_locking_descriptor(descriptor);
+  record_flush(file, descriptor);
+}
+
+void WalIndexGuard::encode(ObjectId file, const DescriptorTable& descriptors,
+                           proto::SavedLockOwners& saved) const {
+  if (const auto entry = indexes_.find(file); entry != indexes_.end()) {
+    const Index& index = entry->second;
+    proto::SavedLockOwners::Index& saved_index = *saved.mutable_index();
+    for (const ObjectId id : index.database_files)
+      saved_index.add_database_files(to_underlying(id));
+    saved_index.mutable_descriptors()->Add(index.descriptors.begin(), index.descriptors.end());
+    *saved_index.mutable_owner() = client::encode_owner(/*client_id=*/0, index.owner);
+    if (index.initial_failure_count)
+      saved_index.set_initial_failure_count(*index.initial_failure_count);
+  }
+  if (const auto users = lmdb_users_.find(file); users != lmdb_users_.end())
+    saved.mutable_lmdb_users()->Add(users->second.begin(), users->second.end());
+  for (const std::uint64_t descriptor : refused_descriptors_) {
+    if (descriptors.get_object(descriptor) == file) saved.add_refused_descriptors(descriptor);
+  }
+}
+
+void WalIndexGuard::restore(ObjectId file, const proto::SavedLockOwners& saved) {
+  if (saved.has_index()) {
+    Index& index = indexes_[file];
+    for (const std::uint64_t id : saved.index().database_files())
+      index.database_files.push_back(ObjectId{id});
+    index.descriptors.insert(saved.index().descriptors().begin(),
+                             saved.index().descriptors().end());
+    index.owner = client::decode_owner(saved.index().owner());
+    if (saved.index().has_initial_failure_count()) {
+      index.initial_failure_count = saved.index().initial_failure_count();
+      for (const ObjectId id : index.database_files) sqlite_indexes_[id] = file;
+    }
+  }
+  for (const std::uint64_t descriptor : saved.lmdb_users()) lmdb_users_[file].insert(descriptor);
+  refused_descriptors_.insert(saved.refused_descriptors().begin(),
+                              saved.refused_descriptors().end());
+}
+
+}  // namespace tetherfs::mount
