@@ -202,7 +202,9 @@ class BufferedFile final : public ExtendedFile {
   }
 
   [[nodiscard]] WriteTarget get_write_target() const {
-    return {.file = id_, .lease = files_.get_lock_leases().get_write_lease(id_)};
+    return {.file = id_,
+            .lease = files_.get_lock_leases().get_write_lease(id_),
+            .resumption = writer_.make_resumption()};
   }
 
   Task<Result<std::string>> read_range(const Call& call, std::uint64_t offset,
@@ -325,7 +327,10 @@ std::unique_ptr<ExtendedFile> open_descriptor(Session& session, FileTable& files
                               .is_page_cache = true,
                               .on_change = std::move(options.on_change)};
   const auto state = files.open(file);
-  if (options.is_writable) state->writer.record_credentials(options.credentials);
+  if (options.is_writable) {
+    state->writer.record_credentials(options.credentials);
+    state->writer.record_open(file.change_time);
+  }
   auto descriptor = std::make_unique<BufferedFile>(session, files, content, file, std::move(entry),
                                                    options.is_writable);
   if (options.restored_error_count) descriptor->restore(*options.restored_error_count);

@@ -14,6 +14,8 @@ class PageReport {
   // Returns whether the servers may have the report.
   [[nodiscard]] bool may_exist() const { return may_exist_; }
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  // For a report that a predecessor may have sent.
+  void restore() { may_exist_ = true; }
   // A renewal replaces a report that a truncation has removed, and reveals a new feature version.
   [[nodiscard]] bool needs_renewal() const {
     return !is_confirmed_ || session_.get_loop().get_monotonic_time() >= renewal_time_;

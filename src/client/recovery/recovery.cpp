@@ -1,5 +1,6 @@
 #include "client/recovery/recovery.h"
 
+#include <tuple>
 #include <utility>
 
 #include "client/data/file_table.h"
@@ -29,6 +30,9 @@ void Recovery::attach_store(runtime::StateStore& store,
 }
 
 Task<void> Recovery::recover() {
+  // A restored writer must know whether the servers have its registration.
+  if (store_->get_first_number() > 0)
+    std::ignore = co_await session_.load_cluster_map(runtime::kNoDeadline);
   std::vector<Task<void>> resends;
   for (auto& inherited : session_.get_operations().get_inherited_mutations())
     resends.push_back(session_.resend_mutation(inherited));

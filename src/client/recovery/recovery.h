@@ -30,7 +30,8 @@ class Recovery {
 
   // `store` must outlive the client. `is_running` is as in OperationLog.
   void attach_store(runtime::StateStore& store, std::function<bool(std::uint64_t)> is_running);
-  // Waits without limit for the outcome of each mutation that the predecessor may have sent.
+  // Waits without limit for the cluster map, and for the outcome of each mutation that the
+  // predecessor may have sent.
   Task<void> recover();
   void finish_recovery();
 

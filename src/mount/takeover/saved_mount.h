@@ -23,8 +23,7 @@ class SavedMount {
 
   // Call before the client is used. `store` must outlive the MountState and its client.
   void attach_store(runtime::StateStore& store);
-  // Await this before any upcall is served. It waits for the servers only if the predecessor had a
-  // mutation in progress.
+  // Await this before any upcall is served. Only a successor waits for the servers.
   Task<void> recover();
   // Removes outdated records and releases their memory, until it is cancelled.
   Task<void> clean_up_periodically();
