@@ -45,6 +45,7 @@ constexpr std::chrono::seconds kShutdownTimeout{30};
 // Leaves time for the second drain if one file is unavailable.
 constexpr std::chrono::seconds kFirstDrainTimeout{25};
 constexpr std::chrono::seconds kUnlockTimeout{10};
+constexpr std::chrono::seconds kUnmountPollInterval{1};  // While no upcall is read.
 constexpr int kMaxMetricsAttempts = 20;
 constexpr std::chrono::milliseconds kMetricsRetryDelay{250};
 
@@ -138,8 +139,18 @@ Task<void> exit_for_successor(client::ExtendedClient& client) {
   _exit(EXIT_SUCCESS);
 }
 
-Task<void> recover_and_serve(MountState& state, runtime::Callback start_serving) {
+Task<void> poll_connection(runtime::EventLoop& loop, const Connection& connection,
+                           runtime::Callback on_unmount) {
+  while (!connection.has_ended()) co_await runtime::sleep_for(loop, kUnmountPollInterval);
+  on_unmount();
+}
+
+Task<void> recover_and_serve(MountState& state, const Connection& connection,
+                             runtime::Callback on_unmount, runtime::Callback start_serving) {
+  runtime::TaskScope poll;
+  poll.spawn(poll_connection(state.loop, connection, std::move(on_unmount)));
   co_await state.saved.recover();
+  poll.cancel_all();
   start_serving();
   state.polls.spawn(connect_to_cluster(state.client));
   state.polls.spawn(poll_owners(state));
@@ -332,7 +343,8 @@ bool Mount::serve(client::ClientConfig config, runtime::Callback on_serving) {
     if (recovery_timeout.is_pending()) start_shutdown();
     recovery_timeout.cancel();
   };
-  loop.post([&] { tasks.spawn(recover_and_serve(state, start_serving)); });
+  loop.post(
+      [&] { tasks.spawn(recover_and_serve(state, connection_, start_shutdown, start_serving)); });
   loop.run();
   return are_writes_stored;
 }

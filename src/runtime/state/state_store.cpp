@@ -119,7 +119,8 @@ std::uint64_t StateStore::get_first_number() const {
 }
 
 std::vector<StateStore::Record> StateStore::take_records(RecordType type) {
-  std::vector<Record> records = std::exchange(recovered_records_[type], {});
+  std::vector<Record> records = std::move(recovered_records_[type]);
+  recovered_records_.erase(type);
   std::ranges::sort(records, {}, &Record::get_key);
   return records;
 }
