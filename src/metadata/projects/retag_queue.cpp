@@ -1,6 +1,5 @@
 #include "metadata/projects/retag_queue.h"
 
-#include "base/planted_bug.h"
 #include "metadata/state/tables.h"
 
 namespace tetherfs::metadata {
@@ -13,9 +12,7 @@ NumericColumn<2> make_key_column(RetagQueue::Key key) {
 }  // namespace
 
 void RetagQueue::push(Key key, LogIndex index) {
-  const NumericColumn column = make_key_column(key);
-  if (is_planted(PlantedBug::kRequeueKeepsCursor) && store_.get(kRetagRow, column)) return;
-  store_.put(kRetagRow, column, NumericColumn(index, std::uint64_t{0}));
+  store_.put(kRetagRow, make_key_column(key), NumericColumn(index, std::uint64_t{0}));
   ++push_count_;
 }
 

@@ -38,7 +38,7 @@ std::optional<OrphanQueue::Item> OrphanQueue::take_replaced(ObjectId object, Log
   return item;
 }
 
-std::vector<OrphanQueue::Item> OrphanQueue::list(Item after, LogIndex max_index,
+std::vector<OrphanQueue::Item> OrphanQueue::list(const Item& after, LogIndex max_index,
                                                  std::size_t max_count) const {
   std::vector<Item> items;
   store_.scan_row(kOrphanRow, make_column({after.index, to_underlying(after.object) + 1}),

@@ -27,7 +27,8 @@ class OrphanQueue {
   void push(const Item& item);
 
   // Returns up to `max_count` items that follow `after` and whose index is at most `max_index`.
-  [[nodiscard]] std::vector<Item> list(Item after, LogIndex max_index, std::size_t max_count) const;
+  [[nodiscard]] std::vector<Item> list(const Item& after, LogIndex max_index,
+                                       std::size_t max_count) const;
 
   // Removes and returns the item of `object`, whose index is at least `min_index`.
   std::optional<Item> take_replaced(ObjectId object, LogIndex min_index);

@@ -1,6 +1,7 @@
 #include "simulation/projects/project_workload.h"
 
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/limits.h"
@@ -18,6 +19,21 @@ std::uint64_t find_project(const std::map<std::string, std::uint64_t>& projects_
     if (path.starts_with(root_path)) innermost_project = project;
   }
   return innermost_project;
+}
+
+// The library workload seldom moves a file by a link and an unlink.
+void move_files_by_links(Testbed& testbed) {
+  Client& client = testbed.clients.front().get_session().client;
+  const auto directories = testbed.workload.get_hints().list_entries(ObjectType::kDirectory);
+  if (directories.empty()) return;
+  for (const EntryHint& file : testbed.workload.get_hints().list_entries(ObjectType::kFile)) {
+    const ObjectId directory = testbed.random.choose_element(directories).id;
+    const std::string name = std::to_string(to_underlying(file.id));
+    if (run_call(testbed.simulation, client.create_link({}, file.id, directory, name))) {
+      std::ignore =
+          run_call(testbed.simulation, client.unlink({}, file.key.directory, file.key.name));
+    }
+  }
 }
 
 }  // namespace
@@ -46,6 +62,9 @@ void ProjectWorkload::start_change() {
 }
 
 void ProjectWorkload::check_settled_tree() {
+  admin_.wait_until_settled();
+  move_files_by_links(testbed_);
+  simulation_.run_for(2s);  // Each partition reports its new retags.
   const proto::ProjectTable table = admin_.wait_until_settled().table();
   check_usage(check_projects(table));
   if (quota_workload_) quota_workload_->check_enforcement();
