@@ -36,7 +36,7 @@ All 60 first seeds failed.
 | Zeros after a local extension | The padding hid another host's bytes, and the page counted as modified, so only the kernel evicted it, after it had raised `i_size` | The eviction is attempted for 100 ms. A page that really is modified remains a limit, which the checker does not accept |
 | `SIGBUS` after `fsync` | A cached read at the end sends no `READ`, so the descriptor did not count as a reader | Its `GETATTR` counts |
 
-Several failures were mistakes of the checker: it trusted an `fsync` after another had reported the loss, expected a barrier from a truncation that rule K8
+Rarer failures have [their own entry](bugs/rare-mount-seeds.md). Several failures were mistakes of the checker: it trusted an `fsync` after another had reported the loss, expected a barrier from a truncation that rule K8
 makes a no-op, and expected the current size from a cached read that sends no upcall. The model also reused one daemon thread for evictions and system calls, which the mount never does.
 With 4 requests per connection, long polls and lock waits displaced lease renewals, so this workload keeps the default limit.
 
@@ -61,15 +61,9 @@ If a further `WRITE` arrives instead, the kernel has sent its whole queue, which
 | Padding, if the reader had a reference to a page that a truncation dropped, and the file then grew | [Proof](limit-cached-zeros.md) |
 | The same for an unidentified reader, if another application's call evicted the page | The same |
 | Zeros after the new end, if the read overlaps a truncation on its mount while an `O_RDWR` descriptor is open | The same for a modified page. For a clean one this is a choice: an attempt to evict it would delay every such truncation of a modified page by a timeout. On ext4, a loop of truncations and writes gave zeros in 17 of 4.3 million reads |
-| A hole before an unidentified `RWF_APPEND`, after a truncation or a reported loss | Its `WRITE` equals that of a `pwrite` at the old size, which must leave a hole. The log scenario does not combine such appends with truncations, and accepts zeros only after one of them and a reported loss or a fault |
 | A partial file that its own host publishes after a reboot | Intended, as on a local file system |
 
 ## Open
 
-- About one seed in 450 fails. The one that was traced has an unidentified reader on a kernel without `cachestat`. A page whose `READ` is answered but whose reader has not yet run
-  looks absent there, so the daemon evicts it by force, and the reader keeps the padding. The checker does not accept this.
-- An earlier mix of scenarios detected `create-reuses-inode` in 2 of 200 seeds, and the present one in none of 400. Rule K10 needs a scenario of its own.
-- A cached read can get rule K5's `EIO` when a local append and a remote truncation overlap it: the appender waits for the page, and the `READ` for the appender. 300 seeds had 8 such errors
-  in 123,675 cached reads. `CachedReadsGetNoZerosDuringAppendsAndTruncations` got an error once on a loaded machine, probably this one.
 - On Debian's Linux 6.1 with `preempt=full`, `MappedStoresAreVisibleAfterMsyncRenameAndMunmap` with 8 MiB failed at its last step: another mount read old bytes just after `munmap`.
   `munmap` [does not wait](limit-munmap.md) for its `WRITE`s before Linux 6.16. The steps after `msync` and `rename` passed. It was not run at 42d504e.

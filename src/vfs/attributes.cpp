@@ -32,6 +32,18 @@ Task<void> evict_after_growth(Services& services, InodePointer inode) {
   co_await finished.get_future();
 }
 
+// The caller of a write locks the pages of its range before it returns. If it raises i_size beyond
+// the end of the file, a READ of the last page could be neither answered nor held.
+Task<void> wait_for_append_beyond_end(Services& services, InodePointer inode, ThreadId reader) {
+  do {
+    while (inode->is_appending_beyond_end) co_await inode->changed.wait();
+    const std::uint64_t size = inode->size.get_recorded();
+    if (inode->size.get_max() == size) co_return;
+    std::ignore = co_await synchronize_size(services, inode, size, reader,
+                                            services.get_time() + kSeekLockTimeout);
+  } while (inode->is_appending_beyond_end);
+}
+
 }  // namespace
 
 void prepare_conditional_reply(Services& services, Inode& inode, Caller caller,
@@ -42,7 +54,7 @@ void prepare_conditional_reply(Services& services, Inode& inode, Caller caller,
   if (!caller.is_daemon || (inode.size_mutex.is_locked() && !inode.is_lowering)) {
     services.kernel.discard_replies(inode.node);
   } else if (services.kernel.can_observe(caller.thread)) {
-    inode.size.confirm_thread(caller.thread);
+    record_return(inode, caller.thread);
     inode.size.add_reply(
         {.type = PendingReply::Type::kGetAttributes, .size = size, .thread = caller.thread});
   }
@@ -86,6 +98,7 @@ Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer i
   // Another client may have replaced the whole content.
   if (inode->has_grown && inode->descriptor_count > 0) co_await evict_after_growth(services, inode);
   if (descriptor != nullptr && !descriptor->uses_direct_io()) {
+    co_await wait_for_append_beyond_end(services, inode, caller.thread);
     inode->is_read = true;  // A read(2) at the end sends no READ.
     record_reader(services, *inode, caller.thread, /*reaches_end=*/true);
   }

@@ -11,6 +11,7 @@
 #include "protocol/saved_state.pb.h"
 #include "vfs/attributes.h"
 #include "vfs/open_file.h"
+#include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reads.h"
 #include "vfs/reply_barrier.h"
@@ -103,7 +104,7 @@ Task<Result<Attributes>> FileSystem::set_attributes(Context context, ThreadId th
   inode->has_capability_read = false;
   // The write-back of an earlier store through a mapping would replace the time.
   if (changes.modification_time && may_be_modified(*inode))
-    co_await services.kernel.evict_pages(node, /*offset=*/0, /*length=*/0);
+    co_await force_eviction(services, inode, /*offset=*/0, /*length=*/0);
   auto file = co_await change;
   if (file)
     file->size = co_await prepare_locked_reply(services, inode, thread, file->size, descriptor);
@@ -203,7 +204,7 @@ Task<Result<std::optional<std::uint64_t>>> FileSystem::seek(OpenFile& descriptor
   record_lock_holder(*inode);
   // A store through a mapping may have filled a hole.
   if (may_be_modified(*inode))
-    co_await parts_->services.kernel.evict_pages(inode->node, offset, /*length=*/0);
+    co_await force_eviction(parts_->services, inode, offset, /*length=*/0);
   co_return co_await descriptor.get_file().seek(descriptor.get_context(), offset, target);
 }
 

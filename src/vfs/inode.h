@@ -18,8 +18,24 @@ namespace tetherfs::vfs {
 
 // The page indexes from `begin` up to, but not including, `end`.
 struct PageRange {
+  [[nodiscard]] bool overlaps(PageRange other) const {
+    return begin < other.end && other.begin < end;
+  }
+
   std::uint64_t begin = 0;
   std::uint64_t end = 0;
+};
+
+// A READ that is not yet answered, and whose pages the kernel keeps locked.
+struct PendingRead {
+  PageRange pages;
+  bool is_outdated = false;  // A write through the page cache has overtaken it.
+};
+
+struct Refill {
+  std::uint64_t fill_count = 0;  // Inode::fill_count before the reply.
+  runtime::MonotonicTime
+      unlock_time{};  // Until which a caller that /proc does not show may lock the page.
 };
 
 // The daemon's record of one of the kernel's inodes of a regular file. Only this directory uses it.
@@ -35,16 +51,20 @@ struct Inode {
         eviction_mutex(loop),
         baselines(page_bytes) {}
 
-  // Returns whether a READ that is not yet answered keeps the page `index` locked.
+  // Returns whether a READ that is not yet answered keeps one of the pages locked.
+  [[nodiscard]] bool has_page_read(PageRange pages) const {
+    return std::ranges::any_of(page_reads,
+                               [=](const PendingRead& read) { return read.pages.overlaps(pages); });
+  }
   [[nodiscard]] bool has_page_read(std::uint64_t index) const {
-    return std::ranges::any_of(
-        page_reads, [=](PageRange range) { return index >= range.begin && index < range.end; });
+    return has_page_read(PageRange{index, index + 1});
   }
 
   const NodeId node;
   const ObjectId file;
   KernelSize size;
-  // Notified when a reply is confirmed, a READ or a truncation arrives, or an eviction ends.
+  // Notified when a reply is confirmed, a truncation arrives, a READ arrives or ends, or an
+  // eviction ends.
   runtime::Notifier changed;
   std::string_view failure_reason;  // A string literal.
 
@@ -86,9 +106,18 @@ struct Inode {
   std::map<ThreadId, std::uint64_t> readers;
   std::uint64_t reader_count = 0;
   bool has_unobservable_reader = false;
+  std::list<PageRange> forced_evictions;  // Those in progress.
+  // When the last one ended that may have removed a padded page.
+  std::optional<runtime::MonotonicTime> padding_detach_time;
 
-  // page_reads
-  std::list<PageRange> page_reads;
+  // cached_writes. The pages that READs have filled since the last upcall under the inode's lock.
+  std::map<std::uint64_t, Refill> refills;
+
+  // writes
+  bool is_appending_beyond_end = false;  // No cached read(2) of the last page may start.
+
+  // reads
+  std::list<PendingRead> page_reads;
   bool is_read = false;  // Through any descriptor, since there was none.
 
   // page_cache

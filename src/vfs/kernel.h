@@ -31,8 +31,9 @@ enum class PagePresence : std::uint8_t { kAbsent, kPresent, kUnknown };
 
 enum class CallType : std::uint8_t {
   kUnknown,
-  kAsyncIo,    // io_submit(2) or io_uring_enter(2).
-  kPageFault,  // No call, or one that reads a cached page only through a fault on its buffer.
+  kAsyncIo,     // io_submit(2) or io_uring_enter(2).
+  kPageFault,   // No call, or one that reads a cached page only through a fault on its buffer.
+  kTruncation,  // ftruncate(2).
   kOther,
 };
 
@@ -75,9 +76,12 @@ class Kernel {
 
   // POSIX_FADV_DONTNEED for the page at `offset`, which skips it if it is locked, modified, mapped
   // or referenced. Then cachestat(2), for which a locked page is present. The result is kUnknown
-  // for an unreachable inode. Before Linux 6.5, it is kPresent for an up-to-date page and otherwise
-  // kUnknown.
+  // for an unreachable inode. Before Linux 6.5, it is kPresent if the page is up to date, kAbsent
+  // if it was so only before the call, and otherwise kUnknown.
   virtual Task<PagePresence> try_evict_page(NodeId node, std::uint64_t offset) = 0;
+  // FUSE_NOTIFY_RETRIEVE, which waits for no lock. False if `offset` is not below i_size. Kernels
+  // without the stable fix of fuse_retrieve return true for any page in the cache.
+  virtual Task<bool> is_page_up_to_date(NodeId node, std::uint64_t offset) = 0;
   // statx(2), whose GETATTR gets the recorded size.
   // Succeeds as soon as i_size is at most `size`. Fails with Error::kWouldBlock if it is not, and
   // with Error::kStale for an unreachable inode. Calls `on_finished` in every case, once the statx

@@ -87,6 +87,12 @@ bool KernelSize::has_conflict(std::uint64_t new_size) const {
                              [=](const auto& reply) { return reply.conflicts_with(new_size); });
 }
 
+bool KernelSize::are_conflicts_watched(std::uint64_t new_size) const {
+  return std::ranges::all_of(replies_, [=](const PendingReply& reply) {
+    return reply.is_watched || !reply.conflicts_with(new_size);
+  });
+}
+
 // An applied reply shows i_size, unless another one may yet change it.
 template <typename Predicate>
 void KernelSize::confirm_replies(Predicate is_applied) {
@@ -95,6 +101,8 @@ void KernelSize::confirm_replies(Predicate is_applied) {
   const bool is_settled = !has_conflict(size_);
   std::erase_if(replies_, [&](const PendingReply& reply) {
     if (!is_applied(reply)) return false;
+    if (reply.type == Type::kGetAttributes || (reply.type == Type::kCreate && reply.is_superseded))
+      truncation_offset_ = std::min(truncation_offset_, reply.size);
     if (reply.has_inode_lock() && !reply.is_superseded && reply.size == size_) {
       has_min_size = true;
       has_max_size = reply.type == Type::kSetAttributes;
@@ -144,6 +152,15 @@ std::uint64_t KernelSize::take_pending_write() {
   });
   confirm_lock_holder();
   return size;
+}
+
+std::uint64_t KernelSize::take_truncation_offset() {
+  std::uint64_t offset = std::exchange(truncation_offset_, UINT64_MAX);
+  if (size_ < max_size_) offset = std::min(offset, size_);
+  for (const PendingReply& reply : replies_) {
+    if (!reply.has_inode_lock()) offset = std::min(offset, reply.size);
+  }
+  return offset;
 }
 
 bool KernelSize::may_have_had(std::uint64_t size, ThreadId thread,

@@ -95,6 +95,7 @@ class KernelSize {
   [[nodiscard]] std::vector<PendingReply>& get_replies() { return replies_; }
   [[nodiscard]] const PendingReply* find_reply(std::uint64_t sequence) const;
   [[nodiscard]] bool has_conflict(std::uint64_t new_size) const;
+  [[nodiscard]] bool are_conflicts_watched(std::uint64_t new_size) const;
 
   // The caller waits for a page. It has then set i_size, unless the reply is that to a write.
   void record_page_wait(std::uint64_t sequence);
@@ -110,6 +111,10 @@ class KernelSize {
   // Like confirm_lock_holder for a WRITE, which may continue the write(2) of a pending reply. That
   // call raises i_size only after its last WRITE. Returns the size of such a reply, or 0.
   std::uint64_t take_pending_write();
+
+  // Returns the lowest offset from which a caller without the inode's lock may have zeroed pages
+  // since the previous call, or may yet do so. UINT64_MAX if there is none.
+  std::uint64_t take_truncation_offset();
 
   // Replaced sizes
 
@@ -135,6 +140,7 @@ class KernelSize {
   std::uint64_t min_size_;
   std::uint64_t max_size_;
   std::uint64_t sequence_ = 0;
+  std::uint64_t truncation_offset_ = UINT64_MAX;  // Of confirmed replies.
   std::vector<PendingReply> replies_;
   std::list<ReplacedSize> replaced_sizes_;
 };

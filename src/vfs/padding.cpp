@@ -13,8 +13,8 @@ namespace {
 
 // A mapping or a pipe keeps its reference for any time, and looks like a preempted reader.
 constexpr std::chrono::milliseconds kReferenceTimeout{2};
-// Applies if a reader exists for which Kernel::wait_for_threads cannot wait.
-constexpr std::chrono::milliseconds kUnobservableReferenceTimeout{200};
+// Applies if a forced eviction would be followed by a wait of kMaxReaderPreemption.
+constexpr std::chrono::milliseconds kUnobservableReferenceTimeout{20};
 // The least recent thread is forgotten.
 constexpr std::size_t kMaxReaderCount = 256;
 
@@ -31,33 +31,65 @@ bool is_eviction_blocked(const Services& services, const Inode& inode, std::uint
 
 Task<void> evict_and_notify(Services& services, InodePointer inode, std::uint64_t index,
                             std::shared_ptr<bool> is_evicted) {
-  co_await services.kernel.evict_pages(inode->node, index * services.get_page_bytes(), 1);
+  co_await force_eviction(services, inode, index * services.get_page_bytes(), 1);
   *is_evicted = true;
   inode->changed.notify_all();
 }
 
-// Prefers to evict the page at a moment at which nothing has a reference to it.
-Task<bool> drain_page(Services& services, InodePointer inode, std::uint64_t index) {
-  const std::uint64_t offset = index * services.get_page_bytes();
-  const bool is_likely_mapped = inode->baselines.contains(offset);
-  const runtime::MonotonicTime deadline =
-      services.get_time() +
-      (inode->has_unobservable_reader ? kUnobservableReferenceTimeout : kReferenceTimeout);
-  while (!is_likely_mapped || inode->has_unobservable_reader) {
-    if (inode->has_page_read(index) || is_eviction_blocked(services, *inode, index)) break;
-    const PagePresence presence = co_await services.kernel.try_evict_page(inode->node, offset);
-    if (presence == PagePresence::kAbsent) co_return true;
-    if (presence == PagePresence::kUnknown || services.get_time() >= deadline) break;
-    co_await runtime::sleep_for(services.loop, kRetryInterval);
+bool has_padding(const Inode& inode, PageRange pages) {
+  const auto page = inode.padded_pages.lower_bound(pages.begin);
+  return page != inode.padded_pages.end() && *page < pages.end;
+}
+
+Task<void> wait_for_unobservable_readers(Services& services, InodePointer inode) {
+  if (!inode->has_unobservable_reader) co_return;
+  const runtime::MonotonicTime now = services.get_time();
+  for (const PageRange pages : inode->forced_evictions) {
+    if (has_padding(*inode, pages)) inode->padding_detach_time = now;
   }
-  co_return co_await detach_page(services, inode, index);
+  if (const auto time = inode->padding_detach_time; time && now < *time + kMaxReaderPreemption)
+    co_await runtime::sleep_for(services.loop, *time + kMaxReaderPreemption - now);
 }
 
 }  // namespace
 
+Task<void> force_eviction(Services& services, InodePointer inode, std::uint64_t offset,
+                          std::uint64_t length) {
+  PageRange pages = services.get_pages(offset, length);
+  if (length == 0) pages.end = UINT64_MAX;
+  const auto position = inode->forced_evictions.insert(inode->forced_evictions.end(), pages);
+  const absl::Cleanup finish_eviction = [&] {
+    inode->forced_evictions.erase(position);
+    if (has_padding(*inode, pages)) inode->padding_detach_time = services.get_time();
+  };
+  co_await services.kernel.evict_pages(inode->node, offset, length);
+}
+
+// Without cachestat(2), the presence is unknown until the caller of a READ has applied its reply.
+Task<bool> evict_unreferenced_page(Services& services, InodePointer inode, std::uint64_t index) {
+  const std::uint64_t offset = index * services.get_page_bytes();
+  const bool is_likely_mapped = inode->baselines.contains(offset);
+  const runtime::MonotonicTime start_time = services.get_time();
+  while (!is_likely_mapped || inode->has_unobservable_reader) {
+    if (inode->has_page_read(index) || is_eviction_blocked(services, *inode, index)) break;
+    const PagePresence presence = co_await services.kernel.try_evict_page(inode->node, offset);
+    if (presence == PagePresence::kAbsent) co_return true;
+    const runtime::Duration elapsed = services.get_time() - start_time;
+    if (inode->has_unobservable_reader
+            ? elapsed >= kUnobservableReferenceTimeout
+            : elapsed >= kReferenceTimeout || presence == PagePresence::kUnknown) {
+      break;
+    }
+    co_await runtime::sleep_for(services.loop, kRetryInterval);
+  }
+  co_return false;
+}
+
 // A reader that slept may be yet to reach the last page.
 Task<void> wait_for_readers(Services& services, InodePointer inode) {
-  if (inode->readers.empty() || is_planted(PlantedBug::kNoReaderWait)) co_return;
+  if (is_planted(PlantedBug::kNoReaderWait)) co_return;
+  co_await wait_for_unobservable_readers(services, inode);
+  if (inode->readers.empty()) co_return;
   const std::uint64_t reader_count = inode->reader_count;
   std::vector<ThreadId> readers;
   readers.reserve(inode->readers.size());
@@ -89,7 +121,9 @@ Task<bool> drain_padding(Services& services, InodePointer inode) {
   for (auto page = pages.begin(); page != pages.end();) {
     const std::uint64_t index = *page;
     inode->held_page_count = index + 1;
-    if (!co_await drain_page(services, inode, index)) co_return false;
+    bool is_evicted = co_await evict_unreferenced_page(services, inode, index);
+    if (!is_evicted) is_evicted = co_await detach_page(services, inode, index);
+    if (!is_evicted) co_return false;
     page = pages.upper_bound(index);
   }
   inode->held_page_count = UINT64_MAX;
@@ -98,15 +132,14 @@ Task<bool> drain_padding(Services& services, InodePointer inode) {
   co_return true;
 }
 
-Task<bool> detach_page(Services& services, InodePointer inode, std::uint64_t index,
-                       runtime::MonotonicTime deadline) {
+Task<bool> detach_page(Services& services, InodePointer inode, std::uint64_t index) {
   if (inode->has_page_read(index)) co_return true;
   if (is_eviction_blocked(services, *inode, index)) co_return false;
   const auto is_evicted = std::make_shared<bool>(false);
   services.background.spawn(evict_and_notify(services, inode, index, is_evicted));
   while (!*is_evicted && !inode->has_page_read(index)) {
     if (is_eviction_blocked(services, *inode, index)) co_return false;
-    if (!co_await inode->changed.wait(deadline)) co_return false;
+    co_await inode->changed.wait();
   }
   co_return true;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 #include "vfs/services.h"
@@ -14,6 +15,9 @@
 // the new size. Each Task returns false if a truncation on this mount may block the eviction.
 namespace tetherfs::vfs {
 
+// How long a reader that /proc does not show may be preempted with a reference to a page.
+inline constexpr std::chrono::milliseconds kMaxReaderPreemption{200};
+
 // Call when a reply lets `thread` take references to pages. `reaches_end` is true if it is known to
 // be a read(2) of the last page.
 void record_reader(Services& services, Inode& inode, ThreadId thread, bool reaches_end);
@@ -22,13 +26,18 @@ void record_reader(Services& services, Inode& inode, ThreadId thread, bool reach
 // pages, as before a direct write, so the absence of a page does not prove that.
 Task<void> wait_for_readers(Services& services, InodePointer inode);
 
+// Kernel::evict_pages, which removes a page although it is referenced. If that page has padding,
+// wait_for_readers then allows for a reader that /proc does not show.
+Task<void> force_eviction(Services& services, InodePointer inode, std::uint64_t offset,
+                          std::uint64_t length);
+// Returns true if the page `index` has been evicted at a moment without a reference to it.
+Task<bool> evict_unreferenced_page(Services& services, InodePointer inode, std::uint64_t index);
+
 // Evicts the padded pages, and waits for their readers. Requires Inode::size_mutex. READs add new
 // padding once the caller suspends, unless it has made the size inexact.
 Task<bool> drain_padding(Services& services, InodePointer inode);
 
-// Evicts the page `index` although it may be referenced. Its readers keep the old bytes. Also
-// returns false at `deadline`.
-Task<bool> detach_page(Services& services, InodePointer inode, std::uint64_t index,
-                       runtime::MonotonicTime deadline = runtime::kNoDeadline);
+// Evicts the page `index` although it may be referenced. Its readers keep the old bytes.
+Task<bool> detach_page(Services& services, InodePointer inode, std::uint64_t index);
 
 }  // namespace tetherfs::vfs

@@ -16,10 +16,13 @@ constexpr std::chrono::seconds kMaxWriteBackTimeout{1};
 
 Task<void> evict_baselines(Services& services, InodePointer inode) {
   const std::uint64_t generation = inode->baselines.start_eviction();
-  co_await services.kernel.evict_pages(inode->node, /*offset=*/0, /*length=*/0);
+  co_await force_eviction(services, inode, /*offset=*/0, /*length=*/0);
   services.baseline_bytes -= inode->baselines.get_byte_count();
   inode->baselines.finish_eviction(generation);
   services.baseline_bytes += inode->baselines.get_byte_count();
+  std::erase_if(inode->refills, [&](const auto& page) {
+    return !inode->baselines.contains(page.first * services.get_page_bytes());
+  });
   services.is_evicting_baselines = false;
 }
 
@@ -42,7 +45,7 @@ Task<bool> evict_around_readers(Services& services, InodePointer inode, std::uin
   const std::uint64_t size = inode->size.get_recorded();
   const std::uint64_t last_page_offset = size - size % services.get_page_bytes();
   if (was_exact && offset < last_page_offset)
-    co_await services.kernel.evict_pages(inode->node, offset, last_page_offset - offset);
+    co_await force_eviction(services, inode, offset, last_page_offset - offset);
   const runtime::FifoMutex::Guard guard = co_await inode->size_mutex.lock();
   const bool is_drained = co_await drain_padding(services, inode);
   co_return is_drained&& was_exact && inode->size.is_exact();
@@ -66,7 +69,7 @@ Task<void> wait_and_notify(Services& services, NodeId node, bool& is_finished,
 Task<void> write_back_inode(Services& services, InodePointer inode) {
   if (co_await services.kernel.try_write_back(inode->node)) co_return;
   if (!co_await services.kernel.send_pages(inode->node))
-    co_await services.kernel.evict_pages(inode->node, /*offset=*/0, /*length=*/0);
+    co_await force_eviction(services, inode, /*offset=*/0, /*length=*/0);
   const std::uint64_t initial_count = inode->write_back_count;
   bool is_finished = false;
   runtime::Notifier finished(services.loop);
@@ -104,6 +107,7 @@ void record_page_content(Services& services, Inode& inode, std::uint64_t offset,
 }
 
 void drop_baselines(Services& services, Inode& inode) {
+  inode.refills.clear();
   services.baseline_bytes -= inode.baselines.get_byte_count();
   inode.baselines.finish_eviction(inode.baselines.start_eviction());
 }
@@ -143,8 +147,10 @@ Task<void> evict_all_pages(Services& services, InodePointer inode) {
   const std::uint64_t fill_count = inode->fill_count;
   const std::uint64_t query_number = inode->query_count;
   if (!co_await evict_around_readers(services, inode, /*offset=*/0))
-    co_await services.kernel.evict_pages(inode->node, /*offset=*/0, /*length=*/0);
+    co_await force_eviction(services, inode, /*offset=*/0, /*length=*/0);
   inode->finished_eviction_number = number;
+  std::erase_if(inode->refills,
+                [=](const auto& page) { return page.second.fill_count < fill_count; });
   if (inode->query_count == query_number) inode->has_grown = false;
   if (inode->fill_count == fill_count && inode->page_reads.empty()) inode->may_have_pages = false;
 }
@@ -163,7 +169,7 @@ Task<void> evict_range(Services& services, ObjectId file, std::uint64_t offset,
         !inode->padded_pages.empty() &&
         offset + length > *inode->padded_pages.begin() * services.get_page_bytes();
     if (has_padding && co_await evict_around_readers(services, inode, offset)) continue;
-    co_await services.kernel.evict_pages(inode->node, offset, length);
+    co_await force_eviction(services, inode, offset, length);
   }
 }
 

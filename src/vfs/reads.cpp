@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/planted_bug.h"
+#include "vfs/cached_writes.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
@@ -151,18 +152,21 @@ class PageRead {
 Task<Result<std::string>> fill_pages(Services& services, OpenFile& descriptor,
                                      ReadRequest request) {
   const InodePointer inode = descriptor.get_inode();
-  const std::uint64_t page_bytes = services.get_page_bytes();
-  const PageRange pages{request.offset / page_bytes,
-                        (request.offset + request.length + page_bytes - 1) / page_bytes};
-  const auto position = inode->page_reads.insert(inode->page_reads.end(), pages);
-  const absl::Cleanup finish_read = [&] { inode->page_reads.erase(position); };
+  const auto position = inode->page_reads.insert(
+      inode->page_reads.end(), {.pages = services.get_pages(request.offset, request.length)});
+  const absl::Cleanup finish_read = [&] {
+    inode->page_reads.erase(position);
+    inode->changed.notify_all();
+  };
   record_fill(*inode);
   inode->changed.notify_all();
   const auto prepared = co_await descriptor.get_file().prepare_page_fill(descriptor.get_context());
   if (!prepared) co_return prepared.error();
   PageRead read(services, descriptor, request);
   auto data = co_await read.read_content();
+  while (data && std::exchange(position->is_outdated, false)) data = co_await read.read_content();
   if (!data) co_return data;
+  record_refill(services, *inode, position->pages, request.thread);
   record_reader(services, *inode, request.thread, /*reaches_end=*/false);
   record_page_content(services, *inode, request.offset, request.length, *data);
   co_return data;

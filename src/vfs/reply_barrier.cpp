@@ -10,6 +10,7 @@ namespace {
 constexpr std::chrono::milliseconds kWatchDelay{5};
 // The caller of a GETATTR may hold the lock after all.
 constexpr std::chrono::milliseconds kRetirementTimeout{100};
+constexpr std::chrono::milliseconds kLoweringTimeout{100};
 // A wait for a page that lasts this long while the inode has no READ is for another file.
 constexpr int kMaxIdlePollCount = 50;
 
@@ -23,6 +24,12 @@ Task<void> run_lock_barrier(Services& services, InodePointer inode, ThreadId cal
   }
   inode->is_lock_barrier_running = false;
   inode->changed.notify_all();
+  // The next append would start at an i_size that is too large, and so would each one after it.
+  const runtime::MonotonicTime deadline = services.get_time() + kLoweringTimeout;
+  while (lock && inode->is_synchronizing_in_background &&
+         inode->size.get_max() > inode->size.get_recorded()) {
+    if (!co_await inode->changed.wait(deadline)) break;
+  }
 }
 
 void start_lock_barrier(Services& services, const InodePointer& inode, ThreadId caller) {
@@ -70,6 +77,8 @@ const PendingReply* find_locked_conflict(Inode& inode, std::uint64_t size) {
 
 void record_lock_holder(Inode& inode) {
   inode.size.confirm_lock_holder();
+  inode.size.take_truncation_offset();
+  inode.refills.clear();
   inode.changed.notify_all();
 }
 

@@ -46,6 +46,7 @@ struct WriteRequest {
   std::string data;
   int flags = 0;               // As in ReadRequest. RWF_DSYNC appears here, RWF_APPEND does not.
   bool is_write_back = false;  // FUSE_WRITE_CACHE: whole modified pages, cut at i_size.
+  bool fills_pages = false;    // The kernel has copied `data` into its cache before this upcall.
 };
 
 struct AllocateRequest {

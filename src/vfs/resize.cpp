@@ -12,15 +12,7 @@ namespace {
 
 using Guard = runtime::FifoMutex::Guard;
 
-// A write through the page cache waits for no resize. If it has extended the file since the
-// lowering, the kernel may then have zeroed the written bytes in its page.
-void finish_lowering(Services& services, const InodePointer& inode, std::uint64_t size,
-                     std::uint64_t reply_sequence) {
-  inode->size.confirm_reply(reply_sequence);
-  inode->changed.notify_all();
-  if (inode->size.get_recorded() > size)
-    services.background.spawn(services.kernel.evict_pages(inode->node, size, /*length=*/0));
-}
+constexpr std::chrono::milliseconds kWatchInterval{100};
 
 Task<ResizeStatus> lower_size(Services& services, InodePointer inode, ThreadId caller) {
   if (inode->is_truncating) co_return ResizeStatus::kBlocked;
@@ -28,8 +20,9 @@ Task<ResizeStatus> lower_size(Services& services, InodePointer inode, ThreadId c
   const std::uint64_t max_size = inode->size.get_max_after_lowering();
   const std::uint64_t sequence =
       inode->size.add_reply({.type = PendingReply::Type::kGetAttributes, .size = size});
-  runtime::Callback on_finished = [&services, inode, size, sequence] {
-    finish_lowering(services, inode, size, sequence);
+  runtime::Callback on_finished = [inode, sequence] {
+    inode->size.confirm_reply(sequence);
+    inode->changed.notify_all();
   };
   inode->is_lowering = true;
   const auto status =
@@ -94,6 +87,7 @@ Task<void> synchronize_in_background(Services& services, InodePointer inode, std
   if (co_await wait_for_replies(services, inode, size, /*caller=*/0, runtime::kNoDeadline))
     std::ignore = co_await synchronize_size(services, inode, size, /*caller=*/0);
   inode->is_synchronizing_in_background = false;
+  inode->changed.notify_all();
 }
 
 }  // namespace
@@ -145,6 +139,11 @@ Task<Result<void>> synchronize_size(Services& services, InodePointer inode, std:
     if (can_wait && sizes.has_conflict(*size)) {
       guard.reset();
       can_wait = co_await wait_for_replies(services, inode, *size, caller, deadline);
+      // A watch needs no lock, so it ends once the reply's caller gets a processor.
+      if (!can_wait && sizes.are_conflicts_watched(*size)) {
+        can_wait = true;
+        deadline = services.get_time() + kWatchInterval;
+      }
       continue;
     }
     if (*size > sizes.get_recorded() && inode->may_have_pages) inode->has_grown = true;

@@ -31,9 +31,9 @@ Task<runtime::FifoMutex::Guard> lock_for_growth(Services& services, InodePointer
 Task<Result<std::uint64_t>> query_size(Services& services, InodePointer inode);
 
 // Gives the inode `file_size`, which the file had during the upcall of `caller`, or a newer size.
-// Waits for pending replies until `deadline`, which must be set if `caller` may hold the inode's
-// lock and has not been recorded as its holder. Fails with Error::kUnavailable if i_size stays too
-// large.
+// Waits for the pending replies of callers that /proc does not show until `deadline`, which must be
+// set if `caller` may hold the inode's lock and has not been recorded as its holder. Fails with
+// Error::kUnavailable if i_size stays too large.
 Task<Result<void>> synchronize_size(Services& services, InodePointer inode, std::uint64_t file_size,
                                     ThreadId caller,
                                     runtime::MonotonicTime deadline = runtime::kNoDeadline);

@@ -28,6 +28,7 @@ void KernelSize::restore(const proto::SavedInode& saved) {
   size_ = saved.recorded_size();
   min_size_ = saved.min_size();
   max_size_ = saved.max_size();
+  truncation_offset_ = 0;  // A repeated write through the page cache then trusts no page.
   // A saved reply may never have been written, so its confirmation must not narrow the bounds.
   for (const auto& reply : saved.pending_replies()) {
     add_reply({.type = static_cast<PendingReply::Type>(reply.type()),

@@ -19,6 +19,10 @@ inline constexpr std::chrono::microseconds kRetryInterval{200};
 struct Services {
   [[nodiscard]] runtime::MonotonicTime get_time() const { return loop.get_monotonic_time(); }
   [[nodiscard]] std::uint64_t get_page_bytes() const { return kernel.get_features().page_bytes; }
+  // Returns the pages that overlap `length` bytes from `offset`.
+  [[nodiscard]] PageRange get_pages(std::uint64_t offset, std::uint64_t length) const {
+    return {offset / get_page_bytes(), (offset + length + get_page_bytes() - 1) / get_page_bytes()};
+  }
   [[nodiscard]] bool has_direct_mmap() const { return kernel.get_features().has_direct_mmap; }
   // Includes this client's buffered writes. Waits while the file's partition is unavailable.
   [[nodiscard]] Task<Result<Attributes>> query_attributes(ObjectId file) const {

@@ -32,7 +32,8 @@ Task<Result<Action>> choose_action(Services& services, InodePointer inode, Threa
   const CallType call = co_await services.kernel.identify_call(thread);
   // Through the page cache, a failed synchronous O_DIRECT write causes this SETATTR too.
   if (call == CallType::kPageFault) co_return Action::kIgnore;
-  if (call == CallType::kOther && has_capability_read) co_return Action::kTruncate;
+  if (call == CallType::kTruncation || (call == CallType::kOther && has_capability_read))
+    co_return Action::kTruncate;
   const auto file = co_await services.query_attributes(inode->file);
   if (!file) co_return file.error();
   if (file->size != size && (!is_size_refreshed || call == CallType::kOther)) {
@@ -40,7 +41,8 @@ Task<Result<Action>> choose_action(Services& services, InodePointer inode, Threa
     start_synchronization(services, inode, file->size);
     co_return Error::kWouldBlock;
   }
-  // An ftruncate(2) gets here only if another call has overtaken it, which has updated the times.
+  // An unidentified ftruncate(2) lacks it only if another call, which has updated the times, has
+  // overtaken it.
   if (!has_capability_read) co_return Action::kIgnore;
   // Only a real truncation to zero clears a lost write, or the record of a crashed writer.
   co_return size == 0 && file->size == 0 ? Action::kTruncateIfEmpty : Action::kUpdateTimes;
@@ -61,9 +63,9 @@ Task<Result<Attributes>> keep_size(Services& services, InodePointer inode, Conte
   co_return file;
 }
 
-Task<void> evict_tail(Services& services, NodeId node, std::uint64_t offset,
+Task<void> evict_tail(Services& services, InodePointer inode, std::uint64_t offset,
                       runtime::Promise<bool> finished) {
-  co_await services.kernel.evict_pages(node, offset, /*length=*/0);
+  co_await force_eviction(services, inode, offset, /*length=*/0);
   finished.set_value(true);
 }
 
@@ -84,7 +86,7 @@ Task<void> extend_modified_page(Services& services, InodePointer inode, Attribut
     const runtime::Promise<bool> finished(services.loop);
     runtime::Timer timeout(services.loop);
     timeout.start_after(kModifiedPageTimeout, [finished] { finished.set_value(false); });
-    services.background.spawn(evict_tail(services, inode->node, old_size, finished));
+    services.background.spawn(evict_tail(services, inode, old_size, finished));
     if (co_await finished.get_future()) co_await wait_for_readers(services, inode);
     co_return;
   }

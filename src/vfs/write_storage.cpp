@@ -28,24 +28,16 @@ Task<Result<void>> store_at_offset(Context context, OpenFile& descriptor, WriteR
 
 // Lets the repetition of the write find `file_size`.
 Task<Result<void>> refuse_write(Services& services, OpenFile& descriptor, std::uint64_t file_size,
-                                ThreadId thread) {
+                                const WriteRequest& request) {
   const InodePointer& inode = descriptor.get_inode();
   Result<void> status;
-  if (descriptor.uses_direct_io()) {
-    status = co_await synchronize_size(services, inode, file_size, thread);
+  if (!request.fills_pages) {
+    status = co_await synchronize_size(services, inode, file_size, request.thread);
   } else {
     start_synchronization(services, inode, file_size);  // The writer may keep a page locked.
   }
   inode->size.clear_replaced_sizes();
   co_return status ? Error::kWouldBlock : status.error();
-}
-
-// Clients that write disjoint parts of a file find a hole.
-Task<Result<bool>> is_hole(OpenFile& descriptor, std::uint64_t offset, std::uint64_t length) {
-  const auto data_offset =
-      co_await descriptor.get_file().seek(descriptor.get_context(), offset, SeekTarget::kData);
-  if (!data_offset) co_return data_offset.error();
-  co_return data_offset->value_or(UINT64_MAX) >= offset + length;
 }
 
 Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& descriptor,
@@ -55,21 +47,8 @@ Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& d
   for (int attempt = 0; attempt < kMaxConditionalWriteAttempts; ++attempt) {
     const auto file = co_await services.query_attributes(descriptor.get_inode()->file);
     if (!file) co_return file.error();
-    if (file->size > request.offset) {
-      const auto is_free = co_await is_hole(descriptor, request.offset, request.data.size());
-      if (!is_free) co_return is_free.error();
-      if (*is_free) {
-        // The range also has no data if a truncation has followed the first query.
-        const auto current = co_await services.query_attributes(file->id);
-        if (!current) co_return current.error();
-        if (current->size <= request.offset) continue;
-        request.flags |= O_DSYNC;
-        co_return co_await store_at_offset(context, descriptor, std::move(request));
-      }
-    }
-    // After another client's truncation, an append at the offset would follow zeros.
     if (file->size != request.offset)
-      co_return co_await refuse_write(services, descriptor, file->size, request.thread);
+      co_return co_await refuse_write(services, descriptor, file->size, request);
     const auto written =
         co_await services.client.write_if_unchanged(context, *file, request.offset, request.data);
     if (written) co_return {};
@@ -78,21 +57,14 @@ Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& d
   co_return Error::kWouldBlock;
 }
 
-// Every sequential write of such a caller is ambiguous, so it cannot wait for a commit. The first
-// one into an empty buffer is checked at once, and all are checked by their commit.
+// Every sequential write of such a caller is ambiguous, so it cannot wait for a commit. The commit
+// checks for the changes that follow this query.
 Task<Result<void>> buffer_at_end(Services& services, Context context, OpenFile& descriptor,
                                  WriteRequest request) {
-  const ObjectId id = descriptor.get_inode()->file;
-  if (!services.client.has_buffered_writes(id)) {
-    const auto file = co_await services.query_attributes(id);
-    if (!file) co_return file.error();
-    if (file->size > request.offset) {
-      const auto is_free = co_await is_hole(descriptor, request.offset, request.data.size());
-      if (!is_free) co_return is_free.error();
-      if (!*is_free)
-        co_return co_await refuse_write(services, descriptor, file->size, request.thread);
-    }
-  }
+  const auto file = co_await services.query_attributes(descriptor.get_inode()->file);
+  if (!file) co_return file.error();
+  if (file->size != request.offset)
+    co_return co_await refuse_write(services, descriptor, file->size, request);
   co_return co_await descriptor.get_file().write_into_hole(
       std::move(context), request.offset, std::move(request.data), is_synchronous(request));
 }

@@ -26,9 +26,9 @@ Task<WritePosition> find_write_position(Services& services, const OpenFile& desc
 std::uint64_t skip_written_bytes(Services& services, std::uint64_t operation_id,
                                  WriteRequest& request);
 
-// An ambiguous write fails with Error::kWouldBlock instead of replacing bytes that another client
-// has stored beyond i_size. Its repetition then has the right effect in either case. If it is
-// already buffered when the other client stores them, it is lost, which the next call reports.
+// An ambiguous write fails with Error::kWouldBlock unless its offset is the size of the file. Its
+// repetition then has the right effect in either case. If another client writes to its range or
+// truncates the file while it is buffered, it is lost, which the next call reports.
 Task<Result<void>> store_write(Services& services, Context context, OpenFile& descriptor,
                                WriteRequest request, WritePosition position);
 

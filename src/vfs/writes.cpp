@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/planted_bug.h"
+#include "vfs/cached_writes.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
@@ -22,8 +23,6 @@ using Guard = runtime::FifoMutex::Guard;
 
 // During an fallocate, the kernel accepts no size from a reply for which its handler may wait.
 constexpr std::chrono::seconds kAllocationTimeout{2};
-// The eviction of a page that a WRITE keeps locked cannot finish before the reply.
-constexpr std::chrono::milliseconds kLockedPageTimeout{20};
 // Limits the delay of an append while READs of its file keep arriving.
 constexpr int kMaxReaderPollCount = 50;
 
@@ -57,61 +56,6 @@ Task<void> write_back_pages(Services& services, std::uint64_t operation_id, Open
   save_baselines(services, inode, offset, length);
 }
 
-// The writer may keep its last page locked, so this must not wait for a resize.
-Task<void> extend_through_pages(Services& services, InodePointer inode, std::uint64_t offset,
-                                std::uint64_t end_offset) {
-  // A reader may have a padded page that was evicted, and that this write therefore did not change.
-  if (end_offset > inode->size.get_recorded() && !inode->padded_pages.empty()) {
-    inode->is_extending_through_pages = true;
-    const absl::Cleanup finish_wait = [&] {
-      inode->is_extending_through_pages = false;
-      inode->changed.notify_all();
-    };
-    co_await wait_for_readers(services, inode);
-  }
-  inode->cached_write_end_offset = std::max(inode->cached_write_end_offset, end_offset);
-  const std::uint64_t size = inode->size.get_recorded();
-  if (end_offset <= size) co_return;
-  inode->size.set_recorded(end_offset);
-  const std::uint64_t page_bytes = services.get_page_bytes();
-  // Another client may have written to the range that this write skips.
-  const std::set<std::uint64_t> padded_pages = inode->padded_pages;
-  for (const std::uint64_t index : padded_pages) {
-    if (offset <= size || index * page_bytes >= offset) break;
-    const bool may_be_locked = index == (end_offset - 1) / page_bytes;
-    co_await detach_page(
-        services, inode, index,
-        may_be_locked ? services.get_time() + kLockedPageTimeout : runtime::kNoDeadline);
-  }
-  std::erase_if(inode->padded_pages,
-                [=](std::uint64_t index) { return index < end_offset / page_bytes; });
-}
-
-Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,
-                                       WriteRequest request, WritePosition position) {
-  const InodePointer inode = descriptor.get_inode();
-  // fcntl(2) has set O_APPEND. This may be a fragment of the write(2), and the kernel would cache
-  // it at `offset`.
-  if (position == WritePosition::kEnd) co_return Error::kUnsupported;
-  record_fill(*inode);
-  const auto prepared = co_await descriptor.get_file().prepare_page_fill(context);
-  if (!prepared) co_return prepared;
-  const std::uint64_t offset = request.offset;
-  const std::uint64_t end_offset = offset + request.data.size();
-  inode->baselines.exchange(offset, request.data);
-  save_baselines(services, *inode, offset, request.data.size());
-  // A page that is overwritten whole enters the cache without a READ.
-  const std::uint64_t page_bytes = services.get_page_bytes();
-  const std::size_t prefix_bytes = std::min(-offset % page_bytes, request.data.size());
-  const std::size_t whole_bytes = (request.data.size() - prefix_bytes) / page_bytes * page_bytes;
-  record_page_content(services, *inode, offset + prefix_bytes, whole_bytes,
-                      std::string_view(request.data).substr(prefix_bytes, whole_bytes));
-  const auto status =
-      co_await store_write(services, std::move(context), descriptor, std::move(request), position);
-  if (status) co_await extend_through_pages(services, inode, offset, end_offset);
-  co_return status;
-}
-
 // Without padding, the writer may raise i_size itself. A READ does so first if it needs to.
 Task<void> extend_directly(Services& services, InodePointer inode, std::uint64_t end_offset,
                            ThreadId thread) {
@@ -129,14 +73,23 @@ Task<void> extend_directly(Services& services, InodePointer inode, std::uint64_t
 
 // Another client has truncated the file, but the kernel raises i_size to the end of this append.
 // The size is lowered again after the writer has returned. Until then no page may have padding, and
-// no READ may be held, because the writer locks the pages of its range.
+// no READ may be held, because the writer locks the pages of its range. So new readers wait in
+// their GETATTR, and the others finish first.
 Task<void> prepare_append_beyond_end(Services& services, InodePointer inode,
                                      std::uint64_t file_size, ThreadId thread) {
+  inode->is_appending_beyond_end = true;
+  const absl::Cleanup finish_append = [&] {
+    inode->is_appending_beyond_end = false;
+    inode->changed.notify_all();
+  };
   std::ignore = co_await synchronize_size(services, inode, file_size, thread);
   for (int poll_count = 1;; ++poll_count) {
+    const std::uint64_t fill_count = inode->fill_count;
+    co_await wait_for_readers(services, inode);
     Guard guard = co_await inode->size_mutex.lock();
     co_await drain_padding(services, inode);
-    if (inode->page_reads.empty() || poll_count == kMaxReaderPollCount) co_return;
+    const bool is_idle = inode->page_reads.empty() && inode->fill_count == fill_count;
+    if (is_idle || poll_count == kMaxReaderPollCount) co_return;
     guard.reset();
     co_await runtime::sleep_for(services.loop, kRetryInterval);
   }
@@ -153,7 +106,7 @@ Task<Result<void>> write_directly(Services& services, Context context, OpenFile&
     // The eviction is cheaper, but would hide such a reader of the padded page.
     Task<void> write_back = inode->has_unobservable_reader
                                 ? write_back_file(services, inode->file)
-                                : services.kernel.evict_pages(inode->node, offset, length);
+                                : force_eviction(services, inode, offset, length);
     co_await write_back;
   }
   const auto status =
@@ -162,7 +115,8 @@ Task<Result<void>> write_directly(Services& services, Context context, OpenFile&
     co_await evict_range(services, inode->file, offset, length);
     co_return status;
   }
-  if (position == WritePosition::kEnd && inode->may_have_pages) {
+  if (position == WritePosition::kEnd &&
+      (inode->may_have_pages || !inode->readers.empty() || inode->has_unobservable_reader)) {
     const auto file = co_await services.query_attributes(inode->file);
     // The data may lie below `offset`.
     if (!file || file->size != offset + length) co_await evict_file(services, inode->file);
@@ -184,6 +138,10 @@ Task<Result<void>> write_directly(Services& services, Context context, OpenFile&
     co_await evict_range(services, inode->file, offset, last_page_offset - offset);
   }
   co_await extend_directly(services, inode, offset + length, thread);
+  // The writer will wait for these pages, and their READs may find a truncation by another client.
+  while (inode->has_page_read(services.get_pages(offset, length))) co_await inode->changed.wait();
+  if (const std::uint64_t new_size = inode->size.get_recorded(); new_size < offset + length)
+    co_await prepare_append_beyond_end(services, inode, new_size, thread);
   co_return {};
 }
 
@@ -234,12 +192,9 @@ Task<Result<void>> serve_write(Services& services, Context context, OpenFile& de
     if (may_continue_call) record_pending_write(services, descriptor, thread, offset);
   };
   const WritePosition position = co_await find_write_position(services, descriptor, request);
-  Task<Result<void>> write =
-      descriptor.uses_direct_io()
-          ? write_directly(services, std::move(context), descriptor, std::move(request), position)
-          : write_through_pages(services, std::move(context), descriptor, std::move(request),
-                                position);
-  const auto status = co_await write;
+  const auto write = request.fills_pages ? write_through_pages : write_directly;
+  const auto status =
+      co_await write(services, std::move(context), descriptor, std::move(request), position);
   if (!status) co_return status;
   std::move(record_failure).Cancel();
   record_pending_write(services, descriptor, thread, end_offset);

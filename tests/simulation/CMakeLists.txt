@@ -101,7 +101,7 @@ if(TETHERFS_PLANTED_BUGS)
   foreach(bug no-reply-discard no-padding-drain no-reader-wait no-detach-before-shrink
               no-reply-barrier open-keeps-old-size open-keeps-old-pages short-read-is-padded
               direct-write-skips-resize locked-reply-skips-resize kernel-truncation-is-applied
-              ambiguous-write-overwrites barrier-skips-pages no-page-baselines
+              ambiguous-write-overwrites create-reuses-inode barrier-skips-pages no-page-baselines
               no-local-writer-barrier no-remote-writer-barrier no-open-barrier no-truncation-barrier
               no-directory-barrier earlier-callback-ends-barrier revoked-writer-commits
               no-abandoned-mark loss-report-ignored)

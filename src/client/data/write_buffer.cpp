@@ -277,15 +277,22 @@ Task<Result<FileChange>> WriteBuffer::send_batch(std::size_t block_count, WriteT
 Task<Result<FileChange>> WriteBuffer::send_batch_into_hole(std::size_t block_count,
                                                            WriteTarget target, HoleRange hole) {
   const Call call;
+  bool is_contiguous = false;  // An earlier write of the batch extends the file to `hole`.
+  for (std::size_t index = 0; index < block_count; ++index) {
+    for (const WriteBlock::Range& range : sealed_blocks_[index].block.ranges)
+      is_contiguous |= range.offset < hole.begin && range.offset + range.length >= hole.begin;
+  }
   for (target.expected_size = hole.begin;;) {
     const auto change = co_await send_batch(block_count, target);
     if (!change.has_error(Error::kWouldBlock) || !target.expected_size) co_return change;
     const auto page = co_await read_extents(session_, call, file_, hole.begin,
                                             hole.end - hole.begin, Via::kDescriptor);
     if (!page) co_return page.error();
-    if (!page->content().extents().empty()) {
+    if (!page->content().extents().empty() ||
+        (!is_contiguous && page->attributes().size() < hole.begin)) {
       get_logger().warn(
-          "a write to object {} may be an append, and another client has written at its offset {}",
+          "a write to object {} may be an append at the offset {}, which another client has "
+          "written or truncated",
           to_underlying(file_), hole.begin);
       co_return Error::kWriteLost;
     }

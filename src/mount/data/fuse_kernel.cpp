@@ -110,12 +110,15 @@ Task<vfs::PagePresence> FuseKernel::try_evict_page(vfs::NodeId node, std::uint64
                   POSIX_FADV_DONTNEED);
     return static_cast<int>(query_page(file, page_offset, page_bytes));
   };
+  bool was_present = false;
+  if (!has_cachestat_) was_present = co_await is_page_up_to_date(node, page_offset);
   const int result = co_await calls_.call_with_descriptor(node, advise_and_query);
   if (result < 0) co_return vfs::PagePresence::kUnknown;
   const auto presence = static_cast<vfs::PagePresence>(result);
-  if (presence != vfs::PagePresence::kUnknown) co_return presence;
-  const bool is_present = co_await retrieve_page(node, page_offset);
-  co_return is_present ? vfs::PagePresence::kPresent : vfs::PagePresence::kUnknown;
+  has_cachestat_ = presence != vfs::PagePresence::kUnknown;
+  if (has_cachestat_) co_return presence;
+  if (co_await is_page_up_to_date(node, page_offset)) co_return vfs::PagePresence::kPresent;
+  co_return was_present ? vfs::PagePresence::kAbsent : vfs::PagePresence::kUnknown;
 }
 
 Task<bool> FuseKernel::send_pages(vfs::NodeId node) {
@@ -136,7 +139,7 @@ Task<void> FuseKernel::wait_for_write_backs(vfs::NodeId node) {
 
 // mincore(2) needs a mapping, whose removal waits for write-backs while it locks the daemon's
 // address space. FUSE_NOTIFY_RETRIEVE waits for nothing.
-Task<bool> FuseKernel::retrieve_page(vfs::NodeId node, std::uint64_t offset) {
+Task<bool> FuseKernel::is_page_up_to_date(vfs::NodeId node, std::uint64_t offset) {
   const std::uintptr_t cookie = ++retrieval_count_;
   if (fuse_lowlevel_notify_retrieve(&session_, node, /*size=*/1, static_cast<off_t>(offset),
                                     std::bit_cast<void*>(cookie)) != 0) {

@@ -41,6 +41,7 @@ class FuseKernel final : public vfs::Kernel {
   Task<void> raise_size(vfs::NodeId node, std::uint64_t size) override;
 
   Task<vfs::PagePresence> try_evict_page(vfs::NodeId node, std::uint64_t offset) override;
+  Task<bool> is_page_up_to_date(vfs::NodeId node, std::uint64_t offset) override;
   Task<Result<void>> lower_size(vfs::NodeId node, std::uint64_t size, vfs::ThreadId caller,
                                 runtime::Callback on_finished) override {
     return calls_.lower_size(node, size, caller, std::move(on_finished));
@@ -78,15 +79,13 @@ class FuseKernel final : public vfs::Kernel {
   }
 
  private:
-  // Returns whether the page at `offset` is cached, up to date and below the inode's size.
-  Task<bool> retrieve_page(vfs::NodeId node, std::uint64_t offset);
-
   runtime::EventLoop& loop_;
   fuse_session& session_;
   WorkerPool& workers_;
   SyscallThreadPool& threads_;
   BackgroundBarrier& background_barrier_;
   vfs::KernelFeatures features_;
+  bool has_cachestat_ = false;  // By its last call.
   InodeCalls calls_;
   WriteBackBatcher write_backs_;
   CallerInspector callers_;

@@ -47,7 +47,7 @@ bool replaces_root(const Upcall& upcall, const Context& context) {
   return fuse_req_ctx(upcall.get_request())->uid == 0 && context.credentials.uid != 0;
 }
 
-// Only a READ into a process's own buffer names a lock owner.
+// Only a READ or a WRITE that bypasses the page cache names a lock owner.
 Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
                       std::uint32_t length) {
   MountState& state = upcall.get_state();
@@ -80,7 +80,8 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
                             .offset = offset,
                             .data = std::move(data),
                             .flags = file.flags,
-                            .is_write_back = file.writepage != 0};
+                            .is_write_back = file.writepage != 0,
+                            .fills_pages = file.lock_owner == 0};
   Context context = get_write_context(upcall, file.fh);
   if (!file.writepage && replaces_root(upcall, context))
     co_await restore_root_credentials(upcall, file.fh, context);

@@ -95,6 +95,7 @@ Task<vfs::CallType> CallerInspector::identify_call(pid_t thread) {
   const SystemCall call = co_await wait_for_system_call(loop_, thread);
   if (call.number == SYS_io_submit || is_io_uring_call(thread, call))
     co_return vfs::CallType::kAsyncIo;
+  if (call.number == SYS_ftruncate) co_return vfs::CallType::kTruncation;
   if (call.number && std::ranges::count(kCallsWithoutCachedReads, *call.number) > 0)
     co_return vfs::CallType::kPageFault;
   if (!call.number && can_observe(thread)) {

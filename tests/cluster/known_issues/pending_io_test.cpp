@@ -13,7 +13,6 @@
 
 #include "base/limits.h"
 #include "cluster/known_issues/known_issue.h"
-#include "cluster/mount/support/io_uring_calls.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
@@ -123,19 +122,6 @@ TEST_F(MountPendingIoTest, UploadThatOutlastsTheUnlockOfAnExpiredLockIsFenced) {
   unblock_requests();
   EXPECT_EQ(get_errno(fsync(data.get())), EIO);
   EXPECT_EQ(read_content(b / "data"), "successor");
-}
-
-using KnownIssueIoUringAppendTest = MountTest;
-
-TEST_F(KnownIssueIoUringAppendTest, AppendIsWrittenIntoTheHoleOfARemoteTruncation) {
-  if (geteuid() != 0 || !has_io_uring()) GTEST_SKIP() << "requires root and io_uring";
-  write_text_file(a / "file", "a");
-  const FileDescriptor file = open_file(b / "file", O_WRONLY | O_DSYNC);
-  std::filesystem::resize_file(a / "file", 3);
-  const int result = run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, RWF_APPEND);
-  // The mount `b` polls the size after 2 s.
-  expect_known_race(result == 1 && read_content(a / "file") == std::string("ab") + '\0',
-                    "the append is written at the old size");
 }
 
 }  // namespace

@@ -11,7 +11,16 @@ namespace tetherfs::simulation::kernel {
 
 // What /proc/TID/syscall tells about a thread.
 struct SystemCall {
-  enum class Kind : std::uint8_t { kNone, kPageFault, kRead, kWrite, kAsyncWrite, kSeek, kOther };
+  enum class Kind : std::uint8_t {
+    kNone,
+    kPageFault,
+    kRead,
+    kWrite,
+    kAsyncWrite,
+    kSeek,
+    kTruncate,
+    kOther
+  };
 
   Kind kind = Kind::kNone;
   bool has_append_flag = false;  // RWF_APPEND.

@@ -66,7 +66,7 @@ Task<Result<void>> Application::write_file(kernel::File& file, std::uint64_t off
 }
 
 Task<Result<void>> Application::truncate_file(kernel::File& file, std::uint64_t size) {
-  return run_call(kernel::truncate_file(thread_, *file.inode, &file, size));
+  return run_call(kernel::truncate_file(thread_, *file.inode, &file, size), {CallKind::kTruncate});
 }
 
 Task<Result<void>> Application::allocate_range(kernel::File& file, int mode, std::uint64_t offset,

@@ -207,7 +207,8 @@ Task<Result<void>> Daemon::execute_command(Request request) {
                                  .offset = request.offset,
                                  .data = std::move(request.data),
                                  .flags = request.flags,
-                                 .is_write_back = request.is_write_back});
+                                 .is_write_back = request.is_write_back,
+                                 .fills_pages = !request.has_lock_owner});
     case Opcode::kAllocate:
       return file_system_.allocate(kContext, *find_descriptor(request),
                                    {.thread = request.thread,

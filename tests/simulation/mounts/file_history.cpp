@@ -54,6 +54,12 @@ void FileHistory::record_storage(std::uint64_t descriptor_id, EventIndex returne
   }
 }
 
+void FileHistory::record_possible_loss(std::size_t host_index) {
+  for (Change& change : changes_) {
+    if (change.host_index == host_index) change.descriptor_id = 0;
+  }
+}
+
 EventIndex FileHistory::find_first_unstored_change() const {
   const auto change = std::ranges::find(changes_, kNever, &Change::stored_at);
   return change != changes_.end() ? change->started_at : kNever;

@@ -72,6 +72,8 @@ class FileHistory {
   [[nodiscard]] Change& get_last_change() { return changes_.back(); }
   // Records that a call stored the descriptor's changes.
   void record_storage(std::uint64_t descriptor_id, EventIndex returned_at);
+  // No later call counts as the storage of the host's present changes.
+  void record_possible_loss(std::size_t host_index);
   // Returns when the oldest change began that is not known to be stored, or kNever.
   [[nodiscard]] EventIndex find_first_unstored_change() const;
 

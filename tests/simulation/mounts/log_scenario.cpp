@@ -35,7 +35,6 @@ Task<void> LogScenario::check_final_state(Application application) {
   const auto content = co_await application.read_file(**file, 0, 100 * get_page_size());
   if (!check_status(application, "read", content)) co_return;
   check_records(application, content->data);
-  if (may_have_hole()) co_return;
   if (zero_offset_)
     report_violation(application,
                      fmt::format("a read gave a zero at the offset {}", *zero_offset_));
@@ -52,8 +51,6 @@ Task<void> LogScenario::append_records(Application application) {
   Random& random = get_random();
   kernel::WriteOptions options{.has_append_flag = has_append_flag_ && random.generate_bool(0.6),
                                .is_asynchronous = random.generate_bool(0.3)};
-  // After a truncation, nothing distinguishes such an append from a write that leaves a hole.
-  if (has_truncations_ && !application.is_identified()) options.has_append_flag = false;
   if (options.has_append_flag && !application.is_identified()) may_lose_writes_ = true;
   const int flags = (options.has_append_flag ? 0 : O_APPEND) |
                     (options.is_asynchronous ? O_DIRECT : 0) | O_WRONLY | O_CREAT;
@@ -105,8 +102,11 @@ Task<void> LogScenario::follow_file(Application application) {
                            result))
       break;
     const std::string& data = result->data;
-    if (data.find('\0') != std::string::npos && !may_have_padding(application, *result))
+    if (data.find('\0') != std::string::npos && !may_have_padding(application, *result)) {
       zero_offset_ = offset + data.find('\0');
+      spdlog::info("possible violation in {}: {} reads a zero at the offset {}", get_name(),
+                   application.format_name(), *zero_offset_);
+    }
     if (data.size() < length && offset + data.size() < min_size) {
       report_violation(application, fmt::format("read ends at {}, but {} bytes were stored",
                                                 offset + data.size(), min_size));
@@ -126,13 +126,12 @@ Task<void> LogScenario::truncate_file(Application application) {
   --running_truncation_count_;
   last_truncation_at_ = record_event();
   const auto status = co_await application.close_file(**file);
-  check_status(application, "close", status);
+  if (!is_expected_loss(status)) check_status(application, "close", status);
 }
 
 // Rule K9 fails a buffered append of an unidentified call rather than overwrite another host's.
 bool LogScenario::is_expected_loss(const Result<void>& status) {
   if (!may_lose_writes_ || !status.has_error(Error::kWriteLost)) return false;
-  has_lost_write_ = true;
   count_refusal("buffered_flagged_append");
   return true;
 }
@@ -140,10 +139,6 @@ bool LogScenario::is_expected_loss(const Result<void>& status) {
 void LogScenario::check_records(const Application& application, std::string_view content) {
   std::set<std::string> found_records;
   for (std::size_t offset = 0; offset < content.size();) {
-    if (may_have_hole() && content[offset] == '\0') {
-      ++offset;
-      continue;
-    }
     const std::string data(content.substr(offset, static_cast<std::uint8_t>(content[offset])));
     if (!records_.contains(data) || !found_records.insert(data).second) {
       return report_violation(

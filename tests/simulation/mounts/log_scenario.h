@@ -8,7 +8,7 @@
 namespace tetherfs::simulation::mounts {
 
 // Threads append records to one file at the same time, with O_APPEND or RWF_APPEND, while others
-// follow it. In some scenarios they also truncate it to zero. Unless a write is lost, the file has
+// follow it. In some scenarios they also truncate it to zero. The file has
 // no hole, so no read may return a zero. In the end it consists of whole records, and has each
 // acknowledged one that no truncation followed exactly once. Without truncations, every read is a
 // part of that content.
@@ -33,16 +33,11 @@ class LogScenario final : public Scenario {
   Task<void> follow_file(Application application);
   Task<void> truncate_file(Application application);
   [[nodiscard]] bool is_expected_loss(const Result<void>& status);
-  // After a loss, i_size is too large, so an unidentified RWF_APPEND equals a write beyond the end.
-  [[nodiscard]] bool may_have_hole() const {
-    return has_lost_write_ || (may_lose_writes_ && are_faults_active());
-  }
   void check_records(const Application& application, std::string_view content);
 
   const bool has_truncations_;
   const bool has_append_flag_;
   bool may_lose_writes_ = false;  // An unidentified RWF_APPEND has been made.
-  bool has_lost_write_ = false;
   std::optional<std::uint64_t> zero_offset_;
   int remaining_record_count_;
   int remaining_read_count_ = 400;

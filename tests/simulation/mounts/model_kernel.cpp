@@ -60,19 +60,28 @@ Task<void> store_unreadable_byte(Thread& thread, kernel::Directory& directory, v
   kernel::unlock_page(*page);
 }
 
+// fuse_retrieve.
+bool can_retrieve_byte(const kernel::Inode& inode, std::uint64_t offset) {
+  const kernel::PagePointer page = inode.find_page(offset / inode.get_page_size());
+  return offset < inode.size && page && page->is_uptodate;
+}
+
 Task<void> advise_and_inspect_page(Thread& thread, kernel::Directory& directory, vfs::NodeId node,
                                    std::uint64_t offset,
                                    std::shared_ptr<vfs::PagePresence> presence) {
   const InodePointer inode = co_await open_for_reading(thread, directory, node);
   if (!inode) co_return;
   const std::uint64_t page_size = inode->get_page_size();
+  const bool was_present = can_retrieve_byte(*inode, offset);
   co_await kernel::advise_dont_need(thread, *inode, offset - offset % page_size, page_size);
   co_await thread.allow_preemption(PreemptionPoint::kEvictionStep);
-  const kernel::PagePointer page = inode->find_page(offset / page_size);
   if (inode->get_options().has_cachestat) {
-    *presence = page ? vfs::PagePresence::kPresent : vfs::PagePresence::kAbsent;
-  } else if (page && page->is_uptodate) {
+    *presence = inode->find_page(offset / page_size) ? vfs::PagePresence::kPresent
+                                                     : vfs::PagePresence::kAbsent;
+  } else if (can_retrieve_byte(*inode, offset)) {
     *presence = vfs::PagePresence::kPresent;
+  } else if (was_present) {
+    *presence = vfs::PagePresence::kAbsent;
   }
 }
 
@@ -189,6 +198,13 @@ Task<vfs::PagePresence> ModelKernel::try_evict_page(vfs::NodeId node, std::uint6
   co_return *presence;
 }
 
+Task<bool> ModelKernel::is_page_up_to_date(vfs::NodeId node, std::uint64_t offset) {
+  const InodePointer inode = directory_.find_inode(node);
+  const bool is_up_to_date = inode && can_retrieve_byte(*inode, offset);
+  co_await runtime::sleep_for(daemon_loop_, random_.generate_duration({1us, kPollInterval}));
+  co_return is_up_to_date;
+}
+
 Task<Result<void>> ModelKernel::lower_size(vfs::NodeId node, std::uint64_t size,
                                            vfs::ThreadId /*caller*/,
                                            runtime::Callback on_finished) {
@@ -266,6 +282,9 @@ Task<vfs::CallType> ModelKernel::identify_call(vfs::ThreadId thread) {
   switch (get_thread(thread).get_call().kind) {
     case kernel::SystemCall::Kind::kAsyncWrite:
       co_return vfs::CallType::kAsyncIo;
+    case kernel::SystemCall::Kind::kTruncate:
+      co_return vfs::CallType::kTruncation;
+    case kernel::SystemCall::Kind::kWrite:
     case kernel::SystemCall::Kind::kPageFault:
       co_return vfs::CallType::kPageFault;
     default:

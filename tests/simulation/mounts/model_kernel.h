@@ -34,6 +34,7 @@ class ModelKernel final : public vfs::Kernel {
   Task<void> evict_pages(vfs::NodeId node, std::uint64_t offset, std::uint64_t length) override;
   Task<void> raise_size(vfs::NodeId node, std::uint64_t size) override;
   Task<vfs::PagePresence> try_evict_page(vfs::NodeId node, std::uint64_t offset) override;
+  Task<bool> is_page_up_to_date(vfs::NodeId node, std::uint64_t offset) override;
   Task<Result<void>> lower_size(vfs::NodeId node, std::uint64_t size, vfs::ThreadId caller,
                                 runtime::Callback on_finished) override;
   Task<std::unique_ptr<vfs::InodeLock>> lock_inode(vfs::NodeId node, vfs::ThreadId caller) override;

@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "base/probe.h"
+#include "simulation/mounts/creation_scenario.h"
 #include "simulation/mounts/host_faults.h"
 #include "simulation/mounts/log_scenario.h"
 #include "simulation/mounts/publication_scenario.h"
@@ -76,6 +77,8 @@ class MountRun {
     const int number = ++scenario_count_;
     if (random_.generate_bool(environment_.are_faults_active ? 0.6 : 0.15)) {
       add_scenario<PublicationScenario>(fmt::format("output-{}", number));
+    } else if (random_.generate_bool(0.06)) {
+      add_scenario<CreationScenario>(fmt::format("linked-{}", number));
     } else if (random_.generate_bool(0.25)) {
       add_scenario<LogScenario>(fmt::format("log-{}", number));
     } else {

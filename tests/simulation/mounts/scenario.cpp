@@ -26,6 +26,7 @@ Duration Scenario::generate_pause() const {
 }
 
 void Scenario::count_refusal(std::string_view call_name) {
+  spdlog::debug("{}: {} is refused", name_, call_name);
   ++environment_.counters[fmt::format("mount.refusal.{}", call_name)];
 }
 

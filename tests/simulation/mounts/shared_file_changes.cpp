@@ -119,6 +119,9 @@ Task<void> SharedFileScenario::run_change(Descriptor& descriptor, std::string_vi
   spdlog::debug("change: {}", change.description);
   if (storage == Storage::kBuffered && !change.is_store && !descriptor.application.is_identified())
     record_unidentified_write();
+  // A truncation to zero clears the error of a lost write, so a later close does not report it.
+  if (change.content.empty() && are_faults_active())
+    history_.record_possible_loss(change.host_index);
   history_.add_change(std::move(change));
   const auto status = co_await call;
   // Rules K8 and K9 refuse a truncation or a write of an unidentified call that is ambiguous.

@@ -136,6 +136,18 @@ TEST_F(MountAsyncCallTest, IoUringAppendLeavesNoZerosAfterARemoteTruncation) {
   EXPECT_EQ(read_content(a / "f"), "ab");
 }
 
+TEST_F(MountAsyncCallTest, IoUringAppendFollowsTheHoleOfARemoteExtension) {
+  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_WRONLY | O_DSYNC);
+  std::filesystem::resize_file(a / "f", 3);
+  int result = run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, RWF_APPEND);
+  if (result == -EAGAIN)
+    result = run_io_uring(IORING_OP_WRITE, file, std::string("b"), 0, RWF_APPEND);
+  EXPECT_EQ(result, 1);
+  EXPECT_EQ(read_content(a / "f"), std::string("a\0\0b", 4));
+}
+
 TEST_F(MountAsyncCallTest, IoUringWritesAtTheOldSizeAfterALocalTruncation) {
   if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
   write_text_file(a / "f", "aaa");
@@ -169,11 +181,13 @@ TEST_F(MountAsyncCallTest, IoUringOverwriteAtAnEarlierSizeSucceedsByTheSecondAtt
   EXPECT_EQ(read_content(a / "f"), "ba");
 }
 
-TEST_F(MountAsyncCallTest, IoUringWriteBelowTheBytesOfAnotherMountSucceeds) {
+TEST_F(MountAsyncCallTest, IoUringWriteBelowTheBytesOfAnotherMountSucceedsByTheSecondAttempt) {
   if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
   const FileDescriptor file = open_file(a / "f", O_CREAT | O_WRONLY | O_DSYNC);
   ASSERT_EQ(pwrite(open_file(b / "f", O_WRONLY).get(), "b", 1, 1), 1);
-  EXPECT_EQ(run_io_uring(IORING_OP_WRITE, file, std::string("a")), 1);
+  int result = run_io_uring(IORING_OP_WRITE, file, std::string("a"));
+  if (result == -EAGAIN) result = run_io_uring(IORING_OP_WRITE, file, std::string("a"));
+  EXPECT_EQ(result, 1);
   EXPECT_EQ(read_content(b / "f"), "ab");
 }
 

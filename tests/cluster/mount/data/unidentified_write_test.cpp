@@ -84,13 +84,28 @@ TEST_F(MountUnidentifiedWriteTest, BufferedAppendFailsInsteadOfReplacingALaterRe
   EXPECT_TRUE(error == 0 || error == EIO) << error;
 }
 
-TEST_F(MountUnidentifiedWriteTest, WritersOfDisjointRangesSucceed) {
+TEST_F(MountUnidentifiedWriteTest, AppendFlagFindsTheEndAfterARemoteResize) {
+  for (const std::size_t size : {1, 5}) {
+    write_text_file(a / "f", "aaa");
+    const FileDescriptor file = open_file(b / "f", O_WRONLY);
+    std::filesystem::resize_file(a / "f", size);
+    int error = append_with_flag(file, "b");
+    if (error == EAGAIN) error = append_with_flag(file, "b");
+    ASSERT_EQ(error, 0);
+    ASSERT_EQ(get_errno(fsync(file.get())), 0);
+    EXPECT_EQ(read_content(a / "f"), std::string("aaa\0\0", size) + "b");
+  }
+}
+
+TEST_F(MountUnidentifiedWriteTest, WritersOfDisjointRangesSucceedByTheSecondAttempt) {
   const FileDescriptor second_half = open_file(a / "f", O_CREAT | O_WRONLY);
   const FileDescriptor first_half = open_file(b / "f", O_WRONLY);
   ASSERT_EQ(try_write(first_half, "a"), 0);
   ASSERT_EQ(pwrite(second_half.get(), "cd", 2, 2), 2);
   ASSERT_EQ(get_errno(fsync(second_half.get())), 0);
-  ASSERT_EQ(try_write(first_half, "b"), 0);
+  int error = try_write(first_half, "b");
+  if (error == EAGAIN) error = try_write(first_half, "b");
+  ASSERT_EQ(error, 0);
   ASSERT_EQ(get_errno(fsync(first_half.get())), 0);
   EXPECT_EQ(read_content(a / "f"), "abcd");
 }

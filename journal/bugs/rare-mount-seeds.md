@@ -1,0 +1,27 @@
+# One mount seed in 200 failed
+
+At `0f520aa9`, 10 of 2,000 fresh seeds and seed 446 failed. Each trace was compared with `fs/fuse/file.c` and `mm/filemap.c` of Debian's Linux 6.1 and 6.12.
+The model was right in all of them.
+
+| Seeds | Symptom | Cause | Repair |
+| --- | --- | --- | --- |
+| 27012189, 27012398 | Old bytes after a write through the page cache. In the second, a write-back stored them, which undid the write | The kernel copies into a page and unlocks it before it sends the `WRITE`. The page was evicted and refilled in between | Rule K11 |
+| 27011423 | Zeros after such a write | The daemon's `statx` had lowered `i_size`, and reached `truncate_pagecache` only after the write | Rule K11 |
+| 27012599 | Zeros during an `O_DIRECT` extension before Linux 6.6 | The daemon assumed that each write of a cached descriptor fills the padding | A `WRITE` with a lock owner is a direct write |
+| 27010925, 27012413, 446 | Zeros for a reader in another PID namespace, without `cachestat` | A page whose `READ` was answered but not applied looked absent, and was evicted by force | After any forced eviction of a padded page, a growth waits 200 ms if such a reader exists |
+| 27012525 | The same with `cachestat` | A forced eviction had begun before the reader's first `GETATTR` | The same |
+| 27011080, 27012257 | An old size: another mount's buffered write survived an `ftruncate` | A `chmod` overtook the call after its `GETXATTR`, so rule K8 took it for the kernel's own truncation and skipped the barrier | An identified `ftruncate` always truncates |
+| 27012385 | An `fsync` never returned | A `GETATTR` of a daemon thread confirmed its previous reply without waking the waiters | It wakes them |
+
+## Options for the cached write
+
+| Option | Why not |
+| --- | --- |
+| Direct I/O for `O_RDWR` before Linux 6.6 | `MAP_SHARED` would give `ENODEV` on Debian 12's own kernel |
+| Hold `READ`s from the write's `GETXATTR` until its `WRITE` | No upcall follows if the buffer is unreadable, and the buffer may map the same file |
+| Evict after every write | The writer keeps a partial last page locked unless it is up to date, so most small writes would wait until that is ruled out |
+| Evict only the pages that a `READ` or a lowering may have touched | Chosen. They keep their old baselines, so a write-back of either copy stores nothing old |
+
+## A mistake of the checker
+
+A truncation to zero clears a descriptor's error, so the next `close` succeeds. The checker took that for proof that an earlier write, lost with an expired lock, had been stored.

@@ -1,0 +1,149 @@
+#include "vfs/cached_writes.h"
+
+#include <algorithm>
+#include <set>
+#include <string>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/planted_bug.h"
+#include "vfs/padding.h"
+#include "vfs/page_cache.h"
+#include "vfs/reply_barrier.h"
+#include "vfs/saved_inodes.h"
+
+namespace tetherfs::vfs {
+namespace {
+
+constexpr std::chrono::milliseconds kLockPollInterval{1};
+// For a kernel whose FUSE_NOTIFY_RETRIEVE also returns the page that the writer keeps locked.
+constexpr std::chrono::seconds kLockedPageTimeout{1};
+
+Task<void> detach_and_notify(Services& services, InodePointer inode, std::uint64_t index,
+                             runtime::Notifier& finished) {
+  co_await detach_page(services, std::move(inode), index);
+  finished.notify_all();
+}
+
+// The writer keeps a partial last page locked until the reply, unless it is up to date. A page that
+// is not up to date after every READ has been applied has no stale bytes.
+Task<void> detach_last_page(Services& services, InodePointer inode, std::uint64_t index,
+                            runtime::MonotonicTime unlock_time) {
+  const runtime::MonotonicTime deadline = services.get_time() + kLockedPageTimeout;
+  runtime::Notifier finished(services.loop);
+  runtime::TaskScope eviction;
+  eviction.spawn(detach_and_notify(services, inode, index, finished));
+  while (eviction.get_task_count() > 0 &&
+         (services.get_time() < deadline || !inode->running_write_backs.empty())) {
+    if (co_await finished.wait(services.get_time() + kLockPollInterval)) break;
+    if (services.get_time() < unlock_time) continue;
+    co_await wait_for_readers(services, inode);
+    const std::uint64_t offset = index * services.get_page_bytes();
+    if (!co_await services.kernel.is_page_up_to_date(inode->node, offset)) break;
+  }
+}
+
+// Records the content of the pages that are known to have `data`, and returns the indexes of the
+// others. Those keep their baselines, so that a write-back of the old bytes changes nothing.
+std::set<std::uint64_t> update_baselines(Services& services, Inode& inode, std::uint64_t offset,
+                                         std::string_view data) {
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  const std::uint64_t truncation_offset = inode.size.take_truncation_offset();
+  std::set<std::uint64_t> stale_pages;
+  while (!data.empty()) {
+    const std::string_view part = data.substr(0, page_bytes - offset % page_bytes);
+    // A page that is overwritten whole enters the cache without a READ.
+    const bool is_whole = part.size() == page_bytes;
+    const bool may_be_zeroed =
+        offset + part.size() > truncation_offset && (is_whole || inode.baselines.contains(offset));
+    if (may_be_zeroed || inode.refills.contains(offset / page_bytes)) {
+      stale_pages.insert(offset / page_bytes);
+    } else if (is_whole) {
+      record_page_content(services, inode, offset, page_bytes, part);
+    } else {
+      inode.baselines.exchange(offset, part);
+      save_baselines(services, inode, offset, part.size());
+    }
+    offset += part.size();
+    data.remove_prefix(part.size());
+  }
+  return stale_pages;
+}
+
+Task<void> evict_stale_pages(Services& services, InodePointer inode, std::uint64_t offset,
+                             std::string_view data) {
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  const std::uint64_t last_index = (offset + data.size() - 1) / page_bytes;
+  const bool is_last_page_partial =
+      (offset + data.size()) % page_bytes != 0 || data.size() < page_bytes;
+  for (PendingRead& read : inode->page_reads)
+    read.is_outdated |= read.pages.overlaps(services.get_pages(offset, data.size()));
+  std::set<std::uint64_t> stale_pages = update_baselines(services, *inode, offset, data);
+  const runtime::MonotonicTime unlock_time = inode->refills[last_index].unlock_time;
+  // Another client may have written to the range that this write skips.
+  for (const std::uint64_t index : inode->padded_pages) {
+    if (offset > inode->size.get_recorded() && index * page_bytes < offset)
+      stale_pages.insert(index);
+  }
+  for (const std::uint64_t index : stale_pages) {
+    if (inode->padded_pages.contains(index)) {
+      if (co_await evict_unreferenced_page(services, inode, index)) continue;
+    }
+    if (index == last_index && is_last_page_partial) {
+      co_await detach_last_page(services, inode, index, unlock_time);
+    } else {
+      co_await detach_page(services, inode, index);
+    }
+  }
+  // A reader may have a page that was evicted, and whose zeros this write did not replace.
+  if (inode->is_extending_through_pages && !(inode->padded_pages.empty() && stale_pages.empty()))
+    co_await wait_for_readers(services, inode);
+  inode->refills.clear();
+}
+
+}  // namespace
+
+void record_refill(const Services& services, Inode& inode, PageRange pages, ThreadId thread) {
+  if (services.has_direct_mmap() || inode.mappable_descriptor_count == 0) return;
+  Refill refill{.fill_count = inode.fill_count};
+  // The kernel unlocks the pages of a read-ahead during the reply.
+  if (pages.end == pages.begin + 1 && !services.kernel.can_observe(thread))
+    refill.unlock_time = services.get_time() + kMaxReaderPreemption;
+  for (std::uint64_t index = pages.begin; index < pages.end; ++index) inode.refills[index] = refill;
+}
+
+Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,
+                                       WriteRequest request, WritePosition position) {
+  const InodePointer inode = descriptor.get_inode();
+  // fcntl(2) has set O_APPEND. This may be a fragment of the write(2), and the kernel would cache
+  // it at `offset`.
+  if (position == WritePosition::kEnd) co_return Error::kUnsupported;
+  record_fill(*inode);
+  const auto prepared = co_await descriptor.get_file().prepare_page_fill(context);
+  if (!prepared) co_return prepared;
+  const auto status =
+      co_await store_write(services, std::move(context), descriptor, request, position);
+  const std::uint64_t end_offset = request.offset + request.data.size();
+  inode->is_extending_through_pages = end_offset > inode->size.get_recorded();
+  const absl::Cleanup finish_extension = [&] {
+    inode->is_extending_through_pages = false;
+    inode->changed.notify_all();
+  };
+  // A resize whose query has preceded the write must not remove it.
+  inode->cached_write_end_offset =
+      std::max(inode->cached_write_end_offset,
+               status ? std::min(end_offset, inode->size.get_recorded()) : 0);
+  co_await evict_stale_pages(services, inode, request.offset, request.data);
+  if (!status) co_return status;
+  inode->cached_write_end_offset = std::max(inode->cached_write_end_offset, end_offset);
+  if (end_offset <= inode->size.get_recorded()) co_return {};
+  inode->size.set_recorded(end_offset);
+  start_confirmation(services, inode, end_offset, request.thread);
+  std::set<std::uint64_t>& padded_pages = inode->padded_pages;
+  padded_pages.erase(padded_pages.begin(),
+                     padded_pages.lower_bound(end_offset / services.get_page_bytes()));
+  co_return {};
+}
+
+}  // namespace tetherfs::vfs

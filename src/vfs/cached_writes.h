@@ -1,0 +1,20 @@
+#pragma once
+
+#include "vfs/write_storage.h"
+
+// A write(2) through the page cache: rule K11 of journal/kernel-rules.md. Only O_RDWR descriptors
+// on a kernel without direct mmap have such writes.
+//
+// The kernel copies the bytes into its pages, unlocks those that are up to date, and only then
+// sends the WRITE. In between, a page can be evicted and refilled with the old bytes, or zeroed by
+// a late truncate_pagecache. Each page to which that may have happened is evicted before the reply.
+namespace tetherfs::vfs {
+
+// Call right before the reply to a READ of `thread` that fills `pages`.
+void record_refill(const Services& services, Inode& inode, PageRange pages, ThreadId thread);
+
+// The writer may keep its last page locked, so this waits for no resize.
+Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,
+                                       WriteRequest request, WritePosition position);
+
+}  // namespace tetherfs::vfs

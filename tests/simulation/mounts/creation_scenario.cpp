@@ -1,0 +1,61 @@
+#include "simulation/mounts/creation_scenario.h"
+
+#include <fcntl.h>
+
+#include <fmt/format.h>
+
+namespace tetherfs::simulation::mounts {
+
+Task<void> CreationScenario::run_thread(Application application) {
+  using Self = CreationScenario;
+  while (remaining_operation_count_-- > 0) {
+    co_await application.sleep_for(generate_pause());
+    const auto operation =
+        get_random().choose_value({&Self::link_next_name, &Self::open_next_name,
+                                   &Self::append_bytes, &Self::check_size_after_open});
+    co_await (this->*operation)(application);
+  }
+}
+
+Task<void> CreationScenario::check_final_state(Application application) {
+  return check_size_after_open(application);
+}
+
+// The file may not exist yet, and another thread may have created the name.
+Task<void> CreationScenario::link_next_name(Application application) {
+  const auto status = co_await application.link_name(get_name(), format_next_name());
+  ++name_count_;
+  if (!status.has_error(Error::kNotFound) && !status.has_error(Error::kExists))
+    check_status(application, "link", status);
+}
+
+Task<void> CreationScenario::open_next_name(Application application) {
+  const auto file = co_await application.open_file(format_next_name(), O_RDONLY | O_CREAT);
+  ++name_count_;
+  check_status(application, "open_of_link", file);
+}
+
+Task<void> CreationScenario::append_bytes(Application application) {
+  const auto file = co_await application.open_file(get_name(), O_WRONLY | O_CREAT | O_APPEND);
+  if (!check_status(application, "open", file)) co_return;
+  const auto status = co_await application.write_file(**file, 0, generate_data(3));
+  check_status(application, "append", status);
+}
+
+Task<void> CreationScenario::check_size_after_open(Application application) {
+  const auto file = co_await application.open_file(get_name(), O_RDONLY | O_CREAT);
+  if (!check_status(application, "open", file)) co_return;
+  const std::uint64_t size_after_open = (*file)->inode->size;
+  for (int count = 0; count < 20; ++count) {
+    co_await application.sleep_for(generate_pause());
+    if (const std::uint64_t size = (*file)->inode->size; size < size_after_open)
+      report_violation(application,
+                       fmt::format("i_size falls from {} to {}", size_after_open, size));
+  }
+}
+
+std::string CreationScenario::format_next_name() const {
+  return fmt::format("{}.link-{}", get_name(), name_count_);
+}
+
+}  // namespace tetherfs::simulation::mounts
