@@ -120,6 +120,7 @@ class FileWriter {
 
   // Recovery, in recovery/saved_files.cpp. The writer sends no mutation from `restore` to `resume`.
 
+  [[nodiscard]] std::uint64_t get_registration_number() const { return registration_.get_number(); }
   void encode(proto::SavedFile& saved) const;
   void restore(const proto::SavedFile& saved);
   // For an update of a predecessor that has succeeded.

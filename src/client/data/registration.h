@@ -35,6 +35,7 @@ class Registration {
   [[nodiscard]] bool is_absent() const { return state_ == State::kAbsent; }
   // Returns whether a REGISTER has been sent. Every other update names the latest one.
   [[nodiscard]] bool has_number() const { return number_ != 0; }
+  [[nodiscard]] std::uint64_t get_number() const { return number_; }
   // Returns until when a held registration cannot have been revoked for silence. A clock that
   // misses a pause only delays the notice until the next commit, which the servers refuse.
   [[nodiscard]] runtime::MonotonicTime get_expiry_time() const {

@@ -25,6 +25,11 @@ bool has_same_purpose(const proto::Mutation& inherited, const proto::Mutation& r
 
 }  // namespace
 
+const proto::WriterUpdate& OperationLog::InheritedMutation::get_writer_update() const {
+  if (mutation.has_create()) return mutation.create().writer();
+  return mutation.has_write() ? mutation.write().writer() : mutation.set_attributes().writer();
+}
+
 void OperationLog::attach_store(runtime::StateStore& store, RunningPredicate is_running) {
   store_ = &store;
   is_running_ = std::move(is_running);
@@ -55,10 +60,8 @@ void OperationLog::attach_store(runtime::StateStore& store, RunningPredicate is_
 }
 
 void OperationLog::finish_recovery() {
-  // A refused mutation has had no effect, so its operation starts afresh.
   inherited_.remove_if([](const InheritedMutation& inherited) {
-    return inherited.operation_id == 0 || is_planted(PlantedBug::kReplayedUpcallAppliesAgain) ||
-           (!inherited.result && inherited.result.error() != Error::kOutcomeUnknown);
+    return inherited.operation_id == 0 || is_planted(PlantedBug::kReplayedUpcallAppliesAgain);
   });
   while (!inherited_.empty()) {
     auto& mutations = operations_[inherited_.front().operation_id].inherited_mutations;
@@ -101,6 +104,16 @@ bool OperationLog::finish_operation(std::uint64_t operation_id) {
   return !operations_.empty() && operations_.erase(operation_id) > 0;
 }
 
+std::vector<OperationLog::InheritedMutation*> OperationLog::list_unresolved_mutations(
+    std::uint64_t operation_id) {
+  std::vector<InheritedMutation*> mutations;
+  if (!has_inherited_result(operation_id)) return mutations;
+  for (InheritedMutation& inherited : operations_.at(operation_id).inherited_mutations) {
+    if (!inherited.precedes_restore()) mutations.push_back(&inherited);
+  }
+  return mutations;
+}
+
 bool OperationLog::has_inherited_result(std::uint64_t operation_id) const {
   const auto operation = operations_.find(operation_id);
   return operation != operations_.end() && !operation->second.inherited_mutations.empty();
@@ -112,7 +125,10 @@ std::optional<Result<proto::MutationReply>> OperationLog::take_inherited_result(
   Operation& operation = operations_.at(operation_id);
   const auto inherited = std::ranges::find_if(
       operation.inherited_mutations,
-      [&](const auto& other) { return has_same_purpose(other.mutation, mutation); });
+      [&](const auto&
+              other) {  // A refused mutation has had no effect, so its operation starts afresh.
+        return other.may_be_applied() && has_same_purpose(other.mutation, mutation);
+      });
   if (inherited == operation.inherited_mutations.end()) return std::nullopt;
   Result<proto::MutationReply> result = std::move(inherited->result);
   operation.retentions.push_back(std::move(inherited->retention));

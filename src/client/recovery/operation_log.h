@@ -38,6 +38,17 @@ class OperationLog {
 
   // A mutation of a predecessor.
   struct InheritedMutation {
+    // The files cannot be restored without its outcome. Any other mutation may wait for a callback
+    // to this client, and so for those files and for upcalls.
+    [[nodiscard]] bool precedes_restore() const {
+      return operation_id == 0 || last_write_number != 0;
+    }
+    [[nodiscard]] bool may_be_applied() const {
+      return result || result.error() == Error::kOutcomeUnknown;
+    }
+    // Its registration is 0 if the mutation has none.
+    [[nodiscard]] const proto::WriterUpdate& get_writer_update() const;
+
     Retention retention;
     GroupId partition{};
     proto::Mutation mutation;
@@ -51,7 +62,7 @@ class OperationLog {
   explicit OperationLog(RequestSequencer& sequencer) : sequencer_(sequencer) {}
 
   void attach_store(runtime::StateStore& store, RunningPredicate is_running);
-  // The caller sets each result, and then calls the second function.
+  // The caller sets the result of each that precedes_restore, and then calls the second function.
   [[nodiscard]] std::list<InheritedMutation>& get_inherited_mutations() { return inherited_; }
   void finish_recovery();
 
@@ -68,6 +79,9 @@ class OperationLog {
 
   // For a repeated operation
 
+  // The caller sets the result of each, before it repeats the operation.
+  [[nodiscard]] std::vector<InheritedMutation*> list_unresolved_mutations(
+      std::uint64_t operation_id);
   [[nodiscard]] bool has_inherited_result(std::uint64_t operation_id) const;
   // Returns the result of the inherited mutation that has the purpose of `mutation`, once.
   [[nodiscard]] std::optional<Result<proto::MutationReply>> take_inherited_result(

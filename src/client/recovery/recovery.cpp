@@ -4,9 +4,11 @@
 #include <utility>
 
 #include "client/data/file_table.h"
+#include "client/data/writer_requests.h"
 #include "client/locks/lock_manager.h"
 #include "client/open_reporter.h"
 #include "client/session.h"
+#include "protocol/conversions.h"
 #include "protocol/saved_state.pb.h"
 #include "runtime/state/saved_table.h"
 #include "runtime/when_all.h"
@@ -34,11 +36,14 @@ Task<void> Recovery::recover() {
   if (store_->has_recovered_records(proto::SAVED_FILE))
     std::ignore = co_await session_.load_cluster_map(runtime::kNoDeadline);
   std::vector<Task<void>> resends;
-  for (auto& inherited : session_.get_operations().get_inherited_mutations())
-    resends.push_back(session_.resend_mutation(inherited));
+  for (auto& inherited : session_.get_operations().get_inherited_mutations()) {
+    if (inherited.precedes_restore()) resends.push_back(session_.resend_mutation(inherited));
+  }
   if (!resends.empty()) co_await runtime::when_all(session_.get_loop(), std::move(resends));
   // These two steps are one transaction: no write that a removed mutation has stored remains.
   restored_files_ = files_.attach_store(*store_);
+  for (const auto& state : restored_files_)
+    restored_registrations_.insert(state->writer.get_registration_number());
   session_.get_operations().finish_recovery();
 }
 
@@ -46,6 +51,22 @@ void Recovery::finish_recovery() {
   for (const auto& state : std::exchange(restored_files_, {})) state->writer.resume();
   locks_.resume_changes();
   open_reporter_.report_at_once();
+}
+
+Task<void> Recovery::recover_operation(std::uint64_t operation_id) {
+  for (auto* inherited : session_.get_operations().list_unresolved_mutations(operation_id)) {
+    co_await session_.resend_mutation(*inherited);
+    proto::WriterUpdate update = inherited->get_writer_update();
+    if (update.registration() == 0 || !inherited->result || inherited->result->has_existing())
+      continue;
+    // Unless the predecessor has recorded the registration, no FileWriter would release it.
+    const ObjectId file{inherited->result->attributes().id()};
+    if (restored_registrations_.contains(update.registration())) continue;
+    update.set_action(proto::WriterUpdate::RELEASE);
+    update.clear_host();
+    std::ignore = co_await send_writer_update(
+        session_, protocol::decode(inherited->mutation.credentials()), file, update);
+  }
 }
 
 void Recovery::finish_operation(std::uint64_t operation_id) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "runtime/state/state_store.h"
@@ -30,10 +31,11 @@ class Recovery {
 
   // `store` must outlive the client. `is_running` is as in OperationLog.
   void attach_store(runtime::StateStore& store, std::function<bool(std::uint64_t)> is_running);
-  // Waits without limit for the cluster map, and for the outcome of each mutation that the
-  // predecessor may have sent.
+  // Waits without limit for the outcome of the predecessor's commits and lock requests.
   Task<void> recover();
   void finish_recovery();
+  // Await this before an operation is repeated. It may wait for other operations.
+  Task<void> recover_operation(std::uint64_t operation_id);
 
   // Call once no successor can repeat the operation.
   void finish_operation(std::uint64_t operation_id);
@@ -49,6 +51,7 @@ class Recovery {
   runtime::StateStore* store_ = nullptr;
   runtime::StateStore::Record identity_;
   std::vector<std::shared_ptr<FileState>> restored_files_;
+  std::set<std::uint64_t> restored_registrations_;
 };
 
 }  // namespace tetherfs::client

@@ -28,11 +28,6 @@ std::optional<Error> decode_error(std::uint32_t number) {
   return number != 0 ? std::optional(static_cast<Error>(number)) : std::nullopt;
 }
 
-const Update& get_writer_update(const proto::Mutation& mutation) {
-  if (mutation.has_create()) return mutation.create().writer();
-  return mutation.has_write() ? mutation.write().writer() : mutation.set_attributes().writer();
-}
-
 }  // namespace
 
 void DescriptorErrors::encode(proto::SavedFile& saved) const {
@@ -219,9 +214,8 @@ std::vector<std::shared_ptr<FileState>> FileTable::attach_store(runtime::StateSt
   services_.saved_files.attach<proto::SavedFile>(store, proto::SAVED_FILE, encode, restore);
 
   for (const InheritedMutation& inherited : session_.get_operations().get_inherited_mutations()) {
-    const Update& update = get_writer_update(inherited.mutation);
-    if (update.registration() == 0 || !inherited.result || inherited.result->has_existing())
-      continue;
+    const Update& update = inherited.get_writer_update();
+    if (update.registration() == 0 || !inherited.result) continue;
     states.emplace_back(open(protocol::decode(inherited.result->attributes())))
         ->writer.apply_inherited_update(update, protocol::decode(inherited.mutation.credentials()));
   }
@@ -233,9 +227,7 @@ void FileTable::restore_writes(runtime::StateStore& store) {
   // By file: the latest commit that was not refused.
   absl::flat_hash_map<std::uint64_t, const InheritedMutation*> commits;
   for (const InheritedMutation& inherited : session_.get_operations().get_inherited_mutations()) {
-    const bool may_be_applied =
-        inherited.result || inherited.result.error() == Error::kOutcomeUnknown;
-    if (inherited.last_write_number != 0 && may_be_applied)
+    if (inherited.last_write_number != 0 && inherited.may_be_applied())
       commits[inherited.mutation.write().object()] = &inherited;
   }
   // No byte may be stored behind a commit whose outcome is unknown.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/limits.h"
+#include "client/recovery/recovery.h"
 #include "mount/operations/syncfs.h"
 #include "mount/root_binding.h"
 
@@ -35,11 +36,15 @@ DeviceReader::DeviceReader(runtime::EpollEventLoop& loop, MountState& state,
       device_(loop, fuse_session_fd(&state.session), {.is_readable = true},
               [this](runtime::Readiness /*readiness*/) { read_upcalls(); }) {
   fcntl(fuse_session_fd(&state.session), F_SETFL, O_NONBLOCK);
-  const UpcallLog& log = state.saved.get_upcalls();
-  for (const std::uint64_t id : log.list_ids()) {
-    std::vector<char> bytes(log.get_bytes(id).begin(), log.get_bytes(id).end());
-    dispatch_upcall({.size = bytes.size(), .mem = bytes.data()});
-  }
+  for (const std::uint64_t id : state.saved.get_upcalls().list_ids())
+    state.upcalls.spawn(repeat_upcall(id));
+}
+
+Task<void> DeviceReader::repeat_upcall(std::uint64_t id) {
+  co_await state_.client.get_recovery().recover_operation(id);
+  const std::span<const char> saved = state_.saved.get_upcalls().get_bytes(id);
+  std::vector<char> bytes(saved.begin(), saved.end());
+  dispatch_upcall({.size = bytes.size(), .mem = bytes.data()});
 }
 
 void DeviceReader::read_upcalls() {

@@ -18,6 +18,7 @@ class DeviceReader {
 
  private:
   void read_upcalls();
+  Task<void> repeat_upcall(std::uint64_t id);
   void dispatch_upcall(const fuse_buf& upcall);
 
   MountState& state_;

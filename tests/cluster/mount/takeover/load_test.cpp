@@ -79,6 +79,19 @@ class TakeoverLoadTest : public MountTest {
     mapping.store(make_line(cycle + 1));
   }
 
+  // The servers call the mount back during its own truncation and rename.
+  void change_mapped_file(int cycle) const {
+    const FileDescriptor file = open_file(a / "work/mapped", O_RDWR | O_CREAT | O_EXCL);
+    const std::string line = make_line(cycle);
+    ASSERT_EQ(get_errno(ftruncate(file.get(), 100)), 0);
+    const SharedMapping mapping(file, line.size());
+    mapping.store(line);
+    for (const off_t size : {200L, 300L, std::ssize(line)})
+      ASSERT_EQ(get_errno(ftruncate(file.get(), size)), 0);
+    ASSERT_EQ(try_rename(a / "work/mapped", a / "results/mapped"), 0);
+    ASSERT_EQ(read_content(b / "results/mapped"), line);
+  }
+
   void claim_by_rename(int /*cycle*/) const {
     write_text_file(b / "work/job", "");
     std::array<int, 2> errors{};
@@ -94,9 +107,9 @@ TEST_F(TakeoverLoadTest, JobsNoticeNothing) {
   fs::create_directory(a / "work");
   fs::create_directory(a / "results");
   write_text_file(a / "counter", make_line(0));
-  const std::array jobs{&TakeoverLoadTest::publish_output, &TakeoverLoadTest::change_names,
-                        &TakeoverLoadTest::append_lines, &TakeoverLoadTest::increment_counter,
-                        &TakeoverLoadTest::claim_by_rename};
+  const std::array jobs{&TakeoverLoadTest::publish_output,     &TakeoverLoadTest::change_names,
+                        &TakeoverLoadTest::append_lines,       &TakeoverLoadTest::increment_counter,
+                        &TakeoverLoadTest::change_mapped_file, &TakeoverLoadTest::claim_by_rename};
   std::array<std::atomic<int>, jobs.size()> cycle_counts{};
   std::vector<std::jthread> threads;
   threads.reserve(jobs.size());
