@@ -31,9 +31,4 @@ HostIdentity read_host_identity() {
   return host;
 }
 
-std::uint64_t compute_mount_id(const HostIdentity& host, const std::string& mountpoint) {
-  const std::string input = host.boot_id + mountpoint;
-  return XXH3_64bits(input.data(), input.size()) | 1;
-}
-
 }  // namespace tetherfs::client

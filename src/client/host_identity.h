@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <string>
 
 namespace tetherfs::client {
@@ -12,14 +11,9 @@ struct HostIdentity {
   std::string id;                       // Unique per machine, and the same after a reboot.
   std::string boot_id;                  // Changes with each boot.
   bool has_asynchronous_unmap = false;  // As in WriterHost.
-  std::uint64_t mount_id = 0;           // As in WriterHost.
 };
 
 // Reads the identity of this machine. Its `id` is a hash of /etc/machine-id, which is confidential.
 [[nodiscard]] HostIdentity read_host_identity();
-
-// Never returns 0.
-[[nodiscard]] std::uint64_t compute_mount_id(const HostIdentity& host,
-                                             const std::string& mountpoint);
 
 }  // namespace tetherfs::client

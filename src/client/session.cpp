@@ -45,7 +45,6 @@ proto::WriterHost encode_host(const HostIdentity& host) {
   message.set_name(host.name);
   message.set_id(host.id);
   message.set_boot_id(host.boot_id);
-  message.set_mount_id(host.mount_id);
   message.set_has_asynchronous_unmap(host.has_asynchronous_unmap);
   return message;
 }

@@ -289,7 +289,6 @@ bool Mount::serve(client::ClientConfig config, runtime::Callback on_serving) {
   if (utsname system{}; uname(&system) == 0)
     config.host.has_asynchronous_unmap = strverscmp(system.release, "6.16") < 0;
   proto::MountDescription& description = connection_.description;
-  config.host.mount_id = client::compute_mount_id(config.host, path_);
   describe_process(description);  // The process may have forked.
   if (config.description) {
     config.description->set_process_id(getpid());

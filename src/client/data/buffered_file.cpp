@@ -202,9 +202,7 @@ class BufferedFile final : public ExtendedFile {
   }
 
   [[nodiscard]] WriteTarget get_write_target() const {
-    return {.file = id_,
-            .lease = files_.get_lock_leases().get_write_lease(id_),
-            .resumption = writer_.make_resumption()};
+    return {.file = id_, .lease = files_.get_lock_leases().get_write_lease(id_)};
   }
 
   Task<Result<std::string>> read_range(const Call& call, std::uint64_t offset,
@@ -327,10 +325,7 @@ std::unique_ptr<ExtendedFile> open_descriptor(Session& session, FileTable& files
                               .is_page_cache = true,
                               .on_change = std::move(options.on_change)};
   const auto state = files.open(file);
-  if (options.is_writable) {
-    state->writer.record_credentials(options.credentials);
-    state->writer.record_open(file.change_time);
-  }
+  if (options.is_writable) state->writer.record_credentials(options.credentials);
   auto descriptor = std::make_unique<BufferedFile>(session, files, content, file, std::move(entry),
                                                    options.is_writable);
   if (options.restored_error_count) descriptor->restore(*options.restored_error_count);

@@ -35,7 +35,6 @@ proto::Mutation make_write(const WriteTarget& target) {
     request.set_max_truncation_time(protocol::encode_time(*target.max_truncation_time));
   }
   if (target.writer != nullptr) *request.mutable_writer() = *target.writer;
-  if (target.resumption) *request.mutable_resumption() = *target.resumption;
   return mutation;
 }
 

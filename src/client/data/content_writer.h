@@ -24,7 +24,6 @@ struct WriteTarget {
   std::optional<std::uint64_t> expected_size{};
   const proto::SetAttributesRequest* attribute_changes = nullptr;
   const proto::WriterUpdate* writer = nullptr;
-  std::optional<proto::Resumption> resumption{};
   std::optional<Timestamp> max_truncation_time{};  // Only before Feature::kRegisteredWriters.
 };
 

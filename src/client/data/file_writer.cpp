@@ -160,14 +160,6 @@ void FileWriter::record_truncation(const FileChange& change, std::uint64_t error
   if (std::exchange(unreported_loss_, std::nullopt)) wake();
 }
 
-std::optional<proto::Resumption> FileWriter::make_resumption() const {
-  if (session_.get_host().mount_id() == 0 || !can_register()) return std::nullopt;
-  proto::Resumption resumption;
-  resumption.set_mount_id(session_.get_host().mount_id());
-  resumption.set_open_change_time(protocol::encode_time(open_change_time_));
-  return resumption;
-}
-
 bool FileWriter::can_register() const {
   return session_.is_feature_active(protocol::Feature::kRegisteredWriters);
 }

@@ -90,13 +90,6 @@ class FileWriter {
   void record_credentials(const Credentials& credentials) {
     if (!credentials_ || !registration_.is_held()) credentials_ = credentials;
   }
-  // Call for each writable open of a mount, with the file's change time after its barrier.
-  void record_open(Timestamp change_time) {
-    open_change_time_ = std::max(open_change_time_, change_time);
-    mark_changed();
-  }
-  // Returns what each write carries, unless the client is no mount.
-  [[nodiscard]] std::optional<proto::Resumption> make_resumption() const;
   // Returns whether the servers may have revoked it without this client having noticed.
   [[nodiscard]] bool is_unconfirmed() const;
   // Waits until each revocation so far has failed the open Files. Fails only at the deadline.
@@ -211,7 +204,6 @@ class FileWriter {
   // The latest change time that precedes the pages of a client that cannot register.
   Timestamp page_change_time_;
   Timestamp own_truncation_time_;
-  Timestamp open_change_time_;
   PageReport page_report_{session_, file_};
   bool is_page_report_replaced_ = false;
   std::size_t publication_count_ = 0;

@@ -111,7 +111,6 @@ Task<void> FileWriter::commit_batch() {
   co_await services_.inputs.drain_inputs(runtime::kNoDeadline, file_);
   std::optional<Update> update;
   WriteTarget target{.file = file_};
-  target.resumption = make_resumption();
   if (!registration_.is_absent()) {
     const bool is_last = buffer_.is_last_batch() && can_release();
     update = registration_.start_update(is_last ? Update::RELEASE : Update::KEEP);

@@ -82,7 +82,6 @@ void FileWriter::encode(proto::SavedFile& saved) const {
   saved.set_unreported_loss(encode_error(unreported_loss_));
   saved.set_has_unordered_bytes(has_unordered_bytes_);
   saved.set_has_page_report(page_report_.may_exist());
-  saved.set_open_change_time(encode_time(open_change_time_));
   saved.set_has_writable_pages(restored_ ? restored_->has_writable_pages
                                          : external_caches_.needs_registration());
   saved.set_has_revoked_pages(restored_ ? restored_->has_revoked_pages
@@ -99,7 +98,6 @@ void FileWriter::restore(const proto::SavedFile& saved) {
   unreported_loss_ = decode_error(saved.unreported_loss());
   has_unordered_bytes_ = saved.has_unordered_bytes();
   if (saved.has_page_report()) page_report_.restore();
-  open_change_time_ = decode_time(saved.open_change_time());
 }
 
 void FileWriter::apply_inherited_update(const Update& update, const Credentials& credentials) {

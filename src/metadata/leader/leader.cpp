@@ -54,8 +54,7 @@ bool needs_feature_version_5(const proto::Request& request) {
   return mutation.create().has_writer() || mutation.write().has_writer() ||
          mutation.set_attributes().has_writer() || mutation.rename().has_host() ||
          mutation.link().has_host() || mutation.has_accept_file() || mutation.has_cancel() ||
-         mutation.has_relink_orphan() || mutation.write().has_resumption() ||
-         request.has_declare_host_dead();
+         mutation.has_relink_orphan() || request.has_declare_host_dead();
 }
 
 Task<Result<void>> return_status(Result<void> status) { co_return status; }

@@ -127,7 +127,6 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
   const std::uint64_t previous_content_version = file->content_version;
   if (has_extents) {
     if (const auto status = write_extents(request, mutation, *file); !status) return status.error();
-    if (request.has_resumption()) apply_resumption(state.writers, *file, request.resumption());
   }
   if (has_report) apply_buffer_report(request, mutation.point.time, *file);
   if (request.has_writer()) apply_writer_update(mutation, *file, request.writer());

@@ -1,8 +1,5 @@
 #include "metadata/writers/writer_updates.h"
 
-#include <utility>
-#include <vector>
-
 #include "base/limits.h"
 #include "base/planted_bug.h"
 #include "metadata/operations/permissions.h"
@@ -73,19 +70,6 @@ void apply_writer_update(const LocalMutation& mutation, Object& file, const Upda
   }
 }
 
-void apply_resumption(WriterTable& writers, Object& file, const proto::Resumption& resumption) {
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> marks;
-  writers.visit_abandoned_marks(file, [&](std::uint64_t session, const proto::WriterRecord& mark) {
-    if (mark.host().mount_id() != 0 && mark.host().mount_id() != resumption.mount_id() &&
-        mark.revocation_change_time() <= resumption.open_change_time()) {
-      marks.emplace_back(session, mark.registration());
-    }
-    return true;
-  });
-  for (const auto& [session, registration] : marks)
-    writers.erase_abandoned_mark(file, session, registration);
-}
-
 void add_writer_reply(const PartitionState& state, const Object& file,
                       std::uint64_t previous_content_version, proto::MutationReply& reply) {
   if (!state.header.has_feature(protocol::Feature::kRegisteredWriters)) return;
@@ -114,9 +98,9 @@ bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& 
   if (!file) return true;
   if (state.intents.is_locked({file->id, Lock::Scope::kObject, {}}, std::nullopt)) return false;
   for (const auto& writer : command.writers()) {
-    auto record = end_registration(state.writers, *file, writer.session(), writer.registration());
+    const auto record =
+        end_registration(state.writers, *file, writer.session(), writer.registration());
     if (record && !command.is_host_dead() && !is_planted(PlantedBug::kNoAbandonedMark)) {
-      record->set_revocation_change_time(protocol::encode_time(file->change_time));
       state.writers.put_abandoned_mark(*file, writer.session(), *record);
     }
   }

@@ -23,7 +23,4 @@ MutationResult apply_accept_file(const proto::AcceptFileRequest& request,
 // Returns false if an intent locks the file: the result of a staged attempt must not change.
 bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& command);
 
-// For a write with extents. The caller stores `file`.
-void apply_resumption(WriterTable& writers, Object& file, const proto::Resumption& resumption);
-
 }  // namespace tetherfs::metadata

@@ -11,7 +11,6 @@
 #include <gmock/gmock.h>
 
 #include "cluster/mount/support/mount_calls.h"
-#include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/server/membership_fixture.h"
 #include "cluster/support/build_paths.h"
@@ -28,7 +27,7 @@ class IncompleteFilesTest : public MountTest {
     std::vector<FileDescriptor> files;
     for (const std::string& name : names) {
       write_text_file(a / name, "first");
-      files.push_back(open_registered_writer(a / name));
+      files.push_back(open_file(a / name, O_WRONLY));
     }
     for (const FileDescriptor& file : files) ASSERT_EQ(pwrite(file.get(), "?", 1, 5), 1);
     mount_a->kill_daemon();
@@ -50,35 +49,10 @@ class IncompleteFilesTest : public MountTest {
   }
 };
 
-TEST_F(IncompleteFilesTest, RequeuedJobResumesAndPublishesItsFile) {
-  const FileDescriptor concurrent_writer = open_file(b / "shared", O_WRONLY | O_CREAT);
-  std::filesystem::create_directory(a / "d");
-  crash_writer({"download", "d/log", "untouched", "opened", "shared"});
+TEST_F(IncompleteFilesTest, ResumedDownloadIsPublishedAfterOneCommand) {
+  crash_writer({"download", "log", "untouched"});
   {
     const FileDescriptor file = open_file(b / "download", O_WRONLY);
-    ASSERT_EQ(pwrite(file.get(), " second", 7, 5), 7);
-  }
-  EXPECT_EQ(try_rename(b / "download", b / "complete"), 0);
-  EXPECT_EQ(read_content(b / "complete"), "first second");
-
-  EXPECT_EQ(try_rename(b / "d", b / "e"), EIO);
-  ASSERT_EQ(try_write(open_file(b / "d/log", O_WRONLY | O_APPEND), "resumed"), 0);
-  EXPECT_EQ(try_rename(b / "d", b / "e"), 0);
-
-  EXPECT_EQ(try_rename(b / "untouched", b / "partial"), EIO);
-  EXPECT_EQ(try_open(b / "opened", O_RDWR), 0);
-  EXPECT_EQ(try_rename(b / "opened", b / "partial"), EIO);
-  EXPECT_EQ(try_rename(b / "shared", b / "partial"), EIO);
-  ASSERT_EQ(pwrite(concurrent_writer.get(), "other part", 10, 100), 10);
-  EXPECT_EQ(try_rename(b / "shared", b / "partial"), EIO);
-}
-
-// The host has not crashed, so the script that continues may have ignored a failed close(2).
-TEST_F(IncompleteFilesTest, FileThatTheSameMountContinuesIsPublishedAfterOneCommand) {
-  crash_writer({"download", "log", "untouched"});
-  mount_a.emplace(*cluster, "a");
-  {
-    const FileDescriptor file = open_file(a / "download", O_WRONLY);
     ASSERT_EQ(pwrite(file.get(), " second", 7, 5), 7);
   }
   EXPECT_EQ(try_rename(b / "download", b / "complete"), EIO);
