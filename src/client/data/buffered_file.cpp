@@ -99,7 +99,7 @@ class BufferedFile final : public ExtendedFile {
     const std::uint64_t length = data.size();
     const auto file = co_await files_.mutate(
         call, id_, client::write(session_, call, target, 0, std::move(data)));
-    if (file.has_error(Error::kQuotaExceeded)) {
+    if (file.has_error(Error::kNoSpace) || file.has_error(Error::kQuotaExceeded)) {
       writer_.record_credentials(call.credentials);
       co_await writer_.handle_failed_write(call, descriptor_, file.error());
     }

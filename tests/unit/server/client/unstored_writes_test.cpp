@@ -280,6 +280,15 @@ TEST_F(UnstoredWritesTest, WriteThatFullDisksRefuseBlocksPublicationByAnotherCli
   EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
 }
 
+TEST_F(UnstoredWritesTest, AppendThatFullDisksRefuseBlocksPublication) {
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    dynamic_cast<simulation::SimulatedDisk&>(cluster_.get_disk(server))
+        .set_subdirectories_full(true);
+  }
+  ASSERT_TRUE(run_task(file_->append({}, std::string(kMebibyte, 'x'))).has_error(Error::kNoSpace));
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+}
+
 TEST_F(UnstoredWritesTest, TruncationReleasesTheFileOfASilentWriter) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   disconnect_writer();
