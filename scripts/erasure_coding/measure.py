@@ -17,6 +17,10 @@ ROUND_COUNT = 3
 FILE_COUNT = 4
 
 
+def count_fragment_bytes(disk: Path) -> int:
+    return sum(path.stat().st_size for path in disk.glob("chunks/*.fragments/*"))
+
+
 class Benchmark:
     def __init__(self, cluster: LoopCluster, file_bytes: int) -> None:
         self.cluster = cluster
@@ -35,7 +39,7 @@ class Benchmark:
         yield
         seconds = time.monotonic() - start_time
         cpu_seconds = self.get_cpu_seconds() - initial_cpu_seconds
-        print(f"{label}: {byte_count / seconds / 1e6:.0f} MB/s for {seconds:.1f} s, "
+        print(f"{label}: {byte_count / seconds / 1e6:.1f} MB/s for {seconds:.1f} s, "
               f"{cpu_seconds / byte_count * 1e9:.2f} server CPU seconds per GB", flush=True)
 
     def transfer_file(self, command: str, name: str) -> None:
@@ -95,7 +99,7 @@ class Benchmark:
         self.transfer_files(f"{FILE_COUNT} writers, round-robin", "put", "replicated")
         disk = cluster.mount_points[1][-1]
         disk_id = cluster.get_disk_id(disk)
-        lost_bytes = sum(path.stat().st_size for path in disk.glob("chunks/*.fragments/*"))
+        lost_bytes = count_fragment_bytes(disk)
         for label in ("coded read", "coded read without a disk"):
             if label != "coded read":
                 run_command("umount", "--lazy", cluster.mount_points[1].pop())
@@ -105,9 +109,26 @@ class Benchmark:
                 self.transfer_files("replicated read", "cat", "replicated")
                 self.transfer_files(label, "cat", "coded")
         print(f"{cluster.sum_counter('degraded_reads')} reads were decoded")
-        with self.measure_step("repair", lost_bytes):
-            cluster.run_admin("disk", "fail", disk_id)
-            cluster.wait_until_healthy()
+        self.measure_repair("repair", disk_id, lost_bytes)
+
+    def measure_repair(self, label: str, disk_id: str, lost_bytes: int) -> None:
+        with self.measure_step(label, lost_bytes):
+            self.cluster.run_admin("disk", "fail", disk_id)
+            self.cluster.wait_until_healthy()
+
+    def measure_paced_repair(self) -> None:
+        """With a low rate the disks are the limit, as they are on separate machines."""
+        cluster = self.cluster
+        self.remove_files([f"replicated-{index}" for index in range(FILE_COUNT)], FILE_COUNT)
+        for server in list(cluster.processes):
+            cluster.kill_server(server)
+            config = cluster.get_server_config(server)
+            config.write_text(f"repair_mebibytes_per_second_per_disk = 1\n{config.read_text()}")
+            cluster.start_server(server, cluster.binary)
+        cluster.wait_until_healthy()
+        disk = cluster.mount_points[2][-1]
+        self.measure_repair("repair at 1 MiB/s per disk", cluster.get_disk_id(disk),
+                            count_fragment_bytes(disk))
 
 
 def main() -> None:
@@ -127,6 +148,7 @@ def main() -> None:
         benchmark.measure_deletion("round-robin")
         benchmark.measure_deletion("runs")
         benchmark.measure_reads_and_repair()
+        benchmark.measure_paced_repair()
 
 
 if __name__ == "__main__":

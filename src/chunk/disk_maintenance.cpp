@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "chunk/disks/evacuation.h"
+#include "chunk/disks/rebalancing.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::chunk {
@@ -27,12 +28,23 @@ Task<void> DiskMaintenance::run_periodically() {
     if (std::exchange(generation, shard_.disks.get_generation()) != generation) {
       callbacks_.resume_file_removals();
     }
+    follow_writable_disks();
     for (DataDisk* disk : shard_.disks.list_disks()) {
       if (disk->get_role() != DataDisk::Role::kRemoving || evacuations_.contains(disk)) continue;
       evacuations_[disk].spawn(evacuate_disk(
           shard_, shard_index_, *disk, std::bind_front(&DiskMaintenance::record_damage, this)));
     }
   }
+}
+
+void DiskMaintenance::follow_writable_disks() {
+  DiskList disks = shard_.disks.list_disks();
+  std::erase_if(disks, [](const DataDisk* disk) { return !disk->is_writable(); });
+  if (disks == balanced_disks_ || rebalancing_.get_task_count() > 0) return;
+  balanced_disks_ = std::move(disks);
+  std::vector<GroupId> ids;
+  for (const auto& [id, group] : groups_) ids.push_back(id);
+  rebalancing_.spawn(rebalance_chunks(shard_, std::move(ids)));
 }
 
 void DiskMaintenance::record_damage(GroupId group, ChunkKey key) {

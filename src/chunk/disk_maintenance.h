@@ -11,8 +11,8 @@
 namespace tetherfs::chunk {
 
 // Makes the chunk groups of one shard follow the server's disks: they reconcile when a disk comes
-// or goes, and their files leave each disk that is being removed. Also measures the shard's
-// repairs.
+// or goes, and their files leave each disk that is being removed and move to one that was added.
+// Also measures the shard's repairs.
 class DiskMaintenance {
  public:
   struct Callbacks {
@@ -31,6 +31,7 @@ class DiskMaintenance {
 
  private:
   Task<void> run_periodically();
+  void follow_writable_disks();
   void record_damage(GroupId group, ChunkKey key);
   [[nodiscard]] std::uint64_t count_repairable_chunks() const;
 
@@ -42,6 +43,8 @@ class DiskMaintenance {
   runtime::MonotonicTime repair_start_time_ = shard_.loop.get_monotonic_time();
   std::uint64_t initial_fetched_count_ = 0;
   std::map<const DataDisk*, runtime::TaskScope> evacuations_;
+  DiskList balanced_disks_;  // The writable ones when `rebalancing_` started.
+  runtime::TaskScope rebalancing_;
   runtime::TaskScope task_;
 };
 

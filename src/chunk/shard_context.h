@@ -36,6 +36,7 @@ struct Counters {
   std::uint64_t chunks_scrubbed = 0;
   std::uint64_t chunk_scrub_defects = 0;  // Damaged or absent files that a scrub found.
   std::uint64_t chunks_fetched = 0;
+  std::uint64_t chunks_rebalanced = 0;
   std::uint64_t chunk_files_removed = 0;
   std::uint64_t stripes_written = 0;
   std::uint64_t stripe_bytes_converted = 0;
@@ -53,6 +54,7 @@ struct Counters {
             {"chunks_collected", chunks_collected},
             {"chunk_reads", chunk_reads},
             {"chunks_damaged", chunks_damaged},
+            {"chunks_rebalanced", chunks_rebalanced},
             {"chunks_fetched", chunks_fetched},
             {"chunks_scrubbed", chunks_scrubbed},
             {"chunk_scrub_defects", chunk_scrub_defects},

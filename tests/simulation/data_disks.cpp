@@ -20,11 +20,12 @@ using server::kChunkDirectoryName;
 constexpr std::size_t kMaxDiskCount = 8;
 constexpr std::size_t kExecutorCount = 4;
 
-// The capacities differ, and so do the shares of the servers.
+// The capacities differ, and so do the shares of the servers. Some disks are half full, so
+// files are rebalanced.
 proto::Space measure_space(const DataDisks::Disk& disk) {
   proto::Space space;
   space.set_total_bytes((1 + disk.id % 2) << 40);
-  space.set_available_bytes(disk.is_full ? 0 : space.total_bytes());
+  space.set_available_bytes(disk.is_full ? 0 : space.total_bytes() >> (disk.id / 2 % 2));
   space.set_volume_id(disk.id);
   return space;
 }
@@ -158,6 +159,17 @@ void DataDisks::flip_random_bit(const std::string& name) {
   if (data_directory_.has_file(name)) return data_directory_.flip_random_bit(name);
   for (Disk& disk : disks_) {
     if (is_usable(disk) && disk.files.has_file(name)) return disk.files.flip_random_bit(name);
+  }
+}
+
+void DataDisks::remove_chunk_files() {
+  const auto remove_files = [](SimulatedDisk& files) {
+    for (const std::string& name : files.list_files_below(kChunkDirectoryName))
+      files.remove_file(name);
+  };
+  remove_files(data_directory_);
+  for (Disk& disk : disks_) {
+    if (is_usable(disk)) remove_files(disk.files);
   }
 }
 

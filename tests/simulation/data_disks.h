@@ -55,9 +55,10 @@ class DataDisks {
   [[nodiscard]] SimulatedDisk& get_files(chunk::DiskId id);
   [[nodiscard]] bool is_in_use(chunk::DiskId id) const;
 
-  // Both cover the data directory and the mounted disks. A name may appear once for each.
+  // These cover the data directory and the mounted disks. A name may appear once for each.
   [[nodiscard]] std::vector<std::string> list_chunk_files() const;
   void flip_random_bit(const std::string& name);
+  void remove_chunk_files();
 
  private:
   static void attach_disk(Process& process, chunk::DiskSet& disks, Disk& disk);

@@ -344,6 +344,17 @@ class LivenessPhase {
   // Only a scrub finds every flipped bit. Everything else must need none.
   void check_coding() {
     if (testbed_.membership.has_damaged_chunks()) testbed_.membership.start_scrubs();
+    wait_until_coded();
+    // Only fragments remain, and nothing but the restart shows that they have vanished.
+    ServerNode& node = testbed_.random.choose_element(testbed_.cluster.get_nodes());
+    node.crash(CrashKind::kKill);
+    node.get_data_disks().remove_chunk_files();
+    node.ensure_running();
+    wait_until_coded();
+    wait_for_full_replication();
+  }
+
+  void wait_until_coded() {
     if (poll_until([&] { return describe_unfinished_coding(testbed_.cluster).empty(); })) return;
     throw SeedFailure(Outcome::kViolation, "coding did not finish:\n" +
                                                describe_unfinished_coding(testbed_.cluster) +

@@ -54,6 +54,18 @@ std::optional<DiskAddress> FragmentPlacement::choose_disk(int index, std::uint64
   return address;
 }
 
+std::optional<int> FragmentPlacement::find_excess_fragment() {
+  std::pair<std::uint32_t, int> maximum;
+  for (int index = 0; index < std::ssize(locations_); ++index) {
+    maximum =
+        std::max(maximum, {count_domain_peers(index, locations_[index].current_server), index});
+  }
+  const auto [peer_count, index] = maximum;
+  const std::optional<DiskAddress> target = choose_disk(index, 0);
+  if (!target || count_domain_peers(index, target->server) >= peer_count) return std::nullopt;
+  return index;
+}
+
 bool FragmentPlacement::has_other_fragment(int index, ServerId server) const {
   return std::ranges::any_of(locations_, [&](const Location& other) {
     return &other != &locations_[index] &&

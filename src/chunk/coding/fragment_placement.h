@@ -23,6 +23,8 @@ class FragmentPlacement {
   // Draws a disk for fragment `index` in proportion to free space, in place of any earlier choice.
   // No disk is returned twice.
   std::optional<DiskAddress> choose_disk(int index, std::uint64_t random_value);
+  // Returns a fragment for which choose_disk finds a failure domain with fewer of the others.
+  std::optional<int> find_excess_fragment();
   // Returns how many other fragments are in the failure domain of `server`.
   [[nodiscard]] std::uint32_t count_domain_peers(int index, ServerId server) const;
 

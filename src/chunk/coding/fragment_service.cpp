@@ -20,7 +20,7 @@ using Queue = DataDisk::Queue;
 using proto::ReadFragmentRequest;
 
 constexpr std::size_t kMaxListedFragmentCount = 65536;
-// Below the timeout of a call. The callers bound the requests in progress.
+// Below the timeout of a call. A request that would wait longer gets Error::kOverloaded.
 constexpr runtime::Duration kMaxPacingDelay = std::chrono::seconds(8);
 
 // The fragments of one group on one disk.
@@ -38,20 +38,28 @@ struct FragmentDirectory {
   }
 };
 
-Task<void> wait_for_bandwidth(FragmentDirectory directory, ReadFragmentRequest::Purpose purpose,
-                              std::size_t byte_count) {
-  if (purpose == ReadFragmentRequest::CLIENT) co_return;
+Task<Result<void>> wait_for_bandwidth(FragmentDirectory directory,
+                                      ReadFragmentRequest::Purpose purpose,
+                                      std::size_t byte_count) {
+  if (purpose == ReadFragmentRequest::CLIENT) co_return {};
+  DataDisk& disk = directory.disk;
   const runtime::MonotonicTime now = directory.shard.loop.get_monotonic_time();
-  const runtime::Duration delay = purpose == ReadFragmentRequest::SCRUB
-                                      ? directory.disk.reserve_scrub_bandwidth(now, byte_count)
-                                      : directory.disk.reserve_repair_bandwidth(now, byte_count);
-  co_await runtime::sleep_for(directory.shard.loop, std::min(delay, kMaxPacingDelay));
+  const bool is_scrub = purpose == ReadFragmentRequest::SCRUB;
+  if ((is_scrub ? disk.get_scrub_delay(now) : disk.get_repair_delay(now)) > kMaxPacingDelay) {
+    co_return Error::kOverloaded;
+  }
+  co_await runtime::sleep_for(directory.shard.loop,
+                              is_scrub ? disk.reserve_scrub_bandwidth(now, byte_count)
+                                       : disk.reserve_repair_bandwidth(now, byte_count));
+  co_return {};
 }
 
 Task<Result<void>> write_fragment(FragmentDirectory directory, SharedChunk content) {
   const auto reservation = directory.shard.store_budget.try_reserve(content->data().size());
   if (!reservation) co_return Error::kOverloaded;
-  co_await wait_for_bandwidth(directory, ReadFragmentRequest::REPAIR, content->data().size());
+  const Result<void> status =
+      co_await wait_for_bandwidth(directory, ReadFragmentRequest::REPAIR, content->data().size());
+  if (!status) co_return status;
   co_return co_await write_to_disk(directory.make_call(Queue::kWrite), std::move(content),
                                    WriteKind::kRepair);
 }
@@ -78,7 +86,9 @@ Task<Result<void>> read_fragment(FragmentDirectory directory, const ReadFragment
       request.length() > kMaxChunkBytes) {
     co_return Error::kInvalidArgument;
   }
-  co_await wait_for_bandwidth(directory, request.purpose(), request.length());
+  const Result<void> status =
+      co_await wait_for_bandwidth(directory, request.purpose(), request.length());
+  if (!status) co_return status;
   ShardContext& shard = directory.shard;
   const auto reservation = shard.read_budget.try_reserve(request.length());
   if (!reservation) co_return Error::kOverloaded;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "chunk/coding/background_call.h"
 
 namespace tetherfs::chunk {
 namespace {
@@ -45,7 +46,7 @@ Task<Result<proto::FragmentRecord>> FragmentWriter::store_fragment(int index, st
     *store.mutable_fragment() = fragment.id();
     store.set_checksum(checksum);
     store.set_data(std::move(data));
-    const auto response = co_await group_.shard.call_server(address->server, request);
+    const auto response = co_await call_until_admitted(group_.shard, address->server, request);
     if (response) co_return fragment;
     if (response.error() == Error::kCorrupt) co_return Error::kCorrupt;
     data = store.data();

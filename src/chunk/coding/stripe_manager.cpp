@@ -13,6 +13,8 @@ namespace {
 
 // Beyond this, a later read or the scrub finds the damage again.
 constexpr std::size_t kMaxSuspectCount = 256;
+// At once. Each stripe keeps as many disks busy as it has fragments.
+constexpr std::size_t kMaxScrubbedStripeCount = 4;
 
 }  // namespace
 
@@ -24,7 +26,8 @@ StripeManager::StripeManager(ShardContext& shard, replication::Replica& replica,
                 {.schedule_id = to_underlying(group_.id),
                  .count_items = [this] { return group_.stripes.get_totals().stripe_count(); },
                  .list_items = std::bind_front(&StripeTable::list_stripes, &group_.stripes),
-                 .scrub_item = std::bind_front(&StripeManager::scrub_stripe, this)}) {}
+                 .scrub_item = std::bind_front(&StripeManager::scrub_stripe, this),
+                 .max_concurrent_count = kMaxScrubbedStripeCount}) {}
 
 void StripeManager::begin_term() { start_task_.spawn(start_leader_tasks()); }
 
@@ -73,6 +76,7 @@ Task<ScrubCounts> StripeManager::scrub_stripe(ChunkKey key) {
     counts.defective_count += is_damaged.value_or(false) ? 1 : 0;
   }
   shard_.counters.fragments_scrubbed += counts.verified_count;
+  if (leader_tasks_) leader_tasks_->repairer.check_spread(stripe);
   co_return counts;
 }
 
@@ -82,11 +86,7 @@ Task<Result<bool>> StripeManager::verify_fragment(const proto::StripeRecord& str
     co_return Error::kUnavailable;
   }
   const FragmentRange range{0, stripe.fragment_length(), proto::ReadFragmentRequest::SCRUB};
-  Result<proto::ReadChunkReply> reply = co_await reader_.read_fragment(stripe, index, range);
-  while (reply.has_error(Error::kOverloaded)) {
-    co_await runtime::sleep_for(shard_.loop, kDiskTickInterval);
-    reply = co_await reader_.read_fragment(stripe, index, range);
-  }
+  const Result<proto::ReadChunkReply> reply = co_await reader_.read_fragment(stripe, index, range);
   if (reply && reply->checksum() == fragment.checksum()) co_return false;
   // The second error means that the file is too short.
   if (!reply && reply.error() != Error::kNotFound && reply.error() != Error::kInvalidArgument) {

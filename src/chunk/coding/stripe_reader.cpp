@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "chunk/coding/background_call.h"
 #include "chunk/coding/computation.h"
 #include "chunk/coding/reed_solomon.h"
 #include "protocol/chunk_checksum.h"
@@ -95,10 +96,12 @@ Task<Result<ReadChunkReply>> StripeReader::read_fragment(const proto::StripeReco
   const proto::FragmentRecord& fragment = stripe.fragments(index);
   const ServerId server{fragment.server()};
   if (protocol::is_server_removed(shard_.cluster_map, server)) co_return Error::kNotFound;
-  auto request = std::make_shared<proto::Request>();
+  const auto request = std::make_shared<proto::Request>();
   request->set_group(stripe.id().group());
   *request->mutable_read_fragment() = make_read_request(fragment, range);
-  Result<proto::Response> response = co_await shard_.call_server(server, std::move(request));
+  Result<proto::Response> response = co_await (range.purpose == proto::ReadFragmentRequest::CLIENT
+                                                   ? shard_.call_server(server, request)
+                                                   : call_until_admitted(shard_, server, request));
   if (!response && get_condition(stripe, index) == DiskCondition::kGone) co_return Error::kNotFound;
   if (!response && response.error() != Error::kNotFound) co_return response.error();
   if (response && range.purpose == proto::ReadFragmentRequest::SCRUB) {

@@ -9,6 +9,7 @@
 
 #include "base/probe.h"
 #include "chunk/coding/fragment_writer.h"
+#include "chunk/disks/rebalancing.h"
 #include "protocol/cluster_map.h"
 #include "runtime/when_all.h"
 
@@ -17,9 +18,9 @@ namespace {
 
 // A round without progress is followed by a pause that is this many times as long.
 constexpr int kIdleTimeFactor = 4;
-// Fragments move between disks whose shares of free space differ by more than this.
-constexpr double kMaxFreeShareDifference = 0.1;
 constexpr std::size_t kMaxMoveCount = 32;
+// The next scrub finds the others.
+constexpr std::size_t kMaxUnevenStripeCount = 16384;
 
 }  // namespace
 
@@ -63,13 +64,14 @@ Task<void> StripeRepairer::repair_periodically() {
     co_await runtime::sleep_for(shard_.loop, shard_.options.coding_interval);
     const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
     if (now < retry_time && !has_other_due_disk(disks)) continue;
-    absl::erase_if(lost_stripes_, [this](const auto& item) {
-      const std::optional<proto::StripeRecord> stripe = group_.stripes.find_stripe(item.first);
-      return !stripe || count_missing_fragments(*stripe) < item.second;
-    });
     disks = list_due_disks();
     if (disks.empty()) {
       lacks_targets_ = false;
+      publish_lost_stripes();
+      while (!uneven_stripes_.empty() && !has_other_due_disk(disks)) {
+        const auto move = uneven_stripes_.extract(uneven_stripes_.begin());
+        co_await move_fragment(move.key(), move.mapped(), shard_.cluster_disks.list_online_disks());
+      }
       co_await balance_disks();
       replaced_count_ = 0;
       start_time_ = shard_.loop.get_monotonic_time();
@@ -78,6 +80,7 @@ Task<void> StripeRepairer::repair_periodically() {
     const std::uint64_t initial_count = replaced_count_;
     unplaced_count_ = 0;
     co_await repair_disks(disks);
+    publish_lost_stripes();
     lacks_targets_ = unplaced_count_ > 0;
     const runtime::MonotonicTime end_time = shard_.loop.get_monotonic_time();
     retry_time =
@@ -156,6 +159,14 @@ Task<void> StripeRepairer::repair_stripe(ChunkKey key) {
     co_await replace_fragments(std::move(stripe), std::move(indexes), std::move(targets));
   }
   active_stripes_.erase(key);
+}
+
+void StripeRepairer::check_spread(const proto::StripeRecord& stripe) {
+  if (stripe.fragments().empty() || uneven_stripes_.size() >= kMaxUnevenStripeCount) return;
+  FragmentPlacement placement(shard_.cluster_map, shard_.cluster_disks.list_online_disks(), stripe);
+  if (const std::optional<int> index = placement.find_excess_fragment()) {
+    uneven_stripes_[get_key(stripe.id())] = get_address(stripe.fragments(*index));
+  }
 }
 
 // Every group moves a share of the excess, and then waits until the polls show the result.
@@ -264,10 +275,18 @@ Task<std::map<int, std::string>> StripeRepairer::load_fragments(const proto::Str
 void StripeRepairer::record_lost_stripe(const proto::StripeRecord& stripe) {
   const int missing_count = count_missing_fragments(stripe);
   if (std::cmp_less_equal(missing_count, stripe.code().parity_count())) return;
-  if (!lost_stripes_.insert_or_assign(get_key(stripe.id()), missing_count).second) return;
-  spdlog::error("stripe {} of group {} cannot be repaired: {} of its {} fragments are missing",
-                get_chunk_file_name(get_key(stripe.id())), to_underlying(group_.id), missing_count,
-                stripe.fragments_size());
+  next_lost_stripes_[get_key(stripe.id())] = missing_count;
+}
+
+void StripeRepairer::publish_lost_stripes() {
+  if (next_lost_stripes_.size() > lost_stripes_.size()) {
+    spdlog::error(
+        "{} stripes of group {} lack too many fragments to be repaired; fsck lists their files",
+        next_lost_stripes_.size(), to_underlying(group_.id));
+  }
+  lost_stripes_ = std::exchange(next_lost_stripes_, {});
+  lost_fragment_count_ = 0;
+  for (const auto& [key, missing_count] : lost_stripes_) lost_fragment_count_ += missing_count;
 }
 
 void StripeRepairer::fill_status(proto::CodingStatus& status) const {
@@ -288,9 +307,7 @@ void StripeRepairer::fill_status(proto::CodingStatus& status) const {
   if (due_count == 0) return;
 
   status.set_lost_stripe_count(lost_stripes_.size());
-  for (const auto& [key, missing_count] : lost_stripes_) {
-    status.set_lost_fragment_count(status.lost_fragment_count() + missing_count);
-  }
+  status.set_lost_fragment_count(lost_fragment_count_);
   status.set_lacks_repair_targets(lacks_targets_);
   proto::TransferProgress& repair = *status.mutable_repair();
   repair.set_finished_count(replaced_count_);

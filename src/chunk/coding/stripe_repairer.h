@@ -26,6 +26,9 @@ class StripeRepairer {
   // The references must outlive this object.
   StripeRepairer(const GroupContext& group, FragmentReconciler& reconciler);
 
+  // Queues a move if another failure domain has at least two fragments fewer, as after its outage.
+  void check_spread(const proto::StripeRecord& stripe);
+
   // Sets the fields that describe missing and moving fragments.
   void fill_status(proto::CodingStatus& status) const;
 
@@ -58,11 +61,16 @@ class StripeRepairer {
   Task<std::map<int, std::string>> load_fragments(const proto::StripeRecord& stripe,
                                                   std::vector<int> indexes);
   void record_lost_stripe(const proto::StripeRecord& stripe);
+  void publish_lost_stripes();
 
   const GroupContext& group_;
   ShardContext& shard_ = group_.shard;
   FragmentReconciler& reconciler_;
-  absl::btree_map<ChunkKey, int> lost_stripes_;  // With their numbers of missing fragments.
+  // With their numbers of missing fragments: of the last round, and of the current one.
+  absl::btree_map<ChunkKey, int> lost_stripes_;
+  absl::btree_map<ChunkKey, int> next_lost_stripes_;
+  std::uint64_t lost_fragment_count_ = 0;
+  std::map<ChunkKey, DiskAddress> uneven_stripes_;  // With the disk of the fragment to move.
   std::set<ChunkKey> active_stripes_;
   std::map<DiskAddress, ChunkKey> balance_cursors_;
   bool lacks_targets_ = false;

@@ -98,6 +98,18 @@ Task<Result<PartialChunk>> read_disk_blocks(LocalChunk chunk, DataDisk& disk, Qu
                    });
 }
 
+bool is_intact(const PartialChunk& blocks) {
+  return blocks.has_any_block() && blocks.missing_block_indexes.empty();
+}
+
+SharedChunk make_content(PartialChunk blocks) {
+  auto content = std::make_shared<proto::StoreChunkRequest>();
+  *content->mutable_chunk() = blocks.id;
+  content->set_checksum(protocol::compute_data_checksum(blocks.data));
+  content->set_data(std::move(blocks.data));
+  return content;
+}
+
 // Makes `blocks`, the intact file of `source`, durable on a disk that is not being removed.
 Task<Result<DataDisk*>> keep_copy(LocalChunk chunk, DataDisk& source, PartialChunk blocks) {
   if (source.get_role() != DataDisk::Role::kRemoving) {
@@ -107,11 +119,7 @@ Task<Result<DataDisk*>> keep_copy(LocalChunk chunk, DataDisk& source, PartialChu
     hit_probe<"chunk.duplicate_removed">();
     co_return &source;
   }
-  auto content = std::make_shared<proto::StoreChunkRequest>();
-  *content->mutable_chunk() = blocks.id;
-  content->set_checksum(protocol::compute_data_checksum(blocks.data));
-  content->set_data(std::move(blocks.data));
-  co_return co_await write_to_first_disk(chunk, rank_disks(chunk), std::move(content),
+  co_return co_await write_to_first_disk(chunk, rank_disks(chunk), make_content(std::move(blocks)),
                                          WriteKind::kRepair);
 }
 
@@ -184,6 +192,7 @@ Task<Result<bool>> merge_into_copy(LocalChunk chunk, PartialChunk blocks, std::u
 
 Task<Result<ChunkFileRead>> read_copy(LocalChunk chunk, proto::ReadChunkRequest range,
                                       CacheMode cache_mode) {
+  const std::uint64_t move_count = chunk.shard.counters.chunks_rebalanced;
   bool has_skipped_disk = false;
   for (DataDisk* disk : rank_disks(chunk)) {
     DiskCall call = make_call(chunk, *disk, Queue::kRead);
@@ -198,6 +207,12 @@ Task<Result<ChunkFileRead>> read_copy(LocalChunk chunk, proto::ReadChunkRequest 
     has_skipped_disk |= read.has_error(Error::kUnavailable);
   }
   if (has_skipped_disk) co_return Error::kUnavailable;
+  // move_copy may have put the file on a disk that this search had passed.
+  if (chunk.shard.counters.chunks_rebalanced != move_count &&
+      co_await chunk.shard.chunk_queue.submit_operation(chunk.group, chunk.key, find_copy(chunk)) !=
+          nullptr) {
+    co_return Error::kUnavailable;
+  }
   co_return ChunkFileRead{.defect = Defect::kAbsent};
 }
 
@@ -255,7 +270,7 @@ Task<Result<runtime::Duration>> consolidate_copies(LocalChunk chunk) {
   bool has_damaged_file = false;
   for (DataDisk* source : holders) {
     Result<PartialChunk> blocks = co_await read_disk_blocks(chunk, *source, Queue::kBackground);
-    if (!blocks || !blocks->has_any_block() || !blocks->missing_block_indexes.empty()) {
+    if (!blocks || !is_intact(*blocks)) {
       has_damaged_file |= !blocks.has_error(Error::kNotFound);
       continue;
     }
@@ -269,6 +284,20 @@ Task<Result<runtime::Duration>> consolidate_copies(LocalChunk chunk) {
   if (has_damaged_file) co_return Error::kCorrupt;
   co_await remove_other_copies(chunk, holders, nullptr);  // They have only markers.
   co_return runtime::Duration::zero();
+}
+
+Task<Result<runtime::Duration>> move_copy(LocalChunk chunk, DataDisk& source, DataDisk& target) {
+  Result<PartialChunk> blocks = co_await read_disk_blocks(chunk, source, Queue::kBackground);
+  if (!blocks) co_return blocks.error();
+  if (!is_intact(*blocks)) co_return Error::kCorrupt;
+  const std::size_t byte_count = blocks->data.size();
+  const Result<void> status =
+      co_await write_to_disk(make_call(chunk, target, Queue::kWrite),
+                             make_content(std::move(*blocks)), WriteKind::kNewChunk);
+  if (!status) co_return status.error();
+  ++chunk.shard.counters.chunks_rebalanced;
+  co_await remove_other_copies(chunk, {&source}, &target);
+  co_return target.reserve_repair_bandwidth(chunk.shard.loop.get_monotonic_time(), byte_count);
 }
 
 }  // namespace tetherfs::chunk

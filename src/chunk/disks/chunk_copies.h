@@ -53,5 +53,7 @@ Task<Result<void>> remove_temporary_copies(LocalChunk chunk);
 // verified and durable, so a crash loses nothing. Returns how long to wait before the next call, to
 // stay within the repair rate. Gives Error::kCorrupt, and keeps every file, if none is intact.
 Task<Result<runtime::Duration>> consolidate_copies(LocalChunk chunk);
+// Moves the file from `source` to `target`, with the same guarantee and result.
+Task<Result<runtime::Duration>> move_copy(LocalChunk chunk, DataDisk& source, DataDisk& target);
 
 }  // namespace tetherfs::chunk

@@ -100,6 +100,13 @@ class DataDisk : public std::enable_shared_from_this<DataDisk> {
                                                            std::size_t byte_count);
   [[nodiscard]] runtime::Duration reserve_scrub_bandwidth(runtime::MonotonicTime now,
                                                           std::size_t byte_count);
+  // Both return the same without reserving anything.
+  [[nodiscard]] runtime::Duration get_repair_delay(runtime::MonotonicTime now) {
+    return repair_limiter_.reserve_bandwidth(now, 0);
+  }
+  [[nodiscard]] runtime::Duration get_scrub_delay(runtime::MonotonicTime now) {
+    return scrub_limiter_.reserve_bandwidth(now, 0);
+  }
 
   // Posts `callback` to the least busy thread of `queue`.
   void post_callback(Queue queue, runtime::Callback callback);

@@ -58,8 +58,11 @@ Task<ChunkFileList> ChunkDirectory::list_files() {
   while (true) {
     const auto [sources, targets] = split_disks(shard_.disks);
     ChunkFileList files;
+    const std::uint64_t move_count = shard_.counters.chunks_rebalanced;
     co_await append_listings(sources, files);
     co_await append_listings(targets, files);
+    if (shard_.counters.chunks_rebalanced != move_count)
+      co_await append_moved_files(targets, files);
     if (split_disks(shard_.disks).second != targets && shard_.disks.get_generation() == generation)
       continue;
     std::ranges::sort(files.chunks);
@@ -77,6 +80,16 @@ Task<void> ChunkDirectory::append_listings(DiskList disks, ChunkFileList& files)
     append_keys(list.temporary_files, files.temporary_files);
     append_keys(list.damage_markers, files.damage_markers);
   }
+}
+
+// Rebalancing moves a file only once, so a second listing has each that the first has missed.
+Task<void> ChunkDirectory::append_moved_files(DiskList disks, ChunkFileList& files) {
+  ChunkFileList later_files;
+  co_await append_listings(std::move(disks), later_files);
+  std::ranges::sort(files.chunks);
+  std::erase_if(later_files.chunks,
+                [&](ChunkKey key) { return std::ranges::binary_search(files.chunks, key); });
+  append_keys(later_files.chunks, files.chunks);
 }
 
 Task<void> ChunkDirectory::sync_directories() {

@@ -62,6 +62,7 @@ class ChunkDirectory {
   }
 
   Task<void> append_listings(DiskList disks, ChunkFileList& files);
+  Task<void> append_moved_files(DiskList disks, ChunkFileList& files);
 
   ShardContext& shard_;
   GroupId group_;

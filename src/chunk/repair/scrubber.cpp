@@ -81,7 +81,7 @@ Task<void> Scrubber::run_cycle() {
       ++cursor_index;
       cursor = keys.front().get_successor();
       batch.push_back(discard_result(target_.scrub_item(keys.front())));
-      if (batch.size() >= shard_.disks.get_pipeline_depth()) {
+      if (batch.size() >= get_worker_count()) {
         co_await runtime::when_all(loop, std::exchange(batch, {}));
       }
     }
@@ -94,7 +94,7 @@ Task<void> Scrubber::run_cycle() {
 Task<void> Scrubber::run_pass() {
   PassCursor cursor{.remaining_count = target_.count_items()};
   std::vector<Task<void>> workers;
-  while (workers.size() < shard_.disks.get_pipeline_depth()) workers.push_back(scrub_from(cursor));
+  while (workers.size() < get_worker_count()) workers.push_back(scrub_from(cursor));
   co_await runtime::when_all(shard_.loop, std::move(workers));
 }
 

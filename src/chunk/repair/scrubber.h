@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <utility>
@@ -23,6 +24,7 @@ struct ScrubTarget {
   std::function<std::vector<ChunkKey>(ChunkKey first, std::size_t max_count)> list_items;
   // Keeps to the scrub rate of each disk, and starts the repair of a defect.
   std::function<Task<ScrubCounts>(ChunkKey)> scrub_item;
+  std::size_t max_concurrent_count = SIZE_MAX;
 };
 
 // Schedules the verification of the items of a ScrubTarget, several at a time.
@@ -49,6 +51,9 @@ class Scrubber {
     std::uint64_t remaining_count = 0;
   };
 
+  [[nodiscard]] std::size_t get_worker_count() const {
+    return std::min(shard_.disks.get_pipeline_depth(), target_.max_concurrent_count);
+  }
   Task<void> run_cycle();
   Task<void> run_pass();
   Task<void> scrub_from(PassCursor& cursor);

@@ -37,6 +37,17 @@ TEST_F(DataDiskTest, ChunksLeaveTheDataDirectoryAndFollowCapacity) {
   expect_intact_files();
 }
 
+TEST_F(DataDiskTest, ChunksMoveOntoAnAddedDisk) {
+  cluster_.emplace();
+  const LoopDisk& old_disk = add_disk(1, 128);
+  ASSERT_TRUE(write_files(200, 256 * kKibibyte));
+  const LoopDisk& new_disk = add_disk(1, 128);
+  // It ranks first for 100 chunks, with a standard deviation of 7.
+  EXPECT_TRUE(wait_until([&] { return new_disk.count_chunk_files() >= 55; }));
+  EXPECT_TRUE(wait_for_all_chunks({&old_disk, &new_disk}));
+  expect_intact_files();
+}
+
 TEST_F(DataDiskTest, PublishIsCorrectThroughADiskLossAndAKill) {
   cluster_.emplace(3, Arguments{"--orphan-grace-seconds=1"});
   const LoopDisk& lost_disk = add_disk(1, 1024);

@@ -43,7 +43,7 @@ class CodedClusterTest : public DataDiskTest {
   }
 };
 
-TEST_F(CodedClusterTest, RefusesWhatTheServersCannotHoldAndEmptiesADisk) {
+TEST_F(CodedClusterTest, RefusesWhatTheServersCannotHoldAndMovesFragmentsToANewDisk) {
   ASSERT_NO_FATAL_FAILURE(start_cluster());
   EXPECT_THAT(run_admin_command(*cluster_, {"configure", "--erasure-code=4"}),
               has_failure(2, "expected off, or K+M"));
@@ -52,7 +52,10 @@ TEST_F(CodedClusterTest, RefusesWhatTheServersCannotHoldAndEmptiesADisk) {
   EXPECT_THAT(run_admin_command(*cluster_, {"remove-server", "4"}),
               has_failure(1, "the code 2+2 needs 4 servers"));
 
-  add_disk(1);
+  ASSERT_TRUE(write_files(16, kMaxChunkBytes));
+  ASSERT_TRUE(wait_for_only_listed_files());
+  const LoopDisk& new_disk = add_disk(1);
+  EXPECT_TRUE(wait_until([&] { return new_disk.count_chunk_files() > 0; }));
   ASSERT_THAT(run_disk_command(*cluster_, {"remove", get_id(disks_.front())}), has_exit_status(0));
   EXPECT_EQ(disks_.front().count_chunk_files(), 0);
   EXPECT_TRUE(wait_for_only_listed_files());

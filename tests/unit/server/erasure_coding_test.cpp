@@ -174,6 +174,19 @@ TEST_F(ErasureCodingTest, RepackingFreesTheSpaceOfDeletedFiles) {
   expect_contents();
 }
 
+TEST_F(ErasureCodingTest, FragmentsRemainUntilEveryReplicaHasLoggedTheirRelease) {
+  write_files(1);
+  cluster_.stop_server(5);
+  const std::size_t file_count = list_files().size();
+  ASSERT_TRUE(simulation_.run_task(client_->unlink({}, kRootId, "0")));
+  simulation_.run_for(3min);
+  EXPECT_EQ(sum_status([](const auto& status) { return status.totals().stripe_count(); }), 0);
+  EXPECT_EQ(list_files().size(), file_count);
+  cluster_.restart_server(5);
+  simulation_.run_for(10s);
+  EXPECT_EQ(list_files().size(), 0);
+}
+
 TEST_F(ErasureCodingTest, RemovalOfAServerNeedsACodeThatFitsAndMovesItsFragments) {
   EXPECT_THAT(set_code("4+2"), HasSubstr("the code 4+2 needs 6 servers"));
   EXPECT_THAT(set_code("4+1"), HasSubstr("2 to 8 parity fragments"));

@@ -82,6 +82,21 @@ TEST_F(FragmentPlacementTest, SpreadsEvenlyAndRepairsALostRackOnTheOthers) {
   EXPECT_THAT(count_servers_by_rack(), Each(Pair(testing::Ne(0), testing::AnyOf(3, 4))));
 }
 
+TEST_F(FragmentPlacementTest, RackThatReturnsGetsItsShareAgain) {
+  place_stripe(60);
+  const std::vector<OnlineDisk> all_disks = disks_;
+  replace_rack_0();
+  for (int move_count = 0;
+       const auto index = FragmentPlacement(map_, all_disks, stripe_).find_excess_fragment();) {
+    ASSERT_LE(++move_count, 3);
+    const auto target =
+        FragmentPlacement(map_, all_disks, stripe_).choose_disk(*index, random_.generate_bits());
+    stripe_.mutable_fragments(*index)->set_server(
+        to_underlying(target.value_or(DiskAddress()).server));
+  }
+  EXPECT_THAT(count_servers_by_rack(), Each(Pair(testing::_, 3)));
+}
+
 TEST_F(FragmentPlacementTest, NoServerGetsTwoFragments) {
   place_stripe(15);
   EXPECT_EQ(replace_rack_0(), 0);
