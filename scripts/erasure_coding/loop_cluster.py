@@ -30,7 +30,8 @@ def run_command(*arguments: object, timeout_seconds: int = 900) -> str:
     return result.stdout
 
 
-def wait_until(description: str, condition: Callable[[], bool], timeout_seconds: int = 600) -> None:
+def wait_until(description: str, condition: Callable[[], object],
+               timeout_seconds: int = 600) -> None:
     start_time = time.monotonic()
     while not condition():
         if time.monotonic() > start_time + timeout_seconds:
@@ -101,7 +102,7 @@ class LoopCluster:
         paths = self.mount_points.setdefault(server, [])
         path = self.directory / f"server-{server}-disk-{len(paths)}"
         path.mkdir()
-        run_command("/sbin/mkfs.ext4", "-q", "-m", 0, f"{path}.image", f"{mebibytes}m")
+        run_command("/sbin/mkfs.ext4", "-q", "-m", 0, "-i", 4096, f"{path}.image", f"{mebibytes}m")
         run_command("mount", "-o", "loop,discard", f"{path}.image", path)
         paths.append(path)
         return path

@@ -43,6 +43,7 @@ void DiskMaintenance::follow_writable_disks() {
   if (disks == balanced_disks_ || rebalancing_.get_task_count() > 0) return;
   balanced_disks_ = std::move(disks);
   std::vector<GroupId> ids;
+  ids.reserve(groups_.size());
   for (const auto& [id, group] : groups_) ids.push_back(id);
   rebalancing_.spawn(rebalance_chunks(shard_, std::move(ids)));
 }

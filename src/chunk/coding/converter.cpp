@@ -245,6 +245,7 @@ Task<void> Converter::write_stripe(proto::ErasureCode code, StripePlan plan) {
   FragmentWriter writer(group_, reconciler_,
                         {shard_.cluster_map, shard_.cluster_disks.list_online_disks(), stripe});
   std::vector<Task<Result<proto::FragmentRecord>>> writes;
+  writes.reserve(stripe.fragments_size());
   for (int index = 0; index < stripe.fragments_size(); ++index) {
     writes.push_back(writer.store_fragment(index, std::move(encoded.fragments[index]),
                                            encoded.checksums[index]));

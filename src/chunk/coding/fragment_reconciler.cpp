@@ -241,7 +241,7 @@ Task<Result<void>> FragmentReconciler::delete_released_files(DiskAddress address
 }
 
 Task<Result<proto::Response>> FragmentReconciler::call_disk_server(
-    DiskAddress address, ChunkKey watermark, proto::FragmentRequest operation) {
+    DiskAddress address, ChunkKey watermark, proto::FragmentRequest operation) const {
   operation.set_disk(address.disk);
   *operation.mutable_watermark() = make_chunk_id(group_.id, watermark);
   auto request = std::make_shared<proto::Request>();

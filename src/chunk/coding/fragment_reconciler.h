@@ -79,7 +79,7 @@ class FragmentReconciler {
   Task<Result<void>> handle_unindexed_file(DiskAddress address, ChunkKey key);
   Task<Result<void>> delete_released_files(DiskAddress address);
   Task<Result<proto::Response>> call_disk_server(DiskAddress address, ChunkKey watermark,
-                                                 proto::FragmentRequest operation);
+                                                 proto::FragmentRequest operation) const;
 
   const GroupContext& group_;
   std::uint64_t request_count_ = 0;

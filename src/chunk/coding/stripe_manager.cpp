@@ -67,6 +67,7 @@ void StripeManager::start_scrub() {
 Task<ScrubCounts> StripeManager::scrub_stripe(ChunkKey key) {
   const auto stripe = group_.stripes.find_stripe(key).value_or(proto::StripeRecord());
   std::vector<Task<Result<bool>>> checks;
+  checks.reserve(stripe.fragments_size());
   for (int index = 0; index < stripe.fragments_size(); ++index) {
     checks.push_back(verify_fragment(stripe, index));
   }
@@ -119,7 +120,7 @@ Task<void> StripeManager::check_suspects() {
   }
 }
 
-Task<void> StripeManager::notify_leader(ChunkKey stripe, int index) {
+Task<void> StripeManager::notify_leader(ChunkKey stripe, int index) const {
   const std::optional<ServerId> leader = group_.replica.get_leader();
   if (!leader) co_return;
   auto request = std::make_shared<proto::Request>();

@@ -47,7 +47,7 @@ class StripeManager {
   // Returns whether the fragment is damaged or absent.
   Task<Result<bool>> verify_fragment(const proto::StripeRecord& stripe, int index);
   Task<void> check_suspects();
-  Task<void> notify_leader(ChunkKey stripe, int index);
+  Task<void> notify_leader(ChunkKey stripe, int index) const;
 
   StripeReader reader_;
   GroupContext group_;

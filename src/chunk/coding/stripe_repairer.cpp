@@ -229,6 +229,7 @@ Task<void> StripeRepairer::replace_fragments(proto::StripeRecord stripe, std::ve
   if (indexes.empty()) co_return;
   FragmentWriter writer(group_, reconciler_, {shard_.cluster_map, std::move(targets), stripe});
   std::vector<Task<Result<proto::FragmentRecord>>> writes;
+  writes.reserve(indexes.size());
   for (const int index : indexes) {
     // The receiver verifies the logged checksum, so no wrong result of a decoding is stored.
     writes.push_back(writer.store_fragment(index, std::move(fragments[index]),

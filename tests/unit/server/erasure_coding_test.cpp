@@ -155,6 +155,7 @@ TEST_F(ErasureCodingTest, BlockIsCorruptOnlyOnceTooManyServersHaveReportedIt) {
     damage_block(files[index], 0);  // The power loss may have undone the first write.
     cluster_.restart_server(files[index].server);
   }
+  simulation_.run_for(10s);  // It may also have undone the removal of an intact copy.
   EXPECT_TRUE(read_file("0").has_error(Error::kCorrupt));
   simulation_.run_for(20s);
   EXPECT_EQ(sum_status(&proto::CodingStatus::lost_stripe_count), 1);

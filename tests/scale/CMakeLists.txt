@@ -1,0 +1,2 @@
+add_executable(tetherfs_stripe_generator stripe_generator.cpp)
+target_link_libraries(tetherfs_stripe_generator PRIVATE tetherfs_server)
