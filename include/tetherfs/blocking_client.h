@@ -102,6 +102,12 @@ class BlockingClient {
   }
   Result<ObjectId> get_parent(ObjectId directory) { return call(&Client::get_parent, directory); }
   Result<SpaceUsage> get_space_usage() { return call(&Client::get_space_usage); }
+  Result<void> seal_tree(ObjectId object, SealReport* report = nullptr) {
+    return call(&Client::seal_tree, object, report);
+  }
+  Result<void> remove_sealed_tree(ObjectId directory, std::string name) {
+    return call(&Client::remove_sealed_tree, directory, std::move(name));
+  }
   Result<ProjectQuotas> get_quotas(ObjectId object) { return call(&Client::get_quotas, object); }
 
   Result<std::string> get_xattr(ObjectId object, std::string name, Via via = Via::kHandle) {

@@ -146,6 +146,16 @@ class Client {
   // The usage in other partitions than that of `object` is about 2 s old.
   virtual Task<Result<ProjectQuotas>> get_quotas(Context context, ObjectId object) = 0;
 
+  // Makes `object` and everything below it immutable for ever, from the leaves up. The caller must
+  // own it all. Nothing is sealed if a file has a writer (Error::kWritesPending), may be
+  // incomplete, or has a link outside the tree (Error::kTooManyLinks). A concurrent change gives
+  // Error::kWouldBlock, and another call then seals the rest. The timeout applies to each request.
+  // `report` may be null, and must otherwise outlive the Task. See docs/sealed-trees.md.
+  virtual Task<Result<void>> seal_tree(Context context, ObjectId object, SealReport* report) = 0;
+  // Atomically removes the name of a sealed directory that the caller owns, with all below it.
+  virtual Task<Result<void>> remove_sealed_tree(Context context, ObjectId directory,
+                                                std::string name) = 0;
+
   // While an object has more retains than releases, the client reports it as open, so that it stays
   // usable through Via::kDescriptor after its last name is removed. Neither call sends a request.
   virtual void retain(ObjectId object) = 0;

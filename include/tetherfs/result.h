@@ -41,7 +41,9 @@ enum class Error : std::uint32_t {
   kWriterRevoked = 27,   // This client was silent while another needed the file, and lost writes.
   kFileAbandoned = 28,   // A revoked writer may have left the file partial, so it is not published.
   kTooManyWriters = 29,  // The file has the maximum number of registered and revoked writers.
+  kSealed = 30,          // The object or its directory is sealed, and so immutable.
   kQuotaExceeded = 31,   // The change would exceed a quota of the project or of the owner.
+  kSealedLinkSource = 35,  // A sealed object can get no further link.
 
   // The library retries the following errors and never returns them.
   kNotLeader = 100,

@@ -63,8 +63,15 @@ struct Attributes {
   // Differs whenever a file's size or bytes differ. Compare it only for equality.
   std::uint64_t content_version = 0;
   bool has_writers = false;  // A client may hold unstored bytes of the file.
+  bool is_sealed = false;    // See Client::seal_tree.
 
   bool operator==(const Attributes&) const = default;
+};
+
+struct SealReport {
+  std::uint64_t sealed_object_count = 0;  // By this call, also if it failed.
+  std::string
+      failed_path;  // Of the object that caused the error. Empty, or "/" and a relative path.
 };
 
 // Sets a timestamp to `value`, or to the server's time if `value` is empty.

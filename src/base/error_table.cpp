@@ -31,6 +31,8 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kTooManyLinks, EMLINK, "too many links"},
     {Error::kNoSpace, ENOSPC, "no space left"},
     {Error::kQuotaExceeded, EDQUOT, "quota exceeded"},
+    {Error::kSealed, EROFS, "sealed, and therefore immutable"},
+    {Error::kSealedLinkSource, EXDEV, "a sealed object can get no further link"},
     {Error::kInvalidHandle, EINVAL, "invalid handle"},
     {Error::kUnsupported, EOPNOTSUPP, "operation not supported"},
     {Error::kUnavailable, EIO, "unavailable", RetryClass::kNotApplied},

@@ -89,6 +89,7 @@ enum class PlantedBug : std::uint8_t {
   kObservedTimeIgnored,
   kOnlyFirstExtentStored,
   kKernelCachesDirectories,
+  kOutdatedEntryIsKept,
   kLeaseCountedFromReply,
   kCertificatePassesRecall,
   kNoAncestryCheck,

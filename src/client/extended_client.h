@@ -32,6 +32,8 @@ class ExtendedClient : public Client {
   [[nodiscard]] virtual MetadataCache& get_cache() = 0;
   // False until the client has a cluster map.
   [[nodiscard]] virtual bool is_feature_active(protocol::Feature feature) const = 0;
+  // Changes when the client learns of a forced recovery.
+  [[nodiscard]] virtual std::uint64_t get_recovery_version() const = 0;
   // For how long a removed object that nobody retains is kept.
   [[nodiscard]] virtual runtime::Duration get_orphan_grace_period() const = 0;
   // While this is true, the times in the attributes of `object` are estimates.

@@ -13,6 +13,7 @@
 #include "client/operations/lookups.h"
 #include "client/operations/mutations.h"
 #include "client/operations/queries.h"
+#include "client/operations/sealing.h"
 #include "client/operations/xattrs.h"
 #include "client/recovery/recovery.h"
 #include "client/session.h"
@@ -189,6 +190,16 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<ObjectId>> get_parent(Context context, ObjectId directory) override {
     return client::get_parent(session_, start_call(context), directory);
+  }
+  Task<Result<void>> seal_tree(Context context, ObjectId object, SealReport* report) override {
+    return client::seal_tree(session_, std::move(context), object, report);
+  }
+  Task<Result<void>> remove_sealed_tree(Context context, ObjectId directory,
+                                        std::string name) override {
+    return client::remove_sealed_tree(session_, start_call(context), directory, std::move(name));
+  }
+  [[nodiscard]] std::uint64_t get_recovery_version() const override {
+    return session_.get_recovery_version();
   }
   Task<Result<ProjectQuotas>> get_quotas(Context context, ObjectId object) override {
     return client::get_quotas(session_, start_call(context), object);

@@ -87,6 +87,9 @@ class Session {
   [[nodiscard]] runtime::Duration get_lock_lease_period() const;
   [[nodiscard]] runtime::Duration get_orphan_grace_period() const;
   [[nodiscard]] bool is_feature_active(protocol::Feature feature) const;
+  [[nodiscard]] std::uint64_t get_recovery_version() const {
+    return router_.get_cluster_map()->recovery_version();
+  }
   [[nodiscard]] ServerId guess_leader(GroupId partition) const {
     return router_.guess_leader(partition);
   }

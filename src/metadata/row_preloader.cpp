@@ -130,6 +130,9 @@ class RowPreloader {
     if (mutation.write().has_writer()) load_writers(mutation.write().object());
     if (mutation.set_attributes().has_writer()) load_writers(mutation.set_attributes().object());
     if (mutation.has_accept_file()) load_writers(mutation.accept_file().object());
+    if (mutation.has_seal()) load_object(mutation.seal().object());
+    if (mutation.has_purge_entry())
+      load_entry_and_target(mutation.purge_entry().directory(), mutation.purge_entry().name());
     if (mutation.has_create()) {
       load_entry(mutation.create().directory(), mutation.create().name());
     } else if (mutation.has_remove()) {

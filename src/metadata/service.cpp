@@ -151,6 +151,10 @@ class PartitionReplica final : public Partition {
         !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kEntryRepair)) {
       status = Error::kUnsupported;
     }
+    if (status && (request.mutation().has_seal() || request.mutation().remove().is_sealed_tree()) &&
+        !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kSealedTrees)) {
+      status = Error::kOverloaded;  // The sender has a later cluster map than this server.
+    }
     const proto::Request& effective_request = downgraded ? *downgraded : request;
     for (int round = 0;
          status && round < kMaxPreloadRounds && !metadata::preload_rows(state_, request); ++round) {
@@ -158,6 +162,11 @@ class PartitionReplica final : public Partition {
       if (leader != leader_) status = Error::kNotLeader;
     }
     if (status) status = co_await leader->handle_request(effective_request, response);
+    // Clients learned these errors in the same release.
+    if ((status.has_error(Error::kSealed) || status.has_error(Error::kSealedLinkSource)) &&
+        !request.accepts_quota_error()) {
+      status = Error::kNotPermitted;
+    }
     const proto::GetAttributesRequest& query = request.query().get_attributes();
     if (status && query.reports_last_truncation() && !query.objects().empty()) {
       truncations_.report_truncation(query.objects(0),

@@ -41,6 +41,7 @@ void encode(const Attributes& attributes, proto::Attributes& message) {
   message.set_content_version_offset(static_cast<std::int64_t>(
       attributes.content_version - static_cast<std::uint64_t>(message.change_time())));
   message.set_has_writers(attributes.has_writers);
+  message.set_is_sealed(attributes.is_sealed);
 }
 
 Attributes decode(const proto::Attributes& message) {
@@ -58,7 +59,8 @@ Attributes decode(const proto::Attributes& message) {
           .device = message.device(),
           .content_version = static_cast<std::uint64_t>(message.change_time()) +
                              static_cast<std::uint64_t>(message.content_version_offset()),
-          .has_writers = message.has_writers()};
+          .has_writers = message.has_writers(),
+          .is_sealed = message.is_sealed()};
 }
 
 DirectoryEntry decode(const proto::Entry& message) {

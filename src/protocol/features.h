@@ -46,6 +46,7 @@ enum class Feature : std::uint32_t {
   kStoredClock = 5,             // PartitionHeader.clock_time.
   kCancellation = 5,            // CancelRequest.
   kOrphanRelinking = 5,         // RelinkOrphanRequest and ClusterMap.awaits_tree_repair.
+  kSealedTrees = 5,             // SealRequest, and the removal of a sealed tree.
   kDataDisks = 5,               // The disk records of the cluster map.
   kErasureCoding = 5,           // ClusterMap.coding, stripes, and the write times of chunks.
 };

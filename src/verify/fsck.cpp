@@ -37,6 +37,7 @@ Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::
     if (suspects.empty()) break;
     co_await confirm_object_defects(reader, std::move(suspects), report);
   }
+  co_await confirm_seals(reader, summary.get_remote_sealed_entries(), report);
   co_await confirm_unreachable_directories(reader, summary.find_detached_directories(), report);
   co_await projects.confirm_defects(reader);
 
@@ -87,6 +88,8 @@ std::string_view get_name(DefectKind kind) {
       return "misplaced_fragments";
     case DefectKind::kAliasedDirectory:
       return "aliased_directory";
+    case DefectKind::kUnsealedEntry:
+      return "unsealed_entry";
     case DefectKind::kWriterMismatch:
       return "writer_mismatch";
     case DefectKind::kWrongProject:

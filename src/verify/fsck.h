@@ -36,6 +36,7 @@ enum class DefectKind : std::uint8_t {
   kInvalidStripe,            // A stripe's record disagrees with the locations of its chunks.
   kMisplacedFragments,       // A server or a failure domain has too many of a stripe's fragments.
   kAliasedDirectory,         // Several entries name a directory, or any names the root.
+  kUnsealedEntry,            // An entry of a sealed directory names an object that is not sealed.
   kWriterMismatch,  // A file's registrations and marks disagree with its record or the index.
   kWrongProject,    // An object lacks the project of its parent, and no retag is pending.
   kWrongUsage,      // A partition's usage counters disagree with its objects.

@@ -56,6 +56,15 @@ class RecordingClient final : public Client {
                                  Via via) override;
   Task<Result<std::string>> read_symlink(Context context, ObjectId symlink) override;
   Task<Result<ObjectId>> get_parent(Context context, ObjectId directory) override;
+  // The model has no sealed objects.
+  Task<Result<void>> seal_tree(Context /*context*/, ObjectId /*object*/,
+                               SealReport* /*report*/) override {
+    co_return Error::kUnsupported;
+  }
+  Task<Result<void>> remove_sealed_tree(Context /*context*/, ObjectId /*directory*/,
+                                        std::string /*name*/) override {
+    co_return Error::kUnsupported;
+  }
   Task<Result<ProjectQuotas>> get_quotas(Context context, ObjectId object) override {
     return client_.get_quotas(std::move(context), object);
   }

@@ -18,7 +18,7 @@ target_link_libraries(chunk_test PRIVATE tetherfs_server)
 # Projects are tested with the aggregator of the control group, and with fsck.
 target_link_libraries(metadata_test PRIVATE tetherfs_control tetherfs_verify)
 # Membership changes are tested with the client library, which must follow them.
-target_link_libraries(server_test PRIVATE tetherfs_client)
+target_link_libraries(server_test PRIVATE tetherfs_client tetherfs_verify)
 
 # Presets without planted bugs define this target so that clang-tidy finds its compile commands.
 add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp

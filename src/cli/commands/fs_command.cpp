@@ -30,6 +30,7 @@ struct FsArguments {
   std::filesystem::path config_path;
   std::string path;
   std::string target_path;
+  bool is_sealed_tree = false;
 };
 
 struct ParentAndName {
@@ -150,9 +151,59 @@ void remove_entry(BlockingClient& client, const FsArguments& arguments) {
   const auto [parent, name] = resolve_parent(client, arguments.path);
   const DirectoryEntry entry = get_value(arguments.path, client.lookup_entry(parent, name));
   validate_trailing_slash(arguments.path, entry.type);
-  get_value(arguments.path, entry.type == ObjectType::kDirectory
-                                ? client.remove_directory(parent, name)
-                                : client.unlink(parent, name));
+  if (entry.type != ObjectType::kDirectory)
+    return get_value(arguments.path, client.unlink(parent, name));
+  const Result<void> status = arguments.is_sealed_tree ? client.remove_sealed_tree(parent, name)
+                                                       : client.remove_directory(parent, name);
+  if (arguments.is_sealed_tree && status.has_error(Error::kInvalidArgument)) {
+    throw std::runtime_error(
+        fmt::format("{}: not a sealed directory", escape_name(arguments.path)));
+  }
+  if (status.has_error(Error::kNotEmpty) &&
+      client.get_attributes(entry.id).value_or(Attributes{}).is_sealed) {
+    throw std::runtime_error(
+        fmt::format("{}: directory not empty; --sealed-tree removes it with all its entries",
+                    escape_name(arguments.path)));
+  }
+  get_value(arguments.path, status);
+}
+
+std::string_view describe_seal_error(Error error) {
+  switch (error) {
+    case Error::kInvalidArgument:
+      return "the root cannot be sealed";
+    case Error::kUnsupported:
+      return "sealing needs feature version 5";
+    case Error::kNotPermitted:
+      return "only its owner or root can seal it";
+    case Error::kTooManyLinks:
+      return "it has a hard link outside the tree; replace it with a copy";
+    case Error::kWritesPending:
+      return "a client is writing to it";
+    case Error::kWouldBlock:
+      return "it changed while the tree was being sealed";
+    default:
+      return get_message(error);
+  }
+}
+
+void seal_tree(BlockingClient& client, const FsArguments& arguments) {
+  const Attributes top = get_value(arguments.path, client.lookup_path(arguments.path));
+  validate_trailing_slash(arguments.path, top.type);
+  if (top.type != ObjectType::kDirectory && top.type != ObjectType::kFile) {
+    throw std::runtime_error(
+        fmt::format("{}: neither a directory nor a regular file", escape_name(arguments.path)));
+  }
+  SealReport report;
+  const Result<void> status = client.seal_tree(top.id, &report);
+  if (status) return fmt::print("{} objects sealed\n", report.sealed_object_count);
+  const std::string message =
+      fmt::format("{}: {} ({} objects were sealed; repeat the command to seal the rest)",
+                  escape_name(arguments.path + report.failed_path),
+                  describe_seal_error(status.error()), report.sealed_object_count);
+  if (status.has_error(Error::kUnavailable) || status.has_error(Error::kOutcomeUnknown))
+    throw UnavailableError(message);
+  throw std::runtime_error(message);
 }
 
 CLI::App& add_file_subcommand(CLI::App& parent, const char* name, const char* description,
@@ -188,8 +239,12 @@ void add_fs_command(CLI::App& app) {
       .add_option("TARGET", arguments->target_path, "The new path; an existing one is replaced")
       ->required();
   add_incomplete_command(command);
-  add_file_subcommand(command, "rm", "Remove a file or an empty directory", arguments,
-                      remove_entry);
+  add_file_subcommand(command, "rm", "Remove a file or an empty directory", arguments, remove_entry)
+      .add_flag("--sealed-tree", arguments->is_sealed_tree,
+                "Remove a sealed directory with everything below it");
+  set_examples(add_file_subcommand(command, "seal", "Make a tree immutable; this cannot be undone",
+                                   arguments, seal_tree),
+               {"tetherfs fs seal --config client.toml /reference/GRCh38"});
   add_import_command(command);
 }
 

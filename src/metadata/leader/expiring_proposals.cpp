@@ -43,7 +43,8 @@ bool changes_any_lock(const PartitionState& state, const proto::PartitionCommand
          is_entry_or_target(mutation.rename().target_directory(),
                             mutation.rename().target_name()) ||
          is_object(mutation.link().object()) || is_object(mutation.set_attributes().object()) ||
-         is_object(mutation.write().object()) || is_object(mutation.set_xattr().object());
+         is_object(mutation.seal().object()) || is_object(mutation.write().object()) ||
+         is_object(mutation.set_xattr().object());
 }
 
 }  // namespace

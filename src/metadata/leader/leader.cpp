@@ -14,6 +14,7 @@
 #include "metadata/leader/space_reclamation.h"
 #include "metadata/leader/transactions/staging.h"
 #include "metadata/operations/queries.h"
+#include "metadata/sealing/entry_check.h"
 #include "metadata/writers/report_indexer.h"
 #include "metadata/writers/subtree_reads.h"
 #include "metadata/writers/writer_administration.h"
@@ -66,7 +67,7 @@ Leader::Leader(ShardContext& shard, replication::Replica& replica, const Partiti
     : term_(shard, replica, state, term),
       attempts_(term_),
       participant_(term_),
-      orphan_collector_(term_),
+      orphan_collector_(term_, std::bind_front(&Leader::handle_mutation, this)),
       file_lock_monitor_(term_),
       writer_monitor_(term_),
       subtree_barriers_(term_, writer_monitor_),
@@ -174,6 +175,7 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
                                             proto::Response& response) {
   switch (request.body_case()) {
     case proto::Request::kMutation:
+      if (request.mutation().has_seal()) return handle_seal(request, response);
       return handle_mutation(request, response);
     case proto::Request::kQuery:
       return handle_query(request.query(), response);
@@ -286,6 +288,13 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   term_.shard.clock.observe(protocol::decode_time(record->reply().attributes().change_time()));
   *response.mutable_mutation() = std::move(*record->mutable_reply());
   co_return status;
+}
+
+Task<Result<void>> Leader::handle_seal(proto::Request request, proto::Response& response) {
+  const auto checked = co_await check_sealed_entries(term_, *request.mutable_mutation());
+  if (!checked) co_return checked;
+  if (!term_.is_active()) co_return Error::kNotLeader;
+  co_return co_await handle_mutation(request, response);
 }
 
 Task<Result<void>> Leader::handle_query(const proto::Query& query, proto::Response& response) {

@@ -23,8 +23,10 @@ Task<void> erase_if_available(ShardContext& shard, GroupId partition,
 
 }  // namespace
 
-OrphanCollector::OrphanCollector(LeaderTerm& term)
-    : term_(term), grace_period_(term.shard.get_orphan_grace_period()) {}
+OrphanCollector::OrphanCollector(LeaderTerm& term, TreePurger::MutationHandler handle_mutation)
+    : term_(term),
+      grace_period_(term.shard.get_orphan_grace_period()),
+      tree_purger_(term, std::move(handle_mutation)) {}
 
 void OrphanCollector::start() {
   term_.spawn(inherited_orphans_.load_cohort());
@@ -95,6 +97,12 @@ Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
     const auto items = term_.state.orphans.list(last_collected_, max_index, kMaxOrphansPerCommand);
     if (items.empty()) co_return true;
     const std::set<GroupId> suspect_partitions = co_await find_suspect_partitions(items);
+    bool are_cached = true;
+    for (const OrphanQueue::Item& item : items) {
+      are_cached &= term_.state.store.prefetch_cells(term_.state.objects.get_row(item.object),
+                                                     kRecordColumn, /*cell_count=*/0);
+    }
+    if (!are_cached) co_await term_.state.store.wait_for_prefetches();
     proto::PartitionCommand command;
     std::uint64_t freed_count = 0;
     for (const OrphanQueue::Item& item : items) {
@@ -102,6 +110,7 @@ Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
       orphan.set_queue_index(item.index);
       orphan.set_object(to_underlying(item.object));
       orphan.set_is_open(open_objects_.is_open(orphan.object()) ||
+                         tree_purger_.start_purge(item.object) ||
                          (item.replacement != ObjectId{} &&
                           suspect_partitions.contains(get_partition(item.replacement))));
       if (!orphan.is_open()) ++freed_count;

@@ -8,6 +8,7 @@
 #include "metadata/leader/inherited_orphans.h"
 #include "metadata/leader/leader_term.h"
 #include "metadata/leader/open_objects.h"
+#include "metadata/sealing/tree_purger.h"
 
 namespace tetherfs::metadata {
 
@@ -17,7 +18,7 @@ namespace tetherfs::metadata {
 // several leaders.
 class OrphanCollector {
  public:
-  explicit OrphanCollector(LeaderTerm& term);
+  OrphanCollector(LeaderTerm& term, TreePurger::MutationHandler handle_mutation);
 
   void start();
 
@@ -39,6 +40,7 @@ class OrphanCollector {
 
   LeaderTerm& term_;
   runtime::Duration grace_period_;
+  TreePurger tree_purger_;
   std::deque<Checkpoint> checkpoints_;
   OrphanQueue::Item last_collected_;
   OpenObjects open_objects_{term_.state};

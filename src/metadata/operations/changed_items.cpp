@@ -61,6 +61,8 @@ LeaseItems list_changed_items(const View& view, const proto::Mutation& mutation,
     case proto::Mutation::kRelinkOrphan:
       return list_object_items(mutation.relink_orphan().object(), true);
     case proto::Mutation::kCancel:
+    case proto::Mutation::kSeal:
+      return list_object_items(mutation.seal().object(), false);
     case proto::Mutation::kSetFileLock:
     case proto::Mutation::kAcceptFile:
       return {};

@@ -18,7 +18,7 @@ std::optional<MutationResult> check_name_is_free(const proto::CreateRequest& req
                                                  const Result<EntryState>& entry) {
   if (!entry) return entry.error();
   if (!entry->target) {
-    if (!entry->is_writable) return Error::kAccessDenied;
+    if (!entry->is_writable) return entry->get_write_error();
     if (plan.is_out_of_space()) return Error::kNoSpace;
     return std::nullopt;
   }

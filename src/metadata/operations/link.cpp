@@ -8,7 +8,7 @@ MutationResult plan_link(const proto::LinkRequest& request, Execution& execution
   const auto entry = execution.inspect_entry(link);
   if (!entry) return entry.error();
   if (entry->target) return Error::kExists;
-  if (!entry->is_writable) return Error::kAccessDenied;
+  if (!entry->is_writable) return entry->get_write_error();
   if (execution.get_plan().is_out_of_space()) return Error::kNoSpace;
 
   const auto added =

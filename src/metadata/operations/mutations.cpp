@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "metadata/operations/changed_items.h"
+#include "metadata/sealing/seal_mutations.h"
 #include "metadata/writers/writer_updates.h"
 #include "protocol/conversions.h"
 
@@ -15,6 +16,7 @@ std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation, Exe
   if (mutation.has_rename()) return plan_rename(mutation.rename(), execution);
   if (mutation.has_repair_entry()) return plan_repair_entry(mutation.repair_entry(), execution);
   if (mutation.has_retag()) return plan_retag(mutation.retag(), execution);
+  if (mutation.has_purge_entry()) return plan_purge(mutation.purge_entry(), execution);
   if (execution.get_plan().has_directory_partition()) {
     return plan_remote_create(mutation.create(), execution, time);
   }
@@ -45,6 +47,8 @@ MutationResult run_mutation(const proto::Mutation& mutation, Execution& executio
       return apply_cancel(mutation.id(), local);
     case proto::Mutation::kRelinkOrphan:
       return apply_relink_orphan(mutation.relink_orphan(), local);
+    case proto::Mutation::kSeal:
+      return apply_seal(mutation.seal(), local);
     default:
       return Error::kUnsupported;
   }

@@ -8,7 +8,7 @@ MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execu
   if (!entry) return entry.error();
   const auto target = entry->target;
   if (!target) return Error::kNotFound;
-  if (!entry->is_writable) return Error::kAccessDenied;
+  if (!entry->is_writable) return entry->get_write_error();
   if (target->is_directory() != request.is_directory()) {
     return target->is_directory() ? Error::kIsDirectory : Error::kNotDirectory;
   }
@@ -16,7 +16,10 @@ MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execu
     return Error::kWouldBlock;
   }
 
-  const auto removed = execution.remove_link(link, *entry);
+  const auto removed = execution.run_step(
+      {target->id, Step::RemoveLink{.link = link,
+                                    .requires_owner = entry->requires_owner,
+                                    .is_sealed_tree = request.is_sealed_tree()}});
   // An entry outlives its object if a forced recovery of the object's partition has lost that.
   if (!removed && !removed.has_error(Error::kStale)) return removed.error();
   execution.set_entry(link, std::nullopt);

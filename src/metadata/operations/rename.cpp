@@ -127,7 +127,8 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
     execution.discard_steps();
     return {};
   }
-  if (!source_entry->is_writable || !target_entry.is_writable) return Error::kAccessDenied;
+  if (!source_entry->is_writable) return source_entry->get_write_error();
+  if (!target_entry.is_writable) return target_entry.get_write_error();
   if (const auto status = move.check_step_result(); !status) return status.error();
 
   // Its result is used later, so that it is prepared in one round with the next step.

@@ -56,6 +56,7 @@ Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
   auto object = request.has_size() ? view.read_file(id, get_via(request), kAccessWrite)
                                    : view.read_object(id, get_via(request));
   if (!object) return object.error();
+  if (object->is_sealed) return Error::kSealed;
   if (request.has_mode() && object->type == ObjectType::kSymlink) return Error::kUnsupported;
   const auto permitted = check_permissions(request, view.get_caller(), *object);
   if (!permitted) return permitted.error();

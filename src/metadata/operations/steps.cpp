@@ -18,7 +18,9 @@ Result<StepResult> check_entry(View& view, ObjectId directory_id, const std::str
   StepResult result;
   EntryState& entry = result.entry;
   entry.target = view.find_entry(directory_id, name);
-  entry.is_writable = has_access(view.get_caller(), *directory, kAccessWrite);
+  entry.is_sealed = directory->is_sealed;
+  entry.is_writable =
+      !directory->is_sealed && has_access(view.get_caller(), *directory, kAccessWrite);
   entry.requires_owner =
       (directory->mode & S_ISVTX) != 0 && !is_owner_or_root(view.get_caller(), *directory);
   if ((directory->mode & S_ISGID) != 0) entry.inherited_gid = directory->gid;
@@ -31,6 +33,7 @@ Result<StepResult> check_add_link(View& view, const Step& step) {
   const auto object = view.read_object(step.get_lock(), Via::kHandle);
   if (!object) return object.error();
   if (object->is_directory()) return Error::kNotPermitted;
+  if (object->is_sealed) return Error::kSealedLinkSource;
   if (object->link_count >= kMaxLinkCount) return Error::kTooManyLinks;
   const auto stored = check_writes_stored(*object, view.get_command_time(),
                                           step.get_if<Step::AddLink>()->write_barrier_time);
@@ -56,7 +59,12 @@ Result<StepResult> check_remove_link(View& view, const Step& step,
                                      const Step::RemoveLink& removal) {
   const auto object = read_linked_object(view, step, removal.link, removal.requires_owner);
   if (!object) return object.error();
-  if (object->is_directory() && object->size > 0) return Error::kNotEmpty;
+  if (removal.is_sealed_tree) {
+    if (!is_owner_or_root(view.get_caller(), *object)) return Error::kNotPermitted;
+    if (!object->is_sealed) return Error::kInvalidArgument;
+  } else if (object->is_directory() && object->size > 0) {
+    return Error::kNotEmpty;
+  }
   return {};
 }
 
@@ -82,7 +90,10 @@ Result<StepResult> check_move_link(View& view, const Step& step, const Step::Mov
 // False only if a faulty coordinator has committed a step whose check failed.
 bool is_applicable(const PartitionState& state, const Step& step, const Object& object) {
   if (step.get_if<Step::CreateDirectory>() != nullptr) return true;
-  if (object.is_orphan()) return false;
+  if (object.is_orphan()) {
+    const auto* purge = step.get_if<Step::SetEntry>();
+    return object.is_sealed && object.is_directory() && purge != nullptr && !purge->target;
+  }
   if (step.is_retag()) return true;
   if (const auto* move = step.get_if<Step::MoveLink>()) {
     return state.objects.has_link(object, move->old_link);

@@ -231,10 +231,14 @@ class Validator {
         return check_file_lock(mutation.set_file_lock());
       case proto::Mutation::kAcceptFile:
         return check_local(mutation.accept_file().object());
+      case proto::Mutation::kSeal:
+        require(ObjectId{mutation.seal().object()} != kRootId);
+        return check_local(mutation.seal().object());
       case proto::Mutation::kCancel:
         return;
       case proto::Mutation::kRelinkOrphan:
         return check_local(mutation.relink_orphan().object());
+      case proto::Mutation::kPurgeEntry:
       case proto::Mutation::kRetag:  // Only the leader itself starts one.
       case proto::Mutation::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);

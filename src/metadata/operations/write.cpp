@@ -15,6 +15,7 @@ namespace {
 
 Result<void> check_conditions(const proto::WriteRequest& request, const LocalMutation& mutation,
                               const Object& file) {
+  if (file.is_sealed) return Error::kSealed;
   if (const auto status = mutation.check_lease(request.lease()); !status) return status;
   if (request.has_writer()) {
     const auto status =

@@ -32,6 +32,7 @@ MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
   XattrTable& xattrs = mutation.state.xattrs;
   auto object = mutation.execution.read_object(ObjectId{request.object()}, get_via(request));
   if (!object) return object.error();
+  if (object->is_sealed) return Error::kSealed;
   const bool is_sticky_directory = object->is_directory() && (object->mode & S_ISVTX) != 0;
   if (!supports_xattrs(*object) || (is_sticky_directory && !is_owner_or_root(caller, *object))) {
     return Error::kNotPermitted;

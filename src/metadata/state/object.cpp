@@ -62,6 +62,7 @@ void encode_record(const Object& object, unsigned number_bits,
   record.add_varint(Record::kRegistrationCountFieldNumber, object.registration_count);
   record.add_varint(Record::kAbandonedCountFieldNumber, object.abandoned_count);
   record.add_varint(Record::kIsPublishedFieldNumber, object.is_published ? 1 : 0);
+  record.add_varint(Record::kIsSealedFieldNumber, object.is_sealed ? 1 : 0);
   record.add_varint(Record::kProjectFieldNumber, object.project);
   record.add_varint(Record::kIsProjectRootFieldNumber, object.is_project_root ? 1 : 0);
   record.add_varint(Record::kIsOrphanInUseFieldNumber, object.is_orphan_in_use ? 1 : 0);
@@ -105,6 +106,7 @@ namespace {
   object.registration_count = record.read_varint(Record::kRegistrationCountFieldNumber);
   object.abandoned_count = record.read_varint(Record::kAbandonedCountFieldNumber);
   object.is_published = record.read_varint(Record::kIsPublishedFieldNumber) != 0;
+  object.is_sealed = record.read_varint(Record::kIsSealedFieldNumber) != 0;
   object.project = record.read_varint(Record::kProjectFieldNumber);
   object.is_project_root = record.read_varint(Record::kIsProjectRootFieldNumber) != 0;
   object.is_orphan_in_use = record.read_varint(Record::kIsOrphanInUseFieldNumber) != 0;

@@ -106,6 +106,8 @@ void ObjectTable::put(const Object& object) {
 }
 
 void ObjectTable::mark_metadata_changed(Attributes& attributes, Timestamp time) const {
+  // A mount caches the attributes of its sealed root without a lease, although that can be renamed.
+  if (attributes.is_sealed && attributes.type == ObjectType::kDirectory) return;
   const std::uint64_t content_version = attributes.content_version;
   mark_changed(attributes, time);
   if (attributes.type == ObjectType::kFile &&

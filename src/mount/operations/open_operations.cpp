@@ -64,6 +64,7 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
     object = co_await state.client.check_access(context, id, access_mask);
   }
   if (!object) co_return object.error();
+  if (object->is_sealed && (access_mask & kAccessWrite) != 0) co_return Error::kSealed;
   if (object->link_count == 0 && !state.descriptors.is_open(id)) {
     const bool is_stale = co_await is_orphan_refused(upcall, *object);
     if (is_stale) co_return Error::kStale;
@@ -116,6 +117,8 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
   if (file.has_error(Error::kAccessDenied) && upcall.get_thread() == kUnknownThread) {
     co_return Error::kStale;
   }
+  if (file && file->is_sealed && (to_access_mask(flags) & kAccessWrite) != 0)
+    co_return Error::kSealed;
   if (file && (flags & O_TRUNC) != 0) {
     file = co_await upcall.get_client().wait_for_writers(context, *file);
     if (!file) co_return file;

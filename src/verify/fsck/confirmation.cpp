@@ -26,15 +26,33 @@ Task<void> read_version(ClusterReader& reader, ObjectId object, Version& version
   version = co_await reader.get_attributes(object);
 }
 
+// Such a directory keeps its entries until its leader has purged them.
+bool is_removed_sealed_tree(const Version& directory) {
+  return directory && directory->is_sealed && directory->link_count == 0;
+}
+
+Task<void> judge_seal(ClusterReader& reader, ObjectId id, FsckReport& report) {
+  const Version object = co_await reader.get_attributes(id);
+  if (!object || object->is_sealed || object->link_count == 0) co_return;
+  report.defects.push_back(
+      {DefectKind::kUnsealedEntry, id,
+       "is in a sealed directory, but is not sealed; run `tetherfs fs seal` on it"});
+}
+
 // A transaction that had committed before the object's first read may still have been pending in a
 // directory's partition during the scan. A lookup waits for it.
 Task<void> refresh_naming_entries(ClusterReader& reader, ObjectId id, ObjectRecords& records) {
   std::set<EntryName> names = records.links;
   for (const auto& [name, type] : records.naming_entries) names.insert(name);
-  records.naming_entries.clear();
+  const auto scanned_entries = std::exchange(records.naming_entries, {});
   for (const EntryName& name : names) {
     const auto entry = co_await reader.lookup_entry(name.directory, name.name);
     if (entry && entry->id == id) records.naming_entries[name] = entry->type;
+    if (entry || !records.attributes || !records.attributes->is_sealed ||
+        !scanned_entries.contains(name))
+      continue;
+    if (is_removed_sealed_tree(co_await reader.get_attributes(name.directory)))
+      records.naming_entries[name] = scanned_entries.at(name);
   }
 }
 
@@ -98,6 +116,7 @@ Task<bool> try_judge_ancestry(ClusterReader& reader, ObjectId start, FsckReport&
   }
   const Version& attributes = ancestors[start].attributes;
   if (!attributes || attributes->link_count == 0) co_return true;
+  if (is_removed_sealed_tree(co_await reader.get_attributes(last_directory))) co_return true;
   // If no link has changed since it was read, all links held at one instant.
   for (const auto& [id, ancestor] : ancestors) {
     if (!co_await is_link_unchanged(reader, id, ancestor)) co_return false;
@@ -131,6 +150,12 @@ Task<void> confirm_object_defects(ClusterReader& reader, std::vector<ObjectId> s
       reader, [&suspects](ObjectId id) { return std::ranges::binary_search(suspects, id); });
   co_await reader.run_concurrently(suspects.size(), [&](std::size_t index) {
     return judge_object(reader, suspects[index], versions[index], records[suspects[index]], report);
+  });
+}
+
+Task<void> confirm_seals(ClusterReader& reader, std::vector<ObjectId> objects, FsckReport& report) {
+  co_await reader.run_concurrently(objects.size(), [&](std::size_t index) {
+    return judge_seal(reader, objects[index], report);
   });
 }
 

@@ -20,4 +20,7 @@ Task<void> confirm_object_defects(ClusterReader& reader, std::vector<ObjectId> s
 Task<void> confirm_unreachable_directories(ClusterReader& reader, std::vector<ObjectId> suspects,
                                            FsckReport& report);
 
+// Reports each of `objects` that has a name and is not sealed.
+Task<void> confirm_seals(ClusterReader& reader, std::vector<ObjectId> objects, FsckReport& report);
+
 }  // namespace tetherfs::verify

@@ -89,7 +89,8 @@ class DefectFinder {
     if (id_ == kRootId && !is_named_directory) {
       add_defect(DefectKind::kMissingRoot, "the root is absent, removed or not a directory");
     }
-    if (records_.entry_count > 0 && !is_named_directory) {
+    if (records_.entry_count > 0 && !is_named_directory &&
+        !(is_directory && attributes->is_sealed)) {
       add_defect(DefectKind::kEntryInRemovedDirectory,
                  fmt::format("is absent, removed or not a directory, but its entry count is {}",
                              records_.entry_count));

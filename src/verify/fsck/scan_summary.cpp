@@ -69,6 +69,7 @@ void ScanSummary::add_object(const proto::ScanReply::Object& object) {
     return;
   }
   ++counts_.directory_count;
+  if (attributes.is_sealed) sealed_directories_.insert(id);
   if (link_count == 0) {
     // Nothing cancels an entry of a removed directory, or its size.
     sums_.add_term(id, attributes.size * hash_fact(Fact::kEntry, id));
@@ -96,6 +97,8 @@ void ScanSummary::add_content(GroupId partition, const proto::ScanReply& page) {
 void ScanSummary::add_entry(ObjectId directory, const proto::Entry& entry) {
   const ObjectId child{entry.id()};
   ++counts_.entry_count;
+  if (get_partition(child) != get_partition(directory) && sealed_directories_.contains(directory))
+    remote_sealed_entries_.push_back(child);
   sums_.add_term(child, hash_fact(Fact::kName, child, to_underlying(directory), entry.name()) +
                             hash_fact(Fact::kReference, child, entry.type()));
   sums_.add_term(directory, hash_fact(Fact::kEntry, directory));

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/ids.h"
 #include "protocol/namespace.pb.h"
@@ -26,6 +27,11 @@ class ScanSummary {
   // Returns the top directory of each subtree that no entry connects to the root, and one directory
   // of each cycle, in ascending order.
   [[nodiscard]] std::vector<ObjectId> find_detached_directories() const;
+  // Returns the objects that a sealed directory of another partition names. A forced recovery of
+  // one partition can lose their seals.
+  [[nodiscard]] const std::vector<ObjectId>& get_remote_sealed_entries() const {
+    return remote_sealed_entries_;
+  }
 
  private:
   void add_object(const proto::ScanReply::Object& object);
@@ -38,6 +44,8 @@ class ScanSummary {
   ExtentInspector extent_inspector_;
   // For each directory, the directory whose entry names it, or 0 if there is none.
   absl::flat_hash_map<ObjectId, ObjectId> parents_;
+  absl::flat_hash_set<ObjectId> sealed_directories_;
+  std::vector<ObjectId> remote_sealed_entries_;
 };
 
 }  // namespace tetherfs::verify

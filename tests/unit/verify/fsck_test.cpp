@@ -67,6 +67,11 @@ class FsckTest : public testing::Test {
   const ObjectId file_ = partitions_.create_object(inner_, "file", ObjectType::kFile, 1);
 };
 
+TEST_F(FsckTest, UnsealedObjectInASealedDirectoryIsADefect) {
+  get_attributes(outer_).is_sealed = true;
+  EXPECT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kUnsealedEntry, inner_)));
+}
+
 TEST_F(FsckTest, ConsistentTreeNeedsOneScanAndNoQuery) {
   partitions_.create_object(outer_, "removed", ObjectType::kDirectory, 0);
   partitions_.remove_name(outer_, "removed");

@@ -170,6 +170,7 @@ void Coordinator::begin_recall(const std::optional<MutationResult>& result,
 // A staged attempt holds locks from its start, so it can wait neither for an older request nor
 // behind a claim. A contended mutation therefore takes two rounds.
 bool Coordinator::can_stage(const Steps& local_steps) const {
+  if (mutation_.has_purge_entry()) return false;  // It locks no entry.
   const ShardContext& shard = term_.shard;
   return shard.options.commits_in_parallel && is_first_attempt_ && !plan_.has_attempt() &&
          !mutation_.has_retag() && !plan_.locks_home_entries() && !move_slot_.is_acquired() &&

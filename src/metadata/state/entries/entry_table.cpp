@@ -109,7 +109,7 @@ void count_entry_change(Object& directory, std::optional<EntryTarget> previous,
   ++directory.entry_version;
   if (previous) {
     --directory.size;
-    if (previous->is_directory()) --directory.link_count;
+    if (previous->is_directory() && !directory.is_orphan()) --directory.link_count;
   }
   if (target) {
     ++directory.size;

@@ -38,6 +38,7 @@ struct StepEncoder {
   void operator()(const Step::RemoveLink& removal) const {
     encode(removal.link, *message.mutable_remove_link()->mutable_link());
     message.mutable_remove_link()->set_requires_owner(removal.requires_owner);
+    message.mutable_remove_link()->set_is_sealed_tree(removal.is_sealed_tree);
     message.mutable_remove_link()->set_replacement(to_underlying(removal.replacement));
   }
   void operator()(const Step::MoveLink& move) const {
@@ -116,7 +117,8 @@ Step decode(const proto::Step& message) {
     case proto::Step::kRemoveLink:
       return {object, Step::RemoveLink{decode(message.remove_link().link()),
                                        message.remove_link().requires_owner(),
-                                       ObjectId{message.remove_link().replacement()}}};
+                                       ObjectId{message.remove_link().replacement()},
+                                       message.remove_link().is_sealed_tree()}};
     case proto::Step::kMoveLink:
       return {object, decode_move(message.move_link())};
     case proto::Step::kCreateDirectory: {
@@ -149,6 +151,7 @@ void encode(const Step& step, const Result<StepResult>& result, proto::StepResul
   } else if (step.get_entry_name() != nullptr) {
     proto::EntryState& entry = *message.mutable_entry();
     encode_target(result->entry.target, entry);
+    entry.set_is_sealed(result->entry.is_sealed);
     entry.set_is_writable(result->entry.is_writable);
     entry.set_requires_owner(result->entry.requires_owner);
     if (result->entry.inherited_gid) entry.set_inherited_gid(*result->entry.inherited_gid);
@@ -163,7 +166,7 @@ Result<StepResult> decode(const proto::StepResult& message) {
   return StepResult{
       {decode_target(entry), entry.is_writable(), entry.requires_owner(),
        entry.has_inherited_gid() ? std::optional(entry.inherited_gid()) : std::nullopt,
-       entry.directory_depth(), entry.project()},
+       entry.directory_depth(), entry.project(), entry.is_sealed()},
       protocol::decode(message.attributes()),
       message.project()};
 }

@@ -39,6 +39,7 @@ struct Step {
     Link link;
     bool requires_owner;
     ObjectId replacement{};
+    bool is_sealed_tree = false;
 
     bool operator==(const RemoveLink&) const = default;
   };
@@ -114,6 +115,12 @@ struct EntryState {
   std::optional<std::uint32_t> inherited_gid;  // Set if the directory is setgid.
   std::uint32_t directory_depth = 0;
   std::uint64_t project = 0;  // Of the directory.
+  bool is_sealed = false;
+
+  // Returns the reason why the entry is not writable.
+  [[nodiscard]] Error get_write_error() const {
+    return is_sealed ? Error::kSealed : Error::kAccessDenied;
+  }
 };
 
 struct StepResult {

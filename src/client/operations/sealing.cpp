@@ -1,0 +1,196 @@
+#include "client/operations/sealing.h"
+
+#include <algorithm>
+#include <deque>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/limits.h"
+#include "client/operations/handle_batches.h"
+#include "client/operations/listings.h"
+#include "client/operations/queries.h"
+#include "protocol/conversions.h"
+#include "runtime/when_all.h"
+
+namespace tetherfs::client {
+namespace {
+
+constexpr std::size_t kMaxConcurrentObjects = 256;
+
+Task<Result<void>> check_feature(Session& session, Call call) {
+  if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
+    co_return loaded;
+  if (!session.is_feature_active(protocol::Feature::kSealedTrees)) co_return Error::kUnsupported;
+  co_return {};
+}
+
+// Sealing cannot be undone, so the whole tree is read and checked before the first mutation. Each
+// mutation then requires the change time that was read.
+class TreeSealer {
+ public:
+  TreeSealer(Session& session, Context context, SealReport& report)
+      : session_(session), context_(std::move(context)), report_(report) {}
+
+  Task<Result<void>> seal_tree(ObjectId id) {
+    const auto top = co_await get_attributes(session_, start_call(), id, Via::kHandle);
+    if (!top) co_return top.error();
+    std::deque<Level> levels;
+    add_name(*top, /*parent=*/nullptr, "");
+    while (!next_level_.empty()) {
+      levels.push_back(std::exchange(next_level_, {}));
+      const auto status = co_await visit_level(levels.back(), &TreeSealer::inspect_object);
+      if (!status) co_return status;
+    }
+    for (const Level& level : levels) {
+      const auto name = std::ranges::find_if(level, [this](const Name& candidate) {
+        const auto count = link_counts_.find(candidate.object.id);
+        return count != link_counts_.end() && count->second < candidate.object.link_count;
+      });
+      if (name != level.end()) co_return record_failure(*name, Error::kTooManyLinks);
+    }
+    for (const Level& level : std::views::reverse(levels)) {
+      const auto status = co_await visit_level(level, &TreeSealer::seal_object);
+      if (!status) co_return status;
+    }
+    co_return {};
+  }
+
+ private:
+  struct Name {
+    Attributes object;
+    const Name* parent = nullptr;
+    std::string bytes;
+  };
+  using Level = std::vector<Name>;  // The unsealed objects at one depth.
+  using Visitor = Task<Result<void>> (TreeSealer::*)(const Name&);
+
+  [[nodiscard]] Call start_call() const { return session_.start_call(context_); }
+
+  void add_name(const Attributes& object, const Name* parent, std::string bytes) {
+    // A foreign sealed object fails the inspection.
+    if (object.is_sealed && (parent == nullptr || is_owner(object))) return;
+    if (object.type != ObjectType::kDirectory && object.link_count > 1) ++link_counts_[object.id];
+    next_level_.push_back({object, parent, std::move(bytes)});
+  }
+
+  [[nodiscard]] bool is_owner(const Attributes& object) const {
+    return context_.credentials.uid == 0 || context_.credentials.uid == object.uid;
+  }
+
+  Error record_failure(const Name& name, Error error) {
+    for (const Name* part = &name; part->parent != nullptr; part = part->parent)
+      report_.failed_path.insert(0, '/' + part->bytes);
+    return error == Error::kStale && name.parent != nullptr ? Error::kWouldBlock : error;
+  }
+
+  Task<Result<void>> visit_level(const Level& level, Visitor visitor) {
+    for (std::size_t first = 0; first < level.size(); first += kMaxConcurrentObjects) {
+      std::vector<Task<Result<void>>> visits;
+      for (const Name& name :
+           level | std::views::drop(first) | std::views::take(kMaxConcurrentObjects))
+        visits.push_back((this->*visitor)(name));
+      const auto results = co_await runtime::when_all(session_.get_loop(), std::move(visits));
+      for (std::size_t index = 0; index < results.size(); ++index) {
+        if (!results[index]) co_return record_failure(level[first + index], results[index].error());
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<void>> inspect_object(const Name& name) {
+    if (!is_owner(name.object)) co_return Error::kNotPermitted;
+    if (name.object.type == ObjectType::kDirectory) co_return co_await add_entries(name);
+    if (name.object.type == ObjectType::kFile) co_return co_await check_writers(name.object.id);
+    co_return {};
+  }
+
+  Task<Result<void>> add_entries(const Name& directory) {
+    for (std::uint64_t cookie = 0;;) {
+      auto page = co_await read_directory(session_, start_call(), directory.object.id, cookie,
+                                          kMaxPageEntries);
+      if (!page) co_return page.error();
+      std::vector<Handle> handles;
+      for (const DirectoryEntry& entry : page->entries)
+        handles.push_back({session_.get_file_system(), entry.id});
+      const auto objects = co_await open_handles(session_, start_call(), std::move(handles));
+      for (std::size_t index = 0; index < objects.size(); ++index) {
+        if (objects[index].has_error(Error::kStale)) co_return Error::kWouldBlock;
+        if (!objects[index]) co_return objects[index].error();
+        add_name(*objects[index], &directory, std::move(page->entries[index].name));
+        cookie = page->entries[index].cookie;
+      }
+      if (page->is_last) co_return {};
+    }
+  }
+
+  Task<Result<void>> check_writers(ObjectId file) {
+    using Writer = proto::ListWritersReply::Writer;
+    proto::Request request;
+    request.mutable_list_writers()->set_first_file(to_underlying(file));
+    request.mutable_list_writers()->set_is_single_file(true);
+    const auto response = co_await session_.send_request(get_partition(file), std::move(request),
+                                                         start_call().deadline);
+    if (!response) co_return response.error();
+    const auto& files = response->list_writers().files();
+    if (files.empty() || files[0].writers().empty()) co_return {};
+    const Writer::State state = files[0].writers(0).state();
+    if (state == Writer::LOST) co_return Error::kWriteLost;
+    co_return state == Writer::ABANDONED ? Error::kFileAbandoned : Error::kWritesPending;
+  }
+
+  Task<Result<void>> seal_object(const Name& name) {
+    const Attributes& object = name.object;
+    const bool has_other_links = object.type != ObjectType::kDirectory && object.link_count > 1;
+    if (has_other_links && link_counts_.erase(object.id) == 0) co_return {};
+    proto::Mutation mutation;
+    mutation.mutable_seal()->set_object(to_underlying(object.id));
+    mutation.mutable_seal()->set_expected_change_time(protocol::encode_time(object.change_time));
+    const Call call = start_call();
+    const auto reply =
+        co_await session_.send_mutation(call, get_partition(object.id), std::move(mutation));
+    if (!reply) co_return reply.error();
+    ++report_.sealed_object_count;
+    co_return {};
+  }
+
+  Session& session_;
+  const Context context_;
+  SealReport& report_;
+  Level next_level_;
+  absl::flat_hash_map<ObjectId, std::uint32_t> link_counts_;  // Within the tree.
+};
+
+}  // namespace
+
+Task<Result<void>> seal_tree(Session& session, Context context, ObjectId object,
+                             SealReport* report) {
+  SealReport unused_report;
+  if (report == nullptr) report = &unused_report;
+  *report = {};
+  if (object == kRootId) co_return Error::kInvalidArgument;
+  const auto supported = co_await check_feature(session, session.start_call(context));
+  if (!supported) co_return supported;
+  TreeSealer sealer(session, std::move(context), *report);
+  co_return co_await sealer.seal_tree(object);
+}
+
+Task<Result<void>> remove_sealed_tree(Session& session, Call call, ObjectId directory,
+                                      std::string name) {
+  if (const auto supported = co_await check_feature(session, call); !supported) co_return supported;
+  if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
+  proto::Mutation mutation;
+  proto::RemoveRequest& request = *mutation.mutable_remove();
+  request.set_directory(to_underlying(directory));
+  request.set_name(std::move(name));
+  request.set_is_directory(true);
+  request.set_is_sealed_tree(true);
+  const auto reply =
+      co_await session.send_mutation(call, get_partition(directory), std::move(mutation));
+  if (!reply) co_return reply.error();
+  co_return {};
+}
+
+}  // namespace tetherfs::client

@@ -1,0 +1,85 @@
+// The servers' own checks, with requests that the client library would not send.
+#include "unit/metadata/writer_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SealTest : public WriterTest {
+ protected:
+  proto::Request make_seal(ObjectId object) {
+    proto::Request request = make_mutation(object);
+    proto::SealRequest& seal = *request.mutable_mutation()->mutable_seal();
+    seal.set_object(to_underlying(object));
+    seal.set_expected_change_time(
+        protocol::encode_time(get_attributes(object).value().change_time));
+    return request;
+  }
+
+  ObjectId top_ = create(make_mkdir(a_, "top", 1));
+};
+
+TEST_F(SealTest, DirectoryNeedsEachEntrySealed) {
+  const ObjectId local = create(make_create(top_, "local"));
+  const ObjectId remote = create(make_mkdir(top_, "remote", 2));
+  for (const ObjectId child : {local, remote}) {
+    EXPECT_TRUE(send(make_seal(top_)).has_error(Error::kWouldBlock));
+    ASSERT_TRUE(send(make_seal(child)));
+  }
+  EXPECT_TRUE(send(make_seal(top_)));
+}
+
+TEST_F(SealTest, EntryThatIsAddedAfterTheCheckPreventsTheSeal) {
+  const ObjectId remote = create(make_mkdir(top_, "remote", 2));
+  ASSERT_TRUE(send(make_seal(remote)));
+  is_held_ = [remote](const proto::Request& request) {
+    return request.has_query() && GroupId{request.group()} == get_partition(remote);
+  };
+  const Call& seal = start(make_seal(top_));
+  run_for(50ms);
+  create(make_create(top_, "late"));
+  ASSERT_FALSE(seal.has_value());
+  release_requests();
+  EXPECT_TRUE(wait_for(seal).has_error(Error::kWouldBlock));
+}
+
+TEST_F(SealTest, RegisteredWriterPreventsTheSealAndASealPreventsWriters) {
+  ASSERT_TRUE(send(make_write(make_update(Update::REGISTER))));
+  EXPECT_TRUE(send(make_seal(file_)).has_error(Error::kWritesPending));
+  ASSERT_TRUE(send(make_write(make_update(Update::RELEASE))));
+  ASSERT_TRUE(send(make_seal(file_)));
+  for (const bool is_current_client : {true, false}) {
+    proto::Request registration = make_write(make_update(Update::REGISTER));
+    registration.set_accepts_quota_error(is_current_client);
+    EXPECT_TRUE(
+        send(registration).has_error(is_current_client ? Error::kSealed : Error::kNotPermitted));
+  }
+}
+
+TEST_F(SealTest, LostWritePreventsTheSeal) {
+  ASSERT_TRUE(send(make_write(make_update(Update::REGISTER))));
+  ASSERT_TRUE(send(make_write(make_update(Update::REPORT_LOSS))));
+  EXPECT_TRUE(send(make_seal(file_)).has_error(Error::kWriteLost));
+}
+
+TEST_F(SealTest, CallerMustOwnTheObjectAndItsEntries) {
+  ASSERT_TRUE(send(make_chmod(top_, 0777)));
+  caller_.set_uid(1001);
+  const ObjectId directory = create(make_mkdir(top_, "own", 1));
+  EXPECT_TRUE(send(make_seal(file_)).has_error(Error::kNotPermitted));
+  caller_.set_uid(0);
+  ASSERT_TRUE(send(make_seal(create(make_mkdir(directory, "foreign", 2)))));
+  caller_.set_uid(1001);
+  EXPECT_TRUE(send(make_seal(directory)).has_error(Error::kNotPermitted));
+}
+
+TEST_F(SealTest, RootCannotBeSealedAndNoClientCanPurge) {
+  EXPECT_TRUE(send(make_seal(kRootId)).has_error(Error::kInvalidArgument));
+  proto::Request request = make_mutation(top_);
+  request.mutable_mutation()->mutable_purge_entry()->set_directory(to_underlying(top_));
+  EXPECT_TRUE(send(request).has_error(Error::kUnsupported));
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata
