@@ -17,16 +17,14 @@ At first every stalled intent suspended the claims. With syncs of 1.3 s on the r
 in turn, and a second tester (a model) saw no `chmod` finish in 100 s. Only an intent that is older than the claims suspends them now:
 5 calls finished, the longest in 23 s (one run).
 
-**Open.** A read's claim ends at the request timeout, and its retry has a new priority, so `stat` and listings starve behind such a stream.
-The tester saw that without this fix too, with replacing renames or directory moves, and from syncs of 0.4 s. With plain renames the fix makes
-it worse: no `stat` in 100 s instead of 4. It is kept because a down partition stopped all publication into a healthy directory.
-Keeping a read's priority needs an identity in the request, and was not tried (`KnownIssueSlowSourceTest`).
+**Reads.** A read's claim ended at the request timeout, and younger prepares passed before its retry, so `stat` starved behind such a stream.
+A retry now states its age, and may wait that much longer.
 
-`stat` also waits without a fault, while 2,000 concurrent renames from another partition replace four names (`KnownIssueContendedRenameTest`).
-On a loaded machine, the tester measured 19 to 31 s with the first version of this fix and 30 to 57 s without it. With 100 renames it took 0.4 s,
-and with 2,000 distinct names 0.9 s. That case was not traced.
+With 2,000 concurrent renames onto four names, `stat` also waited 19 to 57 s without a fault, for the whole queue of older renames. Placing its claim
+behind the youngest or the oldest holder once did not help: older renames rejoin the queue after each timeout, and hundreds have the same time. The claim now
+moves behind the oldest holder repeatedly. The highest priority was rejected, because a polling reader could then make the oldest transaction restart forever.
 
-**Tests.** `StalledIntentTest`, `SlowSourceTest`. The tester's script now completes 754 to 1,019 renames in 15 s, none slower than 0.1 s, in six runs.
+**Tests.** `StalledIntentTest`, `SlowSourceTest`, `ContendedRenameTest`. The tester's script now completes 754 to 1,019 renames in 15 s, none slower than 0.1 s, in six runs.
 
 **Cost.** One timer per partition with intents; not measured. Claims still delay renames for the first 2 to 4 s of an outage, and
 for 2 s after a leader change.

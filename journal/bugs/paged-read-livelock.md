@@ -15,7 +15,7 @@ loops:
 
 | Loop | Why it ends |
 | --- | --- |
-| A read whose chunks were deleted | It fetches only new extents, and the leader then keeps the file's replaced chunks for a tenth of the orphan grace period (30 s). It used to delete them within a second, so a slower reader never finished (`SlowReaderTest`). One that needs over 30 s still ends only at its deadline |
+| A read whose chunks were deleted | It fetches only new extents, and the leader then keeps the file's replaced chunks for a tenth of the orphan grace period (30 s). It used to delete them within a second, so a slower reader never finished (`SlowReaderTest`). Twice the duration of its previous attempt is added |
 | A lookup whose object was replaced | After 16 attempts it returns a replaced object, which had the name during the call |
 | A create of an existing name | It repeats only if others create and remove the name meanwhile |
 | A rename whose source was replaced | After 8 attempts it flushes all files and needs no condition, unless a write was lost |

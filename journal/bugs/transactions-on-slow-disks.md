@@ -8,9 +8,11 @@ partitions did not.
 **Cause.** Each attempt had a fixed 2 s, less than its commits took. The probes of the participant had the same limit,
 so it also counted as unavailable.
 
-**Fix.** A probe's timeout doubles up to 16 s. Probes repeat while they are slow, and the timeout of requests grows with
-the lesser of the last two latencies. With simulated syncs of 4 s, commits took 16 to 40 s and a rename did not finish
-in 400 s even with probes of 60 s, so such a partition still counts as unavailable.
+**Fix.** A probe's timeout doubles until one succeeds. Probes repeat while they are slow, and the timeout of requests grows with
+the lesser of the last two latencies.
+
+With syncs of 4 s, even probes of 60 s did not help. The slow-call log showed commits of 40, 220 and 940 s: a timer queued a write of the disk
+state on the log's thread, whether or not the previous one had finished. The recovery of a staged attempt also had a fixed 2 s.
 
 **Test.** `SlowSyncTest`.
 

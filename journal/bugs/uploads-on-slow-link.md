@@ -19,7 +19,7 @@ grow.
 
 ## At 1 and 2 Mbit/s
 
-This part is open: uploads do not finish. The changes below were tried and undone, because they
+Uploads did not finish. The changes below were tried and undone, because they
 [stalled uploads under packet loss](upload-stalls-on-lossy-path.md). The first two causes turned 4 chunks into 10 competing transfers within 6 s.
 
 | Cause | Change tried |
@@ -29,7 +29,7 @@ This part is open: uploads do not finish. The changes below were tried and undon
 | A chunk that took over 10 s was retransmitted | The interval starts at the server's last report of progress |
 | A chunk took longer than an attempt | An attempt may take twice as long as the previous one: 30 s to 4 minutes |
 
-**Test.** `KnownIssueSlowUploadTest`. One mount wrote a file and synced it through a `tbf` queue:
+One mount wrote a file and synced it through a `tbf` queue:
 
 | Link and queue | File | Without the changes | With them |
 | --- | --- | --- | --- |
@@ -39,3 +39,7 @@ This part is open: uploads do not finish. The changes below were tried and undon
 
 Even with the changes, an unbuffered write never committed if its upload outlasted one to two orphan grace periods: its first
 chunks were collected.
+
+**Fix.** No timeout counts time in which the bytes of that call move, so a slow transfer is sent once. Silence still ends a transfer after
+600 ms, which keeps the quick switch from a lossy path. Only after three interruptions in a row do all timeouts double, because the cause is then
+probably the local link. A silent connection with queued bytes is closed. `SlowUplinkTest` covers both kinds of path.

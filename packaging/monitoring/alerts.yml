@@ -50,11 +50,11 @@ groups:
         annotations:
           summary: Disk operations keep stalling. Check the disk.
       - alert: TetherFSServerStalled
-        expr: tetherfs_server_stalled_shards > 0 or tetherfs_server_disk_stalled == 1
+        expr: tetherfs_server_stalled_shards > 0 or tetherfs_server_disk_stalled == 1 or tetherfs_server_slow == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: An event loop or the disk is stalled. Read the log of the server.
+          summary: An event loop or the disk is stalled or slow. Read the log of the server.
       - alert: TetherFSDiskAlmostFull
         expr: tetherfs_server_disk_available_bytes < 0.1 * tetherfs_server_disk_size_bytes or tetherfs_server_chunk_available_bytes < 0.1 * tetherfs_server_chunk_capacity_bytes
         for: 5m

@@ -62,6 +62,10 @@ ClientCounters sum_request_counters(ClientPool& pool) {
 Measurement::Measurement(ClientPool& pool, ClusterMeter* meter, const Schedule& schedule,
                          BenchmarkResult& result)
     : pool_(pool), meter_(meter), schedule_(schedule), result_(result) {
+  restart_clock();
+}
+
+void Measurement::restart_clock() {
   if (meter_ != nullptr) initial_usage_ = sample_usage();
   start_time_ = runtime::BootClock::now();
 }

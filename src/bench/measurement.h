@@ -52,6 +52,8 @@ class Measurement {
   Measurement(ClientPool& pool, ClusterMeter* meter, const Schedule& schedule,
               BenchmarkResult& result);
 
+  // Also restarts the usage of the servers.
+  void restart_clock();
   void run_on_schedule(const WorkloadClients& clients);
   // Ignores the schedule: each client runs until it is finished.
   void run_to_completion(const WorkloadClients& clients);

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "base/ids.h"
+#include "bench/cold_start/cold_start.h"
 #include "bench/create/create.h"
 #include "bench/handle_storm/handle_storm.h"
 #include "bench/hot_directory/hot_directory.h"
@@ -29,6 +30,7 @@ constexpr std::size_t kClientsPerProject = 50;
 
 constexpr auto kWorkloadTypes = std::to_array<WorkloadType>({
     {"mix", create_mix_workload},
+    {"cold-start", create_cold_start_workload, 1000},
     {"publish", create_publish_workload},
     {"stream", create_stream_workload, 4, kMaxFileBytes},
     {.name = "create", .create = create_file_creation_workload, .needs_library = true},

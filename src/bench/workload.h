@@ -88,6 +88,7 @@ struct WorkloadOptions {
   double ancestor_rate = 0;
   // For mix: a name in the root. If set, all runs with this name read one shared directory.
   std::optional<std::string> shared_directory_name;
+  runtime::Duration idle_duration{};  // For cold-start.
   // Makes a server fail. Throws SetupError. May be empty.
   std::function<void()> inject_fault;
   // The placement map at the start of the run. Set if the workload needs the library.

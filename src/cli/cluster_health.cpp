@@ -169,6 +169,14 @@ ClusterHealth confirm_cluster_health(const client::ClientConfig& config) {
   return health;
 }
 
+bool is_server_slow(const ClusterHealth& health, const ServerHealth& server) {
+  const auto is_delayed = [](const ServerHealth& each) {
+    return each.status.loop_delay_percent() > 0;
+  };
+  return is_delayed(server) &&
+         2 * std::ranges::count_if(health.servers, is_delayed) < std::ssize(health.servers);
+}
+
 std::vector<std::string> describe_problems(const ClusterHealth& health) {
   std::vector<std::string> problems;
   for (const ServerHealth& server : health.servers) {
@@ -198,6 +206,12 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
       problems.push_back(fmt::format("server {} is fetching {} missing or damaged chunks",
                                      server.info.id(),
                                      server.missing_chunk_count - server.lost_chunk_count));
+    }
+    if (is_server_slow(health, server)) {
+      problems.push_back(
+          fmt::format("server {} is slow: an event loop is delayed for {}% of the time; check its "
+                      "host for other programs, CPU limits and swapping",
+                      server.info.id(), server.status.loop_delay_percent()));
     }
     if (server.status.is_disk_stalled()) {
       problems.push_back(fmt::format("a disk operation of server {} is stalled", server.info.id()));

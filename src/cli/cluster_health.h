@@ -46,4 +46,7 @@ ClusterHealth wait_for_cluster(const client::ClientConfig& config, double timeou
                                const ProgressFunction& describe_progress,
                                const std::string& history_name = "");
 
+// Returns whether `server` has a lasting loop delay, and most servers have none.
+[[nodiscard]] bool is_server_slow(const ClusterHealth& health, const ServerHealth& server);
+
 }  // namespace tetherfs::cli

@@ -31,6 +31,7 @@ struct ClientConfig {
   std::filesystem::path source_path;
   // For `tetherfs top` and `tetherfs host list`. Loading describes the calling process.
   std::optional<proto::ClientDescription> description{};
+  bool logs_slow_calls = false;
   HostIdentity host{};  // Not in the file: loading it reads that of this machine.
 };
 

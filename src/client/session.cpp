@@ -30,6 +30,7 @@ std::vector<SeedServer> load_seeds(const ClientConfig& config) {
 
 rpc::RouterOptions make_router_options(const ClientConfig& config, const ClientOptions& options) {
   rpc::RouterOptions router_options{.forwards_first_calls = true,
+                                    .logs_slow_calls = config.logs_slow_calls,
                                     .load_seeds = std::bind_front(load_seeds, config)};
   if (!options.pinned_server) return router_options;
   const ServerId server{*options.pinned_server};

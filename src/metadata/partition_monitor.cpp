@@ -13,7 +13,7 @@ namespace {
 constexpr runtime::Duration kMinRequestTimeout = std::chrono::seconds(2);
 // A transaction commits up to three entries in sequence, and may first wait for another's locks.
 constexpr int kCommitsPerRequest = 6;
-constexpr runtime::Duration kMaxProbeTimeout = std::chrono::seconds(16);
+constexpr runtime::Duration kMaxProbeTimeout = std::chrono::hours(1);
 // Together below kMinRequestTimeout, so that the retry of a call that timed out finds the result.
 constexpr runtime::Duration kProbeDelay = std::chrono::milliseconds(500);
 constexpr runtime::Duration kFirstProbeTimeout = std::chrono::milliseconds(1400);

@@ -14,6 +14,7 @@
 #include "metadata/state/cell_validation.h"
 #include "protocol/features.h"
 #include "protocol/history.h"
+#include "rpc/wait_profile.h"
 #include "storage/effects.h"
 #include "storage/wire_record.h"
 
@@ -158,7 +159,10 @@ class PartitionReplica final : public Partition {
     const proto::Request& effective_request = downgraded ? *downgraded : request;
     for (int round = 0;
          status && round < kMaxPreloadRounds && !metadata::preload_rows(state_, request); ++round) {
+      const runtime::MonotonicTime start_time = shard_.loop.get_monotonic_time();
       co_await leader->wait_for_prefetches();
+      rpc::report_wait(response, "reads of the store",
+                       shard_.loop.get_monotonic_time() - start_time);
       if (leader != leader_) status = Error::kNotLeader;
     }
     if (status) status = co_await leader->handle_request(effective_request, response);

@@ -292,6 +292,7 @@ bool Mount::serve(client::ClientConfig config, runtime::Callback on_serving) {
   describe_process(description);  // The process may have forked.
   if (config.description) {
     config.description->set_process_id(getpid());
+    config.logs_slow_calls = true;
     config.description->set_mountpoint(path_.string());
   }
   runtime::StateStore store(

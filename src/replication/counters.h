@@ -27,6 +27,7 @@ struct Counters {
   std::uint64_t membership_changes = 0;
   std::uint64_t replicas_deleted = 0;
   std::uint64_t disk_stalls = 0;
+  std::uint64_t loop_slowdowns = 0;
   std::uint64_t digests_computed = 0;
   std::uint64_t peer_batches_sent = 0;
   std::uint64_t raft_messages_sent = 0;
@@ -51,6 +52,7 @@ struct Counters {
             {"membership_changes", membership_changes},
             {"replicas_deleted", replicas_deleted},
             {"disk_stalls", disk_stalls},
+            {"loop_slowdowns", loop_slowdowns},
             {"digests_computed", digests_computed},
             {"peer_batches_sent", peer_batches_sent},
             {"raft_messages_sent", raft_messages_sent}};

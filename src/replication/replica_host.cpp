@@ -10,6 +10,11 @@
 #include "raft/validation.h"
 
 namespace tetherfs::replication {
+namespace {
+
+constexpr runtime::Duration kMinLoggedLateness = std::chrono::milliseconds(200);
+
+}  // namespace
 
 ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
                          std::uint32_t shard_count, storage::WriteAheadLog& log,
@@ -28,8 +33,8 @@ ReplicaHost::ReplicaHost(runtime::EventLoop& loop, rpc::Endpoint endpoint,
              .limiters = limiters,
              .options = options,
              .is_disk_old = disk_state.get_boot_state().is_old(),
-             .links = PeerLinks(transport, liveness, shard_.counters, DiskVersions(disk_state, log),
-                                loop.generate_random(), options,
+             .links = PeerLinks(transport, liveness, shard_.counters, shard_.loop_monitor,
+                                DiskVersions(disk_state, log), loop.generate_random(), options,
                                 std::bind_front(&ReplicaHost::handle_link_event, this)),
              .commits = CommitScheduler(loop, log, commit_policy, [this] { release_proposals(); }),
              .schedule_output = [this](GroupId group) { schedule_output(slots_.at(group)); }},
@@ -156,7 +161,12 @@ void ReplicaHost::adjust_tick_rate(runtime::MonotonicTime now) {
 
 void ReplicaHost::tick() {
   const std::uint32_t skipped_count = skipped_tick_count_;
-  last_tick_time_ = shard_.loop.get_monotonic_time();
+  const runtime::MonotonicTime previous_time =
+      std::exchange(last_tick_time_, shard_.loop.get_monotonic_time());
+  if (previous_time != runtime::MonotonicTime()) {
+    const runtime::Duration interval = (skipped_count + 1) * shard_.options.tick_interval;
+    tick_loop_monitor(interval, last_tick_time_ - previous_time - interval);
+  }
   has_ticked_since_flush_ = true;
   schedule_tick(/*skipped_count=*/0);
   tick_disk_monitor();
@@ -175,6 +185,21 @@ void ReplicaHost::tick() {
     }
   }
   schedule_flush();
+}
+
+void ReplicaHost::tick_loop_monitor(runtime::Duration interval, runtime::Duration lateness) {
+  if (lateness >= kMinLoggedLateness && lateness_log_.try_acquire(last_tick_time_)) {
+    spdlog::warn("event loop {} was blocked or not scheduled for {} ms", endpoint_.shard,
+                 lateness / std::chrono::milliseconds(1));
+  }
+  if (!shard_.loop_monitor.record_tick(interval, lateness) || !shard_.loop_monitor.is_slow())
+    return;
+  ++shard_.counters.loop_slowdowns;
+  if (slowdown_log_.try_acquire(last_tick_time_)) {
+    spdlog::warn("event loop {} is slow: its timers are overdue for {}% of the time",
+                 endpoint_.shard, shard_.loop_monitor.get_delay_percent());
+  }
+  for (auto& [group, slot] : slots_) schedule_output(slot);
 }
 
 void ReplicaHost::tick_disk_monitor() {

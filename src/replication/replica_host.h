@@ -17,6 +17,7 @@
 #include "replication/shard_context.h"
 #include "rpc/endpoint.h"
 #include "runtime/event_loop.h"
+#include "runtime/log_throttle.h"
 #include "runtime/timer.h"
 #include "storage/log/write_ahead_log.h"
 #include "storage/shard_store.h"
@@ -72,6 +73,7 @@ class ReplicaHost {
   [[nodiscard]] const Counters& get_counters() const { return shard_.counters; }
   [[nodiscard]] const storage::ShardStore& get_shard_store() const { return shard_.store; }
   [[nodiscard]] const DiskMonitor& get_disk_monitor() const { return shard_.disk_monitor; }
+  [[nodiscard]] const LoopMonitor& get_loop_monitor() const { return shard_.loop_monitor; }
 
  private:
   struct Slot {
@@ -91,6 +93,7 @@ class ReplicaHost {
   void schedule_tick(std::uint32_t skipped_count);
   void adjust_tick_rate(runtime::MonotonicTime now);
   void tick_disk_monitor();
+  void tick_loop_monitor(runtime::Duration interval, runtime::Duration lateness);
   [[nodiscard]] bool is_catching_up() const;
   void schedule_output(Slot& slot);
   void schedule_flush();
@@ -115,6 +118,8 @@ class ReplicaHost {
   runtime::MonotonicTime last_tick_time_;
   std::uint32_t skipped_tick_count_ = 0;  // Before the tick of `tick_timer_`.
   bool has_ticked_since_flush_ = false;
+  runtime::LogThrottle lateness_log_;
+  runtime::LogThrottle slowdown_log_;
   runtime::Timer tick_timer_;
   runtime::Timer apply_timer_;
 };

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "replication/counters.h"
 #include "replication/leadership/disk_monitor.h"
+#include "replication/leadership/loop_monitor.h"
 #include "replication/log/commit_scheduler.h"
 #include "replication/moves/transfer_limiter.h"
 #include "replication/options.h"
@@ -30,6 +31,7 @@ struct ShardContext {
   // Until then, a replica counts as far behind its leader.
   runtime::MonotonicTime replay_end_time;
   DiskMonitor disk_monitor{options, store};
+  LoopMonitor loop_monitor{};
   // The host writes and sends what these two have collected when it processes a replica's output.
   storage::LogBatch log_batch;
   PeerLinks links;

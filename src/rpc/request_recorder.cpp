@@ -58,24 +58,26 @@ std::uint64_t find_object(const Message& parent, const OneofDescriptor& oneof) {
 
 const std::vector<std::string>& get_operation_names() { return get_operation_table().names; }
 
+std::size_t get_operation(const proto::Request& request) {
+  const OperationTable& table = get_operation_table();
+  if (request.has_mutation()) return table.mutations[request.mutation().operation_case()];
+  if (request.has_query()) return table.queries[request.query().operation_case()];
+  return table.bodies[request.body_case()];
+}
+
 RequestSummary RequestRecorder::summarize_request(const proto::Request& request,
                                                   std::size_t frame_bytes) const {
   const OperationTable& table = get_operation_table();
-  RequestSummary summary{.received_bytes = frame_bytes, .is_mutation = request.has_mutation()};
+  RequestSummary summary{.operation = get_operation(request),
+                         .received_bytes = frame_bytes,
+                         .is_mutation = request.has_mutation()};
   const auto add_operands = [&](const auto& message, const OneofDescriptor& oneof) {
     if (sampler_count_ == 0) return;
     summary.uid = message.credentials().uid();
     summary.object = find_object(message, oneof);
   };
-  if (request.has_mutation()) {
-    summary.operation = table.mutations[request.mutation().operation_case()];
-    add_operands(request.mutation(), table.mutation);
-  } else if (request.has_query()) {
-    summary.operation = table.queries[request.query().operation_case()];
-    add_operands(request.query(), table.query);
-  } else {
-    summary.operation = table.bodies[request.body_case()];
-  }
+  if (request.has_mutation()) add_operands(request.mutation(), table.mutation);
+  if (request.has_query()) add_operands(request.query(), table.query);
   return summary;
 }
 

@@ -22,6 +22,7 @@ using SharedClientDescription = std::shared_ptr<const proto::ClientDescription>;
 // Returns the field names of the mutations, the queries and the other request bodies, after
 // "unknown". The index of a name identifies an operation.
 [[nodiscard]] const std::vector<std::string>& get_operation_names();
+[[nodiscard]] std::size_t get_operation(const proto::Request& request);
 
 // What is recorded of a request. It is taken first, because a handler may empty the request.
 struct RequestSummary {

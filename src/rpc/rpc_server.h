@@ -16,6 +16,7 @@
 #include "rpc/load_monitor.h"
 #include "rpc/notification.h"
 #include "rpc/request_recorder.h"
+#include "rpc/slow_call_log.h"
 #include "runtime/event_loop.h"
 #include "runtime/net/network.h"
 #include "runtime/task_scope.h"
@@ -124,6 +125,7 @@ class RpcServer {
   RpcServerOptions options_;
   LoadMonitor load_monitor_{loop_, options_.batching_interval};
   RequestRecorder recorder_;
+  SlowCallLog slow_calls_{loop_};
   std::string last_logged_refusal_;
   std::uint64_t last_session_id_ = 0;
   // Sums over the sessions, which maintain them. Buffers drain without notice, so the last may be

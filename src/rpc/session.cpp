@@ -9,6 +9,7 @@
 #include "rpc/authorization.h"
 #include "rpc/connections/handshake.h"
 #include "rpc/envelope.h"
+#include "rpc/wait_profile.h"
 #include "rpc/wire_clock.h"
 
 namespace tetherfs::rpc {
@@ -267,8 +268,15 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
   if (bulk_bytes > 0) ++session->bulk_query_counts_[bulk_object];
   session->active_bulk_bytes_ += bulk_bytes;
   const RequestSummary summary = server.recorder_.summarize_request(request, frame_bytes);
+  const std::optional<std::uint32_t> logged_group =
+      is_latency_sensitive(request) ? std::optional(request.group()) : std::nullopt;
   proto::Response response = co_await server.handler_.handle_request(request);
   const runtime::MonotonicTime now = server.loop_.get_monotonic_time();
+  if (logged_group) {
+    if (response.wait_report().empty()) report_wait(response, "its handler", now - start_time);
+    server.slow_calls_.record_call(summary.operation, *logged_group, now - start_time,
+                                   [&] { return response.wait_report(); });
+  }
   if (request.has_mutation() && response.error() == 0) {
     server.load_monitor_.record_mutation(start_time, now);
   }

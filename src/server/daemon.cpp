@@ -168,8 +168,8 @@ class Threads {
       shards_[index].transfer_network.set_next_network(*networks[(index + 1) % networks.size()]);
     }
     try {
-      listener_ = std::make_unique<runtime::TcpListener>(
-          shards_.front().loop, config.listen_address, networks, descriptors.listener);
+      listener_ = std::make_unique<runtime::TcpListener>(listener_loop_, config.listen_address,
+                                                         networks, descriptors.listener);
     } catch (const SetupError& error) {
       throw SetupError(fmt::format("{}: {}", config.path.string(), error.what()));
     }
@@ -201,6 +201,7 @@ class Threads {
   }
 
   void start_shards() {
+    listener_loop_.start("listener");
     for (std::size_t index = 0; index < shards_.size(); ++index) {
       shards_[index].loop.start(fmt::format("shard-{}", index));
       shards_[index].transfer_loop.start(fmt::format("transfer-{}", index));
@@ -208,6 +209,8 @@ class Threads {
   }
 
   void stop_all() {
+    listener_loop_.stop();
+    listener_loop_.join();
     for (ShardThread& shard : shards_) shard.loop.stop();
     for (ShardThread& shard : shards_) shard.transfer_loop.stop();
     for (ShardThread& shard : shards_) shard.loop.join();
@@ -240,6 +243,8 @@ class Threads {
   };
 
   std::deque<ShardThread> shards_;
+  // A burst of connections must not delay a shard, least of all that of the root.
+  runtime::EpollEventLoop listener_loop_;
   std::unique_ptr<runtime::TcpListener> listener_;
   runtime::ThreadExecutor log_executor_{"wal"};
   runtime::ThreadExecutor store_write_executor_{"store-write"};

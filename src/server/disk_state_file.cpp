@@ -138,10 +138,14 @@ void DiskStateFile::schedule_write() {
   });
 }
 
+// The interval starts when a write ends. On a slow disk, the writes would otherwise queue without a
+// bound ahead of the log's syncs.
 void DiskStateFile::schedule_periodic_write() {
   write_timer_.start_after(kWriteInterval, [this] {
-    schedule_write();
-    schedule_periodic_write();
+    runtime_.log_executor.post([this] {
+      if (is_dirty_) write_state();
+      runtime_.shards.front().loop.post([this] { schedule_periodic_write(); });
+    });
   });
 }
 

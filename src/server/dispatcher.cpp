@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
+#include "rpc/wait_profile.h"
 #include "rpc/wire_clock.h"
 
 namespace tetherfs::server {
@@ -122,6 +123,8 @@ Task<proto::Response> Dispatcher::forward_request(proto::Request request, Server
   }
 
   response->clear_prefers_relay();
+  if (response->wait_report().empty())
+    rpc::report_wait(*response, "forwarding to the leader", loop_.get_monotonic_time() - now);
   router_.observe_map_version(target, response->map_version());
   const bool is_leader = response->error() != to_underlying(Error::kNotLeader);
   if (is_leader) {

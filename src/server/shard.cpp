@@ -413,6 +413,7 @@ proto::ShardStatus Shard::get_status() const {
   *status.mutable_history() = cluster_map_.history();
   status.set_awaits_map_confirmation(needs_confirmation(*router_.get_cluster_map()));
   status.set_map_version(cluster_map_.version());
+  status.set_loop_delay_percent(replicas_.get_loop_monitor().get_lasting_delay_percent());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
   status.set_has_store_damage(has_latent_damage());
   for (const ServerId peer : rpc_server_.list_removed_peers()) {

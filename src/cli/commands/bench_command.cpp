@@ -24,6 +24,8 @@
 namespace tetherfs::cli {
 namespace {
 
+constexpr std::string_view kColdStart = "cold-start";
+
 struct BenchArguments {
   std::string workload_name;
   std::optional<std::filesystem::path> config_path;
@@ -36,11 +38,13 @@ struct BenchArguments {
   std::optional<std::uint32_t> start_time;
   bench::Schedule schedule;
   double seconds = 10;
+  double idle_seconds = 135;
   double timeout_seconds = 60;
   unsigned thread_count = std::max(1U, std::thread::hardware_concurrency() / 2);
   unsigned timeline_milliseconds = 0;
   bool uses_paths = false;
   bool disables_cache = false;
+  bool logs_slow_calls = false;
   bool omits_server_figures = false;
   bool is_json = false;
 };
@@ -71,6 +75,7 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
       std::max(options.max_backend_count, options.workload_type.default_concurrency));
   options.daemon_process_ids = arguments.daemon_process_ids;
   options.schedule.duration = to_duration(arguments.seconds);
+  options.workload.idle_duration = to_duration(arguments.idle_seconds);
   if (arguments.start_time) {
     options.start_time = std::chrono::sys_seconds(std::chrono::seconds(*arguments.start_time));
   }
@@ -82,13 +87,14 @@ bench::BenchmarkOptions make_options(const BenchArguments& arguments) {
     options.workload.inject_fault = [&arguments] { run_fault_command(*arguments.fault_command); };
   }
   if (arguments.config_path) {
-    const client::ClientConfig config = client::load_client_config(*arguments.config_path);
+    client::ClientConfig config = client::load_client_config(*arguments.config_path);
+    config.logs_slow_calls = arguments.logs_slow_calls;
     options.collect_cluster_health = [config] { return collect_cluster_health(config); };
     options.omits_server_figures = arguments.omits_server_figures;
-    options.create_backend =
-        bench::make_library_factory(config, {.uses_paths = arguments.uses_paths,
-                                             .disables_cache = arguments.disables_cache,
-                                             .timeout = to_duration(arguments.timeout_seconds)});
+    options.create_backend = bench::make_library_factory(
+        config, {.uses_paths = arguments.uses_paths || arguments.workload_name == kColdStart,
+                 .disables_cache = arguments.disables_cache,
+                 .timeout = to_duration(arguments.timeout_seconds)});
   }
   if (!arguments.mount_points.empty()) {
     options.create_backend = bench::make_posix_factory(arguments.mount_points);
@@ -116,7 +122,11 @@ int run_bench(const BenchArguments& arguments) {
     print_error(fmt::format("--fault-command: {} does not run one", arguments.workload_name));
     return kExitUsage;
   }
-  if (arguments.workload_name != "mix" &&
+  if (arguments.workload_name == kColdStart && !arguments.schedule.rate) {
+    print_error("cold-start requires --rate");
+    return kExitUsage;
+  }
+  if (arguments.workload_name != "mix" && arguments.workload_name != kColdStart &&
       (options.workload.ancestor_rate > 0 || options.workload.shared_directory_name)) {
     print_error("--ancestor-rate and --shared-directory apply only to mix");
     return kExitUsage;
@@ -148,9 +158,13 @@ CLI::Option* add_number_option(CLI::App& command, const char* name, Value& value
 void add_load_options(CLI::App& command, BenchArguments& arguments) {
   bench::WorkloadOptions& workload = arguments.workload;
   add_number_option(command, "--clients", arguments.client_count, 1, 1e5,
-                    "Clients; default 64, 4 for stream, 200 for rename-race and handle-storm");
+                    "Clients; default 64, 4 for stream, 200 for rename-race and handle-storm, 1000 "
+                    "for cold-start");
   add_number_option(command, "--seconds", arguments.seconds, 0.001, 1e7,
                     "Duration of the measurement")
+      ->capture_default_str();
+  add_number_option(command, "--idle-seconds", arguments.idle_seconds, 0, 1e6,
+                    "cold-start: time between its two phases")
       ->capture_default_str();
   add_number_option(command, "--operations", arguments.schedule.operation_limit, 1, 1e15,
                     "End earlier, after this many operations");
@@ -186,6 +200,10 @@ void add_target_options(CLI::App& command, BenchArguments& arguments) {
                            ->type_name("DIR");
   command.add_flag("--paths", arguments.uses_paths, "Library: use full paths, as mounts do");
   command.add_flag("--no-cache", arguments.disables_cache, "Library: send every call to a server")
+      ->excludes(mount);
+  command
+      .add_flag("--log-slow-calls", arguments.logs_slow_calls,
+                "Library: log what slow calls waited for, as mounts do")
       ->excludes(mount);
   add_number_option(command, "--open-files", arguments.workload.open_file_count, 0, 1e8,
                     "Library, mix: preloaded files that each client keeps open")

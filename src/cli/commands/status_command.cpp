@@ -47,8 +47,11 @@ bool lacks_disk_space(const ClusterHealth& health) {
 }
 
 const char* get_cluster_state_name(const ClusterHealth& health) {
-  return health.is_fully_replicated() && lacks_disk_space(health) ? "full"
-                                                                  : get_health_name(health);
+  if (!health.is_fully_replicated()) return get_health_name(health);
+  if (lacks_disk_space(health)) return "full";
+  const bool has_slow_server = std::ranges::any_of(
+      health.servers, [&](const ServerHealth& server) { return is_server_slow(health, server); });
+  return has_slow_server ? "slow" : "healthy";
 }
 
 Json encode_server(const ServerHealth& server) {
@@ -67,6 +70,7 @@ Json encode_server(const ServerHealth& server) {
           {"lost_chunk_count", server.lost_chunk_count},
           {"repair", encode_transfer(server.status.chunk_repair())},
           {"disks", encode_disks(server)},
+          {"loop_delay_percent", server.status.loop_delay_percent()},
           {"cpu_microseconds", server.status.process_cpu_microseconds()},
           {"counters", std::map<std::string, std::uint64_t>(counters.begin(), counters.end())}};
 }

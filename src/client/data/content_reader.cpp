@@ -80,6 +80,7 @@ Task<Result<ContentReader::RangeContent>> ContentReader::read_from_page(
   Result<proto::ReadReply> snapshot_page;
   for (const proto::ReadReply* page = &first_page;; page = &*snapshot_page) {
     const bool is_restarted = page != &first_page;
+    const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
     const Attributes file = protocol::decode(page->attributes());
     const std::uint64_t byte_count = std::min(length, file.size - std::min(offset, file.size));
     const auto extents = co_await list_extents(call, *page, offset, offset + byte_count,
@@ -96,6 +97,8 @@ Task<Result<ContentReader::RangeContent>> ContentReader::read_from_page(
     proto::ReadRequest request = make_read_request(file.id, offset, length, via);
     request.MergeFrom(conditions);
     request.set_starts_snapshot(true);
+    request.set_attempt_milliseconds((session_.get_loop().get_monotonic_time() - start_time) /
+                                     std::chrono::milliseconds(1));
     snapshot_page = co_await send_read(session_, call, std::move(request));
     if (!snapshot_page) co_return snapshot_page.error();
     if (protocol::decode_time(snapshot_page->attributes().change_time()) != file.change_time) {

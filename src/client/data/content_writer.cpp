@@ -12,8 +12,6 @@
 namespace tetherfs::client {
 namespace {
 
-// An upload then waits for its TransferWindow again, which has shrunk meanwhile.
-constexpr std::chrono::seconds kUploadTimeout{30};
 // A mutation of punch_hole frees less than a page of extents more than this.
 constexpr int kMaxExtentsPerHoleStep = 4096;
 
@@ -90,19 +88,14 @@ Task<Result<void>> upload_block(Session& session, ObjectId file, WriteBlock& blo
   if (block.is_inline() || block.chunk) co_return {};
   if (const auto loaded = co_await session.load_cluster_map(deadline); !loaded) co_return loaded;
   TransferWindow& window = session.get_upload_window(block.data.size());
-  while (co_await window.wait_for_capacity(deadline)) {
-    const runtime::MonotonicTime now = session.get_loop().get_monotonic_time();
-    if (now >= deadline) break;
-    TransferWindow::Slot slot(window, block.data.size());
-    auto chunk = co_await session.get_chunk_client().write_chunk(
-        file, block.ranges.front().offset, block.data, std::min(deadline, now + kUploadTimeout));
-    if (chunk.has_error(Error::kUnavailable)) continue;
-    if (!chunk) co_return chunk.error();
-    slot.record_success();
-    block.chunk = std::move(*chunk);
-    co_return {};
-  }
-  co_return Error::kUnavailable;
+  if (!co_await window.wait_for_capacity(deadline)) co_return Error::kUnavailable;
+  TransferWindow::Slot slot(window, block.data.size());
+  auto chunk = co_await session.get_chunk_client().write_chunk(file, block.ranges.front().offset,
+                                                               block.data, deadline);
+  if (!chunk) co_return chunk.error();
+  slot.record_success();
+  block.chunk = std::move(*chunk);
+  co_return {};
 }
 
 Task<Result<FileChange>> commit_blocks(Session& session, const Call& call, WriteTarget target,

@@ -26,6 +26,7 @@ namespace {
 
 constexpr runtime::Duration kInitializeRetryDelay = std::chrono::milliseconds(10);
 constexpr int kChunkRetentionsPerGracePeriod = 10;
+constexpr runtime::Duration kMaxReadAttemptDuration = std::chrono::hours(1);
 
 template <typename Reply>
 Result<void> store_reply(Result<Reply> reply, Reply& body) {
@@ -178,7 +179,7 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
       if (request.mutation().has_seal()) return handle_seal(request, response);
       return handle_mutation(request, response);
     case proto::Request::kQuery:
-      return handle_query(request.query(), response);
+      return handle_query(request, response);
     case proto::Request::kReportOpen:
       return handle_report_open(request.report_open(), response);
     case proto::Request::kScan:
@@ -188,9 +189,7 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
           is_flush_required(term_.state, request.prepare().step())) {
         return return_status(Error::kFlushRequired);
       }
-      return store_reply(
-          participant_.handle_prepare(request.prepare(), term_.get_expiry_time(request)),
-          *response.mutable_prepare());
+      return handle_prepare(request, response);
     case proto::Request::kResolve:
       return participant_.handle_resolve(request.resolve());
     case proto::Request::kFenceAttempt:
@@ -264,6 +263,7 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   coordinator.emplace(term_, attempts_, writer_monitor_, subtree_barriers_, request, priority,
                       placement_.choose_partition(mutation));
   auto record = co_await coordinator->run();
+  coordinator->get_profile().add_to_report(response);
   // A session begins to poll only after this reply, however long the commit has taken.
   writer_monitor_.record_mutation(mutation);
   if (!record) {
@@ -297,7 +297,17 @@ Task<Result<void>> Leader::handle_seal(proto::Request request, proto::Response& 
   co_return co_await handle_mutation(request, response);
 }
 
-Task<Result<void>> Leader::handle_query(const proto::Query& query, proto::Response& response) {
+Task<Result<void>> Leader::handle_prepare(const proto::Request& request,
+                                          proto::Response& response) {
+  rpc::WaitProfile profile(term_.shard.loop);
+  auto reply = co_await participant_.handle_prepare(request.prepare(),
+                                                    term_.get_expiry_time(request), profile);
+  profile.add_to_report(response);
+  co_return store_reply(std::move(reply), *response.mutable_prepare());
+}
+
+Task<Result<void>> Leader::handle_query(const proto::Request& request, proto::Response& response) {
+  const proto::Query& query = request.query();
   Counters& counters = term_.shard.counters;
   ++counters.queries;
   counters.name_lookups += query.has_lookup() ? 1 : 0;
@@ -307,12 +317,17 @@ Task<Result<void>> Leader::handle_query(const proto::Query& query, proto::Respon
     term_.chunk_retention_times.try_emplace(
         ObjectId{query.read().object()},
         term_.shard.loop.get_monotonic_time() +
-            term_.shard.get_orphan_grace_period() / kChunkRetentionsPerGracePeriod);
+            term_.shard.get_orphan_grace_period() / kChunkRetentionsPerGracePeriod +
+            2 * std::min<runtime::Duration>(
+                    std::chrono::milliseconds(query.read().attempt_milliseconds()),
+                    kMaxReadAttemptDuration));
   }
   auto read = read_linearizably(
       term_,
       {.caller = query.credentials(),
-       .read_class = protocol::is_bulk_query(query) ? ReadClass::kBulk : ReadClass::kSmall},
+       .read_class = protocol::is_bulk_query(query) ? ReadClass::kBulk : ReadClass::kSmall,
+       .age = std::chrono::milliseconds(request.age_milliseconds()),
+       .response = &response},
       [&](View& view) { return run_query(query, view, *response.mutable_query()); });
   if (!query.has_test_file_lock()) return read;
   return run_lock_test(file_lock_monitor_, query.test_file_lock(), std::move(read), response);

@@ -42,7 +42,8 @@ class Leader {
   Task<Result<void>> dispatch_request(const proto::Request& request, proto::Response& response);
   Task<Result<void>> handle_mutation(const proto::Request& request, proto::Response& response);
   Task<Result<void>> handle_seal(proto::Request request, proto::Response& response);
-  Task<Result<void>> handle_query(const proto::Query& query, proto::Response& response);
+  Task<Result<void>> handle_prepare(const proto::Request& request, proto::Response& response);
+  Task<Result<void>> handle_query(const proto::Request& request, proto::Response& response);
   Task<Result<void>> handle_read_links(const proto::ReadLinksRequest& request,
                                        proto::Response& response);
   Task<Result<void>> handle_subtree_search(const proto::Request& request,

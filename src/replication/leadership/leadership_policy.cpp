@@ -22,6 +22,9 @@ constexpr std::uint32_t kStepCount = 8;
 constexpr std::uint64_t kTicksPerDrainStep = 4;
 // Exceeds the time for ending the leases and for one transfer.
 constexpr runtime::Duration kLeaseResumptionDelay = std::chrono::seconds(1);
+// A loop that is slow this soon after an election may be so because of the group's own load, which
+// would slow down the next leader too.
+constexpr runtime::Duration kSlowLoopGracePeriod = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -35,6 +38,8 @@ std::optional<ServerId> LeadershipPolicy::find_preferred_leader() const {
 }
 
 void LeadershipPolicy::begin_term() {
+  slow_loop_grace_time_ = replica_.shard.loop.get_monotonic_time();
+  if (replica_.shard.loop_monitor.is_healthy()) slow_loop_grace_time_ += kSlowLoopGracePeriod;
   const std::optional<runtime::MonotonicTime> return_time = std::exchange(return_time_, {});
   if (!return_time) return;
   const bool is_flapping = replica_.shard.loop.get_monotonic_time() - *return_time <
@@ -45,7 +50,7 @@ void LeadershipPolicy::begin_term() {
 
 bool LeadershipPolicy::needs_tick() const {
   return must_leave() || replica_.shard.disk_monitor.is_stalled() || can_return_leadership() ||
-         has_ended_leases();
+         has_ended_leases() || replica_.shard.loop_monitor.is_slow();
 }
 
 void LeadershipPolicy::tick(StateMachine& state_machine) {
@@ -64,8 +69,8 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
       !is_being_removed()) {
     return;
   }
-  if (must_leave() || (disk.is_stalled() && has_healthy_majority())) {
-    if (!must_leave()) hit_probe<"replication.leader_left_stalled_disk">();
+  if (must_leave() || (disk.is_stalled() && has_healthy_majority()) || is_loop_too_slow()) {
+    if (!must_leave() && disk.is_stalled()) hit_probe<"replication.leader_left_stalled_disk">();
     const raft::ServerList successors = list_successors();
     if (!successors.empty() && lease_.end_leases(state_machine)) {
       if (disk.is_stalled(DiskRole::kLog) || disk.is_stalled(DiskRole::kSnapshotReader)) {
@@ -77,7 +82,7 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
   }
   // No majority is known to be able to store a vote, and reads need a leader.
   if (disk.is_stalled(DiskRole::kLog)) return reset_in_sync_time();
-  if (!can_return_leadership() || has_slow_disk(*find_preferred_leader()) ||
+  if (!can_return_leadership() || is_member_slow(*find_preferred_leader()) ||
       replica_.shard.links.is_catching_up(*find_preferred_leader(), replica_.group)) {
     reset_in_sync_time();
   } else {
@@ -119,8 +124,22 @@ bool LeadershipPolicy::can_take_over(ServerId member) const {
          raft::is_voter(replica_.node.get_log().get_membership(), member);
 }
 
-bool LeadershipPolicy::has_slow_disk(ServerId member) const {
-  return replica_.shard.links.is_disk_slow(member, replica_.group);
+bool LeadershipPolicy::is_member_slow(ServerId member) const {
+  const ShardContext& shard = replica_.shard;
+  return shard.links.is_disk_slow(member, replica_.group) ||
+         shard.loop_monitor.is_faster_than(
+             shard.links.get_loop_delay_percent(member, replica_.group));
+}
+
+bool LeadershipPolicy::is_loop_too_slow() const {
+  const ShardContext& shard = replica_.shard;
+  if (!shard.loop_monitor.is_slow() || shard.loop.get_monotonic_time() < slow_loop_grace_time_)
+    return false;
+  return raft::has_majority(replica_.node.get_log().get_membership(), [&](ServerId voter) {
+    return can_take_over(voter) && !is_member_slow(voter) &&
+           shard.loop_monitor.is_slower_than(
+               shard.links.get_loop_delay_percent(voter, replica_.group));
+  });
 }
 
 // Without such a majority, another leader would wait for a slow disk too. This server counts if
@@ -131,7 +150,7 @@ bool LeadershipPolicy::has_healthy_majority() const {
     if (voter == replica_.shard.server) {
       return disk.is_stalled(DiskRole::kSnapshotReader) && !disk.is_stalled(DiskRole::kLog);
     }
-    return can_take_over(voter) && !has_slow_disk(voter);
+    return can_take_over(voter) && !replica_.shard.links.is_disk_slow(voter, replica_.group);
   });
 }
 
@@ -165,7 +184,7 @@ raft::ServerList LeadershipPolicy::list_successors() const {
   const bool accepts_inactive = is_being_removed() || replica_.shard.disk_monitor.is_stalled();
   raft::ServerList successors =
       active_servers.empty() && accepts_inactive ? inactive_servers : active_servers;
-  const auto is_slow = [&](ServerId server) { return has_slow_disk(server); };
+  const auto is_slow = [&](ServerId server) { return is_member_slow(server); };
   if (!absl::c_all_of(successors, is_slow)) {
     successors.erase(std::remove_if(successors.begin(), successors.end(), is_slow),
                      successors.end());

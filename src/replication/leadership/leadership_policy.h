@@ -12,8 +12,9 @@
 namespace tetherfs::replication {
 
 // Decides when a leader hands over, and to whom: at once if its server is not active, its move is
-// about to remove it or its disk is stalled, otherwise to the preferred leader once that has been
-// in sync for a while. The leader first ends its leases, and keeps serving until they have expired.
+// about to remove it or its disk or loop is too slow, otherwise to the preferred leader once that
+// has been in sync for a while. The leader first ends its leases, and keeps serving until they have
+// expired.
 class LeadershipPolicy {
  public:
   LeadershipPolicy(ReplicaParts replica, LeadershipLease& lease)
@@ -35,7 +36,8 @@ class LeadershipPolicy {
   [[nodiscard]] bool is_being_removed() const;
   [[nodiscard]] bool must_leave() const;
   [[nodiscard]] bool can_take_over(ServerId member) const;
-  [[nodiscard]] bool has_slow_disk(ServerId member) const;
+  [[nodiscard]] bool is_member_slow(ServerId member) const;
+  [[nodiscard]] bool is_loop_too_slow() const;
   [[nodiscard]] bool has_healthy_majority() const;
   [[nodiscard]] bool can_return_leadership() const;
   [[nodiscard]] runtime::Duration get_return_delay() const;
@@ -57,6 +59,8 @@ class LeadershipPolicy {
   std::optional<runtime::MonotonicTime> return_time_;
   std::uint64_t inactive_tick_count_ = 0;
   int failed_return_count_ = 0;
+  // Until then, a slow loop is no reason to hand over.
+  runtime::MonotonicTime slow_loop_grace_time_;
 };
 
 }  // namespace tetherfs::replication

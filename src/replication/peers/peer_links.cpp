@@ -26,11 +26,13 @@ bool count_down(std::uint32_t& ticks) {
 }  // namespace
 
 PeerLinks::PeerLinks(PeerTransport& transport, ServerLiveness& liveness, Counters& counters,
-                     DiskVersions disk_versions, std::uint64_t incarnation,
-                     const ReplicationOptions& options, EventHandler event_handler)
+                     const LoopMonitor& loop_monitor, DiskVersions disk_versions,
+                     std::uint64_t incarnation, const ReplicationOptions& options,
+                     EventHandler event_handler)
     : transport_(transport),
       liveness_(liveness),
       counters_(counters),
+      loop_monitor_(loop_monitor),
       disk_versions_(std::move(disk_versions)),
       incarnation_(incarnation),
       timeout_ticks_(options.peer_timeout_ticks),
@@ -80,6 +82,11 @@ bool PeerLinks::is_catching_up(ServerId server, GroupId group) const {
   return endpoint && peers_.at(server).links.at(endpoint->shard).is_catching_up;
 }
 
+std::uint32_t PeerLinks::get_loop_delay_percent(ServerId server, GroupId group) const {
+  const std::optional<rpc::Endpoint> endpoint = find_endpoint(server, group);
+  return endpoint ? peers_.at(server).links.at(endpoint->shard).loop_delay_percent : 0;
+}
+
 void PeerLinks::set_history(const proto::History& history) {
   history_ = history;
   disk_versions_.set_history_id(protocol::get_history_id(history));
@@ -95,6 +102,7 @@ bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch
   }
   link->is_disk_slow = batch.is_sender_disk_slow();
   link->is_catching_up = batch.is_sender_catching_up();
+  link->loop_delay_percent = batch.sender_loop_delay_percent();
   link->accepts_beacons = batch.accepts_beacons();
   link->owes_reply |= batch.requests_reply();
   if (!batch.live_incarnations().empty()) {
@@ -232,11 +240,11 @@ void PeerLinks::contribute_to_beacon(ServerId server, Peer& peer, runtime::Monot
   }
 }
 
-// Beacons do not tell when a slow disk has recovered or a shard has caught up.
+// Beacons do not tell when a slow disk or loop has recovered or a shard has caught up.
 bool PeerLinks::needs_reply(const Link& link) const {
   return link.unanswered_ticks >= kOverdueTicks ||
          link.reachable_ticks + kOverdueBeaconTicks <= timeout_ticks_ || link.is_disk_slow ||
-         link.is_catching_up;
+         link.is_catching_up || loop_monitor_.is_faster_than(link.loop_delay_percent);
 }
 
 void PeerLinks::queue_link(rpc::Endpoint endpoint, Link& link) {
@@ -250,6 +258,7 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
   disk_versions_.stamp_batch(endpoint.server, link.needs_receiver_version, link.batch);
   link.batch.set_is_sender_disk_slow(is_disk_slow_);
   link.batch.set_is_sender_catching_up(is_catching_up_);
+  link.batch.set_sender_loop_delay_percent(loop_monitor_.get_delay_percent());
   link.batch.set_accepts_beacons(true);
   link.batch.set_requests_reply(needs_reply(link));
   link.batch.set_is_unsolicited(link.batch.messages().empty() && !link.owes_reply &&

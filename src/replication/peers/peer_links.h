@@ -15,6 +15,7 @@
 #include "protocol/raft.pb.h"
 #include "replication/counters.h"
 #include "replication/disk_versions.h"
+#include "replication/leadership/loop_monitor.h"
 #include "replication/options.h"
 #include "replication/peers/peer_transport.h"
 #include "replication/peers/server_liveness.h"
@@ -43,7 +44,7 @@ class PeerLinks {
 
   // The references must outlive this object.
   PeerLinks(PeerTransport& transport, ServerLiveness& liveness, Counters& counters,
-            DiskVersions disk_versions, std::uint64_t incarnation,
+            const LoopMonitor& loop_monitor, DiskVersions disk_versions, std::uint64_t incarnation,
             const ReplicationOptions& options, EventHandler event_handler);
 
   // Maintains a link to the shard of `server` that hosts `group`.
@@ -64,6 +65,8 @@ class PeerLinks {
   // The same for a shard that is catching up in any of its groups.
   [[nodiscard]] bool is_catching_up(ServerId server, GroupId group) const;
   void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
+  // Returns the loop delay in that batch.
+  [[nodiscard]] std::uint32_t get_loop_delay_percent(ServerId server, GroupId group) const;
   // The active feature version of the server's stored map.
   void set_feature_version(std::uint32_t version) { feature_version_ = version; }
   [[nodiscard]] std::uint32_t get_feature_version() const { return feature_version_; }
@@ -108,6 +111,7 @@ class PeerLinks {
     bool has_sent_since_tick = false;
     bool is_disk_slow = false;
     bool is_catching_up = false;
+    std::uint32_t loop_delay_percent = 0;
   };
 
   struct Peer {
@@ -133,6 +137,7 @@ class PeerLinks {
   PeerTransport& transport_;
   ServerLiveness& liveness_;
   Counters& counters_;
+  const LoopMonitor& loop_monitor_;
   DiskVersions disk_versions_;
   std::uint64_t incarnation_;
   std::uint32_t timeout_ticks_;

@@ -189,11 +189,13 @@ runtime::Duration Channel::get_silence_timeout() const {
 
 void Channel::check_connection() {
   const runtime::Duration silence = monitor_.get_silence();
-  if (silence >= get_silence_timeout() && !is_unresponsive_) {
+  const int factor = pool_.timeout_factor_;
+  if (silence >= factor * get_silence_timeout() && !is_unresponsive_) {
     get_logger().debug("server {} shard {} is unresponsive", to_underlying(endpoint_.server),
                        endpoint_.shard);
     is_unresponsive_ = true;
-    server_.is_unresponsive = true;
+    // A handshake may wait behind thousands of others while established connections work.
+    if (is_established_ || server_.input_time <= connect_time_) server_.is_unresponsive = true;
     if (pool_.options_.backs_off_timeouts) {
       scale_timeouts(kTimeoutBackoffFactor);
       timeout_backoff_end_time_ = loop_.get_monotonic_time();
@@ -204,9 +206,11 @@ void Channel::check_connection() {
       }
     }
     fail_all_calls();
+    // The bytes of the failed requests would compete with their retries for the link.
+    if (pool_.options_.stall_timeout && get_queued_bytes() > 0) return on_close();
   }
   if (is_unresponsive_) server_.silence_time = loop_.get_monotonic_time();
-  if (silence >= std::max(pool_.options_.close_timeout, 3 * get_silence_timeout())) {
+  if (silence >= factor * std::max(pool_.options_.close_timeout, 3 * get_silence_timeout())) {
     hit_probe<"rpc.silent_connection_closed">();
     return on_close();
   }

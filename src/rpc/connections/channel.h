@@ -56,7 +56,10 @@ class Channel final : private runtime::ConnectionHandler {
   void record_unanswered_call(const PendingCall& call);
 
   void on_frame(std::string_view frame) override;
-  void on_partial_frame() override { monitor_.record_input(); }
+  void on_partial_frame() override {
+    monitor_.record_input();
+    has_partial_input_ = true;
+  }
   void on_close() override;
   void handle_response(proto::Response& response, runtime::MonotonicTime now);
   void complete_handshake(const proto::HelloReply& reply);
@@ -69,6 +72,7 @@ class Channel final : private runtime::ConnectionHandler {
   void schedule_idle_check();
   void send_ping();
   void service_calls();
+  [[nodiscard]] bool is_stalled(runtime::Duration idle_duration) const;
 
   ConnectionPool& pool_;
   runtime::EventLoop& loop_;
@@ -99,6 +103,12 @@ class Channel final : private runtime::ConnectionHandler {
   runtime::MonotonicTime relay_budget_time_ = runtime::MonotonicTime::min();
 
   std::uint64_t last_call_id_ = 0;
+  std::uint64_t last_answered_call_id_ = 0;
+  std::uint64_t request_byte_count_ = 0;  // Of all transmissions so far.
+  // The part of those bytes that the kernel had accepted at the last service_calls.
+  std::uint64_t accepted_byte_count_ = 0;
+  bool has_partial_input_ = false;                           // Since then.
+  runtime::MonotonicTime send_progress_time_;                // Of any request.
   absl::btree_map<std::uint64_t, PendingCall*> sent_calls_;  // By call id.
   CallQueue<PendingCall> waiting_calls_;  // For the handshake, the window or the queue.
 };

@@ -7,6 +7,7 @@
 
 #include "rpc/connections/channel.h"
 #include "rpc/envelope.h"
+#include "rpc/wait_profile.h"
 #include "runtime/future.h"
 
 namespace tetherfs::rpc {
@@ -48,6 +49,8 @@ struct Channel::PendingCall {
   runtime::Timer deadline_timer;
   MonotonicTime send_time;  // Of the first transmission.
   std::optional<MonotonicTime> transmit_time;
+  MonotonicTime progress_time;            // When bytes of the request or its response last moved.
+  std::uint64_t end_byte_count = 0;       // `request_byte_count_` after the first transmission.
   runtime::Duration monitored_latency{};  // Sum of the check intervals since `send_time`.
   MonotonicTime expiry_time = MonotonicTime::min();
 };
@@ -92,6 +95,7 @@ void Channel::submit_call(PendingCall& call) {
     watch_deadline(call, call.start_time);
     return send_call(call, call.start_time);
   }
+  if (!has_waiting_calls()) send_progress_time_ = call.start_time;
   call.queue_key = waiting_calls_.add_call(call, call.start_time, call.deadline);
   if (call.deadline != runtime::kNoDeadline) {
     call.deadline_timer.start_at(call.deadline, [this, &call] { fail_call(call); });
@@ -117,7 +121,7 @@ Channel::PendingCall& Channel::take_any_call() {
 void Channel::send_call(PendingCall& call, MonotonicTime now) {
   if (now >= call.deadline) return fail_call(call);
   call.call_id = ++last_call_id_;
-  call.send_time = now;
+  send_progress_time_ = call.progress_time = call.send_time = now;
   sent_calls_.emplace_hint(sent_calls_.end(), call.call_id, &call);
   transmit(call, now);
 }
@@ -141,6 +145,8 @@ void Channel::transmit(PendingCall& call, MonotonicTime now) {
   // The next call with this request may go to a server with another clock.
   call.request.set_expiry_milliseconds(local_expiry);
   if (!is_sent) return finish_call(call, Error::kInvalidArgument);
+  request_byte_count_ += call.request.GetCachedSize();
+  if (!call.transmit_time) call.end_byte_count = request_byte_count_;
   call.transmit_time = now;
   if (std::cmp_greater_equal(call.request.GetCachedSize(), kLargeRequestBytes)) {
     yield_timer_.start_at(now, [this] { send_waiting_calls(loop_.get_monotonic_time()); });
@@ -180,6 +186,7 @@ void Channel::fail_all_calls() {
 void Channel::handle_response(proto::Response& response, MonotonicTime now) {
   server_clock_ = {response.clock_milliseconds(), now};
   pool_.response_time_ = now;
+  last_answered_call_id_ = std::max(last_answered_call_id_, response.call_id());
   const auto entry = sent_calls_.find(response.call_id());
   if (entry == sent_calls_.end()) return;
   PendingCall& call = *entry->second;
@@ -197,6 +204,10 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
     // The leader may still be running the mutation.
     if (response.error() == to_underlying(Error::kInterrupted)) record_unanswered_call(call);
   }
+  report_wait(response, "the handshake or the send queue", call.send_time - call.start_time);
+  // The connection's checks count the time in which this loop ran, to within one interval.
+  report_wait(response, "the event loop of the caller",
+              now - call.send_time - call.monitored_latency - monitor_.get_interval());
   if (response.prefers_relay()) {
     const GroupId group{call.request.group()};
     server_.saturated_shard = get_shard(group, server_.shard_count.value_or(1));
@@ -205,21 +216,42 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
   finish_call(call, std::move(response));
 }
 
+bool Channel::is_stalled(runtime::Duration idle_duration) const {
+  const std::optional<runtime::Duration> timeout = pool_.options_.stall_timeout;
+  return timeout && idle_duration >= pool_.timeout_factor_ * *timeout;
+}
+
 // Retransmits in the order of call ids, because the server executes only ids that rise.
 void Channel::service_calls() {
   const MonotonicTime now = loop_.get_monotonic_time();
+  const std::uint64_t previous_count = accepted_byte_count_;
+  accepted_byte_count_ =
+      request_byte_count_ -
+      std::min<std::uint64_t>(get_queued_bytes(), request_byte_count_ - previous_count);
+  const bool is_sending = accepted_byte_count_ > previous_count;
+  const bool is_receiving = std::exchange(has_partial_input_, false);
   // transmit may erase the entry, which invalidates iterators.
   for (auto entry = sent_calls_.begin(); entry != sent_calls_.end();) {
     const auto [call_id, call] = *entry;
     watch_deadline(*call, now);
     call->monitored_latency += monitor_.get_interval();
-    if (now - *call->transmit_time >= pool_.options_.retransmit_interval &&
-        get_queued_bytes() < kCongestedQueueBytes) {
+    if (is_sending && previous_count < call->end_byte_count)
+      send_progress_time_ = call->progress_time = now;
+    // The responses to later calls must not keep a stalled one alive.
+    if (is_receiving && call_id > last_answered_call_id_) call->progress_time = now;
+    if (is_stalled(now - call->progress_time)) {
+      fail_call(*call);
+    } else if (now - std::max(*call->transmit_time, call->progress_time) >=
+                   pool_.timeout_factor_ * pool_.options_.retransmit_interval &&
+               get_queued_bytes() < kCongestedQueueBytes) {
       transmit(*call, now);
     }
     entry = sent_calls_.upper_bound(call_id);
   }
   send_waiting_calls(now);
+  while (has_waiting_calls() && is_stalled(now - send_progress_time_)) {
+    fail_call(waiting_calls_.take_next_call(now));
+  }
 }
 
 }  // namespace tetherfs::rpc

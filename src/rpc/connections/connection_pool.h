@@ -35,6 +35,9 @@ struct PoolOptions {
   runtime::Duration close_timeout = std::chrono::seconds(1);
   // An unanswered request is sent again at this interval, in case a frame was lost.
   runtime::Duration retransmit_interval = std::chrono::seconds(2);
+  // A call fails once neither its request nor its response has made progress for this long, as at
+  // a server that answers pings while its disk is stalled.
+  std::optional<runtime::Duration> stall_timeout;
   // The delay before a reconnect doubles from the first to the second value, with jitter.
   runtime::Duration min_reconnect_delay = std::chrono::milliseconds(5);
   runtime::Duration max_reconnect_delay = std::chrono::milliseconds(100);
@@ -131,6 +134,10 @@ class ConnectionPool {
   // once for some seconds, or until it answers the ping that they send instead.
   void suspect_server(ServerId server);
 
+  // Multiplies the silence, close, retransmit and stall timeouts of all connections.
+  void set_timeout_factor(int factor) { timeout_factor_ = factor; }
+  [[nodiscard]] int get_timeout_factor() const { return timeout_factor_; }
+
   // Returns the bytes for `endpoint` that the kernel has not accepted yet.
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint endpoint) const;
 
@@ -184,6 +191,7 @@ class ConnectionPool {
   runtime::MonotonicTime response_time_ = runtime::MonotonicTime::min();  // Of the latest response.
   runtime::MonotonicTime mutation_expiry_time_ = runtime::MonotonicTime::min();
   bool is_key_revoked_ = false;
+  int timeout_factor_ = 1;
   EndpointHandler connect_handler_;
   EndpointHandler close_handler_;
   NotificationHandler notification_handler_;

@@ -27,8 +27,9 @@ constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(100);
 // Each refused write has used the link for a whole chunk.
 constexpr runtime::Duration kMinOverloadBackoff = std::chrono::milliseconds(20);
 constexpr runtime::Duration kMaxOverloadBackoff = std::chrono::seconds(2);
-// Ends an attempt at a server that answers pings while its disk is stalled.
-constexpr runtime::Duration kAttemptTimeout = std::chrono::seconds(30);
+// If transfers are interrupted this many times in a row, the cause is probably the local link.
+constexpr std::size_t kInterruptionsPerDoubling = 3;
+constexpr int kMaxTimeoutFactor = 64;
 // A reader then checks whether its file still has the chunk.
 constexpr runtime::Duration kReadRetryTimeout = std::chrono::seconds(1);
 
@@ -295,7 +296,7 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
                                                                MonotonicTime deadline) {
   std::ignore = update_cluster_map();
   if (router_.is_server_silent(server)) pool_.suspect_server(server);
-  deadline = std::min(deadline, loop_.get_monotonic_time() + kAttemptTimeout);
+  const MonotonicTime start_time = loop_.get_monotonic_time();
   const GroupId group{request.group()};
   const Endpoint endpoint = get_transfer_endpoint(server, group);
   request.set_history_id(protocol::get_history_id(router_.get_cluster_map()->history()));
@@ -305,6 +306,8 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
       current != endpoint && response && response->error() != 0) {
     response = co_await pool_.call(current, request, deadline);
   }
+  if (!request.has_admit_chunk() && loop_.get_monotonic_time() < deadline)
+    adapt_timeouts(response, start_time, server);
   // The server follows another history, or lacks the newest map.
   if (response && response->error() == to_underlying(Error::kIncompatible)) {
     response->set_error(to_underlying(Error::kUnavailable));
@@ -323,6 +326,26 @@ Task<Result<proto::Response>> ClusterChunkClient::call_replica(ServerId server,
   if (response->leader_hint() != 0) leaders_[group] = ServerId{response->leader_hint()};
   if (response->error() != 0) co_return decode_error(response->error());
   co_return response;
+}
+
+void ClusterChunkClient::adapt_timeouts(const Result<proto::Response>& response,
+                                        MonotonicTime start_time, ServerId server) {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  const int factor = pool_.get_timeout_factor();
+  if (response && response->error() == 0) {
+    interrupted_servers_.clear();
+    if (now - start_time < kBulkPoolOptions.silence_timeout)
+      pool_.set_timeout_factor(std::max(factor / 2, 1));
+  }
+  if (!response.has_error(Error::kInterrupted)) return;
+  // Concurrent calls to one server fail together.
+  if (start_time < interruption_time_ && std::ranges::count(interrupted_servers_, server) > 0)
+    return;
+  interruption_time_ = now;
+  interrupted_servers_.push_back(server);
+  if (interrupted_servers_.size() < kInterruptionsPerDoubling) return;
+  interrupted_servers_.clear();
+  pool_.set_timeout_factor(std::min(2 * factor, kMaxTimeoutFactor));
 }
 
 Endpoint ClusterChunkClient::get_transfer_endpoint(ServerId server, GroupId group) const {

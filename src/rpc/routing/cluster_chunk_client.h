@@ -20,6 +20,7 @@ namespace tetherfs::rpc {
 inline constexpr PoolOptions kBulkPoolOptions{.silence_timeout = std::chrono::milliseconds(600),
                                               .close_timeout = std::chrono::seconds(3),
                                               .retransmit_interval = std::chrono::seconds(10),
+                                              .stall_timeout = std::chrono::seconds(30),
                                               .max_queued_bytes = 160 * kMebibyte,
                                               .idle_timeout = kIdleTimeout};
 
@@ -68,6 +69,8 @@ class ClusterChunkClient final : public ChunkClient {
                                             runtime::MonotonicTime deadline);
   Task<Result<proto::Response>> send_write(ServerId server, proto::Request& request,
                                            std::string_view data, runtime::MonotonicTime deadline);
+  void adapt_timeouts(const Result<proto::Response>& response, runtime::MonotonicTime start_time,
+                      ServerId server);
   [[nodiscard]] Endpoint get_transfer_endpoint(ServerId server, GroupId group) const;
   Task<Result<std::string>> read_with_retries(proto::ChunkReference chunk, std::uint32_t offset,
                                               std::uint32_t length, runtime::MonotonicTime deadline,
@@ -85,7 +88,11 @@ class ClusterChunkClient final : public ChunkClient {
   SharedClusterMap cluster_map_;  // The map whose addresses `pool_` has.
   absl::flat_hash_map<GroupId, ServerId> leaders_;
   absl::flat_hash_map<ServerId, runtime::MonotonicTime> first_failure_times_;
-  std::uint64_t newest_map_version_ = 0;  // Of any response.
+  // The servers at which a transfer was interrupted since the last success or change of the
+  // timeouts.
+  std::vector<ServerId> interrupted_servers_;
+  runtime::MonotonicTime interruption_time_;  // Of the last of those.
+  std::uint64_t newest_map_version_ = 0;      // Of any response.
   std::size_t group_stride_ = 1;
   std::size_t group_index_ = 0;
   // Spreads the clients that read one chunk over its replicas.

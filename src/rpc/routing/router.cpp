@@ -4,14 +4,18 @@
 #include <utility>
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
 
 #include "base/error_table.h"
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "protocol/history.h"
 #include "protocol/request_cost.h"
+#include "rpc/request_recorder.h"
 #include "rpc/routing/backoff.h"
 #include "rpc/routing/route.h"
+#include "rpc/wait_profile.h"
 #include "runtime/future.h"
 #include "runtime/timer.h"
 
@@ -24,6 +28,18 @@ using ResponsePromise = runtime::Promise<Result<proto::Response>>;
 // A call that has failed for this long may have an old map, or a relay that cannot reach the
 // leader.
 constexpr runtime::Duration kMaxElectionDuration = std::chrono::milliseconds(500);
+// An unfinished call is logged at this duration, and whenever it has doubled.
+constexpr runtime::Duration kFirstProgressLogDuration = std::chrono::seconds(5);
+constexpr runtime::Duration kMaxQueryAge = std::chrono::hours(1);
+constexpr std::size_t kMaxReportBytes = 512;
+
+std::string_view describe_attempt(const Result<proto::Response>& result) {
+  if (result.has_error(Error::kInterrupted)) return "unanswered requests to server";
+  if (!result) return "failed connections to server";
+  const bool is_final =
+      result->error() == 0 || get_retry_class(decode_error(result->error())) == RetryClass::kFinal;
+  return is_final ? "the answer of server" : "failed attempts at server";
+}
 
 bool is_small_request(const proto::Request& request) {
   return !request.has_scan() && !(request.has_query() && protocol::is_bulk_query(request.query()));
@@ -89,7 +105,7 @@ Task<Result<proto::Response>> Router::call(proto::Request request, MonotonicTime
       loop_.get_monotonic_time() > relay_response_time_ + kMaxElectionDuration;
   Route route{.target = Route::Target::kLeader,
               .group = group,
-              .is_hot = is_group_hot(group) && !request.no_forward() && !bypasses_relay,
+              .is_hot = is_routed_as_hot(group) && !request.no_forward() && !bypasses_relay,
               .needs_relay = request.update_lease().is_relayed(),
               .may_start_at_relay =
                   options_.forwards_first_calls && is_small_request(request) && !bypasses_relay,
@@ -121,8 +137,15 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
   Backoff backoff(options_.min_backoff, options_.max_backoff);
   Backoff overload_backoff(options_.max_backoff, options_.max_overload_backoff);
   Error failure = Error::kUnavailable;
+  WaitProfile profile(loop_);
+  std::string server_report;
+  runtime::Duration next_log_duration = kFirstProgressLogDuration;
 
-  for (MonotonicTime now; (now = loop_.get_monotonic_time()) < deadline;) {
+  for (MonotonicTime now; (now = profile.get_end_time()) < deadline;) {
+    if (request->has_query()) {
+      request->set_age_milliseconds(std::min(profile.get_duration(), kMaxQueryAge) /
+                                    std::chrono::milliseconds(1));
+    }
     request->set_observed_time(
         std::max(request->observed_time(), causal_time_.time_since_epoch().count()));
     if (request->has_mutation() || request->has_prepare()) {
@@ -137,6 +160,9 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
     std::optional<Attempt> attempt = start_attempt(route, request, deadline);
     if (attempt) {
       Result<proto::Response> result = co_await attempt->task;
+      profile.record_wait(describe_attempt(result),
+                          to_underlying(attempt->server.value_or(ServerId{})));
+      if (result && !result->wait_report().empty()) server_report = result->wait_report();
       if (result && attempt->server && is_history_refusal(*request, *result)) {
         record_history_refusal(route, *attempt->server, *result);
       } else if (result && predates_recovery(*result, *cluster_map_)) {
@@ -159,6 +185,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
         continue;
       }
       if (!route.record_attempt(result)) continue;
+      log_if_slow(*request, profile, server_report);
       if (route.target == Route::Target::kLeader) retry_pacer_.record_success(route.group);
       if (!result || result->error() != 0) co_return Route::get_error(result);
       co_return result;
@@ -173,8 +200,26 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
     }
     co_await wait_for_next_round(route, route.round.is_overloaded ? overload_backoff : backoff,
                                  deadline);
+    profile.record_wait("retry delays");
+    if (profile.get_duration() >= next_log_duration) {
+      next_log_duration = 2 * profile.get_duration();
+      log_if_slow(*request, profile, server_report);
+    }
   }
+  log_if_slow(*request, profile, server_report);
   co_return route.may_be_applied && request->has_mutation() ? Error::kOutcomeUnknown : failure;
+}
+
+void Router::log_if_slow(const proto::Request& request, const WaitProfile& profile,
+                         const std::string& server_report) {
+  if (profile.get_duration() < kSlowCallDuration || !options_.logs_slow_calls ||
+      !is_latency_sensitive(request))
+    return;
+  slow_calls_.record_call(get_operation(request), request.group(), profile.get_duration(), [&] {
+    if (server_report.empty()) return profile.describe_waits();
+    return fmt::format("{} ({})", profile.describe_waits(),
+                       absl::CEscape(server_report.substr(0, kMaxReportBytes)));
+  });
 }
 
 // Returns whether `server` has been unreachable for so long that, if it still leads a group, other

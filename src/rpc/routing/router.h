@@ -17,9 +17,12 @@
 #include "rpc/routing/backoff.h"
 #include "rpc/routing/caller.h"
 #include "rpc/routing/retry_pacer.h"
+#include "rpc/slow_call_log.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::rpc {
+
+class WaitProfile;
 
 // Immutable, so Routers on any threads may share one.
 using SharedClusterMap = std::shared_ptr<const proto::ClusterMap>;
@@ -43,6 +46,7 @@ struct RouterOptions {
   // server, and only some of them open that connection. So a call waits for no handshake, and
   // thousands of clients that start to use one server spread theirs over time.
   bool forwards_first_calls = false;
+  bool logs_slow_calls = false;
   // The delay between rounds of attempts doubles from the first to the second value, with jitter.
   runtime::Duration min_backoff = std::chrono::milliseconds(1);
   runtime::Duration max_backoff = std::chrono::milliseconds(25);
@@ -163,8 +167,11 @@ class Router final : public Caller {
   Task<void> wait_for_next_round(Route& route, Backoff& backoff, runtime::MonotonicTime deadline);
   void learn_from_response(const Route& route, std::optional<ServerId> server,
                            const proto::Response& response);
+  void log_if_slow(const proto::Request& request, const WaitProfile& profile,
+                   const std::string& server_report);
 
   // router_relay.cpp
+  [[nodiscard]] bool is_routed_as_hot(GroupId group) const;
   std::optional<Endpoint> choose_hot_endpoint(Route& route);
   std::optional<Endpoint> choose_first_call_relay(Route& route);
   [[nodiscard]] bool is_usable_relay(ServerId server) const;
@@ -200,6 +207,7 @@ class Router final : public Caller {
   ServerId failed_relay_{};
   runtime::MonotonicTime failed_relay_end_time_ = runtime::MonotonicTime::min();
   RetryPacer retry_pacer_;
+  SlowCallLog slow_calls_{loop_};
   runtime::TaskScope* local_scope_ = nullptr;
   LocalHandler local_handler_;
   Timestamp causal_time_{};

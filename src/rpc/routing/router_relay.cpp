@@ -11,6 +11,7 @@ namespace {
 
 // On average, for a group that is not hot.
 constexpr std::uint64_t kForwardedCallsPerConnect = 8;
+constexpr int kMinLargeClusterSize = 10;
 // Half of the time that remains of a lease when its extension is requested.
 constexpr runtime::Duration kRelayTimeout = std::chrono::milliseconds(50);
 // Bounds how often a slow leader makes a client change its relay.
@@ -24,6 +25,12 @@ void Router::set_group_hot(GroupId group, bool is_hot) {
   } else if (hot_groups_.insert(group).second) {
     relay_.reset();  // It may be the group's leader, or the seed server of all clients.
   }
+}
+
+// All clients that start at once need the root before any response could tell them that it is hot.
+bool Router::is_routed_as_hot(GroupId group) const {
+  return is_group_hot(group) || (group == kRootPartition && options_.forwards_first_calls &&
+                                 cluster_map_->servers_size() >= kMinLargeClusterSize);
 }
 
 std::optional<Endpoint> Router::choose_hot_endpoint(Route& route) {

@@ -152,6 +152,8 @@ void ServerMetrics::add_server_metrics(const ShardSnapshot& shard, MetricSet& me
                     }));
   metrics.add_gauge("tetherfs_server_disk_stalled", "1 while a disk operation is stalled.",
                     status.is_disk_stalled());
+  metrics.add_gauge("tetherfs_server_slow", "1 while an event loop gets too little processor time.",
+                    status.loop_delay_percent() > 0);
   metrics.add_gauge("tetherfs_server_recovering",
                     "1 while it refills an empty, old or corrupt disk.", status.is_recovering());
   metrics.add_gauge("tetherfs_server_store_corrupt", "1 while a corrupt store awaits its rebuild.",

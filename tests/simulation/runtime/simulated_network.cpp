@@ -218,6 +218,8 @@ void SimulatedNetwork::send_frame(const SocketPointer& receiver, std::string_vie
   if (receiver->close_time) return;
   Random& random = scheduler_.get_random();
   Duration arrival_time = generate_arrival_time(*receiver);
+  if (processors_.contains(receiver->address))
+    arrival_time = receiver->last_arrival_time = add_processing_time(*receiver, arrival_time);
   if (const auto found = downlinks_.find(receiver->address); found != downlinks_.end()) {
     Downlink& link = found->second;
     link.idle_time = std::max(link.idle_time, arrival_time) +
@@ -251,6 +253,23 @@ Duration SimulatedNetwork::generate_arrival_time(Socket& receiver) {
     receiver.last_arrival_time = std::max(receiver.last_arrival_time, now + latency);
   }
   return receiver.last_arrival_time;
+}
+
+Duration SimulatedNetwork::add_processing_time(const Socket& receiver, Duration arrival_time) {
+  Processors& processors = processors_.at(receiver.address);
+  const auto occupy = [this](Duration& idle_time, Duration cost) {
+    return idle_time = std::max(idle_time, scheduler_.get_time()) + cost;
+  };
+  if (!receiver.is_handshake_sent) {
+    ++processors.handshake_count;
+    return std::max(arrival_time,
+                    occupy(processors.handshake_idle_time, processors.handshake_cost));
+  }
+  if (get_principal(receiver.peer->address).role == runtime::Role::kServer) {
+    occupy(processors.frame_idle_time, processors.frame_cost / 3);
+    return arrival_time;
+  }
+  return std::max(arrival_time, occupy(processors.frame_idle_time, processors.frame_cost));
 }
 
 void SimulatedNetwork::enqueue_frame(const SocketPointer& receiver, Duration arrival_time,

@@ -75,6 +75,16 @@ class SimulatedNetwork {
     downlinks_[address].bytes_per_second = bytes_per_second;
   }
 
+  // Makes the frames of clients wait for one processor at `address`, and all handshakes for
+  // another. The frames of servers have priority, and cost a third because they arrive in batches.
+  void limit_processors(const std::string& address, Duration frame_cost, Duration handshake_cost) {
+    processors_[address] = {.frame_cost = frame_cost, .handshake_cost = handshake_cost};
+  }
+  // Counts from limit_processors.
+  [[nodiscard]] std::uint64_t get_handshake_count(const std::string& address) const {
+    return processors_.at(address).handshake_count;
+  }
+
   // Holds back what `source` sends to `target`. As with TCP, it arrives after heal_partitions.
   void block_direction(const std::string& source, const std::string& target);
   // Blocks both directions between each address of `first` and each address of `second`.
@@ -110,6 +120,14 @@ class SimulatedNetwork {
     Duration idle_time{};  // When its queue becomes empty.
   };
 
+  struct Processors {
+    Duration frame_cost{};
+    Duration handshake_cost{};
+    Duration frame_idle_time{};
+    Duration handshake_idle_time{};
+    std::uint64_t handshake_count = 0;
+  };
+
   static SocketPointer get_peer(const SocketPointer& socket);
 
   [[nodiscard]] runtime::Principal get_principal(const std::string& address) const;
@@ -125,6 +143,7 @@ class SimulatedNetwork {
   void send_frame(const SocketPointer& receiver, std::string_view frame);
   void send_close(const SocketPointer& receiver);
   [[nodiscard]] Duration generate_arrival_time(Socket& receiver);
+  [[nodiscard]] Duration add_processing_time(const Socket& receiver, Duration arrival_time);
   void enqueue_frame(const SocketPointer& receiver, Duration arrival_time, std::string_view frame);
   void schedule_arrival(const SocketPointer& receiver, Duration arrival_time);
   void process_arrival(const SocketPointer& receiver);
@@ -140,6 +159,7 @@ class SimulatedNetwork {
   std::map<std::string, std::vector<NetworkEndpoint*>> hosts_;
   std::map<std::string, runtime::Principal> principals_;
   std::map<std::string, Downlink> downlinks_;
+  std::map<std::string, Processors> processors_;
   std::set<std::string> powered_off_hosts_;
   std::map<std::string, std::set<std::string>> blocked_targets_by_source_;
   std::map<std::uint64_t, SocketPointer> open_sockets_;

@@ -64,14 +64,5 @@ TEST_F(SlowUploadTest, UploadsOverASlowLinkSendEachByteOnce) {
   EXPECT_TRUE(simulation.run_task(file->flush({.timeout = transfer_time + 1s})));
 }
 
-using KnownIssueSlowUploadTest = SlowUploadTest;
-
-TEST_F(KnownIssueSlowUploadTest, ChunkThatTakesLongerThanAnAttemptIsNeverStored) {
-  create_slow_client(8us);
-  const auto file = client->open_file({.id = ObjectId{2}}, std::nullopt);
-  ASSERT_TRUE(simulation.run_task(file->write({}, 0, std::string(kMaxChunkBytes, 'x'))));
-  EXPECT_TRUE(simulation.run_task(file->flush({.timeout = 5min})).has_error(Error::kUnavailable));
-}
-
 }  // namespace
 }  // namespace tetherfs::client

@@ -94,6 +94,9 @@ class SimulatedCluster {
   // Returns the sum over the shards.
   [[nodiscard]] std::uint64_t get_counter(std::uint32_t server, const std::string& name) const;
   [[nodiscard]] runtime::Disk& get_disk(std::uint32_t server) { return machines_.at(server).disk; }
+  [[nodiscard]] simulation::Process& get_process(std::uint32_t server) {
+    return *machines_.at(server).process;
+  }
   [[nodiscard]] Server& get_server(std::uint32_t server) { return *machines_.at(server).server; }
   [[nodiscard]] storage::KeyValueStore& get_store(std::uint32_t server) {
     return machines_.at(server).store;

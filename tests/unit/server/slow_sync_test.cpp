@@ -91,15 +91,9 @@ bool run_operations(runtime::Duration latency) {
 }
 
 TEST(SlowSyncTest, OperationsOnSeveralPartitionsFinish) {
-  for (const auto latency : {400ms, 700ms, 1200ms, 1600ms}) {
+  for (const auto latency : {400ms, 700ms, 1200ms, 1600ms, 2500ms, 4000ms, 10000ms}) {
     EXPECT_TRUE(run_operations(latency)) << latency.count();
   }
-}
-
-// An expected failure, for a known issue in README.md.
-TEST(KnownIssueSlowSyncTest, OperationsOnSeveralPartitionsDoNotFinish) {
-  EXPECT_FALSE(run_operations(4s))
-      << "the known issue is gone: replace this test and its README entry";
 }
 
 // Server 3 has the only replica of partition 2, and only its syncs are slow.
@@ -163,16 +157,12 @@ TEST_F(SlowSourceTest, RenamesDoNotStarveChmodOfTheirTarget) {
       waiting_client_->set_attributes({.timeout = 1h}, target_, {.mode = 0700}, Via::kHandle)));
 }
 
-// An expected failure, for a known issue in README.md.
-using KnownIssueSlowSourceTest = SlowSourceTest;
-
-TEST_F(KnownIssueSlowSourceTest, RenamesStarveStatOfTheirTarget) {
-  EXPECT_FALSE(finishes_during_renames(
-      waiting_client_->get_attributes({.timeout = 1h}, target_, Via::kHandle)))
-      << "the known issue is gone: replace this test and its README entry";
+TEST_F(SlowSourceTest, RenamesDoNotStarveStatOfTheirTarget) {
+  EXPECT_TRUE(finishes_during_renames(
+      waiting_client_->get_attributes({.timeout = 1h}, target_, Via::kHandle)));
 }
 
-class KnownIssueContendedRenameTest : public SlowSourceTest {
+class ContendedRenameTest : public SlowSourceTest {
  protected:
   Task<void> publish_repeatedly(int index) {
     const std::string source_name = std::to_string(index);
@@ -187,23 +177,20 @@ class KnownIssueContendedRenameTest : public SlowSourceTest {
   bool is_stopping_ = false;
 };
 
-TEST_F(KnownIssueContendedRenameTest, ThousandsOfRenamesOntoFourNamesDelayStatWithoutAFault) {
+TEST_F(ContendedRenameTest, ThousandsOfRenamesOntoFourNamesDoNotDelayStat) {
   slow_server_.set_sync_latency(10ms);
   runtime::TaskScope publishers;
-  runtime::TaskScope calls;
   for (int index = 0; index < 2000; ++index) publishers.spawn(publish_repeatedly(index));
   simulation_.run_for(5s);
   // The delay of one call depends on the schedule.
-  for (int call_count = 0; call_count < 5 && calls.get_task_count() == 0; ++call_count) {
-    calls.spawn(
-        expect_success(waiting_client_->get_attributes({.timeout = 1h}, target_, Via::kHandle)));
-    simulation_.run_for(10s);
+  for (int call_count = 0; call_count < 5; ++call_count) {
+    EXPECT_TRUE(simulation_.run_task(
+        waiting_client_->get_attributes({.timeout = 1s}, target_, Via::kHandle)));
+    simulation_.run_for(2s);
   }
-  EXPECT_EQ(calls.get_task_count(), 1)
-      << "the known issue is gone: replace this test and its README entry";
   is_stopping_ = true;
   simulation_.run_for(2min);
-  EXPECT_EQ(calls.get_task_count() + publishers.get_task_count(), 0);
+  EXPECT_EQ(publishers.get_task_count(), 0);
 }
 
 }  // namespace

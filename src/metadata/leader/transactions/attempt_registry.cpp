@@ -33,7 +33,8 @@ Task<void> deliver_decision(ShardContext& shard, const proto::AttemptId& attempt
     proto::ResolveRequest& resolve = *request.mutable_resolve();
     *resolve.mutable_decision() = participant.decision();
     if (oldest_unrecorded) encode(*oldest_unrecorded, *resolve.mutable_oldest_unrecorded());
-    if (co_await shard.caller.call(std::move(request), shard.make_deadline())) co_return;
+    if (co_await shard.partition_monitor.call_partition(std::move(request), shard.make_deadline()))
+      co_return;
     hit_probe<"transaction.decision_sent_again">();
     co_await runtime::sleep_for(shard.loop, kRetryDelay);
   }

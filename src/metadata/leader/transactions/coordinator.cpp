@@ -24,6 +24,9 @@ constexpr int kMaxOutdatedRecalls = 2;
 constexpr runtime::Duration kMinBackoff = std::chrono::milliseconds(1);
 constexpr runtime::Duration kMaxBackoff = std::chrono::milliseconds(32);
 
+constexpr std::string_view kCommitWait = "commits";
+constexpr std::string_view kWriterWait = "writers with unstored data";
+
 }  // namespace
 
 Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMonitor& writers,
@@ -50,10 +53,14 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMoni
 
 Task<Result<proto::ReplyRecord>> Coordinator::run() {
   if (barrier_.has_unflushed_operand()) {
-    if (const auto status = co_await barrier_.flush_operand(); !status) co_return status.error();
+    const auto status = co_await barrier_.flush_operand();
+    profile_.record_wait(kWriterWait);
+    if (!status) co_return status.error();
   }
   if (!mutation_.has_set_file_lock() && !change_.is_ready()) {
-    if (const auto status = co_await change_.wait_until_ready(); !status) co_return status.error();
+    const auto status = co_await change_.wait_until_ready();
+    profile_.record_wait("the leases of the previous leader");
+    if (!status) co_return status.error();
   }
   runtime::EventLoop& loop = term_.shard.loop;
   for (runtime::Duration backoff = kMinBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
@@ -61,11 +68,14 @@ Task<Result<proto::ReplyRecord>> Coordinator::run() {
     if (reply) end_attempt();
     // After kInterrupted the commit may still happen, so the attempt must not be called aborted.
     if (reply || reply.has_error(Error::kInterrupted)) co_return reply;
-    if (const auto status = co_await abort_attempt(); !status) co_return status.error();
+    const auto status = co_await abort_attempt();
+    profile_.record_wait(kCommitWait);
+    if (!status) co_return status.error();
     if (!reply.has_error(Error::kConflict)) co_return reply;
     ++term_.shard.counters.transaction_restarts;
     const auto jitter = loop.generate_random() % static_cast<std::uint64_t>(backoff.count());
     co_await runtime::sleep_for(loop, runtime::Duration(jitter));
+    profile_.record_wait("restarts after conflicts");
   }
 }
 
@@ -89,17 +99,21 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     if (unflushed_object_) prerequisites.unflushed_object = std::exchange(unflushed_object_, {});
     if (!prerequisites.are_met()) {
       is_just_validated = prerequisites.unchecked_move.has_value();
+      const std::string_view cause = describe_prerequisites(prerequisites);
       const auto status = co_await meet_prerequisites(std::move(prerequisites));
+      profile_.record_wait(cause);
       if (!status) co_return status.error();
       continue;
     }
     if (staged_attempt_) staged_attempt_->unstage();
     if (!mutation_.has_set_file_lock() && !change_.is_ready()) {
       const auto status = co_await change_.wait_until_ready();
+      profile_.record_wait("lease recalls");
       if (!status) co_return status.error();
     }
 
     auto applied = co_await term_.propose_before_expiry(command_, expiry_time_);
+    profile_.record_wait(kCommitWait);
     if (!applied) co_return applied.error();
     auto& outcome = std::any_cast<MutateOutcome&>(*applied);
     commit_ = std::move(outcome.commit);
@@ -195,6 +209,13 @@ void Coordinator::count_outdated_recall() {
   if (++outdated_recall_count_ > kMaxOutdatedRecalls && !mutation_.has_create()) {
     plan_.set_locks_home_entries(true);
   }
+}
+
+std::string_view Coordinator::describe_prerequisites(const Prerequisites& prerequisites) const {
+  if (prerequisites.unflushed_object) return kWriterWait;
+  if (prerequisites.blocking_lock) return "other transactions";
+  if (prerequisites.marks_directory && !move_slot_.is_acquired()) return "other directory moves";
+  return prerequisites.missing_steps.empty() ? "the cycle check" : "prepares";
 }
 
 Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) {

@@ -9,6 +9,7 @@
 #include "metadata/operations/mutations.h"
 #include "metadata/small_arena.h"
 #include "metadata/writers/mutation_barrier.h"
+#include "rpc/wait_profile.h"
 
 namespace tetherfs::metadata {
 
@@ -42,6 +43,7 @@ class Coordinator {
   Task<Result<proto::ReplyRecord>> run();
   // Adopts the expiry of `retry`, a later transmission of the same mutation.
   void extend_expiry(const proto::Request& retry);
+  [[nodiscard]] const rpc::WaitProfile& get_profile() const { return profile_; }
 
  private:
   // Error::kConflict means that the attempt must restart.
@@ -57,6 +59,7 @@ class Coordinator {
   [[nodiscard]] bool can_stage(const Steps& local_steps) const;
   void begin_staging_recall(Steps local_steps);
   void count_outdated_recall();
+  [[nodiscard]] std::string_view describe_prerequisites(const Prerequisites& prerequisites) const;
   Task<Result<void>> meet_prerequisites(Prerequisites prerequisites);
   Task<Result<void>> flush_object(EntryTarget object);
   Task<Result<void>> acquire_move_slot();
@@ -91,6 +94,7 @@ class Coordinator {
   int prepare_round_count_ = 0;
   PendingChange change_{term_.leases};
   int outdated_recall_count_ = 0;
+  rpc::WaitProfile profile_{term_.shard.loop};
 };
 
 }  // namespace tetherfs::metadata

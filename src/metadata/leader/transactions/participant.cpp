@@ -19,7 +19,8 @@ constexpr int kIntentTimeoutsPerReceiptTimeout = 10;
 }  // namespace
 
 Task<Result<proto::PrepareReply>> Participant::handle_prepare(const proto::PrepareRequest& request,
-                                                              runtime::MonotonicTime expiry_time) {
+                                                              runtime::MonotonicTime expiry_time,
+                                                              rpc::WaitProfile& profile) {
   SmallArena arena;
   auto& command = arena.create_message<proto::PartitionCommand>();
   command.unsafe_arena_set_allocated_prepare(borrow_message(request));
@@ -32,11 +33,13 @@ Task<Result<proto::PrepareReply>> Participant::handle_prepare(const proto::Prepa
   PendingChange change(term_.leases);
   if (!change.is_ready()) {
     if (const auto status = co_await change.wait_until_ready(); !status) co_return status.error();
+    profile.record_wait("the leases of the previous leader");
   }
   while (true) {
     // A new directory has no lock until its id is allocated.
     if (!request.step().has_create_directory()) {
       const auto status = co_await waiter.wait_until_free(step.get_lock(), use);
+      profile.record_wait("other transactions");
       if (!status) co_return status.error();
     }
     // Once the intent exists, its attempt may commit without another message to this partition.
@@ -44,12 +47,14 @@ Task<Result<proto::PrepareReply>> Participant::handle_prepare(const proto::Prepa
     if (!change.is_ready()) {
       hit_probe<"lease.prepare_waited">();
       const auto status = co_await change.wait_until_ready();
+      profile.record_wait("lease recalls");
       if (!status) co_return status.error();
       continue;
     }
     // The sender would repeat the request after Error::kOverloaded.
     if (term_.shard.loop.get_monotonic_time() >= expiry_time) co_return Error::kConflict;
     auto applied = co_await term_.propose_before_expiry(command, expiry_time);
+    profile.record_wait("commits");
     if (!applied) co_return applied.error();
     auto& outcome = std::any_cast<PrepareOutcome&>(*applied);
     if (outcome.reply) co_return std::move(*outcome.reply);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "metadata/leader/leader_term.h"
+#include "rpc/wait_profile.h"
 
 namespace tetherfs::metadata {
 
@@ -14,7 +15,8 @@ class Participant {
 
   // Fails with Error::kConflict if the intent is not proposed before `expiry_time`.
   Task<Result<proto::PrepareReply>> handle_prepare(const proto::PrepareRequest& request,
-                                                   runtime::MonotonicTime expiry_time);
+                                                   runtime::MonotonicTime expiry_time,
+                                                   rpc::WaitProfile& profile);
   // Succeeds once the decision is durable, so that the home partition may forget it.
   Task<Result<void>> handle_resolve(const proto::ResolveRequest& request);
   Task<Result<proto::FenceAttemptReply>> handle_fence(const proto::FenceAttemptRequest& request);

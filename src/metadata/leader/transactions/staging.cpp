@@ -53,7 +53,8 @@ Task<std::optional<proto::PreparedStep>> fence_step(ShardContext& shard, Attempt
   proto::Request request = make_request(get_partition(step.object));
   encode(attempt, *request.mutable_fence_attempt()->mutable_attempt());
   while (true) {
-    const auto response = co_await shard.caller.call(request, shard.make_deadline());
+    const auto response =
+        co_await shard.partition_monitor.call_partition(request, shard.make_deadline());
     if (response.has_error(Error::kStale)) co_return std::nullopt;
     if (response) {
       const auto* prepared = find_prepared_step(response->fence_attempt().prepared_steps(), step);

@@ -120,6 +120,16 @@ class SlowUplinkTest : public testing::Test, private runtime::Network {
     }
   }
 
+  // The link needs 68 s for the write.
+  void expect_large_write_succeeds(std::chrono::seconds timeout) {
+    const auto client = create_client();
+    simulation::Simulation& simulation = cluster_.get_simulation();
+    const ObjectId file =
+        simulation.run_task(client->create_file({}, kRootId, "file", {})).value().attributes.id;
+    EXPECT_TRUE(simulation.run_task(client->write(
+        {.timeout = timeout}, file, 0, std::string(2 * kMaxChunkBytes, 'x'), Via::kHandle)));
+  }
+
   UplinkState uplink_;
   std::set<std::string> unlimited_addresses_;  // Connections to these bypass `uplink_`.
   SimulatedCluster cluster_;
@@ -150,6 +160,16 @@ TEST_F(SlowUplinkTest, UploadSwitchesServersAtTheFirstStallOfEachOfTwoPaths) {
   uplink_.stall_offset = 5s / kTickInterval * kBytesPerTick;
   expect_writes_succeed();
   EXPECT_GE(uplink_.large_frame_count, 2);
+}
+
+TEST_F(SlowUplinkTest, ChunksThatTakeAMinuteAreSentOnce) {
+  expect_large_write_succeeds(/*timeout=*/75s);
+  EXPECT_EQ(uplink_.large_frame_count, 2);
+}
+
+TEST_F(SlowUplinkTest, UploadFinishesAlthoughEveryPathKeepsStalling) {
+  uplink_.stall_duration = 2s;
+  expect_large_write_succeeds(/*timeout=*/120s);
 }
 
 }  // namespace

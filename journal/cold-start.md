@@ -1,0 +1,32 @@
+# The start from idle
+
+## Problem
+
+With 4,000 mounts on 60 servers, two of six starts after half a minute of idleness collapsed for 6 and 9 s. One server then had 7,300
+descriptors, against a median of 2,400.
+
+## Reproduction
+
+`bench cold-start` with 1,200 clients on a shared machine was bound by the clients' own event loops, as its slow-call lines showed. The simulator therefore got a
+cost per frame and per handshake at each server. The runs below have 30 servers, 4,000 clients with two callers each, 100,000 calls/s and a
+round trip of 2 ms. The costs are assumptions, not measurements. Each row is one seed, and `ColdStartTest` is a smaller copy.
+
+The first guess was that a lease arrives lapsed once the root's queue exceeds 360 ms, so that every call needs the root again. With one caller
+per client and open connections, a queue of 520 ms cost only 11% of the first 250 ms. TLS resumption and cryptography off the loops existed already.
+
+What did slow the start was handshakes. A client connected to the root's leader, gave up after 200 ms, and connected to both followers. It treats
+a partition as hot only after a response has said so.
+
+| Idle; frame; handshake | Served in each 250 ms, before | After | Handshakes at the root's three servers, before | After |
+| --- | --- | --- | --- | --- |
+| 30 s; 130 µs; 0.6 ms | 76, 96, 112% | 88, 102, 100% | 2,014 | 450 |
+| 200 s; 60 µs; 1 ms | 28, 49, 87, 228% | 92, 103, 99% | 8,885 | 803 |
+| 200 s; 130 µs; 1 ms | 22, 37, 63, 139% | 77, 113, 98% | 9,062 | 856 |
+
+## Changes
+
+- From 10 servers on, a client always routes to the root as to a hot partition: on an existing connection, or else through a random server.
+- A slow handshake no longer marks a server as unresponsive while another connection to it works.
+- The listener has its own event loop. It shared that of shard 0, which has the root. The simulator does not model this.
+
+The first two were measured only together. The model never collapsed for seconds, so the real collapse may have a further cause.

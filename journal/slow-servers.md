@@ -1,0 +1,26 @@
+# A slow server is a failed one
+
+## Problem
+
+With one of three servers stopped for 60 of every 80 ms, latency grew without a bound, and `status` said `healthy`. Such a server answers
+within every timeout. Nothing in any log said why calls were slow.
+
+## Detection
+
+| Signal | Finding |
+| --- | --- |
+| Request latency | It also rises with a slow client's recall, or another partition's disk |
+| Run-queue time from `/proc` | It misses `SIGSTOP`, a hypervisor and swapping, and the simulator has none |
+| Peers' measurement of round trips | It cannot tell which end is slow |
+| The lateness of the shard's own tick (chosen) | It covers all those causes. A saturated loop yields every few milliseconds, so it stays near 10% |
+
+Only the last was built. The fault above gives about 69%. The rule compares a shard with its voters, because on an overloaded machine all are late, and
+moving leaderships then only adds work. A thread that shares a processor in slices of a few milliseconds is detected only once it is also saturated.
+
+`SlowServerTest` requires a p99 of at most 3 times that without a fault from 2 s on, no election of the slow server while the fault lasts, and no
+transfer if all servers are slow.
+
+## Slow calls
+
+A context that follows a request through all coroutines would need a change to every awaiter. Instead, the coordinator, a read, a prepare and the client's router each
+divide their own time by cause, at one clock reading per wait. From 50 ms on, the response carries that text, so one line in a mount's log has both sides.

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+#include "runtime/event_loop.h"
+
+namespace tetherfs::replication {
+
+// Measures the *loop delay*: the share of the recent time in which a tick of one shard was overdue.
+// A busy loop yields every few milliseconds, so a high delay means that its thread does not run.
+class LoopMonitor {
+ public:
+  // The tick was due `interval` after the previous one, and ran `lateness` after that. Returns true
+  // if the result of is_slow has changed.
+  [[nodiscard]] bool record_tick(runtime::Duration interval, runtime::Duration lateness);
+
+  [[nodiscard]] std::uint32_t get_delay_percent() const;
+  // Returns 0 unless the loop has been slow for some seconds.
+  [[nodiscard]] std::uint32_t get_lasting_delay_percent() const;
+  [[nodiscard]] bool is_slow() const;
+  // False from a lower delay on, which the rare ticks of an idle shard could no longer measure.
+  [[nodiscard]] bool is_healthy() const;
+
+  // Whether this loop should give its leaderships to one with `peer_percent`.
+  [[nodiscard]] bool is_slower_than(std::uint32_t peer_percent) const;
+  // Whether it should withhold them. The gap to is_slower_than keeps them from moving back and
+  // forth.
+  [[nodiscard]] bool is_faster_than(std::uint32_t peer_percent) const;
+
+ private:
+  double delay_fraction_ = 0;
+  runtime::Duration slow_duration_{};
+};
+
+}  // namespace tetherfs::replication
