@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Measures the slowest `mix` operation through each fault of one of three local servers, and through
 # its return, at 70% of the peak load of the other two. Needs root, for a private network namespace.
-# Usage: [RATE=N] [CLIENTS=N] [OUTAGE_SECONDS=N] bench_stalls.sh TETHERFS [kill|pause|cut-off|drain...]
+# Usage: [RATE=N] [CLIENTS=N] [OUTAGE_SECONDS=N] bench_stalls.sh TETHERFS [kill|pause|cut-off|drain|slow...]
 set -euo pipefail
 
 [[ -v IS_NETWORK_PRIVATE ]] || IS_NETWORK_PRIVATE=1 exec unshare --net "$0" "$@"
 
 faults=("${@:2}")
-((${#faults[@]})) || faults=(kill pause cut-off drain)
+((${#faults[@]})) || faults=(kill pause cut-off drain slow)
 readonly kFaultSecond=2 kRecoverySeconds=7 kServerUid=64003
 return_second=$((kFaultSecond + ${OUTAGE_SECONDS:-3}))
 scratch=$(mktemp -d)
@@ -23,6 +23,7 @@ start_cluster() {
 }
 
 stop_cluster() {
+  end_throttling
   signal_server CONT 2>/dev/null || true
   "$tetherfs" cluster stop "$cluster" >/dev/null
   rm -rf "$cluster"
@@ -62,10 +63,25 @@ run_mix() {
     --files 20000 --no-server-figures --json "$@" 2>"$scratch/log" || { cat "$scratch/log" >&2 && false; }
 }
 
+# Stops the server for 60 of every 80 ms.
+throttle_server() {
+  perl -MTime::HiRes=sleep -e 'while (kill STOP => @ARGV) { sleep 0.06; kill CONT => @ARGV; sleep 0.02 }' \
+    "$(<"$server/pid")" &
+  throttle_pid=$!
+}
+
+end_throttling() {
+  [[ -v throttle_pid ]] || return 0
+  kill "$throttle_pid"
+  wait "$throttle_pid" || true
+  unset throttle_pid
+}
+
 inject_fault() {
   case $1 in
     kill) signal_server KILL ;;
     pause) signal_server STOP ;;
+    slow) throttle_server ;;
     cut-off) change_drop_rule add ;;
     drain) "$tetherfs" drain --config "$cluster/admin.toml" 3 >/dev/null ;;
     *) echo "unknown fault '$1'" >&2 && false ;;
@@ -76,6 +92,7 @@ end_fault() {
   case $1 in
     kill) start_server ;;
     pause) signal_server CONT ;;
+    slow) end_throttling && signal_server CONT ;;
     cut-off) change_drop_rule delete ;;
     drain) "$tetherfs" undrain --config "$cluster/admin.toml" 3 >/dev/null ;;
   esac
