@@ -52,10 +52,11 @@ Task<void> PartitionMonitor::wait_for_recovery(runtime::MonotonicTime deadline) 
 // Aborts an attempt of term 0, which cannot exist. That needs a log entry, and waits for no lock.
 Task<void> PartitionMonitor::probe_partition(GroupId partition) {
   proto::Request request = make_request(partition);
-  request.mutable_resolve();
   runtime::Duration timeout = kFirstProbeTimeout;
   runtime::Duration previous_latency{};
   while (true) {
+    // With the id of an earlier probe, it would end with the entry of that one.
+    request.mutable_resolve()->mutable_attempt()->set_counter(loop_.generate_random());
     const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
     const auto response = co_await caller_.call(request, start_time + timeout);
     if (response.has_error(Error::kUnavailable)) {

@@ -242,7 +242,7 @@ void Channel::service_calls() {
     if (is_stalled(now - call->progress_time)) {
       fail_call(*call);
     } else if (now - std::max(*call->transmit_time, call->progress_time) >=
-                   pool_.timeout_factor_ * pool_.options_.retransmit_interval &&
+                   pool_.options_.retransmit_interval &&
                get_queued_bytes() < kCongestedQueueBytes) {
       transmit(*call, now);
     }

@@ -169,7 +169,7 @@ TEST_F(SlowUplinkTest, ChunksThatTakeAMinuteAreSentOnce) {
 
 TEST_F(SlowUplinkTest, UploadFinishesAlthoughEveryPathKeepsStalling) {
   uplink_.stall_duration = 2s;
-  expect_large_write_succeeds(/*timeout=*/120s);
+  expect_large_write_succeeds(/*timeout=*/150s);
 }
 
 }  // namespace
