@@ -57,7 +57,8 @@ import json, sys
 
 report = json.load(open("report.json"))
 rate = {"publish": "{renames_per_s:.1f} files/s", "mix": "{ops_per_s:.0f} operations/s",
-        "stream": "write {write_mb_per_s:.0f} MB/s, read {read_mb_per_s:.0f} MB/s"}[report["workload"]]
+        "stream": "write {write_mb_per_s:.0f} MB/s at {server_cpu_s_per_gb_written:.1f} server s/GB, "
+                  "read {read_mb_per_s:.0f} MB/s"}[report["workload"]]
 costs = ", p99 {p99_ms:.1f} ms, us/operation: daemons {daemon_cpu_us_per_op:.0f}, servers {server_cpu_us_per_op:.0f}"
 print(f"{sys.argv[1]:20}", (rate + costs).format(**report), flush=True)
 PYTHON

@@ -71,6 +71,7 @@ class Measurement {
   [[nodiscard]] std::uint64_t get_operation_count(std::string_view name) const;
   [[nodiscard]] runtime::Duration get_elapsed() const;
   [[nodiscard]] const Schedule& get_schedule() const { return schedule_; }
+  [[nodiscard]] bool has_meter() const { return meter_ != nullptr; }
   [[nodiscard]] ClusterMeter& get_meter() const { return *meter_; }
   [[nodiscard]] BenchmarkResult& get_result() const { return result_; }
 
