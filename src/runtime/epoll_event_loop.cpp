@@ -96,6 +96,10 @@ void EpollEventLoop::run_iteration(MonotonicTime deadline) {
   }
   last_poll_time_ = now;
   slice_end_time_ = now + kTimeSlice;
+  const bool has_work = !pending_events_.empty() || !low_priority_queue_.empty() ||
+                        !received_.empty() || timers_.get_next_expiry() <= now ||
+                        !deferred_.empty() || !deferred_until_idle_.empty();
+  if (!has_work) return;  // Polling is not busy time.
   dispatch_events();
   run_batch(received_);
   while (timers_.get_next_expiry() <= now && !is_stopped_) timers_.take_next()();

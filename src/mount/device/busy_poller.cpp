@@ -6,8 +6,8 @@
 namespace tetherfs::mount {
 namespace {
 
-constexpr std::chrono::microseconds kPollDuration{100};
-constexpr std::chrono::microseconds kResponsePollDuration{1500};
+// Outlasts the wake-up of a caller on a halted virtual processor.
+constexpr std::chrono::microseconds kPollDuration{80};
 constexpr int kMaxScore = 8;
 // With a score of 0, one reply of this many starts a poll.
 constexpr unsigned kProbeInterval = 16;
@@ -15,31 +15,17 @@ constexpr unsigned kProbeInterval = 16;
 }  // namespace
 
 void BusyPoller::record_reply() {
-  const runtime::MonotonicTime now = loop_.get_monotonic_time();
-  if (const runtime::Duration delay = now - last_upcall_time_; delay > kPollDuration) {
-    are_servers_fast_ = delay < kResponsePollDuration;
-  }
-  loop_.poll_until(now);
-  if (score_ == 0 && ++skipped_count_ % kProbeInterval != 0) return;
-  is_polling_ = true;
-  deadline_ = now + kPollDuration;
-  if (!has_callback_) poll();
+  if (!is_enabled_ || (score_ == 0 && ++skipped_count_ % kProbeInterval != 0)) return;
+  has_poll_ = true;
+  deadline_ = loop_.get_monotonic_time() + kPollDuration;
+  loop_.poll_until(deadline_);
 }
 
 void BusyPoller::record_upcall() {
   last_upcall_time_ = loop_.get_monotonic_time();
-  if (are_servers_fast_) loop_.poll_until(last_upcall_time_ + kResponsePollDuration);
-  if (std::exchange(is_polling_, false)) score_ = std::min(score_ + 1, kMaxScore);
-}
-
-// The loop polls its descriptors without waiting while it has a posted callback.
-void BusyPoller::poll() {
-  if (is_polling_ && loop_.get_monotonic_time() >= deadline_) {
-    is_polling_ = false;
-    score_ = std::max(score_ - 1, 0);
-  }
-  has_callback_ = is_polling_;
-  if (is_polling_) loop_.post([this] { poll(); });
+  if (!std::exchange(has_poll_, false)) return;
+  loop_.poll_until(last_upcall_time_);
+  score_ = std::clamp(score_ + (last_upcall_time_ <= deadline_ ? 1 : -1), 0, kMaxScore);
 }
 
 }  // namespace tetherfs::mount

@@ -4,29 +4,27 @@
 
 namespace tetherfs::mount {
 
-// Keeps the event loop from sleeping just after a reply. A system call is a series of upcalls, and
-// waking the daemon costs several times as much as answering one. While no upcall follows within
-// the polls, as on a host without a spare processor, it rarely polls. See journal/upcall-cost.md.
-//
-// It also polls while an upcall waits for a server, if servers have recently answered within such a
-// poll.
+// Keeps the event loop from sleeping just after a reply, because a system call is a series of
+// upcalls, and waking the daemon costs more than answering one. It polls only while it is enabled,
+// most recent polls have found an upcall, and the host has an idle processor. It never polls for a
+// server. See journal/daemon-polling.md.
 class BusyPoller {
  public:
   explicit BusyPoller(runtime::EventLoop& loop) : loop_(loop) {}
 
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
   void record_reply();
   void record_upcall();
   [[nodiscard]] runtime::MonotonicTime get_last_upcall_time() const { return last_upcall_time_; }
+  // Returns whether a poll has started since the last upcall.
+  [[nodiscard]] bool has_poll() const { return has_poll_; }
 
  private:
-  void poll();
-
   runtime::EventLoop& loop_;
   runtime::MonotonicTime deadline_;
   runtime::MonotonicTime last_upcall_time_;
-  bool are_servers_fast_ = true;
-  bool is_polling_ = false;
-  bool has_callback_ = false;
+  bool is_enabled_ = false;
+  bool has_poll_ = false;
   int score_ = 0;  // Rises with each poll that finds an upcall, and falls with each other.
   unsigned skipped_count_ = 0;
 };

@@ -48,6 +48,9 @@ Task<void> DeviceReader::repeat_upcall(std::uint64_t id) {
 }
 
 void DeviceReader::read_upcalls() {
+  load_.update(state_.loop.get_monotonic_time(),
+               state_.loop.get_busy_time() + state_.replies.get_write_time());
+  state_.poller.set_enabled(load_.is_sustained());
   std::size_t byte_count = 0;
   int caller_count = 0;
   std::uint32_t last_thread = 0;
@@ -65,7 +68,7 @@ void DeviceReader::read_upcalls() {
     byte_count += result;
     state_.poller.record_upcall();
     const auto& header = *static_cast<const fuse_in_header*>(upcall.mem);
-    if (has_waiting_caller(header) &&
+    if (load_.is_saturated() && has_waiting_caller(header) &&
         (std::exchange(last_thread, header.pid) != header.pid || header.pid == kUnknownThread) &&
         ++caller_count >= kMinBacklogCallerCount) {
       state_.replies.record_backlog();

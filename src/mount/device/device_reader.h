@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mount/device/load_meter.h"
 #include "mount/fuse.h"
 #include "mount/upcall.h"
 #include "runtime/descriptor_watcher.h"
@@ -23,6 +24,7 @@ class DeviceReader {
 
   MountState& state_;
   runtime::Callback on_unmount_;
+  LoadMeter load_;
   runtime::DescriptorWatcher device_;
 };
 

@@ -89,12 +89,15 @@ void ReplyWriter::run_thread() {
     const std::uint64_t index = active_indexes_.emplace_back(dequeued_count_++);
     has_replies_ = !replies_.empty();
     lock.unlock();
+    const auto start_time = std::chrono::steady_clock::now();
     write_reply(request, reply);
-    const auto deadline = std::chrono::steady_clock::now() +
-                          (runtime::has_idle_processor() ? kIdleHostPollDuration : kPollDuration);
+    const auto end_time = std::chrono::steady_clock::now();
+    const auto deadline =
+        end_time + (runtime::has_idle_processor() ? kIdleHostPollDuration : kPollDuration);
     while (!(has_replies_ && lock.try_lock()) && std::chrono::steady_clock::now() < deadline) {
     }
     if (!lock) lock.lock();
+    write_time_ = write_time_.load() + (end_time - start_time);
     std::erase(active_indexes_, index);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <cstdint>
 #include <deque>
@@ -14,7 +15,7 @@
 namespace tetherfs::mount {
 
 // Writes replies to the FUSE device. Waking the caller makes that the largest cost of an upcall, so
-// other threads do it, in any order, while callers wait for the event loop. Otherwise a reply is
+// other threads do it, in any order, while callers saturate the event loop. Otherwise a reply is
 // written at once. See journal/upcall-cost.md.
 //
 // Each queued reply has a blocked caller or is one of the kernel's limited background upcalls.
@@ -34,13 +35,16 @@ class ReplyWriter {
   [[nodiscard]] std::uint64_t get_queued_count() const;
   // Returns whether the first `count` of those are written.
   [[nodiscard]] bool has_written(std::uint64_t count) const;
+  // Returns the total time that the threads have spent in writing.
+  [[nodiscard]] std::chrono::nanoseconds get_write_time() const { return write_time_; }
 
  private:
   void run_thread();
 
   std::size_t handoff_count_ = 0;  // How many further replies go to the threads.
   std::vector<std::jthread> threads_;
-  std::atomic<bool> has_replies_ = false;  // Lets a thread poll without the mutex.
+  std::atomic<bool> has_replies_ = false;               // Lets a thread poll without the mutex.
+  std::atomic<std::chrono::nanoseconds> write_time_{};  // Changes only under the mutex.
 
   mutable std::mutex mutex_;
   std::condition_variable wake_up_;

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <chrono>
+#include <ratio>
+
+#include "runtime/event_loop.h"
+
+namespace tetherfs::mount {
+
+// Measures the share of one processor that a mount's upcalls need, without any polling. Only a
+// mount that is in constant use may spend more than that. See journal/daemon-polling.md.
+class LoadMeter {
+ public:
+  // `work_time` is the total since the start.
+  void update(runtime::MonotonicTime now, runtime::Duration work_time) {
+    if (now < window_start_time_ + kWindowLength) return;
+    load_percent_ = std::centi::den * (work_time - work_time_) / (now - window_start_time_);
+    window_start_time_ = now;
+    work_time_ = work_time;
+  }
+
+  [[nodiscard]] bool is_sustained() const { return load_percent_ >= kSustainedPercent; }
+  [[nodiscard]] bool is_saturated() const { return load_percent_ >= kSaturatedPercent; }
+
+ private:
+  // Much longer than one system call, so that occasional calls never count as sustained.
+  static constexpr std::chrono::milliseconds kWindowLength{20};
+  static constexpr int kSustainedPercent = 30;
+  static constexpr int kSaturatedPercent = 85;
+
+  runtime::MonotonicTime window_start_time_;
+  runtime::Duration work_time_{};
+  runtime::Duration::rep load_percent_ = 0;
+};
+
+}  // namespace tetherfs::mount
