@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 namespace tetherfs::replication {
 namespace {
@@ -12,6 +13,8 @@ using runtime::Duration;
 constexpr Duration kWindowLength = 100ms;
 constexpr std::size_t kMaxPollingClientCount = 2;
 constexpr std::int64_t kMinBatchingClientCount = 16;
+// Per window. A mount's kernel holds a directory's lock during each of them.
+constexpr std::int64_t kMinBusyMutationCount = 30;
 // Clients that wait for each response lose throughput to the interval unless there are enough of
 // them to keep the server busy through it.
 constexpr Duration kIntervalPerClient = 12us;
@@ -31,7 +34,11 @@ void CommitPolicy::update(runtime::MonotonicTime now) {
   const std::scoped_lock lock(mutex_);
   if (now < window_.start_time + kWindowLength) return;
   interval_ = std::max(options_.min_interval, choose_interval(now - window_.start_time));
-  permits_polling_ = window_.clients.count() <= kMaxPollingClientCount;
+  const std::size_t client_count = window_.clients.count();
+  has_few_busy_clients_ = client_count > kMaxPollingClientCount &&
+                          std::cmp_less(client_count, kMinBatchingClientCount) &&
+                          window_.mutation_count >= kMinBusyMutationCount;
+  permits_polling_ = client_count <= kMaxPollingClientCount || has_few_busy_clients_;
   window_ = {.start_time = now};
 }
 

@@ -10,7 +10,7 @@ namespace {
 // If commits are further apart, wake-ups are a small share of their latency. A single caller on a
 // mount takes several milliseconds to return to a partition. See journal/mount-mutations.md.
 constexpr std::chrono::milliseconds kPollingDuration{10};
-constexpr std::size_t kMaxPendingCountForPolling = 2;
+constexpr std::size_t kMaxPendingCountForPolling = 8;
 
 }  // namespace
 
