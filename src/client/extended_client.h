@@ -67,6 +67,8 @@ class ExtendedClient : public Client {
   // Client::get_parent, but also for a directory that was removed with
   // Feature::kRemovedDirectoryParent.
   virtual Task<Result<ObjectId>> get_last_parent(Context context, ObjectId directory) = 0;
+  // Client::unlink. Returns the object whose last name it has removed, or 0 if that is not certain.
+  virtual Task<Result<ObjectId>> remove_file_entry(Context context, EntryOperand entry) = 0;
   // Client::remove_directory and Client::rename with a condition.
   virtual Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) = 0;
   virtual Task<Result<void>> rename_entry(Context context, EntryOperand source, EntryOperand target,

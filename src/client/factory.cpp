@@ -100,6 +100,9 @@ class ClusterClient final : public ExtendedClient {
                                       std::string name) override {
     return remove_directory_entry(std::move(context), {directory, std::move(name)});
   }
+  Task<Result<ObjectId>> remove_file_entry(Context context, EntryOperand entry) override {
+    return client::remove_file_entry(session_, start_call(context), std::move(entry));
+  }
   Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) override {
     return client::remove_entry(session_, start_call(context), std::move(entry),
                                 /*is_directory=*/true);

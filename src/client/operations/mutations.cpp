@@ -25,6 +25,16 @@ proto::Mutation make_create(ObjectId directory, std::string name, ObjectType typ
   return mutation;
 }
 
+proto::Mutation make_removal(const EntryOperand& entry, bool is_directory) {
+  proto::Mutation mutation;
+  proto::RemoveRequest& request = *mutation.mutable_remove();
+  request.set_directory(to_underlying(entry.directory));
+  request.set_name(entry.name);
+  request.set_is_directory(is_directory);
+  request.set_required_object(to_underlying(entry.required_object.value_or(ObjectId{})));
+  return mutation;
+}
+
 Task<Result<void>> mutate_directory(Session& session, const Call& call, ObjectId directory,
                                     proto::Mutation mutation) {
   const auto reply =
@@ -145,13 +155,16 @@ Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId objec
 Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry,
                                 bool is_directory) {
   if (entry.name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
-  proto::Mutation mutation;
-  proto::RemoveRequest& request = *mutation.mutable_remove();
-  request.set_directory(to_underlying(entry.directory));
-  request.set_name(std::move(entry.name));
-  request.set_is_directory(is_directory);
-  request.set_required_object(to_underlying(entry.required_object.value_or(ObjectId{})));
-  co_return co_await mutate_directory(session, call, entry.directory, std::move(mutation));
+  co_return co_await mutate_directory(session, call, entry.directory,
+                                      make_removal(entry, is_directory));
+}
+
+Task<Result<ObjectId>> remove_file_entry(Session& session, Call call, EntryOperand entry) {
+  if (entry.name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
+  const auto reply = co_await session.send_mutation(call, get_partition(entry.directory),
+                                                    make_removal(entry, /*is_directory=*/false));
+  if (!reply) co_return reply.error();
+  co_return ObjectId{reply->orphaned_object()};
 }
 
 Task<Result<void>> rename(Session& session, Call call, EntryOperand source, EntryOperand target,

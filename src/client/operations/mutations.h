@@ -26,6 +26,8 @@ Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId objec
                                      ObjectId directory, std::string name);
 // Implements unlink and remove_directory.
 Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry, bool is_directory);
+// Returns the object whose last name `entry` was, or 0 if there is none or the reply does not say.
+Task<Result<ObjectId>> remove_file_entry(Session& session, Call call, EntryOperand entry);
 Task<Result<void>> rename(Session& session, Call call, EntryOperand source, EntryOperand target,
                           RenameMode mode);
 Task<Result<FileChange>> clear_privilege_bits(Session& session, Call call, ObjectId object);

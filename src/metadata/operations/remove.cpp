@@ -23,7 +23,10 @@ MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execu
   // An entry outlives its object if a forced recovery of the object's partition has lost that.
   if (!removed && !removed.has_error(Error::kStale)) return removed.error();
   execution.set_entry(link, std::nullopt);
-  return {};
+  proto::MutationReply reply;
+  if (removed && !target->is_directory() && removed->attributes.link_count == 1)
+    reply.set_orphaned_object(to_underlying(target->id));
+  return reply;
 }
 
 }  // namespace tetherfs::metadata

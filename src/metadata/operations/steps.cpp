@@ -65,7 +65,9 @@ Result<StepResult> check_remove_link(View& view, const Step& step,
   } else if (object->is_directory() && object->size > 0) {
     return Error::kNotEmpty;
   }
-  return {};
+  if (!view.get_state().header.has_feature(protocol::Feature::kOrphanReplies)) return {};
+  // The step locks the whole object, so the count holds until the commit.
+  return StepResult{.attributes = {.link_count = object->link_count}};
 }
 
 Result<StepResult> check_move_link(View& view, const Step& step, const Step::MoveLink& move) {

@@ -67,23 +67,32 @@ Task<Error> to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error
   co_return Error::kStale;
 }
 
-Task<Reply> remove_entry(Upcall upcall, NodeEntry entry, bool is_directory) {
-  client::ExtendedClient& client = upcall.get_client();
-  const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), entry);
-  client::EntryOperand operand;
-  if (is_directory) operand = co_await start_removal(upcall, entry);
-  Task<Result<void>> removal =
-      is_directory ? client.remove_directory_entry(upcall.get_context(), std::move(operand))
-                   : client.unlink(upcall.get_context(), get_directory(upcall, entry), entry.name);
-  // After EINTR or ENOENT the kernel invalidates the entry.
-  const absl::Cleanup suspect_entry = [&, &dentries = upcall.get_state().nodes.get_directories()] {
-    if (is_directory) dentries.suspect_entry(entry);
-  };
-  const auto status = co_await removal;
-  if (!status) co_return co_await to_removal_error(upcall, entry, status.error());
+void record_removal(const Upcall& upcall, const NodeEntry& entry) {
   upcall.get_state().prefetcher.record_removal({get_directory(upcall, entry), entry.name});
   upcall.get_state().nodes.record_removal(entry);
-  if (file) co_await upcall.get_state().link_counts.prepare_removal(*file, upcall.get_thread());
+}
+
+Task<Reply> remove_file(Upcall upcall, NodeEntry entry) {
+  const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), entry);
+  const auto orphan = co_await upcall.get_client().remove_file_entry(
+      upcall.get_context(), {get_directory(upcall, entry), entry.name});
+  if (!orphan) co_return co_await to_removal_error(upcall, entry, orphan.error());
+  record_removal(upcall, entry);
+  if (file && *file != *orphan)
+    co_await upcall.get_state().link_counts.prepare_removal(*file, upcall.get_thread());
+  co_return EmptyReply{};
+}
+
+Task<Reply> remove_directory(Upcall upcall, NodeEntry entry) {
+  client::EntryOperand operand = co_await start_removal(upcall, entry);
+  // After EINTR or ENOENT the kernel invalidates the entry.
+  const absl::Cleanup suspect_entry = [&, &dentries = upcall.get_state().nodes.get_directories()] {
+    dentries.suspect_entry(entry);
+  };
+  const auto status =
+      co_await upcall.get_client().remove_directory_entry(upcall.get_context(), std::move(operand));
+  if (!status) co_return co_await to_removal_error(upcall, entry, status.error());
+  record_removal(upcall, entry);
   co_return EmptyReply{};
 }
 
@@ -131,10 +140,10 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
     Upcall::serve(request, create_symlink, get_object(request, parent), name, target);
   };
   operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Upcall::serve(request, remove_entry, NodeEntry{parent, name}, /*is_directory=*/false);
+    Upcall::serve(request, remove_file, NodeEntry{parent, name});
   };
   operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Upcall::serve(request, remove_entry, NodeEntry{parent, name}, /*is_directory=*/true);
+    Upcall::serve(request, remove_directory, NodeEntry{parent, name});
   };
   operations.rename = [](fuse_req_t request, fuse_ino_t source_parent, const char* source_name,
                          fuse_ino_t target_parent, const char* target_name, unsigned flags) {

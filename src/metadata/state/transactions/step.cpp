@@ -148,6 +148,8 @@ void encode(const Step& step, const Result<StepResult>& result, proto::StepResul
     protocol::encode(result->attributes, *message.mutable_attributes());
   } else if (step.get_if<Step::CreateDirectory>() != nullptr) {
     message.mutable_attributes()->set_id(to_underlying(result->attributes.id));
+  } else if (step.get_if<Step::RemoveLink>() != nullptr && result->attributes.link_count != 0) {
+    message.mutable_attributes()->set_link_count(result->attributes.link_count);
   } else if (step.get_entry_name() != nullptr) {
     proto::EntryState& entry = *message.mutable_entry();
     encode_target(result->entry.target, entry);
