@@ -111,7 +111,7 @@ int tetherfs_write_file(struct TetherfsFile* file, uint64_t offset, const void* 
                         size_t length);
 int tetherfs_truncate_file(struct TetherfsFile* file, uint64_t size);
 int tetherfs_get_file_attributes(struct TetherfsFile* file, struct TetherfsAttributes* attributes);
-// Makes the earlier writes durable and visible.
+// Makes the earlier writes durable and visible. After ETIMEDOUT they remain buffered.
 int tetherfs_sync_file(struct TetherfsFile* file);
 // Syncs a writable file. Frees `file` even if that fails.
 int tetherfs_close_file(struct TetherfsFile* file);

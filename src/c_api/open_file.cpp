@@ -83,6 +83,8 @@ Task<Status> close_file(Connection& connection, TetherfsFile& file) {
     result = co_await file.state->content->flush(connection.get_context());
   }
   file.state.reset();
+  // The client keeps trying to store the buffered writes.
+  if (result.has_error(Error::kUnavailable)) co_return Error::kOutcomeUnknown;
   co_return to_status(result);
 }
 

@@ -181,3 +181,18 @@ def test_exit_stores_open_files_and_discards_publications(cluster, client, direc
     subprocess.run([sys.executable, "-c", program], check=True)
     assert client.listdir(directory) == ["file"]
     assert read_file(client, f"{directory}/file") == b"data"
+
+
+def test_interrupted_append_is_not_repeated(client, directory, monkeypatch):
+    def call_and_interrupt(*arguments, **kwargs):
+        monkeypatch.undo()
+        tetherfs.raw_file.call_function(*arguments, **kwargs)
+        raise KeyboardInterrupt
+
+    file = client.open(f"{directory}/log", "ab")
+    file.write(b"record")
+    monkeypatch.setattr(tetherfs.raw_file, "call_function", call_and_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        file.flush()
+    assert get_error_number(file.close) == errno.EIO
+    assert read_file(client, f"{directory}/log") == b"record"

@@ -77,3 +77,18 @@ def test_outage_is_an_error_and_not_an_absence(cluster, directory):
                          lambda path: file_system.glob(f"{path}/*")):
             with pytest.raises(TimeoutError):
                 function(directory)
+
+
+@pytest.mark.parametrize("mode, data", [("wb", b"partial"), ("w", "partial")])
+def test_unclosed_output_is_not_published(file_system, client, directory, mode, data):
+    with pytest.warns(RuntimeWarning, match="not published"):
+        file_system.open(f"{directory}/file", mode).write(data)
+    assert client.listdir(directory) == []
+
+
+@pytest.mark.parametrize("suffix", [".", "child/..", ".."])
+def test_removal_refuses_a_path_without_a_last_name(file_system, directory, suffix):
+    file_system.mkdir(f"{directory}/child")
+    with pytest.raises(ValueError, match="does not end in a name"):
+        file_system.rm(f"{directory}/{suffix}", recursive=True)
+    assert file_system.exists(f"{directory}/child")

@@ -155,8 +155,8 @@ class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """Removes a symbolic link, and never what it points to."""
         _refuse_depth_limit(maxdepth)
         for match in self._expand_patterns(path):
-            if match == "/":
-                raise ValueError(f"path {path!r} names the root, which cannot be removed")
+            if posixpath.basename(match) in ("", ".", ".."):
+                raise ValueError(f"path {match!r} does not end in a name, so it cannot be removed")
             if recursive and self.client.stat(match, follow_symlinks=False).is_directory():
                 self._remove_tree(match)
             else:

@@ -1,6 +1,7 @@
 """Streams with the attributes that fsspec expects of a file."""
 
 import io
+import warnings
 from types import TracebackType
 from typing import Any
 
@@ -73,6 +74,16 @@ class OutputFile(io.BufferedIOBase):
     def discard(self) -> None:
         super().close()
         self._publication.discard()
+
+    def __del__(self) -> None:
+        """IOBase would close the file, and so publish it after an uncaught exception."""
+        if not self.closed and self.autocommit:
+            self.discard()
+            warnings.warn(f"{self.path!r} was not closed, so it is not published", RuntimeWarning)
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """A TextIOWrapper that is finalized while it is open calls this before `close`."""
+        self.__del__()
 
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
                  traceback: TracebackType | None) -> None:

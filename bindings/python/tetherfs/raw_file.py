@@ -1,6 +1,7 @@
 """Open files, as streams of the io module."""
 
 import ctypes
+import errno
 import io
 import os
 import threading
@@ -38,6 +39,7 @@ class RawFile(io.RawIOBase):
         self.name = os.fspath(name)
         self.mode = f"{mode[0]}b{'+' if '+' in mode else ''}"
         self._pointer = pointer
+        self._has_failed_write = False
         self._lock = threading.RLock()  # Guards the position, and keeps `close` from other calls.
         # None means the end of the file, which is fetched only when it is needed.
         self._position = None if self.mode[0] == "a" else 0
@@ -72,13 +74,23 @@ class RawFile(io.RawIOBase):
             length = min(4 * length, 64 * BUFFER_BYTES)
 
     def write(self, buffer: Any) -> int:
+        """Fails once any write has raised, even through a signal handler.
+
+        That write may have been applied, and a buffered stream would send its bytes again.
+        """
+        if self._has_failed_write:
+            raise OSError(errno.EIO, "an earlier write has failed or was interrupted", self.name)
         data = bytes(memoryview(buffer))
-        appends = self.mode[0] == "a"
-        with self._lock:
-            offset = 0 if appends else self.tell()
-            self._call_function("write_file", offset, data, len(data))
-            self._position = None if appends else offset + len(data)
-        return len(data)
+        length, appends = len(data), self.mode[0] == "a"
+        try:
+            with self._lock:
+                offset = 0 if appends else self.tell()
+                self._call_function("write_file", offset, data, length)
+                self._position = None if appends else offset + length
+        except BaseException:
+            self._has_failed_write = True
+            raise
+        return length  # A call here could run a signal handler.
 
     def tell(self) -> int:
         with self._lock:
