@@ -71,6 +71,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Ordering directory renames: mark, then validate](rename-ordering.md)
 - [Fewer messages between servers](replication-messages.md)
 - [The request path](request-path.md)
+- [Resuming the file of a crashed host](requeued-jobs.md)
 - [Identifiers after a rollback that nobody detects](rollback-identifiers.md)
 - [Congestion at the root's server](root-congestion.md)
 - [RPC and failure detection](rpc-and-failure-detection.md)
@@ -85,6 +86,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [A damaged table file that looked like a shorter store](store-damage.md)
 - [The store's share of an operation](store-hot-path.md)
 - [What the black-box test used to hide](stricter-black-box-test.md)
+- [Replacing a mount's daemon](takeover.md)
 - [Transactions across partitions](transactions.md)
 - [Locks and stores that the kernel does not report](unreported-locks.md)
 - [The mount's own cost](upcall-cost.md)
