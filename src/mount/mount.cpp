@@ -285,7 +285,7 @@ Mount::~Mount() {
   }
 }
 
-bool Mount::serve(client::ClientConfig config, runtime::Callback on_serving) {
+bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   if (utsname system{}; uname(&system) == 0)
     config.host.has_asynchronous_unmap = strverscmp(system.release, "6.16") < 0;
   proto::MountDescription& description = connection_.description;
@@ -318,6 +318,7 @@ bool Mount::serve(client::ClientConfig config, runtime::Callback on_serving) {
     if (!state.is_stopping) tasks.spawn(exit_for_successor(*client));
   });
   handover_socket_ = {};
+  if (background != nullptr) BackgroundStart::detach_daemon();
 
   bool are_writes_stored = false;
   runtime::TaskScope shutdown;
@@ -339,7 +340,7 @@ bool Mount::serve(client::ClientConfig config, runtime::Callback on_serving) {
     if (!description.metrics_address().empty())
       tasks.spawn(serve_metrics(state, description.metrics_address(), metrics));
     reader.emplace(loop, state, start_shutdown);
-    if (on_serving) on_serving();
+    if (background != nullptr) background->finish();
     if (recovery_timeout.is_pending()) start_shutdown();
     recovery_timeout.cancel();
   };

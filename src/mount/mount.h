@@ -11,13 +11,13 @@
 
 #include "client/config.h"
 #include "mount/takeover/handover.h"
-#include "runtime/event_loop.h"
 #include "tetherfs/handle.h"
 
 struct fuse_session;
 
 namespace tetherfs::mount {
 
+class BackgroundStart;
 struct MountState;
 
 struct MountOptions {
@@ -54,7 +54,7 @@ class Mount {
   // Answers upcalls on the calling thread until the file system is unmounted, or until SIGINT,
   // SIGTERM or SIGHUP. Then waits up to 30 s for buffered writes to be stored, and releases all
   // locks. Returns false if writes were lost meanwhile, or not stored in time. Call once.
-  [[nodiscard]] bool serve(client::ClientConfig config, runtime::Callback on_serving = nullptr);
+  [[nodiscard]] bool serve(client::ClientConfig config, BackgroundStart* background = nullptr);
 
  private:
   using Session = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;

@@ -139,6 +139,12 @@ int run_takeover(const MountArguments& arguments) {
   if (!existing)
     throw SetupError(fmt::format("--takeover: {} is not a TetherFS mount", mountpoint.string()));
   const MountArguments replacement = inherit_arguments(arguments, config, *existing);
+  for (const std::filesystem::path& path :
+       {arguments.config_path, std::filesystem::path("/proc/self/exe")}) {
+    if (mount::read_device_number(path) == mount::read_device_number(mountpoint))
+      throw SetupError(
+          fmt::format("--takeover: {} is on the mount that it would serve", path.string()));
+  }
   // A key that the servers refuse must not replace a working daemon.
   if (const auto root = read_root(arguments, "/"); !root)
     return report_unusable_cluster(arguments, root.error());
@@ -162,12 +168,9 @@ int run_takeover(const MountArguments& arguments) {
     handover->connection.write_crash_count(0);
     mount::Mount mount(std::move(*handover), options);
     start_background_purging();
-    const auto detach = [&] {
-      if (options.is_foreground) return;
-      mount::log_to_syslog();
-      background.finish();
-    };
-    return mount.serve(config, detach) ? kExitSuccess : kExitFailure;
+
+    return mount.serve(config, options.is_foreground ? nullptr : &background) ? kExitSuccess
+                                                                              : kExitFailure;
   }
   spdlog::warn(
       "{} has lost its daemon and its fuse-reaper, so a new mount replaces it. Descriptors and "

@@ -61,11 +61,15 @@ std::optional<int> BackgroundStart::fork_daemon() {
   throw SetupError("the new daemon was killed before it served");
 }
 
-void BackgroundStart::finish() {
+void BackgroundStart::detach_daemon() {
+  log_to_syslog();
   std::ignore = chdir("/");
   const runtime::FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO})
     dup2(null_device.get(), descriptor);
+}
+
+void BackgroundStart::finish() {
   send_byte(parent_socket_);
   parent_socket_ = {};
 }

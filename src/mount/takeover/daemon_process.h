@@ -18,7 +18,9 @@ class BackgroundStart {
   // Forks a child in a new session, where it returns nothing. In the parent it returns 0 after
   // `finish`, or the exit status of a child that has exited first. Throws std::system_error.
   [[nodiscard]] std::optional<int> fork_daemon();
-  // Leaves the working directory and the standard descriptors.
+  // Leaves the working directory and the standard descriptors, and logs to syslog. Call it before a
+  // SyscallThread copies those descriptors, because the caller may read a pipe to its end.
+  static void detach_daemon();
   void finish();
 
  private:

@@ -46,6 +46,10 @@ TEST_F(TakeoverCommandTest, RefusalLeavesTheDaemonRunning) {
   EXPECT_THAT(run_takeover({"--subdir", "/d", a}), has_failure(1, "the mount is of /"));
   EXPECT_THAT(run_takeover({"--readdirplus", a}), has_failure(1, "only a new mount"));
   EXPECT_THAT(run_takeover({"--metrics-address", "x", a}), has_failure(1, "--metrics-address"));
+  for (const char* name : {"client.toml", "client.key"})
+    fs::copy_file(cluster->get_directory() / name, a / name);
+  EXPECT_THAT(run_tetherfs({"mount", "--takeover", "--config", a / "client.toml", a}),
+              has_failure(1, "is on the mount that it would serve"));
   EXPECT_EQ(try_stat(a / "absent"), ENOENT);
   EXPECT_TRUE(is_process_running(mount_a->get_pid()));
 }
