@@ -109,26 +109,9 @@ class Benchmark:
                 self.transfer_files("replicated read", "cat", "replicated")
                 self.transfer_files(label, "cat", "coded")
         print(f"{cluster.sum_counter('degraded_reads')} reads were decoded")
-        self.measure_repair("repair", disk_id, lost_bytes)
-
-    def measure_repair(self, label: str, disk_id: str, lost_bytes: int) -> None:
-        with self.measure_step(label, lost_bytes):
-            self.cluster.run_admin("disk", "fail", disk_id)
-            self.cluster.wait_until_healthy()
-
-    def measure_paced_repair(self) -> None:
-        """With a low rate the disks are the limit, as they are on separate machines."""
-        cluster = self.cluster
-        self.remove_files([f"replicated-{index}" for index in range(FILE_COUNT)], FILE_COUNT)
-        for server in list(cluster.processes):
-            cluster.kill_server(server)
-            config = cluster.get_server_config(server)
-            config.write_text(f"repair_mebibytes_per_second_per_disk = 1\n{config.read_text()}")
-            cluster.start_server(server, cluster.binary)
-        cluster.wait_until_healthy()
-        disk = cluster.mount_points[2][-1]
-        self.measure_repair("repair at 1 MiB/s per disk", cluster.get_disk_id(disk),
-                            count_fragment_bytes(disk))
+        with self.measure_step("repair", lost_bytes):
+            cluster.run_admin("disk", "fail", disk_id)
+            cluster.wait_until_healthy()
 
 
 def main() -> None:
@@ -148,7 +131,6 @@ def main() -> None:
         benchmark.measure_deletion("round-robin")
         benchmark.measure_deletion("runs")
         benchmark.measure_reads_and_repair()
-        benchmark.measure_paced_repair()
 
 
 if __name__ == "__main__":

@@ -25,7 +25,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("generator", type=Path, help="the path of tetherfs_stripe_generator")
-    parser.add_argument("--stripes", type=int, default=1_000_000, help="at most 2,000,000")
+    parser.add_argument("--stripes", type=int, default=100_000, help="at most 2,000,000")
     arguments = parser.parse_args()
     with LoopCluster(arguments.binary, disk_mebibytes=0) as cluster:
         # A scrub would find that the files are empty.
