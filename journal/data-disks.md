@@ -43,5 +43,10 @@ the check of chunks that left with a disk is among those that fail.
 
 ## Not done
 
-A restart still lists every chunk, in the background. A repair writes only to the disks of one server, which bounds it to 40 MiB/s each. Existing chunks do not
-move onto an added disk. Erasure coding can put its fragments beside `chunks/`, and address disks by the ids in the cluster map.
+A restart still lists every chunk, in the background. A repair writes only to the disks of one server, which bounds it to 40 MiB/s each. [Erasure coding](erasure-coding.md)
+lifts both limits for converted data.
+
+## Rebalancing
+
+After a disk is added, each chunk moves to the disk that ranks first for it, if that one is 10 percentage points emptier. Moving arbitrary chunks from the fullest disk
+would even out the space as well, but each read of them would probe several disks. A file can now move against the rank order during a read or a listing, so both look again after any move.

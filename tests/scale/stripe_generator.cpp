@@ -2,6 +2,7 @@
 // bytes. scripts/erasure_coding/measure_restart.py uses it.
 #include <filesystem>
 #include <fstream>
+#include <iostream>
 #include <random>
 #include <vector>
 
@@ -125,7 +126,7 @@ void generate_stripes(const std::vector<fs::path>& directories, std::uint64_t st
 }  // namespace
 }  // namespace tetherfs::chunk
 
-int main(int argument_count, char** arguments) {
+int main(int argument_count, char** arguments) try {
   CLI::App app("Fill a stopped, empty cluster with stripes that have no data");
   std::uint64_t stripe_count = 0;
   std::vector<std::filesystem::path> directories;
@@ -134,4 +135,7 @@ int main(int argument_count, char** arguments) {
       ->required();
   CLI11_PARSE(app, argument_count, arguments);
   tetherfs::chunk::generate_stripes(directories, stripe_count);
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
 }
