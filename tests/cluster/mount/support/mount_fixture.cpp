@@ -35,9 +35,14 @@ constexpr const char* kWatchdogScript = R"(
   kill -KILL "$2"
   fusermount3 -uzq "$3")";
 
+// Returns 0 unless `text` starts with a number.
+pid_t parse_pid(const std::string& text) {
+  return static_cast<pid_t>(std::strtol(text.c_str(), nullptr, /*base=*/10));
+}
+
 // Returns 0 if the main thread of `process` has no child.
 pid_t find_child(pid_t process) {
-  return std::atoi(read_text_file(fmt::format("/proc/{0}/task/{0}/children", process)).c_str());
+  return parse_pid(read_text_file(fmt::format("/proc/{0}/task/{0}/children", process)));
 }
 
 fs::path create_mountpoint(const fs::path& path) {
@@ -102,7 +107,7 @@ pid_t wait_for_daemon(const fs::path& mountpoint, pid_t predecessor) {
   pid_t daemon = 0;
   const auto has_daemon = [&] {
     for (const fs::path& process : fs::directory_iterator("/proc")) {
-      daemon = std::atoi(process.filename().c_str());
+      daemon = parse_pid(process.filename());
       if (daemon == predecessor ||
           read_text_file(process / "cmdline").find(argument) == std::string::npos)
         continue;
