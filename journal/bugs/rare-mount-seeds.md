@@ -12,13 +12,15 @@ The model was right in all of them.
 | 27012525 | The same with `cachestat` | A forced eviction had begun before the reader's first `GETATTR` | The same |
 | 27011080, 27012257 | An old size: another mount's buffered write survived an `ftruncate` | A `chmod` overtook the call after its `GETXATTR`, so rule K8 took it for the kernel's own truncation and skipped the barrier | An identified `ftruncate` always truncates |
 | 27012385 | An `fsync` never returned | A `GETATTR` of a daemon thread confirmed its previous reply without waking the waiters | It wakes them |
+| A later one | Zeros after a write through the page cache | The reader kept a refilled, padded page while it slept on the next one, which the writer had locked | A `READ` of the last page waits up to 200 ms for the upcall that follows a `GETXATTR` |
+| Another | Zeros for a reader in another PID namespace | Its read began before a truncation, so it sent no `GETATTR` | Its read-only `open` counts |
 
 ## Options for the cached write
 
 | Option | Why not |
 | --- | --- |
 | Direct I/O for `O_RDWR` before Linux 6.6 | `MAP_SHARED` would give `ENODEV` on Debian 12's own kernel |
-| Hold `READ`s from the write's `GETXATTR` until its `WRITE` | No upcall follows if the buffer is unreadable, and the buffer may map the same file |
+| Hold all `READ`s from the write's `GETXATTR` until its `WRITE` | No upcall follows if the buffer is unreadable, and the buffer may map the same file |
 | Evict after every write | The writer keeps a partial last page locked unless it is up to date, so most small writes would wait until that is ruled out |
 | Evict only the pages that a `READ` or a lowering may have touched | Chosen. They keep their old baselines, so a write-back of either copy stores nothing old |
 

@@ -19,6 +19,8 @@ namespace {
 constexpr std::chrono::milliseconds kLockPollInterval{1};
 // For a kernel whose FUSE_NOTIFY_RETRIEVE also returns the page that the writer keeps locked.
 constexpr std::chrono::seconds kLockedPageTimeout{1};
+// No upcall follows the GETXATTR of a getxattr(2), or of a write from an unreadable buffer.
+constexpr std::chrono::milliseconds kAnnouncedWriteTimeout{200};
 
 Task<void> detach_and_notify(Services& services, InodePointer inode, std::uint64_t index,
                              runtime::Notifier& finished) {
@@ -113,6 +115,13 @@ void record_refill(const Services& services, Inode& inode, PageRange pages, Thre
   for (std::uint64_t index = pages.begin; index < pages.end; ++index) inode.refills[index] = refill;
 }
 
+Task<void> wait_for_announced_write(Services& services, InodePointer inode) {
+  if (services.has_direct_mmap() || inode->mappable_descriptor_count == 0) co_return;
+  const runtime::MonotonicTime deadline = inode->capability_read_time + kAnnouncedWriteTimeout;
+  while (inode->has_capability_read && services.get_time() < deadline)
+    co_await inode->changed.wait(deadline);
+}
+
 Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,
                                        WriteRequest request, WritePosition position) {
   const InodePointer inode = descriptor.get_inode();
@@ -122,14 +131,15 @@ Task<Result<void>> write_through_pages(Services& services, Context context, Open
   record_fill(*inode);
   const auto prepared = co_await descriptor.get_file().prepare_page_fill(context);
   if (!prepared) co_return prepared;
-  const auto status =
-      co_await store_write(services, std::move(context), descriptor, request, position);
   const std::uint64_t end_offset = request.offset + request.data.size();
   inode->is_extending_through_pages = end_offset > inode->size.get_recorded();
   const absl::Cleanup finish_extension = [&] {
     inode->is_extending_through_pages = false;
     inode->changed.notify_all();
   };
+  const auto status =
+      co_await store_write(services, std::move(context), descriptor, request, position);
+  inode->is_extending_through_pages = end_offset > inode->size.get_recorded();
   // A resize whose query has preceded the write must not remove it.
   inode->cached_write_end_offset =
       std::max(inode->cached_write_end_offset,

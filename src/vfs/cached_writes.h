@@ -13,6 +13,10 @@ namespace tetherfs::vfs {
 // Call right before the reply to a READ of `thread` that fills `pages`.
 void record_refill(const Services& services, Inode& inode, PageRange pages, ThreadId thread);
 
+// Await this before a READ of the last page. Its reader could keep the padding while it waits for
+// the next page, which a writer has locked. Waits for the upcall that follows a GETXATTR.
+Task<void> wait_for_announced_write(Services& services, InodePointer inode);
+
 // The writer may keep its last page locked, so this waits for no resize.
 Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,
                                        WriteRequest request, WritePosition position);

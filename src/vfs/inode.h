@@ -95,7 +95,8 @@ struct Inode {
   // attributes
   bool is_truncating = false;  // The kernel then writes no page back and accepts no GETATTR reply.
   bool has_capability_read = false;  // Since the last SETATTR, WRITE or FALLOCATE.
-  bool is_size_refreshed = false;    // By that read.
+  runtime::MonotonicTime capability_read_time{};
+  bool is_size_refreshed = false;  // By that read.
 
   // padding
   std::set<std::uint64_t> padded_pages;  // Indexes. Such a page may be gone and still referenced.

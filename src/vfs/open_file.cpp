@@ -62,6 +62,10 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
   record_program_open(services, *inode_, file, open_flags_);
   if (is_writable_) ++inode_->writable_descriptor_count;
   inode_->open_time = services.get_time();
+  // A read(2) that starts before a truncation reaches the new end without a GETATTR.
+  if (!uses_direct_io_ && !is_writable_ && !request.restored &&
+      !services.kernel.can_observe(request.thread))
+    inode_->has_unobservable_reader = true;
   services.inodes.update_open_state(inode_);
   if (can_modify_pages_) {
     // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.

@@ -38,13 +38,14 @@ class PageRead {
         end_offset_(request.offset + request.length) {}
 
   Task<Result<std::string>> read_content() {
+    if (end_offset_ > inode_->size.get_min()) co_await wait_for_announced_write(services_, inode_);
     const std::uint64_t drain_count = inode_->drain_count;
     const bool reaches_end = end_offset_ > inode_->size.get_min();
     auto data = co_await read_range();
     // A drain counts this READ as an eviction, so bytes from before it must not be the reply.
     const bool is_outdated = reaches_end && inode_->drain_count != drain_count;
     if (!data || (!is_outdated && try_fill(*data, can_pad()))) co_return data;
-    // A truncation may wait for servers, or for a lowering that waits for this READ.
+    // A write may wait for servers, and a truncation also for a lowering that waits for this READ.
     for (int attempt = 0, failure_count = 0; failure_count < kMaxAttempts;) {
       Guard guard = co_await lock_unless_beyond_end();
       std::string no_data;
@@ -55,7 +56,7 @@ class PageRead {
       data = co_await read_and_resize(std::move(guard), may_pad_anyway);
       if (!data.has_error(Error::kWouldBlock)) co_return data;
       ++attempt;
-      if (!inode_->is_truncating) ++failure_count;
+      if (!inode_->is_truncating && !inode_->is_extending_through_pages) ++failure_count;
       co_await runtime::sleep_for(services_.loop,
                                   kRetryInterval * (1 << std::min(attempt, kMaxBackoffExponent)));
     }

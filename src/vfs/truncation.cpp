@@ -139,6 +139,7 @@ Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadI
     inode->is_size_refreshed = is_refreshed && is_retired && can_query;
   }
   inode->has_capability_read = true;
+  inode->capability_read_time = services.get_time();
 }
 
 Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode, Context context,

@@ -77,7 +77,7 @@ class MountRun {
     const int number = ++scenario_count_;
     if (random_.generate_bool(environment_.are_faults_active ? 0.6 : 0.15)) {
       add_scenario<PublicationScenario>(fmt::format("output-{}", number));
-    } else if (random_.generate_bool(0.06)) {
+    } else if (random_.generate_bool(0.1)) {
       add_scenario<CreationScenario>(fmt::format("linked-{}", number));
     } else if (random_.generate_bool(0.25)) {
       add_scenario<LogScenario>(fmt::format("log-{}", number));
