@@ -15,6 +15,13 @@ constexpr std::uint64_t kWindowsPerPage = 16;
 constexpr std::uint64_t kMinSequentialBytes = 64 * kKibibyte;
 // Concurrent reads of one stream may arrive out of order by this much.
 constexpr std::uint64_t kMaxReorderBytes = 4 * kMebibyte;
+constexpr std::uint64_t kRegionBytes = kMebibyte;
+constexpr std::uint64_t kMinRegionReadCount = 4;
+// Uniform reads of a file that far exceeds the chunk cache then rarely reach that count.
+constexpr std::size_t kMaxRegionCount = 64;
+// The extents may be too many to cache, or the server may give no grant.
+constexpr std::uint64_t kWholeFileRequestInterval = 128;
+constexpr std::uint64_t kMinPageRequestCount = 4;
 
 }  // namespace
 
@@ -26,6 +33,11 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
   if (!page || page->cache_epoch != cache_epoch || offset < page->begin_offset ||
       offset >= page->reply.content().end_offset() ||
       offset + length > page->reply.attributes().size()) {
+    if (record_page_request(cache_epoch)) {
+      const auto all_extents =
+          co_await content_.read_page(call, file_, /*offset=*/0, kMaxFileBytes);
+      if (!all_extents) co_return all_extents.error();
+    }
     auto reply =
         co_await content_.read_page(call, file_, offset, length + kWindowsPerPage * window_bytes);
     if (!reply) co_return reply.error();
@@ -38,6 +50,8 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
   if (window_bytes > 0) {
     page->prefetched_offset = content_.prefetch(extents, std::max(offset, page->prefetched_offset),
                                                 offset + length + window_bytes);
+  } else if (record_region_read(offset, length)) {
+    content_.prefetch(extents, offset, offset + length);
   }
 
   auto range =
@@ -45,6 +59,17 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
   if (!range || range->is_page_outdated) page_.reset();
   if (!range) co_return range.error();
   co_return std::move(range->content.data);
+}
+
+bool FileReader::record_region_read(std::uint64_t offset, std::uint32_t length) {
+  if (length > kMinSequentialBytes) return false;
+  if (region_read_counts_.size() > kMaxRegionCount) region_read_counts_.clear();
+  return ++region_read_counts_[offset / kRegionBytes] >= kMinRegionReadCount;
+}
+
+bool FileReader::record_page_request(std::uint64_t cache_epoch) {
+  if (std::exchange(request_epoch_, cache_epoch) != cache_epoch) page_request_count_ = 0;
+  return ++page_request_count_ % kWholeFileRequestInterval == kMinPageRequestCount;
 }
 
 std::uint64_t FileReader::advance_window(std::uint64_t offset, std::uint32_t length) {

@@ -4,13 +4,16 @@
 #include <memory>
 #include <string>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "client/data/content_reader.h"
 
 namespace tetherfs::client {
 
 // Reads committed bytes for one File. While reads are sequential it keeps the extents ahead of them
 // and prefetches their data, in a window that grows with the bytes read. A random read fetches only
-// its own range.
+// its own range, until several have hit the same region. A File that keeps asking for extents lets
+// the client cache all of them under the file's attribute grant.
 class FileReader {
  public:
   FileReader(ContentReader& content, ObjectId file) : content_(content), file_(file) {}
@@ -29,12 +32,19 @@ class FileReader {
 
   // Records a read, and returns how many bytes to prefetch after it.
   std::uint64_t advance_window(std::uint64_t offset, std::uint32_t length);
+  // Records a read, and returns whether it is worth the fetch of whole cache blocks.
+  bool record_region_read(std::uint64_t offset, std::uint32_t length);
+  // Records a request for extents, and returns whether to ask for those of the whole file.
+  bool record_page_request(std::uint64_t cache_epoch);
 
   ContentReader& content_;
   const ObjectId file_;
   std::shared_ptr<CachedPage> page_;
   std::uint64_t next_offset_ = 0;
   std::uint64_t sequential_bytes_ = 0;
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> region_read_counts_;  // By region index.
+  std::uint64_t request_epoch_ = 0;
+  std::uint64_t page_request_count_ = 0;  // In that epoch.
 };
 
 }  // namespace tetherfs::client

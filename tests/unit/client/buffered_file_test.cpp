@@ -271,6 +271,15 @@ TEST_F(BufferedFileTest, RandomReadsFetchOnlyTheirBytesAndSequentialReadsPrefetc
   EXPECT_EQ(fetched_bytes, kFileBytes);
 }
 
+TEST_F(BufferedFileTest, RepeatedReadsOfOneRegionFetchItOnce) {
+  ASSERT_TRUE(write(*file, 0, 4 * kMebibyte) && flush(*file));
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    const std::uint64_t offset = kMebibyte + index * 77'777 % (kMebibyte - 100);
+    ASSERT_EQ(simulation.run_task(file->read({}, offset, 100)), std::string(100, 'x'));
+  }
+  EXPECT_EQ(fetched_bytes, 300 + kMebibyte);
+}
+
 TEST_F(BufferedFileTest, ReadFollowsAReplacedChunkAndReportsAMissingOne) {
   ASSERT_TRUE(write(*file, 0, kMebibyte) && flush(*file));
   ASSERT_EQ(simulation.run_task(file->read({}, 0, 2)), "xx");
