@@ -7,8 +7,12 @@ namespace tetherfs::simulation {
 using namespace std::chrono_literals;
 
 // On a server without data disks, the addition starts the evacuation of the data directory.
-DataDisks::Disk* MembershipFaults::choose_data_disk(ServerNode& target) {
-  const std::vector<DataDisks::Disk*> disks = target.get_data_disks().list_healthy_disks();
+DataDisks::Disk* MembershipFaults::choose_data_disk(ServerNode& target, bool fills_disk) {
+  std::vector<DataDisks::Disk*> disks = target.get_data_disks().list_healthy_disks();
+  // A long stall detaches a disk. A server with only full disks left gives Error::kNoSpace, which
+  // the workloads treat as a violation.
+  if (fills_disk || target.get_data_disks().has_full_disk())
+    std::erase_if(disks, [](const DataDisks::Disk* disk) { return disk->stall_count > 0; });
   if (disks.size() >= 2) return random_.choose_element(disks);
   target.get_data_disks().add_disk();
   target.update_data_disks();
@@ -48,7 +52,7 @@ void MembershipFaults::remove_data_disk(ServerNode& target) {
 }
 
 void MembershipFaults::fill_data_disk(ServerNode& target) {
-  DataDisks::Disk* disk = choose_data_disk(target);
+  DataDisks::Disk* disk = choose_data_disk(target, /*fills_disk=*/true);
   if (disk == nullptr) return;
   disk->is_full = true;
   simulation_.schedule_after(random_.generate_duration({500ms, 4s}),
@@ -60,8 +64,11 @@ void MembershipFaults::stall_data_disk(ServerNode& target) {
   DataDisks::Disk* disk = choose_data_disk(target);
   if (disk == nullptr) return;
   for (SimulatedExecutor* executor : disk->executors) executor->set_paused(true);
-  simulation_.schedule_after(random_.generate_duration({500ms, 5s}),
-                             [&target] { target.resume(); });
+  ++disk->stall_count;
+  simulation_.schedule_after(random_.generate_duration({500ms, 5s}), [&target, disk] {
+    --disk->stall_count;
+    target.resume();
+  });
 }
 
 }  // namespace tetherfs::simulation

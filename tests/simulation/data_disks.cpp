@@ -48,6 +48,8 @@ std::vector<DataDisks::Disk*> DataDisks::list_healthy_disks() {
   return disks;
 }
 
+bool DataDisks::has_full_disk() const { return std::ranges::any_of(disks_, &Disk::is_full); }
+
 DataDisks::Images DataDisks::capture_images() {
   Images images;
   for (Disk& disk : disks_) images.push_back(disk.files.capture_image());

@@ -27,6 +27,7 @@ class DataDisks {
     bool is_broken = false;
     bool is_full = false;
     bool is_leaving = false;  // Its removal was requested.
+    int stall_count = 0;      // The stalls in progress.
   };
 
   // Both must outlive this object.
@@ -37,6 +38,7 @@ class DataDisks {
   void add_disk();
   // Returns the disks that take chunks and have no fault.
   [[nodiscard]] std::vector<Disk*> list_healthy_disks();
+  [[nodiscard]] bool has_full_disk() const;
   void free_space();
 
   using Images = std::vector<SimulatedDisk::Image>;

@@ -68,7 +68,7 @@ class MembershipFaults {
   void stop_until_replaced(ServerNode& target);
   void leave_only_outdated_peers(const ServerNode& target);
   void stop_server(std::uint32_t id, Duration duration);
-  [[nodiscard]] DataDisks::Disk* choose_data_disk(ServerNode& target);
+  [[nodiscard]] DataDisks::Disk* choose_data_disk(ServerNode& target, bool fills_disk = false);
   void damage_log(ServerNode& target);
   // Requires can_lose_data.
   void replace_disk(ServerNode& target, const ServerNode::Image& image, std::string evidence,
