@@ -63,17 +63,14 @@ std::uint64_t compute_block_checksum(std::string_view header, std::size_t block_
                                          get_word(header, kIdentityChecksumWord) + block_index);
 }
 
-// Returns the header and the checksum of all `data`. Each block enters that checksum after its own
-// is computed, so a match shows that the header describes the writer's bytes.
-std::pair<std::string, std::uint64_t> encode_header(const proto::ChunkId& id,
-                                                    std::string_view data) {
+std::string encode_header(const proto::ChunkId& id, std::string_view data) {
   std::string header = encode_identity(id, data.size());
-  const std::uint64_t checksum = protocol::compute_checksum_by_blocks(
-      data, kChunkBlockBytes, [&](std::size_t index, std::string_view block) {
-        append_big_endian(header, compute_block_checksum(header, index, block));
-      });
+  for (std::size_t index = 0; index * kChunkBlockBytes < data.size(); ++index) {
+    const std::string_view block = data.substr(index * kChunkBlockBytes, kChunkBlockBytes);
+    append_big_endian(header, compute_block_checksum(header, index, block));
+  }
   header.resize(kChunkHeaderBytes);
-  return {std::move(header), checksum};
+  return header;
 }
 
 bool is_space_shortage(const std::system_error& error) {
@@ -189,7 +186,7 @@ Result<void> replace_file(runtime::Disk& disk, ChunkKey key, std::string_view he
 
 Result<void> write_partial_file(runtime::Disk& disk, const PartialChunk& chunk) {
   const ChunkKey key = get_key(chunk.id);
-  std::string header = encode_header(chunk.id, chunk.data).first;
+  std::string header = encode_header(chunk.id, chunk.data);
   for (const std::size_t index : chunk.missing_block_indexes) {
     header[(kFirstBlockWord + index) * kWordBytes] ^= 1;
   }
@@ -239,8 +236,9 @@ PartialChunk make_partial_chunk(const proto::ChunkId& id, std::size_t length) {
 }
 
 Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkRequest& chunk) {
-  const auto [header, checksum] = encode_header(chunk.chunk(), chunk.data());
-  if (checksum != chunk.checksum()) return Error::kCorrupt;
+  // Verifying afterwards shows that the block checksums are those of the writer's bytes.
+  const std::string header = encode_header(chunk.chunk(), chunk.data());
+  if (protocol::compute_data_checksum(chunk.data()) != chunk.checksum()) return Error::kCorrupt;
 
   const ChunkKey key = get_key(chunk.chunk());
   const Result<void> status = replace_file(disk, key, header, chunk.data());
