@@ -34,3 +34,29 @@ Means in µs, from `perf record` with the tracepoints `fuse:fuse_request_send`, 
 
 A sync takes twice its idle time, because two or three servers sync at once on one device. The rest of a commit is mostly wake-ups of halted processors.
 Each `UNLINK` ended with a query, under the directory's lock, for whether the file still had a name.
+
+## Changes
+
+| Change, by itself, at 63ac1af | With | Without | Kept |
+| --- | --- | --- | --- |
+| Servers poll for up to 15 busy clients instead of 2. `publish`, 64 clients, files/s | 1,510–1,590 | 1,280–1,320 | Yes |
+| Its server µs per operation | 1,730–1,810 | 720–790 | |
+| Its effect on `mix`, operations/s | 9,400–11,100 | 11,100–11,300 | |
+| The reply to an `unlink` says that the file has no name left, which saves the query. 1 client | 185–212 | 178–210 | Yes: it is a round trip under the lock |
+| The same with 64 clients | 1,390–1,580 | 1,350–1,550 | |
+| Entries go to both followers at once. 64 clients | 1,390–1,580 | 1,390–1,470 | No. It had gained 9 to 13% while the servers slept. It is in 022982a |
+| One pass for both checksums of a chunk. `stream`, server s per GB written | 8.4–10.9 | 8.8–9.9 | No. It is in 8951451 |
+
+Servers poll only on a machine with idle processors, and from 16 clients on they batch instead, so a cluster with thousands of active mounts gains nothing from that.
+The loss in `mix` is probably that the servers took the idle processors of daemons on the same machine. [The daemon's polling](daemon-polling.md) has its own entry.
+
+## Not built
+
+- **Outputs above 32 KiB.** One client publishes 80 to 86 files/s of 33,000 bytes, as on GlusterFS, and 37 to 41 of 1 MB. In a trace on a loaded machine, the `FSYNC` of
+  33,000 bytes took 5.8 ms: 0.7 to reach the replicas, 2.2 for the chunk's file and directory, 1.3 for its log entry and 1.6 for the extent. Committing such data in the log
+  and compacting it later would leave one commit, but it only defers the other syncs, and needs back-pressure from the compaction.
+- **A preload library** that sends `rename` and `unlink` around the directory's lock. It would leave 0.5 of 2.5 commits under that lock. It also passes by
+  read-only bind mounts, security modules and `inotify`.
+- **Overlapping syncs of the log.** A frame proves that its predecessor was synced, so this needs a new format.
+- **Fewer copies of a stream.** The leader still serializes a chunk once per follower, and each server copies it when parsing and before the direct write. In a profile,
+  clearing new pages had 27%, OpenSSL 21%, `memmove` 10% and xxHash 2%.

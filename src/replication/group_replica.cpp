@@ -360,8 +360,7 @@ bool GroupReplica::hedge_if_late(runtime::MonotonicTime now) {
 }
 
 std::optional<raft::WriteId> GroupReplica::write_output() {
-  if (std::exchange(has_unsent_proposals_, false) && shard_.commits.sends_to_all_followers())
-    node_.release_deferred_messages();
+  has_unsent_proposals_ = false;
   track_peers();
   if (node_.is_leader() && won_term_ != node_.get_term()) record_election();
   raft::Output output = node_.take_output();

@@ -4,8 +4,6 @@
 #include <chrono>
 #include <system_error>
 
-#include "runtime/threads/processor_load.h"
-
 namespace tetherfs::mount {
 namespace {
 
@@ -14,7 +12,6 @@ constexpr std::size_t kHandoffsPerBacklog = 32;
 // Waking a thread costs as much as writing one reply.
 constexpr std::size_t kRepliesPerAwakeThread = 3;
 constexpr std::chrono::microseconds kPollDuration{30};
-constexpr std::chrono::microseconds kIdleHostPollDuration{200};
 
 std::size_t get_max_thread_count() {
   static const std::size_t count = std::min(std::thread::hardware_concurrency() / 8, 4U);
@@ -92,8 +89,7 @@ void ReplyWriter::run_thread() {
     const auto start_time = std::chrono::steady_clock::now();
     write_reply(request, reply);
     const auto end_time = std::chrono::steady_clock::now();
-    const auto deadline =
-        end_time + (runtime::has_idle_processor() ? kIdleHostPollDuration : kPollDuration);
+    const auto deadline = end_time + kPollDuration;
     while (!(has_replies_ && lock.try_lock()) && std::chrono::steady_clock::now() < deadline) {
     }
     if (!lock) lock.lock();

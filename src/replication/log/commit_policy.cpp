@@ -35,10 +35,9 @@ void CommitPolicy::update(runtime::MonotonicTime now) {
   if (now < window_.start_time + kWindowLength) return;
   interval_ = std::max(options_.min_interval, choose_interval(now - window_.start_time));
   const std::size_t client_count = window_.clients.count();
-  has_few_busy_clients_ = client_count > kMaxPollingClientCount &&
-                          std::cmp_less(client_count, kMinBatchingClientCount) &&
-                          window_.mutation_count >= kMinBusyMutationCount;
-  permits_polling_ = client_count <= kMaxPollingClientCount || has_few_busy_clients_;
+  const bool has_few_busy_clients = std::cmp_less(client_count, kMinBatchingClientCount) &&
+                                    window_.mutation_count >= kMinBusyMutationCount;
+  permits_polling_ = client_count <= kMaxPollingClientCount || has_few_busy_clients;
   window_ = {.start_time = now};
 }
 

@@ -32,9 +32,6 @@ class CommitPolicy {
   [[nodiscard]] runtime::Duration get_interval() const { return interval_; }
   // True if so few clients are active that their commits may be awaited by polling.
   [[nodiscard]] bool permits_polling() const { return permits_polling_; }
-  // True if a few clients keep the logs syncing. Entries then go to every follower at once, because
-  // the one that finishes its running sync first differs from commit to commit.
-  [[nodiscard]] bool has_few_busy_clients() const { return has_few_busy_clients_; }
 
  private:
   struct Window {
@@ -49,7 +46,6 @@ class CommitPolicy {
   const CommitOptions options_;
   std::atomic<runtime::Duration> interval_{};
   std::atomic<bool> permits_polling_ = true;
-  std::atomic<bool> has_few_busy_clients_ = false;
   std::mutex mutex_;
   Window window_;
 };

@@ -27,14 +27,12 @@ TEST_F(CommitPolicyTest, OneClientNeverWaitsAndMayBePolledFor) {
   EXPECT_TRUE(policy.permits_polling());
 }
 
-TEST_F(CommitPolicyTest, FewClientsGetTheLowestLatencyOnlyWhileTheyAreBusy) {
+TEST_F(CommitPolicyTest, FewClientsMayBePolledForOnlyWhileTheyAreBusy) {
   run_window(4, 100, /*is_latency_bound=*/false);
-  EXPECT_TRUE(policy.has_few_busy_clients());
   EXPECT_TRUE(policy.permits_polling());
   EXPECT_EQ(policy.get_interval(), 0ms);
   for (const auto& [client_count, mutation_count] : {std::pair{4, 10}, {16, 100}}) {
     run_window(client_count, mutation_count, /*is_latency_bound=*/false);
-    EXPECT_FALSE(policy.has_few_busy_clients());
     EXPECT_FALSE(policy.permits_polling());
   }
 }

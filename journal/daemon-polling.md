@@ -1,0 +1,52 @@
+# Polling in the mount daemon
+
+Figures are three runs of 2 s of `scripts/bench_mounts.sh` on an idle 32-core virtual machine with Linux 7.3. CPU is that of all daemons, in µs per operation.
+
+## Problem
+
+The daemon polled for 100 µs after each reply, for 1.5 ms while an upcall waited for a server, and for 200 µs in each reply thread. With 40 mounts at 75
+operations/s each it used 1.62 to 1.65 ms per operation, and the servers 0.45 ms. Those processors belong to the host's jobs.
+
+## What each kind of polling gained at c523b20
+
+| Variant | `publish`, 1 client: files/s; CPU | 64 clients | `mix`, 64 clients: operations/s; CPU |
+| --- | --- | --- | --- |
+| All | 166–198; 1,160–1,360 | 1,190–1,290; 1,180–1,260 | 12,100–12,300; 820–880 |
+| None for servers | 167–185; 590–670 | 1,200–1,270; 1,140–1,190 | |
+| Nor after replies | 176–204; 430–530 | 1,080–1,130; 1,090–1,130 | 10,100–10,500; 980–1,020 |
+| All, without reply threads | 188–212; 1,080–1,220 | 1,340–1,360; 640–650 | 6,400–7,500; 540–640 |
+
+Polling for servers gained nothing. Polling after a reply helped only a busy mount. The reply threads helped only a saturated one, and otherwise doubled the CPU.
+
+## Rule
+
+`LoadMeter` adds the event loop's busy time and the reply threads' writes over 20 ms.
+
+| Load, as a share of one processor | The daemon |
+| --- | --- |
+| Under 30% | Never polls |
+| From 30% | Polls for 80 µs after a reply, if most such polls find an upcall and the host has an idle processor |
+| From 85% | Also uses the reply threads, which poll for 30 µs |
+
+A fixed cap of 5% of a processor was not built: 40 mounts at 75 operations/s would be allowed 0.67 ms of polling per operation, and a busy mount almost none.
+
+| Variant at 63ac1af | `publish`, 1 client | 64 clients | `mix`, 64 clients |
+| --- | --- | --- | --- |
+| The rule, with reply threads that poll for 200 µs | 185–212; 430–500 | 1,510–1,590; 680–700 | 9,400–11,100; 880–1,050 |
+| For 30 µs (chosen) | | 1,470–1,520; 700–720 | 9,800–10,500; 900–980 |
+| No polling after replies | 203–208; 440–470 | 1,310–1,490; 600–650 | 9,600–11,000; 880–1,030 |
+| Polling after replies at any load | 196–217; 470–500 | | |
+| Reply threads at any load | | 1,300–1,470; 950–1,010 | |
+
+## What remains
+
+At 63ac1af the 40 mounts took 1.08 to 1.32 ms per operation, without any polling. The target of 0.7 ms is missed. An operation had 24 upcalls, and the daemon slept
+before each. In a profile on a loaded machine, its own wake-up had 23% of the samples, and waking others 20%. A scan of all working directories, once a second,
+made 10 `statx` calls per operation. Only fewer upcalls reduce the first two.
+
+| Idea | Result |
+| --- | --- |
+| No inspection of a reader's buffer through `/proc` | `publish` with one client gains about 7% (198–227 files/s). Rejected: the buffer may be a mapping of [another mount](limit-pinned-pages.md), of whose pages this daemon knows nothing |
+| Huge pages for the code and the heap of daemons and servers | 77–78 against 75–82 files/s on a loaded machine |
+| Several threads that read and answer upcalls | Not built. Takeover saves each upcall on the event loop. The first table has the gain of the reply threads |
+| FUSE over io_uring | Not built. The test kernel has `enable_uring=N`, and Debian 12's lacks it |
