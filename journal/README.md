@@ -14,6 +14,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Buffered file I/O in the client and the mount](client-io.md)
 - [The latency and the cost of a commit](commit-path.md)
 - [Contention for one name or one lock](contention.md)
+- [Polling in the mount daemon](daemon-polling.md)
 - [Several data disks per server](data-disks.md)
 - [The kernel's dentry tree after another client moves a directory](dentry-tree.md)
 - [The writer barrier of a directory](directory-barrier.md)
@@ -65,6 +66,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Partitioning the namespace](partitioning.md)
 - [Projects and quotas](projects.md)
 - [The C API and the Python package](python-client.md)
+- [The latency of a publication through a mount](publication-latency.md)
 - [Raft: our own core, with liveness per pair of shards](raft.md)
 - [Cases that can be neither right nor an error](recovery-limits.md)
 - [Registered writers on the servers](registered-writers.md)
