@@ -30,3 +30,13 @@ a partition as hot only after a response has said so.
 - The listener has its own event loop. It shared that of shard 0, which has the root. The simulator does not model this.
 
 The first two were measured only together. The model never collapsed for seconds, so the real collapse may have a further cause.
+
+## Question for many machines
+
+Does a start from idle still collapse, and what do the slow-call lines then say? The 2 s stall of all hosts without a fault is not traced either.
+Twenty servers and ten client hosts should answer it. On each host, with the same T:
+
+```sh
+tetherfs bench cold-start --config client.toml --clients 400 --rate 6000 --files 2000 --shared-directory reference \
+  --start-time T --no-server-figures --log-slow-calls --json
+```

@@ -20,6 +20,10 @@ moving leaderships then only adds work. A thread that shares a processor in slic
 `SlowServerTest` requires a p99 of at most 3 times that without a fault from 2 s on, no election of the slow server while the fault lasts, and no
 transfer if all servers are slow.
 
+On real servers (`RATE=1000 CLIENTS=64 OUTAGE_SECONDS=6 scripts/bench_stalls.sh TETHERFS slow`, one run each on a loaded machine), the slowest operation of
+each 500 ms was 62 to 74 ms throughout the fault at 42d504e. It is now 64 and 131 ms in the first second, and 4 to 19 ms from 2 s on, against 5 to 25 ms
+before the fault. A run at 70% of the peak was not possible on that machine.
+
 ## Slow calls
 
 A context that follows a request through all coroutines would need a change to every awaiter. Instead, the coordinator, a read, a prepare and the client's router each

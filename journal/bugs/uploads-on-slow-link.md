@@ -43,3 +43,6 @@ chunks were collected.
 **Fix.** No timeout counts time in which the bytes of that call move, so a slow transfer is sent once. Silence still ends a transfer after
 600 ms, which keeps the quick switch from a lossy path. Only after three interruptions in a row do all timeouts double, because the cause is then
 probably the local link. A silent connection with queued bytes is closed. `SlowUplinkTest` covers both kinds of path.
+
+With one server behind a `tbf` queue of 100 ms, a mount stored 8 MiB in 104 s at 1 Mbit/s, and in 41 s at 2 Mbit/s. At 1 Mbit/s, 42d504e had
+not finished after 220 s. Each is one run.
