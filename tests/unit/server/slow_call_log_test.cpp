@@ -27,7 +27,7 @@ class SlowCallLogTest : public testing::Test {
     spdlog::set_default_logger(std::make_shared<spdlog::logger>(
         "slow-calls", std::make_shared<spdlog::sinks::ostream_sink_mt>(log_)));
   }
-  ~SlowCallLogTest() override { spdlog::set_default_logger(previous_logger_); }
+  void TearDown() override { spdlog::set_default_logger(previous_logger_); }
 
   std::ostringstream log_;
   std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();
