@@ -11,6 +11,7 @@
 #include "metadata/paths/path_resolver.h"
 #include "metadata/recent_truncations.h"
 #include "metadata/row_preloader.h"
+#include "metadata/sealing/sealed_reads.h"
 #include "metadata/state/cell_validation.h"
 #include "protocol/features.h"
 #include "protocol/history.h"
@@ -140,6 +141,13 @@ class PartitionReplica final : public Partition {
     shard_.clock.observe(protocol::decode_time(request.observed_time()));
     const std::shared_ptr<Leader> leader = leader_;
     proto::Response response;
+    // A follower that is cut off could return the extents from before a compaction for ever.
+    if (!leader && request.is_sealed_read() && replica_.get_leader() &&
+        validate_request(request, state_.partition)) {
+      finish_response(shard_, co_await serve_sealed_read(shard_, state_, request, response),
+                      response);
+      co_return response;
+    }
     auto status = leader ? validate_request(request, state_.partition) : Error::kNotLeader;
     std::optional<proto::Request> downgraded;
     if (request.has_mutation() &&

@@ -71,7 +71,22 @@ std::optional<Task<proto::Response>> Dispatcher::handle_if_leader(const proto::R
 Task<proto::Response> Dispatcher::dispatch_request(const proto::Request& request) {
   if (std::optional<Task<proto::Response>> task = handle_if_leader(request))
     return std::move(*task);
+  if (request.is_sealed_read() && is_partition(GroupId{request.group()}))
+    return try_sealed_read(request);
   return redirect_request(request);
+}
+
+Task<proto::Response> Dispatcher::try_sealed_read(const proto::Request& request) {
+  if (const auto hosted = groups_.find(GroupId{request.group()}); hosted != groups_.end()) {
+    Group& group = *hosted->second;
+    const std::optional<ServerId> leader = group.replica->get_leader();
+    proto::Response response = co_await run_request(group, group.handler(request));
+    if (leader && response.error() == 0) {
+      response.set_leader_hint(to_underlying(*leader));
+      co_return response;
+    }
+  }
+  co_return co_await redirect_request(request);
 }
 
 Task<proto::Response> Dispatcher::redirect_request(const proto::Request& request) {

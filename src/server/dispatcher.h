@@ -69,6 +69,7 @@ class Dispatcher {
   };
 
   Task<proto::Response> run_request(Group& group, Task<proto::Response> task);
+  Task<proto::Response> try_sealed_read(const proto::Request& request);
   Task<proto::Response> redirect_request(const proto::Request& request);
   Task<proto::Response> forward_request(proto::Request request, ServerId target);
   void skip_replica(GroupId group, ServerId target);

@@ -17,6 +17,7 @@ CacheView::CacheView(MetadataCache& cache, const Credentials& caller, GroupList 
 
 template <typename T>
 Hit<T> CacheView::make_hit(T value, std::uint64_t version) {
+  if (is_sealed_) return {std::move(value), version, runtime::kNoDeadline};
   const runtime::MonotonicTime expiry = session_->expiry.monotonic;
   if (expiry - now_.monotonic < kRenewalMargin) cache_.start_renewal(partition_, *session_);
   return {std::move(value), version, expiry};
@@ -88,8 +89,10 @@ const CachedObject* CacheView::find_object(ObjectId id) {
     const auto session = cache_.sessions_.find(partition_);
     session_ = session != cache_.sessions_.end() ? &session->second : nullptr;
   }
-  if (session_ == nullptr) return nullptr;
-  const CachedObject* object = cache_.objects_.find_object(id, session_->epoch);
+  const CachedObject* object =
+      cache_.objects_.find_object(id, session_ != nullptr ? session_->epoch : 0);
+  is_sealed_ = object != nullptr && object->epoch == kSealedEpoch;
+  if (is_sealed_ || session_ == nullptr) return object;
   if (object != nullptr) session_->use_time = now_.monotonic;
   return now_.is_before(session_->expiry) ? object : nullptr;
 }

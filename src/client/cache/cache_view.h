@@ -73,6 +73,7 @@ class CacheView {
   const LeaseTime now_;
   GroupId partition_{};
   LeaseSession* session_ = nullptr;  // Of `partition_`.
+  bool is_sealed_ = false;           // The last object needs no session.
 };
 
 }  // namespace tetherfs::client

@@ -44,6 +44,9 @@ Task<Result<proto::Response>> LeaseClient::send_query(proto::Request request,
                                                       runtime::MonotonicTime deadline) {
   if (!cache_.is_enabled()) return router_.call(std::move(request), deadline);
   request_grants(request);
+  cache_.prepare_sealed_query(request);
+  // A follower renews no lease.
+  if (request.is_sealed_read()) request_times_.erase(GroupId{request.group()});
   return call_and_apply(std::move(request), deadline);
 }
 
@@ -111,6 +114,10 @@ Task<Result<proto::Response>> LeaseClient::call_and_apply(proto::Request request
     apply_update(update, send_time);
   }
   if (response->has_lease()) apply_update(response->lease(), send_time);
+  if (response->has_sealed_grants()) {
+    cache_.install_sealed_grants(response->sealed_grants(),
+                                 router_.get_cluster_map()->parameters().name_hash_seed());
+  }
   co_return response;
 }
 

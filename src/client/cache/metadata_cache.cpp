@@ -23,6 +23,16 @@ void close_session(LeaseSession& session) {
   session.is_closed = true;
 }
 
+// Returns the object at which `query` starts, or 0.
+std::uint64_t get_first_object(const proto::Query& query) {
+  if (query.has_lookup()) return query.lookup().directory();
+  if (query.has_read()) return query.read().object();
+  if (query.has_read_directory()) return query.read_directory().directory();
+  if (query.has_read_symlink()) return query.read_symlink().object();
+  if (query.has_get_xattr()) return query.get_xattr().object();
+  return query.get_attributes().objects_size() == 1 ? query.get_attributes().objects(0) : 0;
+}
+
 }  // namespace
 
 MetadataCache::MetadataCache(const runtime::EventLoop& loop, std::size_t max_bytes,
@@ -112,10 +122,27 @@ void MetadataCache::install_grants(const proto::LeaseUpdate& update, std::uint64
   for (const proto::Grant& grant : update.grants()) {
     squashes_root_ = update.squashes_root();
     CachedObject& object = objects_.find_or_add_object(ObjectId{grant.item().object()}, epoch);
+    if (object.epoch != epoch) continue;  // The grant may precede the seal.
     object.install_grant(grant, ++last_version_);
     objects_.update_byte_count(object);
   }
   objects_.evict_objects();
+}
+
+void MetadataCache::prepare_sealed_query(proto::Request& request) {
+  if (!accepts_sealed_grants_) return;
+  request.set_accepts_sealed_grants(true);
+  const CachedObject* object = find_object(ObjectId{get_first_object(request.query())});
+  if (object == nullptr || object->epoch != kSealedEpoch) return;
+  request.set_is_sealed_read(true);
+  if (request.query().has_read()) request.mutable_query()->mutable_read()->clear_starts_snapshot();
+}
+
+void MetadataCache::install_sealed_grants(const proto::LeaseUpdate& update,
+                                          std::uint64_t name_hash_seed) {
+  if (!is_enabled_ || !accepts_sealed_grants_) return;
+  name_hash_seed_ = name_hash_seed;
+  install_grants(update, kSealedEpoch);
 }
 
 std::vector<GroupId> MetadataCache::close_sessions() {
@@ -210,7 +237,7 @@ void MetadataCache::store_page(const proto::ReadDirectoryRequest& request,
 
 CachedObject* MetadataCache::find_object(ObjectId id) {
   const auto session = sessions_.find(get_partition(id));
-  return session != sessions_.end() ? objects_.find_object(id, session->second.epoch) : nullptr;
+  return objects_.find_object(id, session != sessions_.end() ? session->second.epoch : 0);
 }
 
 bool MetadataCache::drop_item(protocol::LeaseItem item) {

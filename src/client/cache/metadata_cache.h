@@ -12,6 +12,7 @@
 #include "client/cache/lease_session.h"
 #include "client/cache/object_cache.h"
 #include "client/cache/release_policy.h"
+#include "protocol/rpc.pb.h"
 #include "tetherfs/client_counters.h"
 
 namespace tetherfs::client {
@@ -57,6 +58,15 @@ class MetadataCache {
   void request_renewal(GroupId partition);
   void finish_renewal(GroupId partition);
 
+  // Sealed trees
+
+  // Caches their interior without a lease, so that it also outlives their removal.
+  void accept_sealed_grants() { accepts_sealed_grants_ = true; }
+  // Asks for such grants, and lets any replica answer a query about an object that has them.
+  void prepare_sealed_query(proto::Request& request);
+  void install_sealed_grants(const proto::LeaseUpdate& update, std::uint64_t name_hash_seed);
+  void drop_sealed_grants() { objects_.erase_sealed_objects(); }
+
   // Data that a grant covers without containing it. Each is ignored unless its version is granted.
 
   // `page` starts at offset 0.
@@ -90,6 +100,7 @@ class MetadataCache {
   const runtime::EventLoop& loop_;
   const RenewalHandler start_renewal_;
   bool is_enabled_;
+  bool accepts_sealed_grants_ = false;
   CacheObserver* observer_ = nullptr;
 
   absl::flat_hash_map<GroupId, LeaseSession> sessions_;

@@ -102,7 +102,7 @@ std::size_t CachedObject::estimate_byte_count() const {
 CachedObject* ObjectCache::find_object(ObjectId id, std::uint64_t epoch) {
   const auto entry = index_.find(id);
   if (entry == index_.end()) return nullptr;
-  if (entry->second->epoch != epoch) {
+  if (entry->second->epoch != epoch && entry->second->epoch != kSealedEpoch) {
     erase_object(entry->second);
     return nullptr;
   }
@@ -137,6 +137,12 @@ void ObjectCache::evict_objects() {
       erase_object(oldest);
       ++eviction_count_;
     }
+  }
+}
+
+void ObjectCache::erase_sealed_objects() {
+  for (auto next = objects_.begin(); next != objects_.end();) {
+    if (const auto object = next++; object->epoch == kSealedEpoch) erase_object(object);
   }
 }
 

@@ -49,6 +49,9 @@ struct CachedDirectory {
   std::size_t entry_byte_count = 0;
 };
 
+// The epoch of the grants on the interior of a sealed tree, which belong to no session.
+inline constexpr std::uint64_t kSealedEpoch = UINT64_MAX;
+
 // The items of one object that one lease session has granted.
 struct CachedObject {
   // An item that is already held keeps its version.
@@ -77,13 +80,15 @@ class ObjectCache {
  public:
   explicit ObjectCache(std::size_t max_bytes) : max_bytes_(max_bytes) {}
 
-  // Both erase an object of another epoch. The result is valid until evict_objects.
+  // Both erase an object of another epoch, except kSealedEpoch. The result is valid until
+  // evict_objects.
   [[nodiscard]] CachedObject* find_object(ObjectId id, std::uint64_t epoch);
   [[nodiscard]] CachedObject& find_or_add_object(ObjectId id, std::uint64_t epoch);
 
   // Call after each change of `object`, and evict_objects after the last.
   void update_byte_count(CachedObject& object);
   void evict_objects();
+  void erase_sealed_objects();
 
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] std::uint64_t get_eviction_count() const { return eviction_count_; }

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <string>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/limits.h"
 #include "base/probe.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/operations/queries.h"
+#include "metadata/sealing/sealed_reads.h"
 #include "protocol/request_cost.h"
 
 namespace tetherfs::metadata {
@@ -18,19 +21,18 @@ constexpr std::uint64_t kMaxEntriesForXattrScan = 1024;
 
 class GrantSelector {
  public:
-  GrantSelector(ShardContext& shard, const PartitionState& state, const PendingCommits& commits,
-                const ChangeTracker& changes, const proto::Request& request,
-                proto::LeaseUpdate& update)
+  // Without `changes`, only the interior of sealed trees is granted.
+  GrantSelector(ShardContext& shard, const PartitionState& state, VisibleCommits commits,
+                const ChangeTracker* changes, const proto::Request& request,
+                proto::Response& response)
       : shard_(shard),
         state_(state),
         changes_(changes),
         request_(request),
         caller_(request.has_query() ? request.query().credentials()
                                     : request.mutation().credentials()),
-        view_(state, caller_, std::nullopt, VisibleCommits(commits)),
-        update_(update) {
-    update.set_squashes_root(caller_.is_root_squashed());
-  }
+        view_(state, caller_, std::nullopt, commits),
+        response_(response) {}
 
   void grant_query_items(const proto::Query& query, const proto::QueryReply& reply) {
     if (query.has_lookup()) grant_path(query.lookup(), reply.lookup());
@@ -82,6 +84,8 @@ class GrantSelector {
     }
     if (object.has_error(Error::kConflict)) object = state_.objects.find(ObjectId{id});
     if (object && object->is_orphan()) return Error::kStale;
+    if (object && request_.accepts_sealed_grants() && is_interior_object(state_, *object))
+      interior_objects_.insert(object->id);
     // What the client writes after a cache hit must not be older than what it read.
     if (object && state_.header->clock_time() == 0) shard_.clock.observe(object->change_time);
     return object;
@@ -89,17 +93,24 @@ class GrantSelector {
 
   // Returns null if `item` may not be granted. `lock` conflicts with the intents that change it.
   proto::Grant* add_grant(LeaseItem item, const Lock& lock) {
-    if (changes_.is_pending(item) || view_.has_conflict(lock)) {
+    if (interior_objects_.contains(item.object)) {
+      response_.mutable_sealed_grants()->set_squashes_root(caller_.is_root_squashed());
+      proto::Grant* grant = response_.mutable_sealed_grants()->add_grants();
+      protocol::encode(item, *grant->mutable_item());
+      return grant;
+    }
+    if (changes_ == nullptr) return nullptr;
+    if (changes_->is_pending(item) || view_.has_conflict(lock)) {
       hit_probe<"lease.grant_withheld_during_change">();
       pending_items_.push_back(item);
       return nullptr;
     }
-    if (changes_.is_busy(item, now_)) {
+    if (changes_->is_busy(item, now_)) {
       hit_probe<"lease.grant_of_busy_item_withheld">();
       ++shard_.counters.grants_withheld;
       return nullptr;
     }
-    proto::Grant* grant = update_.add_grants();
+    proto::Grant* grant = response_.mutable_lease()->add_grants();
     protocol::encode(item, *grant->mutable_item());
     return grant;
   }
@@ -137,8 +148,8 @@ class GrantSelector {
     // Trimming lowers allocated_bytes in the background, without a recall.
     if (object.has_dead_extents) return nullptr;
     const Link& link = object.first_link;
-    if (is_covered_by_its_entry(object) &&
-        changes_.is_pending({link.directory, state_.entries.compute_cookie(link.name)})) {
+    if (is_covered_by_its_entry(object) && changes_ != nullptr &&
+        changes_->is_pending({link.directory, state_.entries.compute_cookie(link.name)})) {
       return nullptr;
     }
     proto::Grant* grant = add_grant({object.id, LeaseItem::kAttributes}, {.object = object.id});
@@ -220,11 +231,12 @@ class GrantSelector {
 
   ShardContext& shard_;
   const PartitionState& state_;
-  const ChangeTracker& changes_;
+  const ChangeTracker* changes_;
   const proto::Request& request_;
   const proto::Credentials& caller_;
   View view_;
-  proto::LeaseUpdate& update_;
+  proto::Response& response_;
+  absl::flat_hash_set<ObjectId> interior_objects_;
   const runtime::MonotonicTime now_ = shard_.loop.get_monotonic_time();
   ObjectId last_directory_{};
   LeaseItems pending_items_;
@@ -235,11 +247,20 @@ class GrantSelector {
 LeaseItems select_grants(ShardContext& shard, const PartitionState& state,
                          const PendingCommits& commits, const ChangeTracker& changes,
                          const proto::Request& request, proto::Response& response) {
-  GrantSelector selector(shard, state, commits, changes, request, *response.mutable_lease());
+  response.clear_sealed_grants();
+  response.mutable_lease()->set_squashes_root(request.query().credentials().is_root_squashed() ||
+                                              request.mutation().credentials().is_root_squashed());
+  GrantSelector selector(shard, state, VisibleCommits(commits), &changes, request, response);
   if (request.has_query()) selector.grant_query_items(request.query(), response.query());
   if (request.has_mutation())
     selector.grant_mutation_items(request.mutation(), response.mutation());
   return selector.take_pending_items();
+}
+
+void select_sealed_grants(ShardContext& shard, const PartitionState& state,
+                          const proto::Request& request, proto::Response& response) {
+  GrantSelector(shard, state, {}, /*changes=*/nullptr, request, response)
+      .grant_query_items(request.query(), response.query());
 }
 
 }  // namespace tetherfs::metadata

@@ -13,4 +13,8 @@ LeaseItems select_grants(ShardContext& shard, const PartitionState& state,
                          const PendingCommits& commits, const ChangeTracker& changes,
                          const proto::Request& request, proto::Response& response);
 
+// For a replica that does not lead. select_grants adds these to response.sealed_grants too.
+void select_sealed_grants(ShardContext& shard, const PartitionState& state,
+                          const proto::Request& request, proto::Response& response);
+
 }  // namespace tetherfs::metadata

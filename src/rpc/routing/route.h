@@ -39,7 +39,8 @@ struct Router::Route {
   bool needs_relay = false;
   bool may_start_at_relay = false;
   bool may_bypass_link = false;  // A server's call, which is forwarded only past a failed link.
-  bool is_at_relay = false;      // In the current attempt.
+  bool starts_at_any_replica = false;
+  bool is_at_relay = false;  // In the current attempt.
   // Set by the first failed round.
   std::optional<runtime::MonotonicTime> escalation_time;
   bool may_be_applied = false;

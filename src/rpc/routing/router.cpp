@@ -74,6 +74,19 @@ bool is_history_refusal(const proto::Request& request, const proto::Response& re
          response.error() == to_underlying(Error::kIncompatible);
 }
 
+// A Router keeps to the replica at `first_index`, so that it needs one connection.
+std::optional<Endpoint> choose_any_replica(const proto::ClusterMap& map, ConnectionPool& pool,
+                                           GroupId group, std::size_t first_index) {
+  const proto::GroupPlacement* placement = protocol::find_group(map, group);
+  if (placement == nullptr) return std::nullopt;
+  const auto hosts = protocol::list_hosts(map, *placement);
+  for (std::size_t step = 0; step < hosts.size(); ++step) {
+    const ServerId server = hosts[(first_index + step) % hosts.size()];
+    if (!pool.is_server_silent(server)) return pool.get_endpoint(server, group);
+  }
+  return std::nullopt;
+}
+
 // The frame keeps `request` alive for `handler_task`.
 Task<void> run_local_handler([[maybe_unused]] std::shared_ptr<const proto::Request> request,
                              Task<proto::Response> handler_task, ResponsePromise result) {
@@ -110,6 +123,7 @@ Task<Result<proto::Response>> Router::call(proto::Request request, MonotonicTime
               .may_start_at_relay =
                   options_.forwards_first_calls && is_small_request(request) && !bypasses_relay,
               .may_bypass_link = may_bypass_link};
+  route.starts_at_any_replica = request.is_sealed_read() && !options_.pinned_server;
   return call_with_retries(std::move(route), std::move(request), deadline);
 }
 
@@ -292,6 +306,11 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
   }
   if (options_.pinned_server) return find_untried_endpoint(route, *options_.pinned_server);
   if (route.target == Route::Target::kAnyServer) return choose_any_server(route);
+  if (std::exchange(route.starts_at_any_replica, false)) {
+    if (const auto replica =
+            choose_any_replica(*cluster_map_, pool_, route.group, any_server_index_))
+      return replica;
+  }
   if (route.is_hot) return choose_hot_endpoint(route);
   if (const auto relay = choose_first_call_relay(route)) return relay;
 

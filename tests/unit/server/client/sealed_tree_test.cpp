@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "client/cache/metadata_cache.h"
 #include "runtime/task_scope.h"
 #include "unit/server/simulated_cluster.h"
 #include "verify/fsck.h"
@@ -121,6 +122,37 @@ TEST_F(SealedTreeTest, TopMovesAsAUnitAndOnlyItsOwnerRemovesItExplicitly) {
                   .has_error(Error::kNotPermitted));
   ASSERT_TRUE(run(client_->remove_sealed_tree({}, shared, "top")));
   EXPECT_TRUE(run(client_->lookup_path({}, "/shared/top/inner")).has_error(Error::kNotFound));
+}
+
+TEST_F(SealedTreeTest, EveryReplicaServesTheInteriorAndClientsKeepItWithoutALease) {
+  constexpr int kClientCount = 30;
+  constexpr int kDepth = 20;
+  std::vector<ObjectId> directories{top_};
+  while (directories.size() <= kDepth)
+    directories.push_back(create_directory(directories.back(), "next", 0));
+  ASSERT_TRUE(seal_top());
+  run_for(3s);
+  const auto walk_tree = [&](Client& client) {
+    for (int depth = 1; depth < kDepth; ++depth)
+      EXPECT_EQ(run(client.lookup({}, directories[depth], "next")).value().id,
+                directories[depth + 1]);
+  };
+  std::map<std::uint32_t, std::uint64_t> initial_counts;
+  for (const std::uint32_t server : {1, 2, 3})
+    initial_counts[server] = cluster_.get_counter(server, "queries");
+  std::vector<std::unique_ptr<Client>> clients;
+  while (clients.size() < kClientCount) {
+    Client& client = *clients.emplace_back(cluster_.create_client());
+    dynamic_cast<client::ExtendedClient&>(client).get_cache().accept_sealed_grants();
+    walk_tree(client);
+  }
+  for (const auto& [server, initial_count] : initial_counts) {
+    EXPECT_LT(cluster_.get_counter(server, "queries") - initial_count,
+              kClientCount * kDepth * 3 / 4);
+    cluster_.stop_server(server);
+  }
+  run_for(1min);
+  walk_tree(*clients.front());
 }
 
 class SealedTreeFaultTest : public SealedTreeTest, public testing::WithParamInterface<int> {
