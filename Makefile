@@ -7,7 +7,7 @@ SHELL_FILES = .ci/run $(shell find examples packaging scripts specs tests -name 
 # What each CMake preset builds, and the labels of the tests that it runs.
 TARGETS_release = all
 LABELS_release = unit|simulation|cluster|model|package
-TARGETS_planted = writer_detection_test property_test tetherfs_black_box bench_detection_test tetherfs_simulator
+TARGETS_planted = writer_detection_test property_test tetherfs_black_box bench_detection_test entry_detection_test tetherfs_simulator
 LABELS_planted = planted
 TARGETS_asan = unit_tests tetherfs_simulator tetherfs_fuzzer
 LABELS_asan = unit|simulation|fuzz

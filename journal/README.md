@@ -31,6 +31,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Importing a tree](import.md)
 - [The daemon decides the size of each kernel inode](inode-sizes.md)
 - [What the kernel may cache](kernel-cache.md)
+- [Cached directory entries](cached-entries.md)
 - [A model of the Linux FUSE client in the simulator](kernel-model.md)
 - [The kernel's page cache: padding, whole-page write-back and shared memory](kernel-page-cache.md)
 - [Rules for the kernel's sizes and pages](kernel-rules.md)

@@ -21,6 +21,14 @@ struct ReplySender {
     const struct stat values = to_stat(attributes);
     fuse_reply_attr(request, &values, /*attr_timeout=*/0);
   }
+  void operator()(const CachedAttributesReply& reply) const {
+    const struct stat values = to_stat(reply.attributes);
+    fuse_reply_attr(request, &values, reply.timeout_seconds);
+  }
+  void operator()(AbsenceReply reply) const {
+    const fuse_entry_param entry{.entry_timeout = reply.timeout_seconds};
+    fuse_reply_entry(request, &entry);
+  }
   void operator()(const fuse_file_info& file) const { fuse_reply_open(request, &file); }
   void operator()(const CreateReply& reply) const {
     fuse_reply_create(request, &reply.entry, &reply.file);

@@ -18,6 +18,14 @@ namespace tetherfs::mount {
 
 struct EmptyReply {};
 struct InterruptedReply {};
+// ENOENT for a LOOKUP, which the kernel may cache.
+struct AbsenceReply {
+  double timeout_seconds = 0;
+};
+struct CachedAttributesReply {
+  Attributes attributes;
+  double timeout_seconds = 0;
+};
 struct CreateReply {
   fuse_entry_param entry;
   fuse_file_info file;
@@ -41,9 +49,10 @@ struct XattrReply {
 };
 
 // The answer to an upcall.
-using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
-                           CreateReply, DataReply, SeekReply, SymlinkReply, WriteReply, XattrReply,
-                           struct flock, struct statvfs, InterruptedReply>;
+using Reply =
+    std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info, CreateReply,
+                 DataReply, SeekReply, SymlinkReply, WriteReply, XattrReply, struct flock,
+                 struct statvfs, InterruptedReply, AbsenceReply, CachedAttributesReply>;
 
 [[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
   if (!status) return status.error();

@@ -165,6 +165,8 @@ void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
   if (!state.nodes.contains(node)) {
     state.orphan_opens.remove_node(node);
     state.permissions.remove_node(node);
+    state.sealed_inodes.remove_node(node);
+    state.entry_cache.remove_node(node);
     state.files.forget(node);
     if (const auto fifo = state.retained_fifos.extract(node)) state.client.release(fifo.mapped());
   }
@@ -238,6 +240,7 @@ Reply Upcall::make_mutation_reply(const Result<Attributes>& attributes,
 
 void Upcall::send_reply(Reply reply) const {
   MountState& state = get_state();
+  state.sealed_inodes.add_timeout(header_.node, reply);
   if (state.upcall_recorder != nullptr) {
     const Error* error = std::get_if<Error>(&reply);
     state.upcall_recorder->record_reply(header_.opcode, error == nullptr ? 0 : to_errno(*error),

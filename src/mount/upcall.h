@@ -10,6 +10,8 @@
 #include "client/extended_client.h"
 #include "mount/bind_sources.h"
 #include "mount/cache/directory_attributes.h"
+#include "mount/cache/entry_cache.h"
+#include "mount/cache/sealed_inodes.h"
 #include "mount/data/descriptor_table.h"
 #include "mount/data/fuse_kernel.h"
 #include "mount/data/large_write_queue.h"
@@ -63,6 +65,8 @@ struct MountState {
   WorkerPool workers{loop};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   ReplyWriter replies{};
+  EntryCache entry_cache{loop, session, client, nodes, syscall_threads, permissions, reconnector};
+  SealedInodes sealed_inodes{loop, session, client, nodes, workers};
   DescriptorTable descriptors{client};
   BackgroundBarrier background_barrier{loop, descriptors, syscall_threads};
   FuseKernel kernel{loop,        session, workers,           syscall_threads,

@@ -16,6 +16,7 @@ namespace {
 constexpr std::uint64_t kMaxSinglePageCount = 16;
 
 bool can_cache_reads(const Services& services, const Attributes& file, const OpenRequest& request) {
+  if (file.is_sealed) return true;
   // A growth could not always wait for a read(2) of this thread that has a padded page.
   if (!services.kernel.can_observe(request.thread)) return false;
   // O_DIRECT copies no page, and with direct I/O its asynchronous reads would not refresh the size.

@@ -4,6 +4,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/cache/cache_view.h"
+#include "mount/cache/cached_operands.h"
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
 #include "mount/tree/path_check.h"
@@ -110,8 +111,10 @@ std::optional<fuse_ino_t> find_node_to_move(const Upcall& upcall, const NodeEntr
   const DentryTable::NodeList nodes = dentries.list_nodes(object);
   if (absl::c_linear_search(nodes, source)) return std::nullopt;
   const auto node = dentries.find_movable_node(object, entry.parent);
-  // An open directory may be locked, so it keeps one inode. check_path moves that back when needed.
-  if (!node && !nodes.empty() && upcall.get_state().descriptors.is_open(object))
+  // An open directory may be locked, so it keeps one inode. check_path moves that back when needed,
+  // unless it is in a sealed directory and so gets no GETATTR.
+  if (!node && !nodes.empty() && upcall.get_state().descriptors.is_open(object) &&
+      !upcall.get_state().sealed_inodes.is_sealed(entry.parent))
     return nodes.front();
   return node;
 }
@@ -195,15 +198,17 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
     if (object->type != ObjectType::kDirectory) {
       co_return upcall.make_entry(*object, choose_file_node(upcall, entry, *object));
     }
+    const bool is_source = co_await may_be_cached_source(upcall, entry, object->id);
     const auto moved_node = find_node_to_move(upcall, entry, object->id);
-    if (moved_node && remaining_count > 0) {
+    if (moved_node && remaining_count > 0 && !is_source) {
       const DentryMove move{*moved_node, object->id, entry, observation};
       moved_nodes.push_back(*moved_node);
       const bool is_prepared = co_await state.reconnector.prepare_lookup(move);
       remaining_count = is_prepared ? remaining_count - 1 : 0;
       continue;
     }
-    const fuse_ino_t node = co_await choose_directory_node(upcall, entry, object->id);
+    fuse_ino_t node = is_source ? state.nodes.add_directory_node(object->id) : 0;
+    if (!is_source) node = co_await choose_directory_node(upcall, entry, object->id);
     Dentry& dentry = dentries.attach_lookup_result(node, object->id, entry);
     dentry.confirm_entry(observation);
     if (upcall.get_thread() == kUnknownThread) dentry.is_pinned = true;
@@ -236,6 +241,7 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   const bool is_repeated = upcall.get_call().find_repeated_result(entry).has_value();
+  state.entry_cache.record_lookup(entry);
   const bool is_valid = co_await start_lookup(upcall, entry);
   const std::optional<fuse_ino_t> cached_node = dentries.find_hashed_node(entry);
   if (!is_valid) {
@@ -251,11 +257,43 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   if (!is_directory) dentries.unhash_entry(entry);
   const bool is_invalidated = cached_node && state.nodes.get_object(*cached_node) != object;
   upcall.get_call().finish_lookup(is_directory ? reply->ino : 0, is_invalidated ? *cached_node : 0);
+  upcall.get_call().get_lookup().end = dentries.start_observation();
   if (!reply) co_return to_entry_error(reply.error());
   if (upcall.get_thread() != kUnknownThread) {
     state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
   }
   co_return *reply;
+}
+
+Task<Reply> lookup_sealed_name(Upcall upcall, NodeEntry entry) {
+  MountState& state = upcall.get_state();
+  // The kernel has omitted the GETATTR between two components, so they would look like a rename.
+  if (CallState& call = upcall.get_call();
+      !call.find_repeated_result(entry) &&
+      state.sealed_inodes.is_sealed(call.get_lookup().entry.parent)) {
+    call.finish_call();
+    state.threads.record_get_attributes(upcall.get_thread());
+  }
+  // Unlike lookup_name, this reports a removed directory, and returns no sample of old attributes.
+  const Context context =
+      upcall.get_permitted_context(get_directory(upcall, entry), kAccessExecute);
+  const auto object =
+      co_await state.client.lookup(context, get_directory(upcall, entry), entry.name);
+  if (object && object->type == ObjectType::kDirectory) {
+    for (const fuse_ino_t node : state.nodes.get_directories().list_nodes(object->id)) {
+      if (!co_await state.entry_cache.confirm_entries(node)) co_return Error::kStale;
+    }
+  }
+  Reply reply = co_await lookup_name(upcall, entry);
+  if (auto* found = std::get_if<fuse_entry_param>(&reply)) {
+    if (object && ObjectId{found->attr.st_ino} == object->id &&
+        state.sealed_inodes.is_sealed(entry.parent))
+      state.sealed_inodes.record_entry(entry, *object, *found);
+  } else if (object.has_error(Error::kNotFound) && state.sealed_inodes.is_interior(entry.parent) &&
+             entry.parent != FUSE_ROOT_ID) {
+    co_return SealedInodes::make_absence_reply();
+  }
+  co_return reply;
 }
 
 Task<Reply> lookup_for_walker(Upcall upcall, DentryWalker* walker, NodeEntry entry) {
@@ -271,6 +309,8 @@ Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
   if (DentryWalker* walker = upcall.find_walker()) {
     return lookup_for_walker(upcall, walker, std::move(entry));
   }
+  if (upcall.get_state().sealed_inodes.is_sealed(entry.parent))
+    return lookup_sealed_name(upcall, std::move(entry));
   return lookup_name(upcall, std::move(entry));
 }
 
@@ -278,6 +318,9 @@ Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
 
 void add_lookup_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    const Upcall upcall(request);
+    if (auto* refresher = upcall.get_state().entry_cache.find_refresher(upcall.get_thread()))
+      return upcall.send_reply(refresher->answer_lookup({parent, name}));
     Upcall::serve(request, lookup, NodeEntry{parent, name});
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t node, std::uint64_t count) {

@@ -3,6 +3,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "mount/cache/cached_operands.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
@@ -50,6 +51,8 @@ Task<client::EntryOperand> start_removal(const Upcall& upcall, const NodeEntry& 
   std::optional<ObjectId> directory;
   if (const auto node = dentries.find_node(entry)) directory = state.nodes.get_object(*node);
   directory = state.operands.start_removal(upcall.get_thread(), entry, directory);
+  if (const auto node = find_cached_operand(upcall, entry))
+    directory = state.nodes.get_object(*node);
   if (directory && !dentries.find_hashed_node(entry)) {
     // The kernel may mark a directory as deleted that already is.
     const auto attributes = co_await state.client.get_attributes(
@@ -84,6 +87,8 @@ Task<Reply> remove_file(Upcall upcall, NodeEntry entry) {
 }
 
 Task<Reply> remove_directory(Upcall upcall, NodeEntry entry) {
+  const EntryCache::Exclusion exclusion(upcall.get_state().entry_cache, entry);
+  if (!co_await upcall.get_state().entry_cache.expire_entry(entry)) co_return Error::kStale;
   client::EntryOperand operand = co_await start_removal(upcall, entry);
   // After EINTR or ENOENT the kernel invalidates the entry.
   const absl::Cleanup suspect_entry = [&, &dentries = upcall.get_state().nodes.get_directories()] {
@@ -108,6 +113,11 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
     co_return make_empty_reply(walker->answer_rename());
   const auto mode = to_rename_mode(flags);
   if (!mode) co_return mode.error();
+  EntryCache& entries = upcall.get_state().entry_cache;
+  const EntryCache::Exclusion source_exclusion(entries, source);
+  const EntryCache::Exclusion target_exclusion(entries, target);
+  if (!co_await entries.expire_entry(source)) co_return Error::kStale;
+  if (!co_await entries.expire_entry(target)) co_return Error::kStale;
   const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), target);
   RenameOperand source_operand{source, {get_directory(upcall, source), source.name}};
   RenameOperand target_operand{target, co_await start_removal(upcall, target)};

@@ -14,6 +14,8 @@ namespace {
 
 fuse_file_info add_directory_descriptor(const Upcall& upcall, ObjectId directory) {
   fuse_file_info reply{};
+  reply.keep_cache = reply.cache_readdir =
+      upcall.get_state().sealed_inodes.is_interior(upcall.get_header().node);
   reply.fh = upcall.get_state().descriptors.add(directory);
   return reply;
 }

@@ -117,6 +117,9 @@ void SavedMount::attach_nodes() {
       saved.set_uid(permissions->uid);
       saved.set_gid(permissions->gid);
     }
+    saved.set_refresher_thread(state_.entry_cache.get_refresher_thread(node));
+    saved.set_is_sealed(state_.sealed_inodes.is_sealed(node));
+    saved.set_is_interior(state_.sealed_inodes.is_interior(node));
     saved.set_is_retained_fifo(state_.retained_fifos.contains(node));
     if (state_.files.contains(node)) state_.files.encode_inode(node, *saved.mutable_inode());
     return true;
@@ -128,6 +131,9 @@ void SavedMount::attach_nodes() {
     state_.permissions.restore(node, saved.mode() != 0 ? std::optional(permissions) : std::nullopt);
     if (saved.is_retained_fifo()) state_.client.retain(state_.retained_fifos[node] = object);
     if (saved.has_inode()) state_.files.restore_inode(node, object, saved.inode());
+    if (saved.refresher_thread() != 0)
+      state_.entry_cache.restore_timeout(node, saved.refresher_thread());
+    if (saved.is_sealed()) state_.sealed_inodes.restore_inode(node, saved.is_interior());
   };
   state_.nodes.get_saved_nodes().attach<proto::SavedNode>(*store_, proto::SAVED_NODE, encode,
                                                           restore);

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "mount/cache/cached_operands.h"
 #include "mount/implied_groups.h"
 
 namespace tetherfs::mount {
@@ -10,6 +11,7 @@ namespace {
 // The kernel moves the dentry that it looked up, whatever other threads have found since. Returns 0
 // unless that is a directory.
 fuse_ino_t find_operand_node(const Upcall& upcall, const NodeEntry& entry) {
+  if (const auto node = find_cached_operand(upcall, entry)) return *node;
   const DentryTable& dentries = upcall.get_state().nodes.get_directories();
   return upcall.get_call().find_result(entry).value_or(dentries.find_node(entry).value_or(0));
 }

@@ -10,6 +10,7 @@
 
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/reply_count.h"
 #include "cluster/mount/support/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
@@ -76,15 +77,6 @@ TEST_F(MountUnlockMappingTest, MappedCounterUnderASeparateLockFileLosesNoIncreme
 }
 
 // Each eviction is a write(2) to /dev/fuse.
-std::uint64_t read_write_call_count(pid_t process) {
-  std::ifstream counters("/proc/" + std::to_string(process) + "/io");
-  std::uint64_t count = 0;
-  for (std::string name; counters >> name >> count;) {
-    if (name == "syscw:") return count;
-  }
-  return 0;
-}
-
 TEST_F(MountUnlockMappingTest, ConcurrentUnlocksShareTheirWriteBacks) {
   constexpr std::uint64_t kFileCount = 400;
   std::list<FileDescriptor> files;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/mount/support/mount_name_fixture.h"
+#include "cluster/mount/support/reply_count.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -43,6 +44,31 @@ TEST_F(MountSealedTreeTest, ChangesFailAndReadsAndLocksWork) {
   ASSERT_EQ(get_errno(flock(holder.get(), LOCK_EX)), 0);
   EXPECT_EQ(get_errno(flock(open_file(b / "top/inner/file", O_RDONLY).get(), LOCK_SH | LOCK_NB)),
             EAGAIN);
+}
+
+TEST_F(MountSealedTreeTest, WarmStatOnItsOwnMountSendsNoUpcall) {
+  ASSERT_EQ(run_fs_command({"seal", "/top"}).exit_status, 0);
+  const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
+  EXPECT_TRUE(repeat_until_cached(mount.get_pid(), 0, [&] {
+    EXPECT_EQ(get_stat(mount.get_path() / "inner/file").st_size, 7);
+    EXPECT_EQ(try_stat(mount.get_path() / "inner/absent"), ENOENT);
+  }));
+}
+
+TEST_F(MountSealedTreeTest, StateFromBeforeTheSealIsNotCached) {
+  const FileDescriptor earlier_descriptor = open_file(a / "top/inner/file", O_RDONLY);
+  ASSERT_EQ(try_stat(a / "top/inner/new"), ENOENT);
+  write_text_file(b / "top/inner/file", "longer content");
+  write_text_file(b / "top/inner/new", "");
+  fs::permissions(b / "top/inner/file", fs::perms::owner_read);
+  ASSERT_EQ(run_fs_command({"seal", "/top"}).exit_status, 0);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(get_stat(a / "top/inner/file").st_size, 14);
+    EXPECT_EQ(get_stat(a / "top/inner/file").st_mode, S_IFREG | S_IRUSR);
+    EXPECT_EQ(read_content(a / "top/inner/file"), "longer content");
+    EXPECT_THAT(list_names(a / "top/inner"), testing::UnorderedElementsAre("file", "new"));
+    if (round == 1) mount_a->restart_daemon();
+  }
 }
 
 TEST_F(MountSealedTreeTest, ErrorNamesTheFileWithALinkFromOutside) {

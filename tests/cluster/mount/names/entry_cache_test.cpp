@@ -1,0 +1,134 @@
+// Calls on mount a use directory names that its kernel has cached.
+#include <csignal>
+#include <cstdio>
+#include <random>
+
+#include "cluster/mount/support/mount_name_fixture.h"
+#include "cluster/mount/support/reply_count.h"
+#include "cluster/support/run_as.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+class MountEntryCacheTest : public MountNameTest {
+ protected:
+  void SetUp() override {
+    if (read_text_file("/proc/self/stack").empty())
+      GTEST_SKIP() << "entries are cached only with kernel stacks";
+    MountNameTest::SetUp();
+    if (!IsSkipped() && !HasFatalFailure()) create_directories({"current", "other"});
+  }
+
+  // Returns when a stat of `name` sends only the two GETATTRs.
+  void cache_entry(const std::string& name = "current") const {
+    ASSERT_TRUE(
+        repeat_until_cached(mount_a->get_pid(), 2, [&] { EXPECT_EQ(try_stat(a / name), 0); }));
+  }
+
+  void exchange_remotely() const {
+    ASSERT_EQ(get_errno(renameat2(AT_FDCWD, (b / "current").c_str(), AT_FDCWD,
+                                  (b / "other").c_str(), RENAME_EXCHANGE)),
+              0);
+  }
+
+  // The open ends without an upcall for the directory.
+  [[nodiscard]] ino_t resolve_current() const {
+    struct statx status{};
+    EXPECT_EQ(get_errno(statx(open_file(a / "current", O_PATH).get(), "",
+                              AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status)),
+              0);
+    return status.stx_ino;
+  }
+};
+
+TEST_F(MountEntryCacheTest, StatAtDepthNineTakesElevenUpcalls) {
+  create_directories({"1/2/3/4/5/6/7/8"});
+  write_text_file(b / "1/2/3/4/5/6/7/8/file", "");
+  EXPECT_TRUE(repeat_until_cached(mount_a->get_pid(), 11,
+                                  [&] { EXPECT_EQ(try_stat(a / "1/2/3/4/5/6/7/8/file"), 0); }));
+}
+
+TEST_F(MountEntryCacheTest, RemoteExchangeIsVisibleAtOnce) {
+  for (int round = 0; round < 6; ++round) {
+    const ino_t expected_inode = get_stat(b / "other").st_ino;
+    cache_entry();
+    exchange_remotely();
+    ASSERT_EQ(resolve_current(), expected_inode) << "outdated entry";
+  }
+}
+
+TEST_F(MountEntryCacheTest, ExchangeIsVisibleAfterTheDaemonWasStoppedAtARandomPoint) {
+  std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
+  for (int round = 0; round < 10; ++round) {
+    const ino_t expected_inode = get_stat(b / "other").st_ino;
+    cache_entry();
+    const std::jthread user = start_loop([&] { std::ignore = try_stat(a / "current"); });
+    std::this_thread::sleep_for(1us * (random() % 300'000));
+    kill(mount_a->get_pid(), SIGSTOP);
+    exchange_remotely();
+    const std::jthread reader([&] { EXPECT_EQ(resolve_current(), expected_inode); });
+    std::this_thread::sleep_for(10ms);
+    kill(mount_a->get_pid(), SIGCONT);
+    for (int count = 0; count < 20; ++count) EXPECT_EQ(resolve_current(), expected_inode);
+  }
+}
+
+TEST_F(MountEntryCacheTest, ExchangeIsVisibleAfterARestartOfTheDaemon) {
+  const ino_t expected_inode = get_stat(b / "other").st_ino;
+  cache_entry();
+  mount_a->restart_daemon();
+  exchange_remotely();
+  EXPECT_EQ(resolve_current(), expected_inode);
+}
+
+TEST_F(MountEntryCacheTest, NewOwnerCanChmodAtOnce) {
+  cache_entry();
+  ASSERT_EQ(get_errno(chown((b / "current").c_str(), 1001, 2001)), 0);
+  run_as({.uid = 1001, .gid = 2001},
+         [&] { EXPECT_EQ(get_errno(chmod((a / "current").c_str(), 0700)), 0); });
+}
+
+TEST_F(MountEntryCacheTest, TimeoutDoesNotFollowALocalRename) {
+  cache_entry();
+  fs::rename(a / "current", a / "renamed");
+  fs::remove(b / "renamed");
+  EXPECT_EQ(try_open(a / "renamed", O_PATH), ENOENT);
+}
+
+TEST_F(MountEntryCacheTest, OneOfTwoMountsWinsTheRenameOfACachedName) {
+  for (int round = 0; round < 10; ++round) {
+    cache_entry();
+    std::array<int, 2> errors{};
+    run_concurrently(2, [&](int index) {
+      const fs::path& root = index == 0 ? a : b;
+      if (index == 0) std::this_thread::sleep_for(round * 100us);
+      errors.at(index) = try_rename(root / "current", root / "claimed");
+    });
+    EXPECT_EQ(errors[0] + errors[1], ENOENT);
+    fs::rename(a / "claimed", a / "current");
+  }
+}
+
+TEST_F(MountEntryCacheTest, RmdirOfACachedNameMarksNoOtherDirectoryAsDeleted) {
+  for (int round = 0; round < 10; ++round) {
+    create_directories({"current", "other"});
+    const FileDescriptor inode = open_file(a / "current", O_PATH);
+    cache_entry();
+    run_concurrently(2, [&](int index) {
+      if (index == 0) {
+        EXPECT_EQ(get_errno(rmdir((a / "current").c_str())), 0);
+      } else {
+        renameat2(AT_FDCWD, (b / "current").c_str(), AT_FDCWD, (b / "other").c_str(),
+                  RENAME_EXCHANGE);
+      }
+    });
+    ASSERT_EQ(try_open(a / "other/file", O_CREAT), 0);
+    fs::remove(a / "other/file");
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
