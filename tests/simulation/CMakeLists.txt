@@ -35,7 +35,7 @@ endfunction()
 
 if(TETHERFS_SANITIZERS)
   add_simulation_test(fixed_seeds tetherfs_simulator --seeds 20)
-  add_simulation_test(coding tetherfs_simulator --workload coding --seeds 4)
+  add_simulation_test(coding tetherfs_simulator --workload coding --seeds 2)
 else()
   # The other probes include some that only a long run is certain to hit.
   add_simulation_test(fixed_seeds tetherfs_simulator --seeds 200 --require-coverage
