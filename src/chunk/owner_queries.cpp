@@ -34,6 +34,8 @@ Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file, bool is_
   query.set_via_descriptor(true);
   // An undecided intent on one file must not make its partition count as unreachable.
   query.set_skips_blocked_objects(is_probe);
+  // That writer may be waiting for the upload that this query checks.
+  query.set_ignores_exclusive_writer(true);
   const Result<proto::Response> response =
       co_await caller_.call(std::move(request), loop_.get_monotonic_time() + kOwnerQueryTimeout);
   partitions_[get_partition(file)].has_failed = !response && response.error() != Error::kStale;

@@ -52,6 +52,10 @@ class ExtendedFile : public File {
   virtual Task<Result<void>> write_into_hole(Context context, std::uint64_t offset,
                                              std::string data, bool is_synchronous) = 0;
 
+  // File::append, which is buffered if it continues a burst of appends through this File. It is
+  // visible to every client when it returns, and durable after a flush.
+  virtual Task<Result<void>> append_in_burst(Context context, std::string data) = 0;
+
   // File::flush for close(2). It reports only a loss that happened while this File was open, and
   // leaves it to be reported by the first File::flush too. If no unstored byte can be from this
   // File, it stops waiting after 2 s.

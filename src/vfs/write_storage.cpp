@@ -101,6 +101,10 @@ Task<Result<void>> store_write(Services& services, Context context, OpenFile& de
   if (skip_written_bytes(services, context.operation_id, request) > 0 &&
       (position != WritePosition::kEnd || request.data.empty()))
     position = WritePosition::kOffset;
+  // With cached pages a query follows each append, and would end the burst.
+  if (position == WritePosition::kEnd && !is_synchronous(request) &&
+      !descriptor.get_inode()->may_have_pages)
+    return descriptor.get_file().append_in_burst(std::move(context), std::move(request.data));
   if (position == WritePosition::kEnd)
     return descriptor.get_file().append(std::move(context), std::move(request.data));
   if (position == WritePosition::kAmbiguousAsync)

@@ -208,6 +208,14 @@ Task<Result<Attributes>> FileTable::wait_for_unmapped_pages(Call call, ObjectId 
 
 Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
                                            Task<Result<FileChange>> mutation) {
+  if (const auto state = find(file)) state->writer.end_burst();
+  const auto change = co_await apply_change(call, file, std::move(mutation));
+  if (!change) co_return change.error();
+  co_return change->attributes;
+}
+
+Task<Result<FileChange>> FileTable::apply_change(const Call& call, ObjectId file,
+                                                 Task<Result<FileChange>> mutation) {
   const LockLeases::Pin lease_pin = get_lock_leases().pin_lease(file);
   if (const auto drained = co_await drain(call, file); !drained) co_return drained.error();
   co_await inputs_.drain_inputs(call.deadline);
@@ -220,7 +228,7 @@ Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
     state->cache.record_change(*change, start_sequence);
     state->writer.get_buffer().apply_to(change->attributes);
   }
-  co_return change->attributes;
+  co_return change;
 }
 
 Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory, std::string name,

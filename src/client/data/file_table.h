@@ -101,6 +101,9 @@ class FileTable {
   // Runs `mutation`, which changes `file` without buffering, after the writes that are buffered.
   Task<Result<Attributes>> mutate(const Call& call, ObjectId file,
                                   Task<Result<FileChange>> mutation);
+  // As mutate, but it does not end a burst of appends.
+  Task<Result<FileChange>> apply_change(const Call& call, ObjectId file,
+                                        Task<Result<FileChange>> mutation);
   // Each implements the method of Client with that name.
   Task<Result<CreateResult>> create_file(Call call, ObjectId directory, std::string name,
                                          CreateOptions options);

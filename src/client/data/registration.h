@@ -33,6 +33,9 @@ class Registration {
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool is_held() const { return state_ == State::kHeld; }
   [[nodiscard]] bool is_absent() const { return state_ == State::kAbsent; }
+  [[nodiscard]] bool may_exist() const {
+    return state_ != State::kAbsent && state_ != State::kRevoked;
+  }
   // Returns whether a REGISTER has been sent. Every other update names the latest one.
   [[nodiscard]] bool has_number() const { return number_ != 0; }
   [[nodiscard]] std::uint64_t get_number() const { return number_; }

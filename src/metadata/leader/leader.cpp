@@ -59,6 +59,11 @@ bool needs_feature_version_5(const proto::Request& request) {
          mutation.has_relink_orphan() || request.has_declare_host_dead();
 }
 
+bool depends_on_content(const proto::Query& query) {
+  return !query.has_get_xattr() && !query.has_test_file_lock() &&
+         !query.get_attributes().ignores_exclusive_writer();
+}
+
 Task<Result<void>> return_status(Result<void> status) { co_return status; }
 
 }  // namespace
@@ -327,7 +332,8 @@ Task<Result<void>> Leader::handle_query(const proto::Request& request, proto::Re
       {.caller = query.credentials(),
        .read_class = protocol::is_bulk_query(query) ? ReadClass::kBulk : ReadClass::kSmall,
        .age = std::chrono::milliseconds(request.age_milliseconds()),
-       .response = &response},
+       .response = &response,
+       .writers = depends_on_content(query) ? &writer_monitor_ : nullptr},
       [&](View& view) { return run_query(query, view, *response.mutable_query()); });
   if (!query.has_test_file_lock()) return read;
   return run_lock_test(file_lock_monitor_, query.test_file_lock(), std::move(read), response);

@@ -29,6 +29,7 @@ MutationResult run_mutation(const proto::Mutation& mutation, Execution& executio
     if (*result && !check_steps_recalled(execution)) return Error::kConflict;
     return std::move(*result);
   }
+  if (find_exclusive_operand(state, mutation)) return Error::kConflict;
   const LocalMutation local{execution, state, point, mutation.id().client()};
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate:

@@ -15,7 +15,8 @@ void add_attributes(const PartitionState& state, proto::ReadDirectoryReply& page
     const ObjectId id{entry.id()};
     if (!state.is_local(id) || state.intents.is_locked({id, Lock::Scope::kObject, {}}, {}))
       continue;
-    if (const auto object = state.objects.find(id); object && !object->is_orphan()) {
+    if (const auto object = state.objects.find(id);
+        object && !object->is_orphan() && !object->has_exclusive_writer) {
       protocol::encode(*object, *entry.mutable_attributes());
     }
   }

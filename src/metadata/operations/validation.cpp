@@ -105,6 +105,10 @@ class Validator {
   void check_writer(const Request& request, bool may_report_loss = false) {
     if (!request.has_writer()) return;
     const proto::WriterUpdate& update = request.writer();
+    require(update.exclusivity() == proto::WriterUpdate::UNCHANGED ||
+            (proto::WriterUpdate::Exclusivity_IsValid(update.exclusivity()) &&
+             (update.action() == proto::WriterUpdate::KEEP ||
+              update.action() == proto::WriterUpdate::REGISTER)));
     require(proto::WriterUpdate::Action_IsValid(update.action()) && update.session() != 0 &&
             update.registration() != 0 &&
             (may_report_loss || update.action() != proto::WriterUpdate::REPORT_LOSS));

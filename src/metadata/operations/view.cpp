@@ -56,6 +56,7 @@ Error View::require_resolution(Lock lock) {
 
 void View::forget_conflict() {
   blocking_lock_.reset();
+  exclusive_file_.reset();
   needs_resolution_ = false;
 }
 
@@ -64,6 +65,10 @@ Result<Object> View::read_object(const Lock& lock, Via via) {
   auto object = has_intents() ? find_with_pending_commits(lock) : state_.objects.find(lock.object);
   if (!object) return object;
   if (object->is_orphan() && via == Via::kHandle) return Error::kStale;
+  if (object->has_exclusive_writer && checks_exclusive_writers_) {
+    exclusive_file_ = object->id;
+    return Error::kConflict;
+  }
   latest_change_time_ = std::max(latest_change_time_, object->change_time);
   return object;
 }

@@ -6,6 +6,7 @@
 
 #include "base/escape.h"
 #include "base/planted_bug.h"
+#include "base/probe.h"
 #include "metadata/leases/pending_change.h"
 #include "metadata/writers/buffer_reports.h"
 
@@ -117,6 +118,50 @@ Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier) {
     }
   }
   co_return Error::kNotLeader;
+}
+
+Task<Result<void>> WriterMonitor::end_exclusivity(ObjectId id) {
+  hit_probe<"metadata.exclusive_writer_called_back">();
+  runtime::EventLoop& loop = term_.shard.loop;
+  const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kMaxBarrierWait;
+  // The caller may be a page fill of the holder, so the callback must not include pages.
+  Barrier barrier;
+  barrier.set_purpose(Barrier::TRUNCATION);
+  BarrierStart start;
+  std::optional<std::uint64_t> content_version;
+  while (term_.is_active()) {
+    const auto file = term_.state.objects.find(id);
+    if (!file || !file->has_exclusive_writer) co_return {};
+    if (std::exchange(content_version, file->content_version) != file->content_version ||
+        !term_.state.writers.has_registration_since(*file, start.index))
+      start = {.index = term_.get_applied_index(), .round_number = rounds_.get_last_number()};
+    CallbackRounds::Round* round = advance_rounds(*file, barrier, start);
+    if (loop.get_monotonic_time() >= deadline) co_return Error::kOverloaded;
+    if (round != nullptr) {
+      co_await round->changed.wait(deadline);
+    } else {
+      // An append precedes each acquisition. So the session does not know of this one, as after a
+      // forced recovery.
+      revoke_all_sessions(*file);
+      co_await runtime::sleep_for(loop, kReportCheckInterval);
+    }
+  }
+  co_return Error::kNotLeader;
+}
+
+void WriterMonitor::revoke_all_sessions(const Object& file) {
+  if (!revoking_files_.insert(file.id).second) return;
+  proto::RevokeWritersCommand revocation;
+  revocation.set_file(to_underlying(file.id));
+  term_.state.writers.visit_registrations(file, [&](std::uint64_t session, const auto& record) {
+    auto& writer = *revocation.add_writers();
+    writer.set_session(session);
+    writer.set_registration(record.registration());
+    return true;
+  });
+  spdlog::warn("revoking the writer of file {}: its exclusivity has outlasted a callback",
+               to_underlying(file.id));
+  term_.spawn(run_revocation(std::move(revocation)));
 }
 
 WriterMonitor::BarrierStart WriterMonitor::find_start(const BarrierId& id,

@@ -52,6 +52,10 @@ class WriterMonitor {
   Task<Result<proto::PollWriterCallbacksReply>> handle_poll(
       const proto::PollWriterCallbacksRequest& request);
 
+  // Calls back the exclusive writer of a file until it has none. Error::kOverloaded is as in
+  // flush_file.
+  Task<Result<void>> end_exclusivity(ObjectId id);
+
   // Recalls the file's attributes and logs `revocation`. Fails with Error::kOverloaded while an
   // intent locks the file.
   Task<Result<void>> propose_revocation(proto::RevokeWritersCommand revocation);
@@ -73,6 +77,7 @@ class WriterMonitor {
   CallbackRounds::Round* advance_rounds(const Object& file, const proto::WriterBarrier& barrier,
                                         const BarrierStart& start);
   void revoke_expired_sessions(const Object& file, CallbackRounds::Round& round);
+  void revoke_all_sessions(const Object& file);
   Task<void> run_revocation(proto::RevokeWritersCommand revocation);
   // Error::kOverloaded means that the publication must still wait for a BufferReport.
   Result<void> check_file(const Object& file, const proto::WriterBarrier& barrier,

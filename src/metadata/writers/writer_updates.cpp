@@ -68,6 +68,29 @@ void apply_writer_update(const LocalMutation& mutation, Object& file, const Upda
   } else if (update.action() == Update::REPORT_LOSS) {
     report_loss(writers, file, update);
   }
+  if (update.exclusivity() != Update::UNCHANGED) {
+    file.has_exclusive_writer =
+        update.exclusivity() == Update::ACQUIRE &&
+        (file.registration_count == 1 || is_planted(PlantedBug::kExclusiveBesideOtherWriter));
+  }
+}
+
+std::optional<ObjectId> find_exclusive_operand(const PartitionState& state,
+                                               const proto::Mutation& mutation) {
+  const bool is_write = mutation.has_write();
+  if ((!is_write && !mutation.has_set_attributes()) ||
+      is_planted(PlantedBug::kChangeIgnoresExclusiveWriter))
+    return std::nullopt;
+  const Update& update = is_write ? mutation.write().writer() : mutation.set_attributes().writer();
+  // Such an update is from the holder, or cannot change the content.
+  if (update.session() != 0 && update.action() != Update::REGISTER) return std::nullopt;
+  const ObjectId id{is_write ? mutation.write().object() : mutation.set_attributes().object()};
+  if (!state.writers.get_indexed_files().contains(id)) return std::nullopt;
+  const auto file = state.objects.find(id);
+  if (!file || !file->has_exclusive_writer ||
+      state.writers.find_registration(*file, update.session()))
+    return std::nullopt;
+  return id;
 }
 
 void add_writer_reply(const PartitionState& state, const Object& file,
@@ -77,6 +100,7 @@ void add_writer_reply(const PartitionState& state, const Object& file,
   writer.set_previous_content_version(previous_content_version);
   writer.set_truncation_version(get_truncation_version(file));
   writer.set_is_published(file.is_published);
+  writer.set_has_exclusive_writer(file.has_exclusive_writer);
 }
 
 MutationResult apply_accept_file(const proto::AcceptFileRequest& request,

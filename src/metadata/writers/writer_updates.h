@@ -13,6 +13,9 @@ Result<void> check_writer_update(const PartitionState& state, const Object& file
 // `file`, which the caller then passes to WriterTable::put_file.
 void apply_writer_update(const LocalMutation& mutation, Object& file,
                          const proto::WriterUpdate& update);
+// Returns the file that `mutation` must not change until its exclusive registration has ended.
+[[nodiscard]] std::optional<ObjectId> find_exclusive_operand(const PartitionState& state,
+                                                             const proto::Mutation& mutation);
 // `file` is the state after the mutation. Has no effect before kRegisteredWriters.
 void add_writer_reply(const PartitionState& state, const Object& file,
                       std::uint64_t previous_content_version, proto::MutationReply& reply);

@@ -81,14 +81,20 @@ Task<void> PublicationScenario::write_file(Application application, Output& outp
   Random& random = get_random();
   const EventIndex opened_at = record_event();
   const std::string path = output.get_temporary_name() + file.suffix;
+  const EventIndex first_open_at =
+      file.mapper_opens.empty() ? opened_at : *file.mapper_opens.begin();
   file = {.suffix = file.suffix,
+          .mapper_opens = std::move(file.mapper_opens),
           .content = generate_data(random.generate_between<std::uint64_t>(1, 4 * get_page_size())),
           .opened_at = opened_at,
+          .first_open_at = first_open_at,
           .boot = application.get_boot(),
           .is_truncating = true,
           .is_writing = true};
   absl::Cleanup finish_writing = [&file] { file.is_writing = false; };
   const bool uses_mapping = random.generate_bool(0.4);
+  if (uses_mapping) file.mapper_opens.insert(opened_at);
+  const absl::Cleanup forget_mapper = [&file, opened_at] { file.mapper_opens.erase(opened_at); };
   spdlog::debug("{}: writes {} bytes to {}", application.format_name(), file.content.size(), path);
   const auto descriptor =
       co_await application.open_file(path, (uses_mapping ? O_RDWR : O_WRONLY) | O_CREAT | O_TRUNC);
@@ -170,7 +176,7 @@ Task<void> PublicationScenario::publish_output(Application application, Output& 
   hit_probe<"simulator.mount_publication_refused">();
   output.state = State::kTemporary;
   const auto follows_faults = [this](const OutputFile& file) {
-    return file.opened_at > get_last_host_fault();
+    return file.first_open_at > get_last_host_fault();
   };
   if (is_closed && std::ranges::all_of(output.files, follows_faults)) {
     report_violation(application, fmt::format("{} of the complete output {} fails: {}", call_name,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <vector>
 
 #include "simulation/mounts/scenario.h"
@@ -25,9 +26,13 @@ class PublicationScenario final : public Scenario {
  private:
   struct OutputFile {
     std::string suffix;  // Its path below the output, if that is a directory.
+    // The opens of the writers that use a mapping and have not yet closed it. A store that
+    // one of them loses may follow a later truncation, and marks the file.
+    std::set<EventIndex> mapper_opens{};
     // The remaining fields are those of the last writer.
     std::string content{};
     EventIndex opened_at = 0;
+    EventIndex first_open_at = 0;  // Also of `mapper_opens` at that time.
     Boot boot{};
     std::uint64_t written_size = 0;
     std::uint64_t published_size = 0;  // `written_size` when the last publication began.

@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "base/probe.h"
+#include "simulation/mounts/burst_scenario.h"
 #include "simulation/mounts/creation_scenario.h"
 #include "simulation/mounts/host_faults.h"
 #include "simulation/mounts/log_scenario.h"
@@ -79,6 +80,8 @@ class MountRun {
       add_scenario<PublicationScenario>(fmt::format("output-{}", number));
     } else if (random_.generate_bool(0.1)) {
       add_scenario<CreationScenario>(fmt::format("linked-{}", number));
+    } else if (random_.generate_bool(0.1)) {
+      add_scenario<BurstScenario>(fmt::format("burst-{}", number));
     } else if (random_.generate_bool(0.25)) {
       add_scenario<LogScenario>(fmt::format("log-{}", number));
     } else {

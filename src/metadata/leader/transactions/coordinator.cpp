@@ -10,6 +10,7 @@
 #include "metadata/apply.h"
 #include "metadata/leader/transactions/known_fields.h"
 #include "metadata/operations/mutations.h"
+#include "metadata/writers/writer_updates.h"
 #include "rpc/wire_clock.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
@@ -93,6 +94,11 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
         term_.shard.loop.get_monotonic_time() >= deadline_) {
       hit_probe<"transaction.attempt_timed_out">();
       co_return Error::kUnavailable;
+    }
+    if (const auto file = find_exclusive_operand(term_.state, mutation_)) {
+      if (const auto status = co_await barrier_.end_exclusivity(*file); !status)
+        co_return status.error();
+      continue;
     }
     Prerequisites prerequisites = find_prerequisites();
     if (blocking_lock) prerequisites.blocking_lock = std::exchange(blocking_lock, std::nullopt);

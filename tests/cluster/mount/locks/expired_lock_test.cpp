@@ -218,7 +218,7 @@ TEST_F(MountExpiredLockTest, StoreThatAReadersExpiredLockRefusesBlocksPublicatio
   reader.wait();
 }
 
-TEST_F(MountExpiredLockTest, StoreUnderAnExpiredLockOnTheFileDoesNotBlockTheRerun) {
+TEST_F(MountExpiredLockTest, StoreUnderAnExpiredLockMarksTheRerunAndDoesNotChangeIt) {
   write_text_file(a / "out.tmp", "old");
   const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
@@ -229,8 +229,10 @@ TEST_F(MountExpiredLockTest, StoreUnderAnExpiredLockOnTheFileDoesNotBlockTheReru
   write_text_file(b / "out.tmp", "two");
   kill(mount_a->get_pid(), SIGCONT);
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
+  EXPECT_EQ(read_content(b / "out.tmp"), "two");
+  write_text_file(b / "out.tmp", "two");
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
-  EXPECT_EQ(read_content(b / "out"), "two");
 }
 
 TEST_F(MountExpiredLockTest, FsyncOfALaterDescriptorReportsALossThatOnlyCloseHasReturned) {
@@ -299,7 +301,7 @@ TEST_F(MountExpiredLockTest, MappedStoreBeforeTheUnlockDoesNotOverwriteTheRerun)
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);  // The lost store followed the truncation.
 }
 
-TEST_F(MountExpiredLockTest, LostStoreOfARevokedWriterBlocksOnlyItsOwnRenameOfTheRerun) {
+TEST_F(MountExpiredLockTest, LostStoreAfterARemoteTruncationBlocksEveryRename) {
   write_text_file(a / "out.tmp", "old");
   const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
@@ -313,8 +315,8 @@ TEST_F(MountExpiredLockTest, LostStoreOfARevokedWriterBlocksOnlyItsOwnRenameOfTh
   ASSERT_EQ(mapping.sync(), EIO);
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
   EXPECT_EQ(try_rename(a / "out.tmp", a / "out"), EIO);
-  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
-  EXPECT_EQ(read_content(b / "out"), "two");
+  EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
+  EXPECT_EQ(read_content(b / "out.tmp"), "two");
 }
 
 class MountUnidentifiedHolderTest : public MountExpiredLockTest {
