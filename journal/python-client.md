@@ -18,3 +18,5 @@ Reading fsspec's base class showed defaults that give wrong answers, so they are
 - `AbstractBufferedFile` fetches each block by path, so a reader could mix two published versions. The files here keep their object.
 
 An fsspec output is still published by any `close`, because `OpenFile.__exit__` and `TextIOWrapper` do not pass an exception on.
+An output that is never closed is discarded. A first version also discarded it when any `TextIOWrapper` around it was finalized, which lost
+the file of a `with` block that ended normally. Now only the object that `open` returns decides, so it includes the compressor.

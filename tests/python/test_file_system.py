@@ -1,3 +1,5 @@
+import gzip
+import io
 import pickle
 
 import pandas
@@ -92,3 +94,16 @@ def test_removal_refuses_a_path_without_a_last_name(file_system, directory, suff
     with pytest.raises(ValueError, match="does not end in a name"):
         file_system.rm(f"{directory}/{suffix}", recursive=True)
     assert file_system.exists(f"{directory}/child")
+
+
+def test_temporary_wrapper_loses_no_output(file_system, directory):
+    with file_system.open(f"{directory}/file", "wb") as file:
+        io.TextIOWrapper(file).write("data")
+    assert file_system.cat_file(f"{directory}/file") == b"data"
+
+
+@pytest.mark.parametrize("mode, data", [("wb", b"data"), ("wt", "data")])
+def test_compressed_output_is_published(file_system, directory, mode, data):
+    with file_system.open(f"{directory}/file.gz", mode, compression="infer") as file:
+        file.write(data)
+    assert gzip.decompress(file_system.cat_file(f"{directory}/file.gz")) == b"data"

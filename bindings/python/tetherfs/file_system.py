@@ -8,10 +8,11 @@ import shutil
 from typing import Any, Iterator
 
 from fsspec import AbstractFileSystem
+from fsspec.core import get_compression
 
 from tetherfs.attributes import Attributes
 from tetherfs.client import Client
-from tetherfs.fsspec_files import InputFile, OutputFile
+from tetherfs.fsspec_files import InputFile, OutputFile, TextOutputFile
 
 # The errors which show that a path names nothing. fsspec's own methods assume that of any error,
 # and would report a file as absent during an outage.
@@ -85,13 +86,25 @@ class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def modified(self, path: str) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **kwargs: Any) -> Any:
+    def open(self, path: str, mode: str = "rb", block_size: int | None = None,
+             cache_options: Any = None, compression: str | None = None, **kwargs: Any) -> Any:
+        """The returned output owns its publication, whereas fsspec's compressors close nothing."""
+        if mode[0] not in "wx":
+            return super().open(path, mode, compression=compression, **kwargs)
+        output = super().open(path, mode.replace("t", "").replace("b", "") + "b",
+                              output_compression=get_compression(os.fspath(path), compression),
+                              **kwargs)
+        text_options = {name: kwargs.get(name) for name in ("encoding", "errors", "newline")}
+        return output if "b" in mode else TextOutputFile(output, **text_options)
+
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True,
+              output_compression: str | None = None, **kwargs: Any) -> Any:
         if self.auto_mkdir and mode[0] != "r":
             self.makedirs(self._parent(path), exist_ok=True)
         if mode[0] == "x" and self.lexists(path):
             raise FileExistsError(errno.EEXIST, "name exists", path)
         if mode[0] in "wx":
-            return OutputFile(self.client.publish(path, mode), path, autocommit)
+            return OutputFile(self.client.publish(path, mode), path, autocommit, output_compression)
         if mode != "rb" and not autocommit:
             raise ValueError(f"a transaction cannot undo the changes of mode {mode!r}")
         file: Any = self.client.open(path, mode)

@@ -1,9 +1,12 @@
 """Streams with the attributes that fsspec expects of a file."""
 
+import contextlib
 import io
 import warnings
 from types import TracebackType
-from typing import Any
+from typing import IO, Any, cast
+
+from fsspec.compression import compr
 
 from tetherfs.publication import Publication
 from tetherfs.raw_file import BUFFER_BYTES, RawFile
@@ -27,36 +30,38 @@ class OutputFile(io.BufferedIOBase):
 
     mode = "wb"
 
-    def __init__(self, publication: Publication, path: str, autocommit: bool) -> None:
+    def __init__(self, publication: Publication, path: str, autocommit: bool,
+                 compression: str | None) -> None:
         self.path = self.name = path
         self.autocommit = autocommit
         self._publication = publication
+        self._stream: IO[bytes] = compr[compression](publication.file, mode="w")
 
     def writable(self) -> bool:
         return True
 
     def readable(self) -> bool:
-        return self._publication.file.readable()
+        return self._stream.readable()
 
     def seekable(self) -> bool:
-        return True
+        return self._stream.seekable()
 
     def write(self, buffer: Any) -> int:
-        return self._publication.file.write(buffer)
+        return self._stream.write(buffer)
 
     def read(self, size: int | None = -1) -> bytes:
-        return bytes(self._publication.file.read(-1 if size is None else size))
+        return bytes(self._stream.read(-1 if size is None else size))
 
     read1 = read
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        return self._publication.file.seek(offset, whence)
+        return self._stream.seek(offset, whence)
 
     def tell(self) -> int:
-        return self._publication.file.tell()
+        return self._stream.tell()
 
     def truncate(self, size: int | None = None) -> int:
-        return self._publication.file.truncate(size)
+        return self._stream.truncate(size)
 
     def close(self) -> None:
         if self.closed:
@@ -65,14 +70,17 @@ class OutputFile(io.BufferedIOBase):
             self.commit()
         else:
             super().close()
-            self._publication.file.close()
+            self._stream.close()
 
     def commit(self) -> None:
         super().close()
+        self._stream.close()
         self._publication.commit()
 
     def discard(self) -> None:
         super().close()
+        with contextlib.suppress(OSError):
+            self._stream.close()
         self._publication.discard()
 
     def __del__(self) -> None:
@@ -81,13 +89,27 @@ class OutputFile(io.BufferedIOBase):
             self.discard()
             warnings.warn(f"{self.path!r} was not closed, so it is not published", RuntimeWarning)
 
-    def _dealloc_warn(self, wrapper: object) -> None:
-        """A TextIOWrapper that is finalized while it is open calls this before `close`."""
-        self.__del__()
-
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
                  traceback: TracebackType | None) -> None:
         if error_type is None:
             self.close()
         else:
             self.discard()
+
+
+class TextOutputFile(io.TextIOWrapper):
+    """Discards its output in the same cases as an OutputFile."""
+
+    def __init__(self, output: OutputFile, **text_options: Any) -> None:
+        self._output = output
+        super().__init__(cast(IO[bytes], output), **text_options)
+
+    def __del__(self) -> None:
+        self._output.__del__()
+
+    def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
+                 traceback: TracebackType | None) -> None:
+        if error_type is None:
+            self.close()
+        else:
+            self._output.discard()
