@@ -253,7 +253,8 @@ void FileSystem::encode_descriptor(const OpenFile& descriptor, proto::SavedDescr
 }
 
 void FileSystem::restore_inode(NodeId node, ObjectId file, const proto::SavedInode& saved) {
-  vfs::restore_inode(*parts_->services.inodes.get_or_add_inode(node, {.id = file}), saved);
+  vfs::restore_inode(*parts_->services.inodes.get_or_add_inode(node, {.id = file}), saved,
+                     parts_->services.get_time());
 }
 
 OpenFile* FileSystem::restore_descriptor(const proto::SavedDescriptor& saved) {

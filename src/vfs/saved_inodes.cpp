@@ -28,6 +28,8 @@ void KernelSize::restore(const proto::SavedInode& saved) {
   size_ = saved.recorded_size();
   min_size_ = saved.min_size();
   max_size_ = saved.max_size();
+  // Any page may have been zeroed or refilled under a write(2), so the next WRITE evicts its pages.
+  truncation_offset_ = 0;
   truncation_offset_ = 0;  // A repeated write through the page cache then trusts no page.
   // A saved reply may never have been written, so its confirmation must not narrow the bounds.
   for (const auto& reply : saved.pending_replies()) {
@@ -81,7 +83,7 @@ void encode_inode(const Inode& inode, proto::SavedInode& saved) {
 }
 
 // The version of the pages stays unknown, so the next open evicts them.
-void restore_inode(Inode& inode, const proto::SavedInode& saved) {
+void restore_inode(Inode& inode, const proto::SavedInode& saved, runtime::MonotonicTime now) {
   inode.size.restore(saved);
   inode.padded_pages.insert(saved.padded_pages().begin(), saved.padded_pages().end());
   for (const ThreadId thread : saved.readers()) inode.readers[thread] = ++inode.reader_count;
@@ -91,6 +93,7 @@ void restore_inode(Inode& inode, const proto::SavedInode& saved) {
   inode.has_capability_read = saved.has_capability_read();
   inode.is_size_refreshed = saved.is_size_refreshed();
   inode.is_read = true;
+  inode.padding_detach_time = inode.capability_read_time = now;
   if (saved.has_program_version()) inode.program_version = saved.program_version();
 }
 

@@ -8,7 +8,7 @@
 namespace tetherfs::vfs {
 
 void encode_inode(const Inode& inode, proto::SavedInode& saved);
-void restore_inode(Inode& inode, const proto::SavedInode& saved);
+void restore_inode(Inode& inode, const proto::SavedInode& saved, runtime::MonotonicTime now);
 
 // Call when the kernel's pages have, or are about to get, the baselines of that range. For a
 // write-back, its changes must be buffered by then.
