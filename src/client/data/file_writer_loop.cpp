@@ -19,6 +19,9 @@ constexpr std::chrono::seconds kRetryDelay{1};
 }  // namespace
 
 Task<void> FileWriter::run() {
+  // A restored writer may start before any request has shown which features are active.
+  if (services_.store != nullptr)
+    std::ignore = co_await session_.load_cluster_map(runtime::kNoDeadline);
   while (has_work()) {
     if (update_error_ && loop_.get_monotonic_time() >= retry_time_) update_error_.reset();
     if (std::optional<Task<void>> step = select_step()) {

@@ -32,9 +32,6 @@ void Recovery::attach_store(runtime::StateStore& store,
 }
 
 Task<void> Recovery::recover() {
-  // A restored writer must know whether the servers have its registration.
-  if (store_->has_recovered_records(proto::SAVED_FILE))
-    std::ignore = co_await session_.load_cluster_map(runtime::kNoDeadline);
   std::vector<Task<void>> resends;
   for (auto& inherited : session_.get_operations().get_inherited_mutations()) {
     if (inherited.precedes_restore()) resends.push_back(session_.resend_mutation(inherited));
