@@ -50,7 +50,7 @@ Now only commits and lock requests precede the restore, and `TakeoverLoadTest` t
 ## Cost
 
 CPU time of the daemon, before and after, in two alternating runs on a machine with a load average of 60. The last column is the share of the
-functions that save state, from `perf` in a third run.
+functions that save state, from `perf` in a third run. Profiling raised the total by up to 2.5 times, so the true shares can be that much higher.
 
 | Work | Before, µs | After, µs | Share |
 | --- | --- | --- | --- |
