@@ -90,6 +90,7 @@ lint: test-packages
 	@echo shellcheck; shellcheck $(SHELL_FILES)
 	/usr/bin/python3 -m flake8 bindings scripts tests
 	cd bindings/python && /usr/bin/python3 -m mypy tetherfs
+	/usr/bin/python3 -m mypy --strict scripts
 	scripts/check_layers_test.sh
 	scripts/check_layers.sh .
 	scripts/check_guarantees.sh

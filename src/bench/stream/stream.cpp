@@ -143,12 +143,13 @@ class StreamWorkload final : public Workload {
     const Statistics& statistics = result.statistics;
     measurement.run_on_schedule(writers);
     const Transfer write{.byte_count = statistics.byte_count, .duration = statistics.elapsed};
+    runtime::Duration read_start_time = write.duration;
     if (measurement.has_meter() && write.byte_count > 0) {
       const std::chrono::duration<double, std::nano> cpu_time = measurement.sample_usage().cpu_time;
       measurement.add_figure("server_cpu_s_per_gb_written",
                              cpu_time.count() / static_cast<double>(write.byte_count));
+      read_start_time = measurement.get_elapsed();
     }
-    const runtime::Duration read_start_time = measurement.get_elapsed();
     measurement.run_to_completion(readers_);
     result.bandwidth = {.write = write,
                         .read = {.byte_count = statistics.byte_count - write.byte_count,
