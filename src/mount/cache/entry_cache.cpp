@@ -74,7 +74,7 @@ Task<Result<void>> EntryCache::confirm_entries(fuse_ino_t directory) {
   co_return co_await expire_subtrees(list_unconfirmed_nodes(directory));
 }
 
-Task<Result<void>> EntryCache::expire_entry(NodeEntry entry) {
+Task<Result<void>> EntryCache::expire_entry(const NodeEntry& entry) {
   std::vector<fuse_ino_t> nodes;
   for (auto timeout = timeouts_.lower_bound({entry.parent, 0});
        timeout != timeouts_.end() && timeout->first.first == entry.parent; ++timeout) {

@@ -57,7 +57,7 @@ class EntryCache {
   // This and the next two fail with Error::kStale if the refresher waits for a kernel lock.
   Task<Result<void>> confirm_entries(fuse_ino_t directory);
   // Await this under an Exclusion before a mutation of `entry`. A timeout follows its dentry.
-  Task<Result<void>> expire_entry(NodeEntry entry);
+  Task<Result<void>> expire_entry(const NodeEntry& entry);
   // Await this in each GETATTR of a DentryWalker.
   Task<Result<void>> expire_all_entries() { return expire_subtrees({FUSE_ROOT_ID}); }
 

@@ -21,14 +21,20 @@ namespace tetherfs::cluster_test {
   return 0;
 }
 
-// Repeats `call` until `daemon` sends at most `max_count` replies during it.
+// Repeats `call` until `daemon` sends at most `max_count` replies per call. A sample has several
+// calls, because the kernel counts a reply only after it has woken the caller.
 [[nodiscard]] inline bool repeat_until_cached(pid_t daemon, std::uint64_t max_count,
                                               const std::function<void()>& call) {
+  constexpr std::uint64_t kCallsPerSample = 20;
+  constexpr std::uint64_t kMaxOtherWriteCount = 5;
   const auto deadline = std::chrono::steady_clock::now() + kDefaultTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
     const std::uint64_t initial_count = read_write_call_count(daemon);
-    call();
-    if (read_write_call_count(daemon) - initial_count <= max_count) return true;
+    if (initial_count == 0) return false;
+    for (std::uint64_t count = 0; count < kCallsPerSample; ++count) call();
+    if (read_write_call_count(daemon) - initial_count <=
+        kCallsPerSample * max_count + kMaxOtherWriteCount)
+      return true;
   }
   return false;
 }
