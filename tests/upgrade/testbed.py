@@ -59,7 +59,8 @@ class Testbed(contextlib.ExitStack):
         daemon = self.daemons[mountpoint] = subprocess.Popen(
             [binary, "mount", "--foreground", "--config", self.cluster / "client.toml", mountpoint])
         self.callback(subprocess.run, ["fusermount3", "-uzq", mountpoint])
-        self.callback(self.kill_daemon, mountpoint)
+        self.callback(daemon.wait, TIMEOUT_SECONDS)
+        self.callback(daemon.terminate)
         wait_until(lambda: mountpoint.is_mount() or daemon.poll() is not None, f"{name} is mounted")
         assert daemon.poll() is None, f"the daemon of {name} has exited"
         return mountpoint
