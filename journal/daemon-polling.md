@@ -40,6 +40,9 @@ A fixed cap of 5% of a processor was not built: 40 mounts at 75 operations/s wou
 
 ## What remains
 
+At f5c4af6, `mix` with 64 clients was [12% slower](../docs/performance.md#mounts-beside-other-file-systems) than at 42d504e. The servers' polling explains about 7%. The
+rest was not divided between this rule and the saving of state for takeover. Occasional calls on an idle host are slower too: their p99 rose from 7.6 to 10.8 ms.
+
 At 63ac1af the 40 mounts took 1.08 to 1.32 ms per operation, without any polling. The target of 0.7 ms is missed. An operation had 24 upcalls, and the daemon slept
 before each. In a profile on a loaded machine, its own wake-up had 23% of the samples, and waking others 20%. A scan of all working directories, once a second,
 made 10 `statx` calls per operation. Only fewer upcalls reduce the first two.
