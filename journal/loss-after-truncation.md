@@ -25,6 +25,6 @@ A dead writer therefore delays a barrier by 12 to 15 s.
 
 ## The failed job's own renames
 
-A client that has lost a write also refused to rename any directory above the rerun's output, or any directory at all if the file had two links. No command showed or ended that state.
-For directories, the servers' mark is now the only truth once the loss is reported. The refusal stays for the file itself, as in 42d504e: without it,
-`prog > tmp; mv tmp out` on a host that returns from an outage publishes the unfinished output of its rerun. `fs incomplete accept` now ends it.
+A client that has lost a write refuses to publish the rerun's output, a directory above it, or any directory if the file has two links. No command showed or ended that state.
+Commit 7f149849 let the servers' marks alone decide for directories. It was undone: `prog > d/out; mv d final` on a host that returned from an outage then published
+the unfinished output of its rerun. The refusal stays, and `fs incomplete accept` now ends it.

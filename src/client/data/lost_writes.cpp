@@ -118,29 +118,46 @@ Task<Result<void>> LostWrites::check_publication(const Call& call, ObjectId file
   co_return {};
 }
 
-Task<Result<void>> LostWrites::check_directory_publication(runtime::MonotonicTime deadline,
-                                                           ObjectId directory) {
+Task<Result<void>> LostWrites::check_directory_publication(const Call& call, ObjectId directory) {
+  if (records_.empty()) co_return {};
+  if (session_.is_feature_active(protocol::Feature::kRegisteredWriters)) {
+    const auto files = co_await list_files_below(call.deadline, directory);
+    if (!files) co_return files.error();
+    for (const ObjectId file : *files) {
+      if (const auto status = co_await check_publication(call, file); !status) co_return status;
+    }
+    co_return {};
+  }
+  while (!records_.empty()) {
+    const ObjectId file = records_.begin()->first;
+    const Error error = records_.begin()->second.error;
+    const auto attributes = co_await get_attributes(session_, call, file, Via::kHandle);
+    if (!attributes.has_error(Error::kStale)) co_return attributes ? error : attributes.error();
+    records_.erase(file);
+    saved_.mark_changed(to_underlying(file));
+  }
+  co_return {};
+}
+
+Task<Result<std::vector<ObjectId>>> LostWrites::list_files_below(runtime::MonotonicTime deadline,
+                                                                 ObjectId directory) {
   const FileSystemId file_system = session_.get_file_system();
   std::vector<Handle> handles{{file_system, directory}};
-  for (const auto& [file, record] : records_) {
-    if (!is_enforced_by_servers(record)) handles.push_back({file_system, file});
-  }
-  if (handles.size() == 1) co_return {};
+  for (const auto& entry : records_) handles.push_back({file_system, entry.first});
   // The caller may lack search permission for the directories of unrelated files.
   const Call call{.deadline = deadline};
   const auto paths = co_await resolve_paths(session_, call, handles);
   const auto objects = co_await open_handles(session_, call, handles);
+  std::vector<ObjectId> files;
   for (std::size_t index = 1; index < handles.size(); ++index) {
-    const auto record = records_.find(handles[index].id);
-    if (record == records_.end() || is_enforced_by_servers(record->second)) continue;
     if (paths[index].has_error(Error::kUnavailable)) co_return Error::kUnavailable;
     if (paths[index].has_error(Error::kStale)) continue;
     const bool has_only_known_name =
         paths[index] && objects[index] && objects[index]->link_count == 1;
     if (!has_only_known_name || !paths[0] || paths[index]->starts_with(*paths[0] + '/'))
-      co_return record->second.error;
+      files.push_back(handles[index].id);
   }
-  co_return {};
+  co_return files;
 }
 
 bool LostWrites::is_enforced_by_servers(const Record& record) const {

@@ -52,10 +52,9 @@ class LostWrites {
 
   // Fails with the error of the loss if the servers would not stop a wrong publication of `file`.
   Task<Result<void>> check_publication(const Call& call, ObjectId file);
-  // Fails with the error of a loss that the servers do not know, if its file may be below
-  // `directory`.
-  Task<Result<void>> check_directory_publication(runtime::MonotonicTime deadline,
-                                                 ObjectId directory);
+  // The same for each file that may be below `directory`. Before Feature::kRegisteredWriters, this
+  // fails if any file with a loss still has a name.
+  Task<Result<void>> check_directory_publication(const Call& call, ObjectId directory);
   // Returns the cause of a loss in `file` in place of Error::kWriteLost, and otherwise `error`.
   [[nodiscard]] Error explain_error(ObjectId file, Error error) const;
 
@@ -77,6 +76,9 @@ class LostWrites {
   // Returns null if `file` has no record. The result may be changed until the caller suspends.
   [[nodiscard]] Record* find_record_to_change(ObjectId file);
   void erase_record(ObjectId file);
+  // Returns the recorded files below `directory`, and those whose names are not all known.
+  Task<Result<std::vector<ObjectId>>> list_files_below(runtime::MonotonicTime deadline,
+                                                       ObjectId directory);
   // Erases the record of a file that is published or freed.
   Task<Result<Rerun>> find_rerun(const Call& call, ObjectId file);
 

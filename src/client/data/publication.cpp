@@ -65,7 +65,7 @@ class PublicationGuard {
 
 Task<Result<void>> prepare_directory(FileTable& files, const Call& call, ObjectId directory) {
   if (const auto stored = co_await files.store_unregistered_writes(call); !stored) co_return stored;
-  co_return co_await files.get_lost_writes().check_directory_publication(call.deadline, directory);
+  co_return co_await files.get_lost_writes().check_directory_publication(call, directory);
 }
 
 }  // namespace

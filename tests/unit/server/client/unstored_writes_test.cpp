@@ -517,20 +517,21 @@ TEST_F(UnstoredWritesTest, AnotherClientCannotPublishADirectoryWithALostWrite) {
   EXPECT_FALSE(publish_directory());
 }
 
-TEST_F(UnstoredWritesTest, SupersededLossBlocksNoDirectoryOfItsClient) {
+TEST_F(UnstoredWritesTest, FailedJobCannotPublishADirectoryWithTheOutputOfItsRerun) {
   const auto rename_directory = [this](const std::string& name) {
     return run_task(writer_->rename({}, kRootId, name, kRootId, name + "2", RenameMode::kReplace));
   };
   const ObjectId nested = run_task(other_->create_directory({}, results_, "nested", {})).value().id;
   ASSERT_TRUE(run_task(other_->create_directory({}, kRootId, "result", {})));
   open_new_file(nested);
-  ASSERT_TRUE(run_task(other_->create_link({}, attributes_.id, kRootId, "link")));
   ASSERT_TRUE(run_task(file_->write({}, 0, "first")));
   disconnect_writer();
   ASSERT_TRUE(truncate_file());
   ASSERT_TRUE(reconnect_and_flush().has_error(Error::kWriterRevoked));
-  write_rerun();
+  EXPECT_TRUE(rename_directory("results").has_error(Error::kWriterRevoked));
   EXPECT_TRUE(rename_directory("result"));
+  write_rerun();
+  ASSERT_TRUE(run_task(other_->rename({}, nested, "out", nested, "done", RenameMode::kReplace)));
   EXPECT_TRUE(rename_directory("results"));
 }
 
