@@ -1,5 +1,8 @@
 #include "black_box/mount/moved_directory.h"
 
+#include <fcntl.h>
+
+#include <tuple>
 #include <utility>
 
 #include <fmt/format.h>
@@ -20,7 +23,9 @@ std::vector<ParentDirectory> create_parents(MountCaller& caller, Round& round, s
 void contend_for_kernel_locks(const Worker& worker, const OpenObject& source,
                               const OpenObject& target) {
   const std::string name = fmt::format("file-{}", worker.index);
-  worker.caller.create_file({source, name});
+  // A writer whose mount is killed would leave an abandoned file, which fails the directory's
+  // rename.
+  std::ignore = worker.caller.open({source, name}, O_RDONLY | O_CREAT | O_EXCL);
   worker.caller.rename({source, name}, {target, name});
   worker.caller.unlink({target, name});
 }
