@@ -36,12 +36,14 @@ server::ServerOptions make_server_options() {
 }
 
 // Returns field 1 of the operation of a Mutation or Query: the object whose partition serves it.
+// Returns 0 for an operation without such a field.
 std::uint64_t get_home_object(const Message& request) {
   const FieldDescriptor* field = request.GetReflection()->GetOneofFieldDescriptor(
       request, request.GetDescriptor()->oneof_decl(0));
   if (field == nullptr) return 0;
   const Message& operation = request.GetReflection()->GetMessage(request, field);
   const FieldDescriptor* object = operation.GetDescriptor()->FindFieldByNumber(1);
+  if (object == nullptr || object->cpp_type() != FieldDescriptor::CPPTYPE_UINT64) return 0;
   const auto& reflection = *operation.GetReflection();
   if (!object->is_repeated()) return reflection.GetUInt64(operation, object);
   if (reflection.FieldSize(operation, object) == 0) return 0;
