@@ -121,7 +121,7 @@ TEST_F(TakeoverLoadTest, JobsNoticeNothing) {
   }
   for (int round = 0; round < kTakeoverCount && !HasFailure(); ++round) {
     if (round == kTakeoverCount / 2) cluster->kill_server(1);
-    if (round % 4 == 0) {
+    if (round % 4 == 3) {
       mount_a->replace_daemon(*cluster);
     } else {
       mount_a->restart_daemon();
