@@ -62,6 +62,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Freeing orphans across changes of leader](orphans-across-leaders.md)
 - [Overload](overload.md)
 - [Packages and the mount helper](packaging.md)
+- [Small reads of new files](read-cache.md)
 - [A cache of packed pages that hold their own changes](page-cache.md)
 - [The parallel commit against the commit at the home partition](parallel-commit.md)
 - [Scrubs, partial failures and overload](partial-failures.md)
