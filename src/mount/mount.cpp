@@ -298,13 +298,19 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   runtime::StateStore store(
       runtime::FileDescriptor(fcntl(connection_.state_file.get(), F_DUPFD_CLOEXEC, 0)));
   runtime::EpollEventLoop loop;
-  runtime::TcpNetwork network(loop, client::load_key(config));
+  const auto key = client::load_key(config);
+  runtime::TcpNetwork network(loop, key);
   const auto client =
       client::create_client(loop, network, config, {}, [&](rpc::ClusterChunkClient& local_client) {
         return std::make_unique<client::ThreadedChunkClient>(loop, config, local_client);
       });
   MountState state{loop, *client, *session_, path_};
   state_ = &state;
+  if (key->get_principal().squashes_root) {
+    // Root passes the kernel's permission checks, so only an upcall can refuse it.
+    state.entry_cache.disable_caching();
+    state.sealed_inodes.disable_caching();
+  }
   state.nodes.set_root(ObjectId{description.root_object()}, description.root_node());
   state.syscall_threads.set_mount_device(description.device_number());
   if (has_direct_mmap_) state.kernel.set_direct_mmap();

@@ -43,6 +43,9 @@ class EntryCache {
              NodeTable& nodes, SyscallThreadPool& threads, const PermissionRefresher& permissions,
              const Reconnector& reconnector);
 
+  // Call before the first upcall.
+  void disable_caching() { is_enabled_ = false; }
+
   // Returns the refresher that must answer the upcalls of `thread`, or null for any other caller.
   [[nodiscard]] EntryRefresher* find_refresher(pid_t thread) {
     return refresher_.has_thread(thread) ? &refresher_ : nullptr;

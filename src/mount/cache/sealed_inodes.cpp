@@ -20,7 +20,7 @@ SealedInodes::SealedInodes(runtime::EventLoop& loop, fuse_session& session,
     : loop_(loop), session_(session), client_(client), nodes_(nodes), workers_(workers) {}
 
 void SealedInodes::record_directory(fuse_ino_t node, const Attributes& directory) {
-  if (directory.is_sealed) add_inode(node, directory, node == FUSE_ROOT_ID);
+  if (is_enabled_ && directory.is_sealed) add_inode(node, directory, node == FUSE_ROOT_ID);
 }
 
 // Another link may be in a directory that is not sealed, or that is removed by itself.

@@ -25,6 +25,9 @@ class SealedInodes {
   SealedInodes(runtime::EventLoop& loop, fuse_session& session, client::ExtendedClient& client,
                const NodeTable& nodes, WorkerPool& workers);
 
+  // Call before the first upcall.
+  void disable_caching() { is_enabled_ = false; }
+
   [[nodiscard]] bool is_sealed(fuse_ino_t node) const { return inodes_.contains(node); }
   [[nodiscard]] bool is_interior(fuse_ino_t node) const {
     return is_sealed(node) && inodes_.at(node).is_interior;
@@ -63,6 +66,7 @@ class SealedInodes {
   client::ExtendedClient& client_;
   const NodeTable& nodes_;
   WorkerPool& workers_;
+  bool is_enabled_ = true;
   absl::flat_hash_map<fuse_ino_t, Inode> inodes_;
   // The names with a timeout in the top directory of each tree.
   absl::btree_set<std::pair<fuse_ino_t, std::string>> top_entries_;

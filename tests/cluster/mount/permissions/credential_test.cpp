@@ -67,6 +67,26 @@ TEST_F(MountCredentialTest, DirectoryHandleOpensBelowARootThatSquashedRootCannot
   EXPECT_EQ(get_errno(KernelHandle(b / "project/job").open_on(a / "public").get()), 0);
 }
 
+TEST_F(MountCredentialTest, SquashedRootCannotUseNamesThatTheOwnerKeepsUsing) {
+  remount_a_with_root_squash();
+  create_directories({"busy/inner", "sealed/inner"});
+  for (const char* name : {"busy", "sealed"}) {
+    ASSERT_EQ(get_errno(chown((b / name).c_str(), kUser.uid, kUser.gid)), 0);
+    fs::permissions(b / name, fs::perms::owner_all);
+  }
+  ASSERT_EQ(
+      run_tetherfs({"fs", "seal", "--config", cluster->get_client_config(), "/sealed"}).exit_status,
+      0);
+
+  const auto end_time = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  while (std::chrono::steady_clock::now() < end_time) {
+    for (const char* name : {"busy/inner", "sealed/inner"}) {
+      run_as(kUser, [&] { EXPECT_EQ(try_stat(a / name), 0); });
+      ASSERT_EQ(try_stat(a / name), EACCES) << name;
+    }
+  }
+}
+
 TEST_F(MountCredentialTest, EachOfThousandsOfGroupsCounts) {
   Credentials member = kUser;
   member.supplementary_groups.resize(3000);
