@@ -20,7 +20,6 @@ enum class PlantedBug : std::uint8_t {
   kNoLockFence,
   kRenameKeepsProject,
   kPromotedLinkKeepsProject,
-  kRequeueKeepsCursor,
   kOwnerChangeKeepsCharge,
   kRemoteUsageIgnored,
   kWriteIgnoresQuota,
