@@ -9,10 +9,12 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [A bind mount retains its source](bind-sources.md)
 - [The black-box fault test](black-box-test.md)
 - [Paths through a directory that keeps changing](busy-ancestors.md)
+- [Cached directory entries](cached-entries.md)
 - [Checkers that could hide a fault](checker-exemptions.md)
 - [Checking client caches from outside](checking-caches.md)
 - [The client's cache](client-cache.md)
 - [Buffered file I/O in the client and the mount](client-io.md)
+- [The start from idle](cold-start.md)
 - [The latency and the cost of a commit](commit-path.md)
 - [Contention for one name or one lock](contention.md)
 - [Polling in the mount daemon](daemon-polling.md)
@@ -21,6 +23,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The writer barrier of a directory](directory-barrier.md)
 - [Returning with an empty, old or damaged disk](disk-recovery.md)
 - [Contradictions between documents](document-contradictions.md)
+- [Erasure coding](erasure-coding.md)
 - [File data](file-data.md)
 - [File locks: the client and the mount](file-locks.md)
 - [Followers that run each command, or apply its effects](follower-effects.md)
@@ -32,7 +35,6 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Importing a tree](import.md)
 - [The daemon decides the size of each kernel inode](inode-sizes.md)
 - [What the kernel may cache](kernel-cache.md)
-- [Cached directory entries](cached-entries.md)
 - [A model of the Linux FUSE client in the simulator](kernel-model.md)
 - [The kernel's page cache: padding, whole-page write-back and shared memory](kernel-page-cache.md)
 - [Rules for the kernel's sizes and pages](kernel-rules.md)
@@ -62,15 +64,15 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Freeing orphans across changes of leader](orphans-across-leaders.md)
 - [Overload](overload.md)
 - [Packages and the mount helper](packaging.md)
-- [Small reads of new files](read-cache.md)
 - [A cache of packed pages that hold their own changes](page-cache.md)
 - [The parallel commit against the commit at the home partition](parallel-commit.md)
 - [Scrubs, partial failures and overload](partial-failures.md)
 - [Partitioning the namespace](partitioning.md)
 - [Projects and quotas](projects.md)
-- [The C API and the Python package](python-client.md)
 - [The latency of a publication through a mount](publication-latency.md)
+- [The C API and the Python package](python-client.md)
 - [Raft: our own core, with liveness per pair of shards](raft.md)
+- [Small reads of new files](read-cache.md)
 - [Cases that can be neither right nor an error](recovery-limits.md)
 - [Registered writers on the servers](registered-writers.md)
 - [Ordering directory renames: mark, then validate](rename-ordering.md)
@@ -86,6 +88,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Checking file data and locks in the simulator](simulating-file-data.md)
 - [The deterministic simulator](simulator.md)
 - [What grows with the cluster](sixty-servers.md)
+- [A slow server is a failed one](slow-servers.md)
 - [Stalls under load, and a server's return](stalls.md)
 - [The write-ahead log and the store](storage.md)
 - [A damaged table file that looked like a shorter store](store-damage.md)
