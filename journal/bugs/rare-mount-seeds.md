@@ -12,8 +12,8 @@ The model was right in all of them.
 | 27012525 | The same with `cachestat` | A forced eviction had begun before the reader's first `GETATTR` | The same |
 | 27011080, 27012257 | An old size: another mount's buffered write survived an `ftruncate` | A `chmod` overtook the call after its `GETXATTR`, so rule K8 took it for the kernel's own truncation and skipped the barrier | An identified `ftruncate` always truncates |
 | 27012385 | An `fsync` never returned | A `GETATTR` of a daemon thread confirmed its previous reply without waking the waiters | It wakes them |
-| A later one | Zeros after a write through the page cache | The reader kept a refilled, padded page while it slept on the next one, which the writer had locked | A `READ` of the last page waits up to 200 ms for the upcall that follows a `GETXATTR` |
-| Another | Zeros for a reader in another PID namespace | Its read began before a truncation, so it sent no `GETATTR` | Its read-only `open` counts |
+| A later one | Zeros after a write through the page cache | The reader kept a refilled, padded page while it slept on the next one, which the writer had locked | A `READ` of the last page waits up to 80 ms for the upcall that follows a `GETXATTR`. With 200 ms, a `GETATTR` timed out first, and a page fault failed |
+| Another | Zeros for a reader in another PID namespace | Its read began before a truncation, so it sent no `GETATTR` | Its `open` counts |
 
 ## Options for the cached write
 
@@ -24,6 +24,8 @@ The model was right in all of them.
 | Evict after every write | The writer keeps a partial last page locked unless it is up to date, so most small writes would wait until that is ruled out |
 | Evict only the pages that a `READ` or a lowering may have touched | Chosen. They keep their old baselines, so a write-back of either copy stores nothing old |
 
-## A mistake of the checker
+## Mistakes of the checker
+
+It let a thread store beyond `i_size` after punching a hole there, although that call reveals no size.
 
 A truncation to zero clears a descriptor's error, so the next `close` succeeds. The checker took that for proof that an earlier write, lost with an expired lock, had been stored.

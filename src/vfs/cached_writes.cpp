@@ -20,7 +20,8 @@ constexpr std::chrono::milliseconds kLockPollInterval{1};
 // For a kernel whose FUSE_NOTIFY_RETRIEVE also returns the page that the writer keeps locked.
 constexpr std::chrono::seconds kLockedPageTimeout{1};
 // No upcall follows the GETXATTR of a getxattr(2), or of a write from an unreadable buffer.
-constexpr std::chrono::milliseconds kAnnouncedWriteTimeout{200};
+// The writer may also wait for the READ, so this must end before a GETATTR's wait for the lock.
+constexpr std::chrono::milliseconds kAnnouncedWriteTimeout{80};
 
 Task<void> detach_and_notify(Services& services, InodePointer inode, std::uint64_t index,
                              runtime::Notifier& finished) {

@@ -64,8 +64,7 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
   if (is_writable_) ++inode_->writable_descriptor_count;
   inode_->open_time = services.get_time();
   // A read(2) that starts before a truncation reaches the new end without a GETATTR.
-  if (!uses_direct_io_ && !is_writable_ && !request.restored &&
-      !services.kernel.can_observe(request.thread))
+  if (!uses_direct_io_ && !request.restored && !services.kernel.can_observe(request.thread))
     inode_->has_unobservable_reader = true;
   services.inodes.update_open_state(inode_);
   if (can_modify_pages_) {

@@ -80,6 +80,9 @@ Task<void> SharedFileScenario::allocate_random_range(Descriptor& descriptor) {
   // The result depends on the size, and without zeroing an older cached byte may stay.
   change.changes_size = change.changes_size || range.end > size;
   if (mode == 0) change.local_range = {};
+  // Punching a hole does not reveal an extension by another host.
+  if ((mode & FALLOC_FL_KEEP_SIZE) != 0)
+    change.local_range.end = std::min(end, descriptor.file->inode->size);
   co_await run_change(descriptor, "fallocate", std::move(change), Storage::kImmediate,
                       descriptor.application.allocate_range(*descriptor.file, mode, range.begin,
                                                             range.end - range.begin));
