@@ -116,7 +116,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: tetherfs-server, cluster: main, instance: fs1, severity: warning}
             exp_annotations:
-              summary: An event loop or the disk is stalled. Read the log of the server.
+              summary: An event loop or the disk is stalled or slow. Read the log of the server.
   - interval: 1m
     input_series:
       - series: tetherfs_server_disk_size_bytes{job="tetherfs-server",cluster="main",instance="fs1"}
