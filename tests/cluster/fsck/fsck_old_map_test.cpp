@@ -19,6 +19,8 @@ TEST(FsckOldMapTest, ChecksThePartitionsThatTheMapOfARemovedServerLacks) {
   toml::table config = toml::parse_file(cluster.get_admin_config().string());
   config["servers"].as_array()->truncate(1);
   write_config_file(old_config, config);
+  // A server whose map has no feature version yet gives it to no client.
+  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster, 1).feature_version() > 1; }));
   cluster.kill_server(1);
   ASSERT_TRUE(wait_until(
       [&] { return run_admin_command(cluster, {"remove-server", "1"}).exit_status == 0; }));
