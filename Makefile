@@ -39,6 +39,7 @@ black-box: test-packages
 	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
 	cmake --build build/release -j $(JOBS) --target tetherfs_black_box
 	build/release/tetherfs_black_box --duration-seconds $(DURATION) $(OPTIONS)
+	$(if $(OPTIONS),,build/release/tetherfs_black_box --duration-seconds $(DURATION) --promises lock)
 
 # The tests that need no real cluster.
 check: test-packages

@@ -27,6 +27,7 @@ function(add_planted_scenario_test bug scenario promise faults)
 endfunction()
 
 add_black_box_test(short_run cluster --duration-seconds 30)
+add_black_box_test(mount_locks cluster --workload mount --promises lock --duration-seconds 30)
 add_black_box_test(cut_link cluster --faults cut-link,cut-link-one-way --duration-seconds 12)
 add_black_box_test(takeover cluster --workload mount --faults take-over-mount,kill --servers 3
                    --duration-seconds 12)

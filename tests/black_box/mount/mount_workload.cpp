@@ -63,10 +63,13 @@ constexpr auto kScenarios = std::to_array<Scenario>({
 // Every scenario checks durability.
 bool is_selected(const Scenario& scenario, const std::vector<std::string>& selection) {
   if (scenario.needs_root && geteuid() != 0) return false;
-  return selection.empty() || std::ranges::any_of(selection, [&](std::string_view name) {
-           return name == scenario.promise || name == scenario.name ||
-                  name == promises::kDurability;
-         });
+  const auto is_named = [&](std::string_view name) {
+    return std::ranges::count(selection, name) > 0;
+  };
+  if (is_named(scenario.promise) || is_named(scenario.name)) return true;
+  // A fault can expire a contended lock. That fails the mutations of every scenario on its mount.
+  if (scenario.make_round == make_lock_round) return false;
+  return selection.empty() || is_named(promises::kDurability);
 }
 
 std::vector<Scenario> select_scenarios(const std::vector<std::string>& selection) {
