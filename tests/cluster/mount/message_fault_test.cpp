@@ -114,6 +114,8 @@ TEST_F(MountDelayedReplyTest, CreateIsNotRepeatedIfItsFileWasCollectedMeanwhile)
   proxy.heal();
   EXPECT_EQ(create.get(), 0);
   EXPECT_THAT(list_names(b), IsEmpty());
+  // The mount ends its registration after the close, and reaches the servers only through `proxy`.
+  mount_a.reset();
 }
 
 // The parameter is the delay of each duplicate in milliseconds: it arrives during its transaction,
