@@ -8,7 +8,7 @@ packages=(
   clang-19 lld-19 cmake ninja-build pkgconf protobuf-compiler fuse3
   libabsl-dev libasio-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libjemalloc-dev
   libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
-  libisal-dev nlohmann-json3-dev prometheus-cpp-dev
+  libisal-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
 )
 packaging_packages=(debhelper dpkg-dev python3-pip python3-setuptools python3-wheel)
 case "${1:-}" in

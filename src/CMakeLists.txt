@@ -20,7 +20,7 @@ add_layer(runtime tetherfs_base OpenSSL::SSL)
 add_layer(metrics tetherfs_runtime PkgConfig::prometheus)
 add_layer(rpc tetherfs_protocol tetherfs_runtime)
 add_layer(raft tetherfs_protocol)
-add_layer(storage tetherfs_protocol tetherfs_runtime rocksdb)
+add_layer(storage tetherfs_protocol tetherfs_runtime rocksdb PkgConfig::zstd)
 add_layer(replication tetherfs_raft tetherfs_rpc tetherfs_storage)
 add_layer(metadata tetherfs_replication)
 add_layer(chunk tetherfs_replication PkgConfig::isal)
@@ -29,7 +29,7 @@ add_layer(server tetherfs_chunk tetherfs_control tetherfs_metadata tetherfs_metr
 add_layer(client tetherfs_rpc)
 add_layer(vfs tetherfs_client)
 add_layer(mount tetherfs_metrics tetherfs_vfs PkgConfig::fuse3)
-add_layer(verify tetherfs_client)
+add_layer(verify tetherfs_client tetherfs_metadata)
 add_layer(bench tetherfs_client tetherfs_control tetherfs_verify)
 
 # libtetherfs.so exports only the C API.

@@ -58,7 +58,7 @@ Task<void> StoreScrubber::propose_periodically() {
   }
 }
 
-Task<void> StoreScrubber::compute_digest(std::unique_ptr<storage::SnapshotReader> reader) {
+Task<void> StoreScrubber::compute_digest(std::shared_ptr<storage::SnapshotReader> reader) {
   ShardContext& shard = replica_.shard;
   storage::DigestProgress progress;
   while (!progress.is_complete) {

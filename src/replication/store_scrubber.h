@@ -28,7 +28,7 @@ class StoreScrubber {
 
  private:
   Task<void> propose_periodically();
-  Task<void> compute_digest(std::unique_ptr<storage::SnapshotReader> reader);
+  Task<void> compute_digest(std::shared_ptr<storage::SnapshotReader> reader);
 
   ReplicaParts replica_;
   proto::ScrubStatus status_;

@@ -301,9 +301,9 @@ void GroupStore::discard_changes() {
   shard_.cache_.end_change_set(*changes_);
 }
 
-std::unique_ptr<SnapshotReader> GroupStore::create_snapshot_reader() {
+std::shared_ptr<SnapshotReader> GroupStore::create_snapshot_reader() {
   start_flush();
-  return std::make_unique<SnapshotReader>(shard_.loop_, shard_.writer_, keys_, applied_position_,
+  return std::make_shared<SnapshotReader>(shard_.loop_, shard_.writer_, keys_, applied_position_,
                                           replica_metadata_);
 }
 

@@ -52,6 +52,7 @@ class GroupStore final : public RowStore {
   }
   bool prefetch_cells(RowKey row, std::string_view column, std::size_t cell_count) override;
   Task<void> wait_for_prefetches() override;
+  [[nodiscard]] std::shared_ptr<SnapshotReader> create_snapshot_reader() override;
 
   // Appends each later effect to `effects`, until a call with null.
   void record_effects(std::string* effects) { effects_ = effects; }
@@ -76,9 +77,6 @@ class GroupStore final : public RowStore {
 
   // Syncs at once. Completes when the position that was applied at its start is durable.
   Task<void> sync_applied_state();
-
-  // Returns the state at the current applied position.
-  [[nodiscard]] std::unique_ptr<SnapshotReader> create_snapshot_reader();
 
   // Starts receiving a snapshot and discards any unfinished one. Until commit_snapshot, the old
   // state stays in use and entries may still be applied to it.

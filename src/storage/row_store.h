@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -20,6 +21,8 @@ struct RowKey {
 
   auto operator<=>(const RowKey&) const = default;
 };
+
+class SnapshotReader;
 
 // The applied state of one replica: rows of cells, each row ordered by column bytes. Results never
 // depend on what is cached or flushed, so every replica computes the same state.
@@ -66,6 +69,9 @@ class RowStore {
   }
   // Runs the queued reads in the background. Their cells are then likely to be cached.
   virtual Task<void> wait_for_prefetches() { co_return; }
+
+  // Returns the state at the current applied position, or null if the store has no snapshots.
+  [[nodiscard]] virtual std::shared_ptr<SnapshotReader> create_snapshot_reader() { return nullptr; }
 };
 
 }  // namespace tetherfs::storage

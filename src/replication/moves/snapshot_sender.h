@@ -39,7 +39,7 @@ class SnapshotSender {
   ReplicaParts replica_;
   ServerId receiver_;
   TransferLimiter::Slot slot_;
-  std::unique_ptr<storage::SnapshotReader> reader_;
+  std::shared_ptr<storage::SnapshotReader> reader_;
   proto::RaftMessage message_;  // The chunk in flight.
   std::uint64_t sent_bytes_ = 0;
   // Both count from the chunk's first transmission, or from the receiver's deferral.

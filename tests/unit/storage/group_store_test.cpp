@@ -48,11 +48,11 @@ class GroupStoreTest : public testing::Test {
   }
 
   // Leaves group 0 with 3 durable cells and the uncommitted snapshot of group 1, which has 100.
-  std::unique_ptr<SnapshotReader> receive_snapshot() {
+  std::shared_ptr<SnapshotReader> receive_snapshot() {
     put_cells(get_group(0), 3);
     put_cells(get_group(1), 100);
     sync_group(0);
-    std::unique_ptr<SnapshotReader> reader = get_group(1).create_snapshot_reader();
+    std::shared_ptr<SnapshotReader> reader = get_group(1).create_snapshot_reader();
     simulation.run_task(transfer_snapshot(*reader, get_group(0), 200));
     store.sync();
     return reader;
@@ -283,14 +283,14 @@ TEST_F(GroupStoreTest, DigestDependsOnlyOnTheCells) {
 
 TEST_F(GroupStoreTest, SnapshotChunksAreBounded) {
   put_cells(get_group(), 100);
-  const std::unique_ptr<SnapshotReader> reader = get_group().create_snapshot_reader();
+  const std::shared_ptr<SnapshotReader> reader = get_group().create_snapshot_reader();
   const SnapshotChunk chunk = simulation.run_task(read_chunk(*reader, 200));
   EXPECT_FALSE(chunk.is_last);
   EXPECT_LT(chunk.data.size(), 250);
 }
 
 TEST_F(GroupStoreTest, CommittedSnapshotReplacesTheOldCells) {
-  const std::unique_ptr<SnapshotReader> reader = receive_snapshot();
+  const std::shared_ptr<SnapshotReader> reader = receive_snapshot();
   get_group().commit_snapshot(reader->get_position(), "metadata");
   sync_group();
   store.crash(0);
@@ -303,7 +303,7 @@ TEST_F(GroupStoreTest, CommittedSnapshotReplacesTheOldCells) {
 }
 
 TEST_F(GroupStoreTest, CrashBeforeTheSyncRestoresTheOldCellsAndDeletesTheReceivedOnes) {
-  const std::unique_ptr<SnapshotReader> reader = receive_snapshot();
+  const std::shared_ptr<SnapshotReader> reader = receive_snapshot();
   get_group().commit_snapshot(reader->get_position(), "metadata");
   run_background_work();
   store.crash(0);
