@@ -28,7 +28,7 @@ Timestamp decode_offset(std::uint64_t offset, std::uint64_t base) {
 void encode_record(const Object& object, unsigned number_bits,
                    absl::FunctionRef<void(std::string_view)> store_bytes) {
   const std::uint64_t change_time = protocol::encode_time(object.change_time);
-  storage::RecordWriter record(Record::kHasExclusiveWriterFieldNumber,
+  storage::RecordWriter record(Record::kIsExclusivitySuspendedFieldNumber,
                                object.first_link.name.size() + object.pending_writers.size());
   record.add_varint(Record::kGenerationFieldNumber,
                     (to_underlying(object.id) & kMaxSerial) >> number_bits);
@@ -67,6 +67,8 @@ void encode_record(const Object& object, unsigned number_bits,
   record.add_varint(Record::kIsProjectRootFieldNumber, object.is_project_root ? 1 : 0);
   record.add_varint(Record::kIsOrphanInUseFieldNumber, object.is_orphan_in_use ? 1 : 0);
   record.add_varint(Record::kHasExclusiveWriterFieldNumber, object.has_exclusive_writer ? 1 : 0);
+  record.add_varint(Record::kIsExclusivitySuspendedFieldNumber,
+                    object.is_exclusivity_suspended ? 1 : 0);
   store_bytes(record.get_bytes());
 }
 
@@ -112,6 +114,8 @@ namespace {
   object.is_project_root = record.read_varint(Record::kIsProjectRootFieldNumber) != 0;
   object.is_orphan_in_use = record.read_varint(Record::kIsOrphanInUseFieldNumber) != 0;
   object.has_exclusive_writer = record.read_varint(Record::kHasExclusiveWriterFieldNumber) != 0;
+  object.is_exclusivity_suspended =
+      record.read_varint(Record::kIsExclusivitySuspendedFieldNumber) != 0;
   object.has_writers = object.registration_count != 0;
 }
 

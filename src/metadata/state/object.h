@@ -42,6 +42,7 @@ struct Object : Attributes {
   std::uint32_t registration_count = 0;
   std::uint32_t abandoned_count = 0;
   bool has_exclusive_writer = false;
+  bool is_exclusivity_suspended = false;
   // That of the directory of `first_link`, unless this is a project root or a retag is pending.
   std::uint64_t project = 0;
   bool is_project_root = false;
