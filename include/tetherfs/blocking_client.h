@@ -141,6 +141,7 @@ class BlockingClient {
   void retain(ObjectId object);
   void release(ObjectId object);
 
+  [[nodiscard]] ObjectId get_root() const { return thread_.get_client().get_root(); }
   [[nodiscard]] Handle get_handle(ObjectId object) const {
     return thread_.get_client().get_handle(object);
   }

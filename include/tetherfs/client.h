@@ -214,6 +214,8 @@ class Client {
 
   // Handles
 
+  // Returns the directory at which paths start: kRootId, or the root of the key's project.
+  [[nodiscard]] virtual ObjectId get_root() const = 0;
   [[nodiscard]] virtual Handle get_handle(ObjectId object) const = 0;
   // Returns the attributes of each handle's object, or Error::kStale, in the order of `handles`.
   // Costs one lookup per handle at any depth, in batched requests per partition.

@@ -313,6 +313,8 @@ class ClusterClient final : public ExtendedClient {
     return session_.get_orphan_grace_period();
   }
 
+  [[nodiscard]] ObjectId get_root() const override { return session_.get_root(); }
+
   [[nodiscard]] Handle get_handle(ObjectId object) const override {
     return {.file_system = session_.get_file_system(), .id = object};
   }

@@ -62,6 +62,7 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
                  const ClientOptions& options, const ChunkClientDecorator& decorate_chunks)
     : loop_(loop),
       file_system_(config.file_system),
+      root_(network.get_principal().root),
       instance_id_(loop.generate_random()),
       host_(encode_host(config.host)),
       pool_(loop, network,

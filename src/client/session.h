@@ -53,6 +53,8 @@ class Session {
 
   [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] FileSystemId get_file_system() const { return file_system_; }
+  // Returns the directory at which paths start, which depends on the key.
+  [[nodiscard]] ObjectId get_root() const { return root_; }
   [[nodiscard]] std::uint64_t get_client_id() const { return client_id_; }
   // Unlike the client id, this is never that of a predecessor.
   [[nodiscard]] std::uint64_t get_instance_id() const { return instance_id_; }
@@ -144,6 +146,7 @@ class Session {
 
   runtime::EventLoop& loop_;
   const FileSystemId file_system_;
+  const ObjectId root_;
   const std::uint64_t instance_id_;
   std::uint64_t client_id_ = instance_id_;
   const proto::WriterHost host_;

@@ -113,6 +113,7 @@ class RecordingClient final : public Client {
     return client_.drain_writes(std::move(context), file);
   }
 
+  [[nodiscard]] ObjectId get_root() const override { return client_.get_root(); }
   [[nodiscard]] Handle get_handle(ObjectId object) const override {
     return client_.get_handle(object);
   }

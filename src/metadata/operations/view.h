@@ -38,6 +38,9 @@ class View {
   }
   [[nodiscard]] std::optional<ObjectId> get_exclusive_file() const { return exclusive_file_; }
 
+  // Lets read_object return objects outside the caller's projects.
+  void ignore_key_scope() { checks_key_scope_ = false; }
+
   // Adds the lock of each later read to `locks`. An entry's lock without a name is a listing.
   void record_reads(std::set<Lock>& locks) { read_locks_ = &locks; }
 
@@ -87,6 +90,7 @@ class View {
   Timestamp command_time_;
   std::optional<ObjectId> exclusive_file_;
   bool checks_exclusive_writers_ = false;
+  bool checks_key_scope_ = true;
   bool needs_resolution_ = false;
   bool ignores_intents_ = false;
 };

@@ -15,6 +15,7 @@ namespace tetherfs::metadata {
 struct VersionedLink {
   Link link;
   std::uint64_t version = 0;
+  std::uint64_t project = 0;  // Of the linked object.
 
   bool operator==(const VersionedLink&) const = default;
 };

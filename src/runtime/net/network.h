@@ -91,6 +91,9 @@ class Network {
 
   // Adds `policy` to the earlier ones, and closes the connections of revoked peers.
   virtual void add_trust_policy(const TrustPolicy& policy) = 0;
+
+  // Returns what this side of each connection authenticates as.
+  [[nodiscard]] virtual Principal get_principal() const = 0;
 };
 
 }  // namespace tetherfs::runtime

@@ -17,8 +17,15 @@ enum class KeyId : std::uint64_t {};
 // What the holder of a key may act as.
 struct Principal {
   Role role = Role::kClient;
-  ServerId server{};           // Only for Role::kServer.
-  bool squashes_root = false;  // Only for Role::kClient.
+  ServerId server{};  // Only for Role::kServer.
+
+  // The restrictions of a Role::kClient.
+  bool squashes_root = false;
+  bool is_read_only = false;
+  std::vector<std::uint64_t> projects{};  // If not empty, only their objects are accessible.
+  ObjectId root = kRootId;                // That of the first project.
+
+  [[nodiscard]] bool may_read_all_files() const { return !squashes_root && projects.empty(); }
 
   bool operator==(const Principal&) const = default;
 };

@@ -139,6 +139,10 @@ SimulatedNetwork::SocketPointer SimulatedNetwork::get_peer(const SocketPointer& 
   return {socket, socket->peer};
 }
 
+runtime::Principal NetworkEndpoint::get_principal() const {
+  return network_.get_principal(address_);
+}
+
 runtime::Principal SimulatedNetwork::get_principal(const std::string& address) const {
   constexpr std::string_view kServerPrefix = "server-";
   if (const auto entry = principals_.find(address); entry != principals_.end())

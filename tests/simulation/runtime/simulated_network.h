@@ -46,6 +46,7 @@ class NetworkEndpoint final : public runtime::Network {
   }
   // Simulated hosts have no keys to revoke.
   void add_trust_policy(const runtime::TrustPolicy& /*policy*/) override {}
+  [[nodiscard]] runtime::Principal get_principal() const override;
 
   // As TcpNetwork::set_transfer_network.
   void set_transfer_endpoint(NetworkEndpoint& endpoint) { transfer_endpoint_ = &endpoint; }
