@@ -99,6 +99,8 @@ std::unique_ptr<Connection> TcpNetwork::connect(const std::string& address, Shar
 
 void TcpNetwork::set_accept_handler(AcceptHandler handler) { accept_handler_ = std::move(handler); }
 
+Principal TcpNetwork::get_principal() const { return tls_context_->get_principal(); }
+
 void TcpNetwork::add_trust_policy(const TrustPolicy& policy) {
   tls_context_->add_trust_policy(policy);
   const std::size_t revoked_count = tls_context_->get_revoked_count();

@@ -35,7 +35,7 @@ class TcpNetwork final : public Network {
   // Inbound connections are closed while `handler` is empty.
   void set_accept_handler(AcceptHandler handler) override;
   void add_trust_policy(const TrustPolicy& policy) override;
-  [[nodiscard]] Principal get_principal() const override { return tls_context_->get_principal(); }
+  [[nodiscard]] Principal get_principal() const override;
 
   // Thread-safe. Passes the accepted socket `descriptor`, whose `session` is established, to the
   // accept handler on this network's loop.
