@@ -110,6 +110,17 @@ class BlockingClient {
   }
   Result<ProjectQuotas> get_quotas(ObjectId object) { return call(&Client::get_quotas, object); }
 
+  Result<TrashListing> list_trash(TrashSelection selection) {
+    return call(&Client::list_trash, std::move(selection));
+  }
+  Result<void> restore_trash(TrashSelection selection, RestoreOptions options = {},
+                             RestoreReport* report = nullptr) {
+    return call(&Client::restore_trash, std::move(selection), std::move(options), report);
+  }
+  Result<std::uint64_t> purge_trash(TrashSelection selection) {
+    return call(&Client::purge_trash, std::move(selection));
+  }
+
   Result<std::string> get_xattr(ObjectId object, std::string name, Via via = Via::kHandle) {
     return call(&Client::get_xattr, object, std::move(name), via);
   }

@@ -13,6 +13,7 @@
 #include "tetherfs/handle.h"
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
+#include "tetherfs/trash.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs {
@@ -24,6 +25,7 @@ struct CreateOptions {
   bool exclusive = true;
   // Set this if a File will write the new file at once. It spares its first write a commit.
   bool prepares_writes = false;
+  std::uint32_t umask = 0;  // Cleared from `mode`, unless the directory has a default ACL.
 };
 
 struct CreateResult {
@@ -35,12 +37,14 @@ struct DirectoryOptions {
   std::uint32_t mode = 0755;
   // Stores the directory in this partition, modulo the partition count. Empty lets servers choose.
   std::optional<std::uint32_t> partition;
+  std::uint32_t umask = 0;  // As in CreateOptions.
 };
 
 struct SpecialFileOptions {
   ObjectType type = ObjectType::kFifo;  // A FIFO, a socket or a device.
   std::uint32_t mode = 0644;
   std::uint64_t device = 0;  // The dev_t of a device.
+  std::uint32_t umask = 0;   // As in CreateOptions.
 };
 
 // The values are wire numbers.
@@ -160,6 +164,20 @@ class Client {
   // usable through Via::kDescriptor after its last name is removed. Neither call sends a request.
   virtual void retain(ObjectId object) = 0;
   virtual void release(ObjectId object) = 0;
+
+  // The trash of projects. See docs/trash.md. None of these calls is atomic, and the timeout
+  // applies to each request. A caller other than root reaches only its own objects.
+
+  // Returns every removed name in `selection`, ordered by path and then by removal time.
+  virtual Task<Result<TrashListing>> list_trash(Context context, TrashSelection selection) = 0;
+  // Copies the newest version of each selected path that does not exist into a new object. A tree
+  // appears only when it is complete, and another call resumes an interrupted one. Gives
+  // Error::kNotFound if nothing is selected. `report` may be null, and must otherwise outlive the
+  // Task.
+  virtual Task<Result<void>> restore_trash(Context context, TrashSelection selection,
+                                           RestoreOptions options, RestoreReport* report) = 0;
+  // Erases what list_trash returns, for ever. Returns the number of entries.
+  virtual Task<Result<std::uint64_t>> purge_trash(Context context, TrashSelection selection) = 0;
 
   // Extended attributes. A name outside "user." gives Error::kUnsupported without a request.
   // Permissions are checked with either Via.

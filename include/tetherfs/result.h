@@ -44,6 +44,7 @@ enum class Error : std::uint32_t {
   kSealed = 30,          // The object or its directory is sealed, and so immutable.
   kQuotaExceeded = 31,   // The change would exceed a quota of the project or of the owner.
   kSealedLinkSource = 35,  // A sealed object can get no further link.
+  kAclTooLarge = 40,       // The ACL has more than 64 entries.
 
   // The library retries the following errors and never returns them.
   kNotLeader = 100,

@@ -62,8 +62,10 @@ struct Attributes {
   std::uint64_t device = 0;           // The dev_t of a device file.
   // Differs whenever a file's size or bytes differ. Compare it only for equality.
   std::uint64_t content_version = 0;
-  bool has_writers = false;  // A client may hold unstored bytes of the file.
-  bool is_sealed = false;    // See Client::seal_tree.
+  bool has_writers = false;     // A client may hold unstored bytes of the file.
+  bool is_sealed = false;       // See Client::seal_tree.
+  bool has_access_acl = false;  // The group bits of `mode` are then the mask of that ACL.
+  bool has_default_acl = false;
 
   bool operator==(const Attributes&) const = default;
 };

@@ -33,6 +33,7 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kQuotaExceeded, EDQUOT, "quota exceeded"},
     {Error::kSealed, EROFS, "sealed, and therefore immutable"},
     {Error::kSealedLinkSource, EXDEV, "a sealed object can get no further link"},
+    {Error::kAclTooLarge, E2BIG, "the ACL has more than 64 entries"},
     {Error::kInvalidHandle, EINVAL, "invalid handle"},
     {Error::kUnsupported, EOPNOTSUPP, "operation not supported"},
     {Error::kUnavailable, EIO, "unavailable", RetryClass::kNotApplied},

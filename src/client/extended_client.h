@@ -32,6 +32,7 @@ class ExtendedClient : public Client {
   [[nodiscard]] virtual MetadataCache& get_cache() = 0;
   // False until the client has a cluster map.
   [[nodiscard]] virtual bool is_feature_active(protocol::Feature feature) const = 0;
+  [[nodiscard]] virtual bool are_acls_enabled() const = 0;
   // Changes when the client learns of a forced recovery.
   [[nodiscard]] virtual std::uint64_t get_recovery_version() const = 0;
   // For how long a removed object that nobody retains is kept.

@@ -17,6 +17,7 @@
 #include "client/operations/xattrs.h"
 #include "client/recovery/recovery.h"
 #include "client/session.h"
+#include "protocol/acl_setting.h"
 
 namespace tetherfs::client {
 namespace {
@@ -200,6 +201,21 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<void>> remove_sealed_tree(Context context, ObjectId directory,
                                         std::string name) override {
     return client::remove_sealed_tree(session_, start_call(context), directory, std::move(name));
+  }
+  Task<Result<TrashListing>> list_trash(Context /*context*/,
+                                        TrashSelection /*selection*/) override {
+    co_return Error::kUnsupported;
+  }
+  Task<Result<void>> restore_trash(Context /*context*/, TrashSelection /*selection*/,
+                                   RestoreOptions /*options*/, RestoreReport* /*report*/) override {
+    co_return Error::kUnsupported;
+  }
+  Task<Result<std::uint64_t>> purge_trash(Context /*context*/,
+                                          TrashSelection /*selection*/) override {
+    co_return Error::kUnsupported;
+  }
+  [[nodiscard]] bool are_acls_enabled() const override {
+    return protocol::are_acls_enabled(*session_.get_cluster_map());
   }
   [[nodiscard]] std::uint64_t get_recovery_version() const override {
     return session_.get_recovery_version();

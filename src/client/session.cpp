@@ -148,6 +148,7 @@ Task<Result<proto::QueryReply>> Session::send_query(const Call& call, GroupId pa
     co_return status.error();
   }
   protocol::encode(call.credentials, *query.mutable_credentials());
+  query.set_includes_trash(call.includes_trash);
   proto::Request request;
   request.set_group(to_underlying(partition));
   *request.mutable_query() = std::move(query);

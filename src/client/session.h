@@ -37,6 +37,7 @@ struct Call {
   std::uint64_t operation_id = 0;  // As in Context.
   // If not 0, a successful mutation stores the saved writes of its file up to this number.
   std::uint64_t last_write_number = 0;
+  bool includes_trash = false;  // As in proto::Query.
 };
 
 // Returns a ChunkClient that a session uses instead of its own, which is the argument.
@@ -86,6 +87,7 @@ class Session {
   // Uses the map of another session, if it is newer.
   void adopt_cluster_map(rpc::SharedClusterMap map);
   // Each requires a successful load_cluster_map.
+  [[nodiscard]] rpc::SharedClusterMap get_cluster_map() const { return router_.get_cluster_map(); }
   [[nodiscard]] runtime::Duration get_lock_lease_period() const;
   [[nodiscard]] runtime::Duration get_orphan_grace_period() const;
   [[nodiscard]] bool is_feature_active(protocol::Feature feature) const;

@@ -36,6 +36,8 @@ class Controller {
       proto::MembershipRequest request);
   // Answers every pending request with Error::kInterrupted.
   void fail_requests();
+  // Returns how full the file system was at the last poll, from 0 to 100.
+  [[nodiscard]] double get_fill_percent() const { return fill_percent_; }
 
  private:
   struct PendingRequest {
@@ -54,6 +56,7 @@ class Controller {
   ClusterMonitor monitor_;
   std::vector<PendingRequest> queued_requests_;
   std::vector<PendingRequest> round_requests_;
+  double fill_percent_ = 0;
   runtime::Promise<std::monostate> round_trigger_;
   runtime::TaskScope tasks_;
 };

@@ -184,6 +184,8 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
     case proto::PartitionCommand::kAdvanceRetags:
       state.retags.advance_items(command.advance_retags());
       break;
+    case proto::PartitionCommand::kSetTrashPolicies:
+    case proto::PartitionCommand::kExpireTrash:
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;

@@ -33,6 +33,8 @@ struct Counters {
   std::uint64_t intent_inquiries = 0;
   std::uint64_t orphans_collected = 0;
   std::uint64_t retags = 0;
+  std::uint64_t trash_entries_expired = 0;
+  std::uint64_t trash_entries_evicted = 0;
   std::uint64_t numbers_recycled = 0;
   std::uint64_t sessions_expired = 0;
   std::uint64_t leases_expired = 0;

@@ -42,6 +42,8 @@ void encode(const Attributes& attributes, proto::Attributes& message) {
       attributes.content_version - static_cast<std::uint64_t>(message.change_time())));
   message.set_has_writers(attributes.has_writers);
   message.set_is_sealed(attributes.is_sealed);
+  message.set_has_access_acl(attributes.has_access_acl);
+  message.set_has_default_acl(attributes.has_default_acl);
 }
 
 Attributes decode(const proto::Attributes& message) {
@@ -60,7 +62,9 @@ Attributes decode(const proto::Attributes& message) {
           .content_version = static_cast<std::uint64_t>(message.change_time()) +
                              static_cast<std::uint64_t>(message.content_version_offset()),
           .has_writers = message.has_writers(),
-          .is_sealed = message.is_sealed()};
+          .is_sealed = message.is_sealed(),
+          .has_access_acl = message.has_access_acl(),
+          .has_default_acl = message.has_default_acl()};
 }
 
 DirectoryEntry decode(const proto::Entry& message) {

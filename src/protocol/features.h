@@ -42,6 +42,8 @@ enum class Feature : std::uint32_t {
   kHistoryIds = 5,              // The random id and the parent chain of each history.
   kOrphanCohorts = 5,           // CollectOrphansCommand.cohort.
   kProjects = 5,                // project.proto, and the project fields of records and steps.
+  kTrash = 5,                   // trash.proto.
+  kAcls = 5,                    // The ACLs of records and steps.
   kOrphanReplies = 5,           // MutationReply.orphaned_object.
   kStoredClock = 5,             // PartitionHeader.clock_time.
   kCancellation = 5,            // CancelRequest.

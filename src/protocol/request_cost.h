@@ -11,7 +11,8 @@ namespace tetherfs::protocol {
 [[nodiscard]] inline bool is_bulk_query(const proto::Query& query) {
   constexpr int kMaxSmallBatch = 64;
   constexpr std::size_t kMaxSmallReadBytes = 256 * kKibibyte;
-  return query.has_read_directory() || query.get_attributes().objects_size() > kMaxSmallBatch ||
+  return query.has_read_directory() || query.has_list_trash() ||
+         query.get_attributes().objects_size() > kMaxSmallBatch ||
          query.read().length() > kMaxSmallReadBytes;
 }
 

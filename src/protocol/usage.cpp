@@ -9,10 +9,15 @@ proto::Usage encode(Usage usage) {
   proto::Usage message;
   message.set_byte_count(usage.byte_count);
   message.set_file_count(usage.file_count);
+  message.set_trash_byte_count(usage.trash_byte_count);
+  message.set_trash_file_count(usage.trash_file_count);
   return message;
 }
 
-Usage decode(const proto::Usage& message) { return {message.byte_count(), message.file_count()}; }
+Usage decode(const proto::Usage& message) {
+  return {message.byte_count(), message.file_count(), message.trash_byte_count(),
+          message.trash_file_count()};
+}
 
 proto::UsageScope encode(UsageScope scope) {
   proto::UsageScope message;
@@ -42,7 +47,10 @@ QuotaUsage decode(const proto::Quota& message) {
 std::uint64_t hash_usage(UsageScope scope, Usage usage) {
   const std::array<std::uint64_t, 2> key = {htole64(scope.project), htole64(scope.uid)};
   const XXH128_hash_t factors = XXH3_128bits(key.data(), sizeof key);
-  return (factors.low64 | 1) * usage.byte_count + (factors.high64 | 1) * usage.file_count;
+  const XXH128_hash_t trash_factors = XXH3_128bits_withSeed(key.data(), sizeof key, 1);
+  return (factors.low64 | 1) * usage.byte_count + (factors.high64 | 1) * usage.file_count +
+         (trash_factors.low64 | 1) * usage.trash_byte_count +
+         (trash_factors.high64 | 1) * usage.trash_file_count;
 }
 
 }  // namespace tetherfs::protocol

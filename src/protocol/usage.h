@@ -19,16 +19,26 @@ inline constexpr int kMaxCountersPerMessage = 16384;
 struct Usage {
   std::uint64_t byte_count = 0;
   std::uint64_t file_count = 0;
+  std::uint64_t trash_byte_count = 0;
+  std::uint64_t trash_file_count = 0;
 
   bool operator==(const Usage&) const = default;
   Usage operator+(Usage other) const {
-    return {byte_count + other.byte_count, file_count + other.file_count};
+    return {byte_count + other.byte_count, file_count + other.file_count,
+            trash_byte_count + other.trash_byte_count, trash_file_count + other.trash_file_count};
   }
   Usage operator-(Usage other) const {
-    return {byte_count - other.byte_count, file_count - other.file_count};
+    return {byte_count - other.byte_count, file_count - other.file_count,
+            trash_byte_count - other.trash_byte_count, trash_file_count - other.trash_file_count};
   }
   Usage& operator+=(Usage other) { return *this = *this + other; }
+  [[nodiscard]] Usage get_live_usage() const { return {byte_count, file_count}; }
 };
+
+// Returns the usage of one object.
+[[nodiscard]] inline Usage make_object_usage(std::uint64_t allocated_bytes, bool is_trash) {
+  return is_trash ? Usage{0, 0, allocated_bytes, 1} : Usage{allocated_bytes, 1};
+}
 
 struct UsageScope {
   static constexpr std::uint64_t kAny = std::numeric_limits<std::uint64_t>::max();

@@ -65,6 +65,17 @@ class RecordingClient final : public Client {
                                         std::string /*name*/) override {
     co_return Error::kUnsupported;
   }
+  Task<Result<TrashListing>> list_trash(Context context, TrashSelection selection) override {
+    return client_.list_trash(std::move(context), std::move(selection));
+  }
+  // Its mutations would be missing from the history.
+  Task<Result<void>> restore_trash(Context /*context*/, TrashSelection /*selection*/,
+                                   RestoreOptions /*options*/, RestoreReport* /*report*/) override {
+    co_return Error::kUnsupported;
+  }
+  Task<Result<std::uint64_t>> purge_trash(Context context, TrashSelection selection) override {
+    return client_.purge_trash(std::move(context), std::move(selection));
+  }
   Task<Result<ProjectQuotas>> get_quotas(Context context, ObjectId object) override {
     return client_.get_quotas(std::move(context), object);
   }

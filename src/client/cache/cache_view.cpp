@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/access.h"
+#include "base/acl.h"
 #include "base/limits.h"
 #include "rpc/authorization.h"
 
@@ -40,7 +41,8 @@ std::optional<Hit<EntryTarget>> CacheView::find_entry(ObjectId directory, std::s
 std::optional<Hit<Attributes>> CacheView::find_attributes(ObjectId id, std::uint32_t access_mask) {
   const CachedObject* object = find_object(id);
   if (object == nullptr || !object->attributes) return std::nullopt;
-  if (!has_access(object->attributes->value, access_mask)) return std::nullopt;
+  if (!has_access(object->attributes->value, object->get_acls().access_acl(), access_mask))
+    return std::nullopt;
   return make_hit(object->attributes->value, object->attributes->version);
 }
 
@@ -59,7 +61,8 @@ std::optional<Hit<CachedContent>> CacheView::find_content(ObjectId id, Via via) 
   const bool is_empty_file = file.type == ObjectType::kFile && file.size == 0;
   if (!object->content && !is_empty_file) return std::nullopt;
   const bool is_checked = via == Via::kHandle || (cache_.squashes_root_ && file.uid == 0);
-  if (is_checked && !has_access(file, kAccessRead)) return std::nullopt;
+  if (is_checked && !has_access(file, object->get_acls().access_acl(), kAccessRead))
+    return std::nullopt;
   return make_hit(CachedContent{file, is_empty_file ? empty_page : object->content}, version);
 }
 
@@ -73,6 +76,8 @@ std::optional<Hit<const CachedListing*>> CacheView::find_listing(ObjectId direct
 bool CacheView::has_no_xattrs(ObjectId id, std::uint32_t access_mask) {
   return find_attributes(id, access_mask) && find_object(id)->has_no_xattrs;
 }
+
+const proto::Acls& CacheView::get_acls(ObjectId id) { return find_object(id)->get_acls(); }
 
 std::optional<EntryPosition> CacheView::find_listed_position(ObjectId id) {
   const CachedObject* object = find_object(id);
@@ -106,13 +111,26 @@ const CachedDirectory* CacheView::find_directory(ObjectId id, std::uint32_t acce
                               .mode = permissions.mode,
                               .uid = permissions.uid,
                               .gid = permissions.gid};
-  return has_access(attributes, access_mask) ? object->directory.get() : nullptr;
+  return has_access(attributes, permissions.access_acl, access_mask) ? object->directory.get()
+                                                                     : nullptr;
 }
 
-bool CacheView::has_access(const Attributes& object, std::uint32_t access_mask) const {
+bool CacheView::has_access(const Attributes& object, std::string_view access_acl,
+                           std::uint32_t access_mask) const {
   const auto squash = [this](std::uint32_t id) {
     return id == 0 && cache_.squashes_root_ ? rpc::kNobodyId : id;
   };
+  if (is_acl_consulted(squash(caller_.uid), object, access_acl, access_mask)) {
+    const auto get_membership = [&](std::uint32_t gid) {
+      if (squash(caller_.gid) == gid ||
+          std::ranges::count(caller_.supplementary_groups, gid, squash) > 0) {
+        return Membership::kMember;
+      }
+      return groups_ == GroupList::kComplete ? Membership::kNonMember : Membership::kUnknown;
+    };
+    return is_permitted_by_acl(squash(caller_.uid), get_membership, object, access_acl,
+                               access_mask);
+  }
   const auto is_permitted = [&](bool is_in_group) {
     return is_access_permitted(squash(caller_.uid), is_in_group, object, access_mask);
   };

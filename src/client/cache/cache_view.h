@@ -50,9 +50,12 @@ class CacheView {
   [[nodiscard]] std::optional<Hit<const CachedListing*>> find_listing(ObjectId directory);
   // False if that is unknown.
   [[nodiscard]] bool has_no_xattrs(ObjectId id, std::uint32_t access_mask);
+  // Requires a hit of find_attributes for `id`.
+  [[nodiscard]] const proto::Acls& get_acls(ObjectId id);
 
-  // Applies the permission bits of `object` to the caller.
-  [[nodiscard]] bool has_access(const Attributes& object, std::uint32_t access_mask) const;
+  // Applies the permission bits of `object` and its `access_acl` to the caller.
+  [[nodiscard]] bool has_access(const Attributes& object, std::string_view access_acl,
+                                std::uint32_t access_mask) const;
 
   // For prefetching.
   [[nodiscard]] std::optional<EntryPosition> find_listed_position(ObjectId id);

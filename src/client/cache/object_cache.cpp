@@ -27,7 +27,8 @@ DirectoryPermissions decode_permissions(ObjectId id, const proto::Grant& grant) 
           .uid = grant.attributes().uid(),
           .gid = grant.attributes().gid(),
           .parent = id == kRootId ? kRootId : ObjectId{grant.link().directory()},
-          .name = grant.link().name()};
+          .name = grant.link().name(),
+          .access_acl = grant.acls().access_acl()};
 }
 
 void install_directory_grant(CachedDirectory& directory, const proto::Grant& grant,
@@ -56,12 +57,14 @@ void CachedObject::install_grant(const proto::Grant& grant, std::uint64_t versio
     return install_directory_grant(*directory, grant, version);
   }
   if (!attributes) attributes = {protocol::decode(grant.attributes()), version};
+  if (grant.has_acls() && !acls) acls = std::make_unique<const proto::Acls>(grant.acls());
   has_no_xattrs |= grant.has_no_xattrs();
   if (grant.has_content() && !content) set_content(grant.content());
 }
 
 bool CachedObject::drop_item(std::uint64_t part) {
   if (part == LeaseItem::kAttributes) {
+    acls.reset();
     content.reset();
     has_no_xattrs = false;
     return std::exchange(attributes, std::nullopt).has_value();
@@ -91,8 +94,11 @@ void CachedObject::set_content(const proto::ExtentPage& page) {
 std::size_t CachedObject::estimate_byte_count() const {
   std::size_t byte_count = sizeof(CachedObject) + kIndexBytesPerObject;
   if (content) byte_count += estimate_page_bytes(*content);
+  if (acls) byte_count += sizeof *acls + acls->ByteSizeLong();
   if (!directory) return byte_count;
-  if (directory->permissions) byte_count += directory->permissions->value.name.size();
+  if (const auto& permissions = directory->permissions) {
+    byte_count += permissions->value.name.size() + permissions->value.access_acl.size();
+  }
   if (directory->listing) byte_count += directory->listing->get_byte_count();
   const std::size_t table_bytes =
       directory->entries.capacity() * sizeof(decltype(directory->entries)::value_type);

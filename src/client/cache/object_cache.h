@@ -27,6 +27,7 @@ struct DirectoryPermissions {
   std::uint32_t gid = 0;
   ObjectId parent{};  // The root is its own parent.
   std::string name;
+  std::string access_acl{};
 };
 
 // A position in a listing.
@@ -61,13 +62,17 @@ struct CachedObject {
   // Ignores a page that does not end with the file, or that is too large. It must start at 0.
   void set_content(const proto::ExtentPage& page);
   [[nodiscard]] std::size_t estimate_byte_count() const;
+  [[nodiscard]] const proto::Acls& get_acls() const {
+    return acls ? *acls : proto::Acls::default_instance();
+  }
 
   ObjectId id{};
   std::uint64_t epoch = 0;     // A LeaseSession::epoch.
   bool is_referenced = false;  // Since it was added or last spared from eviction.
   std::unique_ptr<CachedDirectory> directory;
   std::optional<Granted<Attributes>> attributes;
-  // Both belong to `attributes`.
+  // These three belong to `attributes`.
+  std::unique_ptr<const proto::Acls> acls;  // Null if the object has none.
   std::shared_ptr<const proto::ExtentPage> content;
   bool has_no_xattrs = false;
   std::optional<EntryPosition> listed_at;  // A hint for prefetching. It may be out of date.

@@ -145,19 +145,9 @@ Task<Result<proto::ReadReply>> read_replaced_object(Session& session, const Call
                                                     ObjectId object, Detail detail) {
   Result<proto::ReadReply> reply;
   if (detail == proto::LookupRequest::CONTENT) {
-    // Without a lease, the check below does not know whether the key squashes root.
-    if (!session.is_feature_active(protocol::Feature::kCheckedNamedRead)) {
-      const auto attributes =
-          co_await get_attributes(session, call, object, Via::kDescriptor, kAccessRead);
-      if (!attributes) co_return attributes.error();
-    }
     proto::ReadRequest request = make_named_read_request(directory, name);
     request.MergeFrom(make_read_request(object, 0, kMaxFileBytes, Via::kDescriptor));
     reply = co_await send_read(session, call, std::move(request));
-    if (!reply) co_return reply;
-    // A server of an earlier release checks no permission in that read.
-    if (!session.view_cache(call).has_access(protocol::decode(reply->attributes()), kAccessRead))
-      co_return Error::kAccessDenied;
   } else {
     const auto attributes = co_await get_attributes(session, call, object, Via::kDescriptor);
     if (!attributes) co_return attributes.error();

@@ -22,6 +22,8 @@ class UsageAggregator {
 
   // Call before each of the other functions.
   void set_partition_count(std::size_t partition_count);
+  // While `fill_percent` is above the table's limit, replies evict ever younger trash, in steps.
+  void update_eviction_time(double fill_percent, Timestamp wall_time, runtime::MonotonicTime now);
 
   // A report may arrive twice, or after later ones.
   [[nodiscard]] proto::ReportUsageReply handle_report(const proto::ReportUsageRequest& report,
@@ -44,6 +46,7 @@ class UsageAggregator {
     ReportIndex previous_index = 0;
     std::uint64_t applied_version = 0;
     bool is_complete = false;
+    std::optional<Timestamp> oldest_trash_time;
     Counters counters;
   };
   struct QuotaTotal {
@@ -65,6 +68,8 @@ class UsageAggregator {
   protocol::Usage file_system_usage_;
   absl::btree_map<protocol::UsageScope, QuotaTotal> quota_totals_;
   std::size_t complete_count_ = 0;
+  Timestamp eviction_time_;
+  runtime::MonotonicTime next_eviction_step_time_;
   ReportIndex last_index_ = 0;
   ReportIndex completion_index_ = 0;     // Of the report that last made the totals complete.
   ReportIndex session_start_index_ = 0;  // Of the newest session's first report.

@@ -79,7 +79,7 @@ Leader::Leader(ShardContext& shard, replication::Replica& replica, const Partiti
       subtree_barriers_(term_, writer_monitor_),
       placement_(term_),
       retagger_(term_, std::bind_front(&Leader::handle_mutation, this)),
-      usage_reporter_(term_, retagger_) {}
+      usage_reporter_(term_, retagger_, trash_collector_) {}
 
 void Leader::start() {
   term_.spawn(initialize_partition());

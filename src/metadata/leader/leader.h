@@ -67,6 +67,7 @@ class Leader {
   SubtreeBarriers subtree_barriers_;
   DirectoryPlacement placement_;
   Retagger retagger_;
+  TrashCollector trash_collector_{term_};
   UsageReporter usage_reporter_;
 };
 

@@ -96,6 +96,14 @@ Result<StepResult> Execution::remove_link(const Link& link, const EntryState& en
   return run_step({entry.target->id, Step::RemoveLink{link, entry.requires_owner}});
 }
 
+Step::RemoveLink Execution::make_removal(const Link& link, const EntryState& entry) const {
+  Step::RemoveLink removal{
+      .link = link, .requires_owner = entry.requires_owner, .project = entry.project};
+  // A project implies that no replica is of an earlier release, which would drop the field.
+  if (entry.project != 0) removal.remover_uid = get_caller().uid();
+  return removal;
+}
+
 void Execution::discard_steps() {
   local_steps_.clear();
   used_intents_.clear();

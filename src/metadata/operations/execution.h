@@ -59,6 +59,9 @@ class Execution : public View {
   // Runs the step that takes `link`, whose entry has the state `entry`, from its object.
   Result<StepResult> remove_link(const Link& link, const EntryState& entry);
 
+  // Returns the step with which the caller removes or replaces `link`, whose entry has that state.
+  [[nodiscard]] Step::RemoveLink make_removal(const Link& link, const EntryState& entry) const;
+
   // Drops the steps run so far, for an operation that succeeds without an effect.
   void discard_steps();
 

@@ -127,6 +127,7 @@ Result<void> run_query(const proto::Query& query, View& view, proto::QueryReply&
       return get_xattr(query.get_xattr(), view, *reply.mutable_get_xattr());
     case proto::Query::kTestFileLock:
       return test_file_lock(query.test_file_lock(), view, *reply.mutable_test_file_lock());
+    case proto::Query::kListTrash:
     case proto::Query::OPERATION_NOT_SET:
       break;
   }

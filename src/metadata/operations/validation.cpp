@@ -242,6 +242,7 @@ class Validator {
         return;
       case proto::Mutation::kRelinkOrphan:
         return check_local(mutation.relink_orphan().object());
+      case proto::Mutation::kPurgeTrash:
       case proto::Mutation::kPurgeEntry:
       case proto::Mutation::kRetag:  // Only the leader itself starts one.
       case proto::Mutation::OPERATION_NOT_SET:
@@ -274,6 +275,7 @@ class Validator {
         return check_local(query.get_xattr().object());
       case proto::Query::kTestFileLock:
         return check_file_lock(query.test_file_lock());
+      case proto::Query::kListTrash:
       case proto::Query::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);
     }

@@ -47,6 +47,12 @@ Result<Object> View::find_with_pending_commits(const Lock& lock) {
   return object;
 }
 
+Result<Object> View::find_trashed_object(ObjectId id) const {
+  auto object = state_.objects.find_including_deleted(id);
+  if (!object || !object->is_trashed || !is_owner_or_root(caller_, *object)) return Error::kStale;
+  return object;
+}
+
 Error View::require_resolution(Lock lock) {
   hit_probe<"transaction.read_needed_resolution">();
   blocking_lock_ = std::move(lock);

@@ -41,6 +41,9 @@ class View {
   // Lets read_object return objects outside the caller's projects.
   void ignore_key_scope() { checks_key_scope_ = false; }
 
+  // Lets Via::kDescriptor reach the trashed objects of the caller, or all for root.
+  void include_trash() { includes_trash_ = true; }
+
   // Adds the lock of each later read to `locks`. An entry's lock without a name is a listing.
   void record_reads(std::set<Lock>& locks) { read_locks_ = &locks; }
 
@@ -79,6 +82,7 @@ class View {
  private:
   [[nodiscard]] bool has_intents() const { return !state_.intents.is_empty() && !ignores_intents_; }
   Result<Object> find_with_pending_commits(const Lock& lock);
+  Result<Object> find_trashed_object(ObjectId id) const;
 
   const PartitionState& state_;
   const proto::Credentials& caller_;
@@ -93,6 +97,7 @@ class View {
   bool checks_key_scope_ = true;
   bool needs_resolution_ = false;
   bool ignores_intents_ = false;
+  bool includes_trash_ = false;
 };
 
 template <typename Request>

@@ -71,6 +71,9 @@ Task<Result<void>> UsageReporter::send_report() {
   if (session_.quota_version) report.set_quota_version(*session_.quota_version);
   report.set_root_version(retagger_.get_root_version());
   for (const std::uint64_t id : retagger_.take_active_projects()) report.add_retagging_projects(id);
+  if (const auto time = trash_collector_.get_oldest_time()) {
+    report.set_oldest_trash_time(protocol::encode_time(*time));
+  }
 
   const auto response =
       co_await term_.shard.caller.call(std::move(request), term_.shard.make_deadline());

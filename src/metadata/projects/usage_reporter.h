@@ -4,15 +4,18 @@
 #include <optional>
 
 #include "metadata/projects/retagger.h"
+#include "metadata/trash/trash_collector.h"
 
 namespace tetherfs::metadata {
 
 // The leader's exchange with the control group: it sends the counters that have changed, logs the
-// quotas and totals of the reply, and passes the project roots to the Retagger.
+// quotas and totals of the reply, and passes its other parts to the Retagger and the
+// TrashCollector.
 class UsageReporter {
  public:
-  // Both arguments must outlive the reporter.
-  UsageReporter(LeaderTerm& term, Retagger& retagger) : term_(term), retagger_(retagger) {}
+  // The arguments must outlive the reporter.
+  UsageReporter(LeaderTerm& term, Retagger& retagger, TrashCollector& trash_collector)
+      : term_(term), retagger_(retagger), trash_collector_(trash_collector) {}
 
   void start();
 
@@ -39,6 +42,7 @@ class UsageReporter {
 
   LeaderTerm& term_;
   Retagger& retagger_;
+  TrashCollector& trash_collector_;
   Session session_;
   std::optional<Usage> file_system_usage_;
 };

@@ -28,8 +28,9 @@ Timestamp decode_offset(std::uint64_t offset, std::uint64_t base) {
 void encode_record(const Object& object, unsigned number_bits,
                    absl::FunctionRef<void(std::string_view)> store_bytes) {
   const std::uint64_t change_time = protocol::encode_time(object.change_time);
-  storage::RecordWriter record(Record::kIsExclusivitySuspendedFieldNumber,
-                               object.first_link.name.size() + object.pending_writers.size());
+  storage::RecordWriter record(Record::kDefaultAclFieldNumber,
+                               object.first_link.name.size() + object.pending_writers.size() +
+                                   object.access_acl.size() + object.default_acl.size());
   record.add_varint(Record::kGenerationFieldNumber,
                     (to_underlying(object.id) & kMaxSerial) >> number_bits);
   record.add_varint(Record::kTypeFieldNumber, to_underlying(object.type));
@@ -69,6 +70,10 @@ void encode_record(const Object& object, unsigned number_bits,
   record.add_varint(Record::kHasExclusiveWriterFieldNumber, object.has_exclusive_writer ? 1 : 0);
   record.add_varint(Record::kIsExclusivitySuspendedFieldNumber,
                     object.is_exclusivity_suspended ? 1 : 0);
+  record.add_varint(Record::kHasTrashEntriesFieldNumber, object.has_trash_entries ? 1 : 0);
+  record.add_varint(Record::kIsTrashedFieldNumber, object.is_trashed ? 1 : 0);
+  record.add_bytes(Record::kAccessAclFieldNumber, object.access_acl);
+  record.add_bytes(Record::kDefaultAclFieldNumber, object.default_acl);
   store_bytes(record.get_bytes());
 }
 
@@ -116,6 +121,13 @@ namespace {
   object.has_exclusive_writer = record.read_varint(Record::kHasExclusiveWriterFieldNumber) != 0;
   object.is_exclusivity_suspended =
       record.read_varint(Record::kIsExclusivitySuspendedFieldNumber) != 0;
+  object.has_trash_entries = record.read_varint(Record::kHasTrashEntriesFieldNumber) != 0;
+  object.is_trashed = record.read_varint(Record::kIsTrashedFieldNumber) != 0;
+  const std::string_view access_acl = record.read_bytes(Record::kAccessAclFieldNumber);
+  const std::string_view default_acl = record.read_bytes(Record::kDefaultAclFieldNumber);
+  if (!access_acl.empty() || !default_acl.empty()) {
+    object.set_acls(std::string(access_acl), std::string(default_acl));
+  }
   object.has_writers = object.registration_count != 0;
 }
 

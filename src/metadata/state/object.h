@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include <absl/functional/function_ref.h>
 
@@ -47,7 +48,18 @@ struct Object : Attributes {
   std::uint64_t project = 0;
   bool is_project_root = false;
   bool is_orphan_in_use = false;  // It has no link, and still counts as usage.
+  bool has_trash_entries = false;
+  bool is_trashed = false;  // It has left the orphan queue, and is stale for all but a restore.
+  // As in base/acl.h. Each is nonempty exactly if its flag in Attributes is set.
+  std::string access_acl{};
+  std::string default_acl{};
 
+  void set_acls(std::string new_access_acl, std::string new_default_acl) {
+    access_acl = std::move(new_access_acl);
+    default_acl = std::move(new_default_acl);
+    has_access_acl = !access_acl.empty();
+    has_default_acl = !default_acl.empty();
+  }
   [[nodiscard]] bool is_directory() const { return type == ObjectType::kDirectory; }
   [[nodiscard]] bool is_orphan() const { return link_count == 0; }
   // Returns whether the file has a registration, a pending BufferReport or a mark.

@@ -12,6 +12,7 @@
 #include "metadata/state/transactions/intent_table.h"
 #include "metadata/state/transactions/receipt_table.h"
 #include "metadata/state/xattr_table.h"
+#include "metadata/trash/trash_table.h"
 #include "metadata/writers/writer_table.h"
 #include "protocol/cluster.pb.h"
 
@@ -35,6 +36,7 @@ struct PartitionState {
         window_marks(store),
         extents(store, objects, chunks, window_marks),
         trims(store, objects, extents),
+        trash(store, objects, trims),
         xattrs(store, objects),
         file_locks(store, objects),
         writers(store, header, objects),
@@ -75,6 +77,7 @@ struct PartitionState {
   WindowMarks window_marks;
   ExtentTable extents;
   TrimQueue trims;
+  TrashTable trash;
   XattrTable xattrs;
   FileLockTable file_locks;
   WriterTable writers;

@@ -45,6 +45,8 @@ inline constexpr storage::RowKey kUsageRow{kPartitionTable, 31};        // By pr
 inline constexpr storage::RowKey kQuotaRow{kPartitionTable, 32};        // By project and uid.
 inline constexpr storage::RowKey kRetagRow{kPartitionTable, 33};        // By project and object id.
 inline constexpr storage::RowKey kProjectRootRow{kPartitionTable, 34};  // By object id.
+inline constexpr storage::RowKey kTrashRow{kPartitionTable, 35};  // By project, time and object.
+inline constexpr storage::RowKey kTrashPolicyRow{kPartitionTable, 36};  // By project.
 
 // Columns of an object's row. The record sorts first.
 inline constexpr std::string_view kRecordColumn;
@@ -53,6 +55,7 @@ inline constexpr std::string_view kEntryPrefix = "e";     // Followed by the coo
 inline constexpr std::string_view kFileLockPrefix = "k";  // Followed by the owner.
 inline constexpr std::string_view kLinkPrefix = "l";      // Followed by the directory and the name.
 inline constexpr std::string_view kChunkUsePrefix = "r";  // Followed by the chunk id.
+inline constexpr std::string_view kTrashPrefix = "t";     // Followed by the project and the time.
 inline constexpr std::string_view kLossColumn = "u";
 inline constexpr std::string_view kAbandonedPrefix = "v";     // Followed by a session and a number.
 inline constexpr std::string_view kRegistrationPrefix = "w";  // Followed by the session.

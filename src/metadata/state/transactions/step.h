@@ -40,6 +40,8 @@ struct Step {
     bool requires_owner;
     ObjectId replacement{};
     bool is_sealed_tree = false;
+    std::uint64_t project = 0;
+    std::optional<std::uint32_t> remover_uid{};
 
     bool operator==(const RemoveLink&) const = default;
   };
@@ -58,6 +60,8 @@ struct Step {
     Attributes attributes;
     std::uint32_t depth;
     std::uint64_t project = 0;
+    std::string access_acl{};
+    std::string default_acl{};
 
     bool operator==(const CreateDirectory&) const = default;
   };
@@ -116,6 +120,7 @@ struct EntryState {
   std::uint32_t directory_depth = 0;
   std::uint64_t project = 0;  // Of the directory.
   bool is_sealed = false;
+  std::string default_acl{};  // Of the directory.
 
   // Returns the reason why the entry is not writable.
   [[nodiscard]] Error get_write_error() const {

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "metadata/leader/leader_term.h"
+
+namespace tetherfs::metadata {
+
+// Logs the trash policies of the control group, and erases the entries that have outlived them or
+// whose space is needed.
+//
+// A hold is soft state. A new leader expires nothing for one hold period, in which restores renew
+// theirs.
+class TrashCollector {
+ public:
+  explicit TrashCollector(LeaderTerm& term) : term_(term) {}
+
+  void start();
+
+  void hold_entries(const proto::ListTrashRequest& request);
+
+  // `policies` has all projects.
+  Task<Result<void>> log_policies(
+      const google::protobuf::RepeatedPtrField<proto::TrashPolicy>& policies);
+  // As in ReportUsageRequest and ReportUsageReply.
+  [[nodiscard]] std::optional<Timestamp> get_oldest_time() const { return oldest_time_; }
+  void set_eviction_time(Timestamp time) { eviction_time_ = time; }
+
+ private:
+  // Maps the first removal time that a hold covers to the end of that hold.
+  using Holds = std::map<Timestamp, runtime::MonotonicTime>;
+
+  Task<void> collect_periodically();
+  // Returns the removal time of the oldest entry that remains.
+  Task<std::optional<Timestamp>> collect_project(std::uint64_t project);
+  // Returns the latest removal time at which an entry of `project` has expired.
+  [[nodiscard]] Timestamp compute_expiry_time(std::uint64_t project);
+
+  LeaderTerm& term_;
+  runtime::MonotonicTime first_expiry_time_;
+  std::map<std::uint64_t, Holds> holds_;  // By project.
+  std::set<std::uint64_t> removed_projects_;
+  std::optional<Timestamp> oldest_time_;
+  Timestamp eviction_time_;
+};
+
+}  // namespace tetherfs::metadata
