@@ -124,13 +124,19 @@ CommandResult run_tetherfs(Arguments arguments, std::chrono::seconds timeout) {
   return run_command(make_tetherfs_command(std::move(arguments)), timeout);
 }
 
-bool is_process_running(pid_t pid) {
-  pollfd process{static_cast<int>(syscall(SYS_pidfd_open, pid, 0)), POLLIN, 0};
-  if (process.fd < 0) return false;
-  const bool has_exited = poll(&process, 1, 0) > 0;
-  close(process.fd);
-  return !has_exited;
+ProcessReference::ProcessReference(pid_t pid)
+    : pid_(pid), descriptor_(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))) {}
+
+bool ProcessReference::is_running() const {
+  pollfd process{descriptor_.get(), POLLIN, 0};
+  return descriptor_.is_open() && poll(&process, 1, 0) <= 0;
 }
+
+void ProcessReference::send_signal(int signal) const {
+  syscall(SYS_pidfd_send_signal, descriptor_.get(), signal, nullptr, 0);
+}
+
+bool is_process_running(pid_t pid) { return ProcessReference(pid).is_running(); }
 
 bool wait_until(const std::function<bool()>& condition, std::chrono::seconds timeout) {
   const Clock::time_point deadline = Clock::now() + timeout;

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "runtime/file_descriptor.h"
+
 namespace tetherfs::cluster_test {
 
 using Arguments = std::vector<std::string>;
@@ -56,6 +58,22 @@ CommandResult run_command(const Arguments& arguments,
 [[nodiscard]] Arguments redirect_output(Arguments arguments, const std::string& log_path);
 
 CommandResult run_tetherfs(Arguments arguments, std::chrono::seconds timeout = kDefaultTimeout);
+
+// Refers to the process that has `pid` now, even after another one has got that id.
+class ProcessReference {
+ public:
+  explicit ProcessReference(pid_t pid);
+
+  [[nodiscard]] pid_t get_pid() const { return pid_; }
+  // Returns false once every thread has exited, even if the process has not been reaped.
+  [[nodiscard]] bool is_running() const;
+  // Does nothing if the process has exited.
+  void send_signal(int signal) const;
+
+ private:
+  pid_t pid_;
+  runtime::FileDescriptor descriptor_;
+};
 
 // Returns false once every thread of `pid` has exited, even if it has not been reaped.
 [[nodiscard]] bool is_process_running(pid_t pid);

@@ -25,15 +25,16 @@ namespace fs = std::filesystem;
 
 // $1 is the test process, $2 the daemon, $3 the mountpoint and $4 the timeout in seconds. The link
 // `exe` disappears with the main thread, even if another thread still waits for a FUSE reply.
-constexpr const char* kWatchdogScript = R"(
+constexpr const char* kWatchdogScript = R"sh(
   trap '' HUP INT TERM
+  start_time=$(cut -d' ' -f22 "/proc/$2/stat")
   for second in $(seq "$4"); do test -e "/proc/$1/exe" && sleep 1 || break; done >/dev/null 2>&1
   for comm in $(grep -lsx fuse-reaper /proc/[0-9]*/comm); do
     grep -qszxF "$3" "${comm%comm}cmdline" && read -r reaper _ _ parent _ <"${comm%comm}stat" &&
       kill -TERM "$reaper" && grep -qszxF "$3" "/proc/$parent/cmdline" && kill -KILL "$parent"
   done
-  kill -KILL "$2"
-  fusermount3 -uzq "$3")";
+  test "$(cut -d' ' -f22 "/proc/$2/stat")" = "$start_time" && kill -KILL "$2"
+  fusermount3 -uzq "$3")sh";
 
 // Returns 0 unless `text` starts with a number.
 pid_t parse_pid(const std::string& text) {
@@ -137,7 +138,7 @@ TestMount::TestMount(const TestCluster& cluster, const std::string& name, const 
     : path_(create_mountpoint(cluster.get_scratch_directory() / name)),
       daemon_(start_daemon(make_mount_command(cluster, path_, options), pid_namespace)),
       watchdog_(start_watchdog(get_pid(), path_)) {
-  const auto has_finished = [this] { return is_mounted(path_) || !is_process_running(get_pid()); };
+  const auto has_finished = [this] { return is_mounted(path_) || !current_daemon_.is_running(); };
   if (!wait_until(has_finished) || !is_mounted(path_)) {
     throw std::runtime_error("mount failed: " + testing::PrintToString(daemon_.wait_for_exit()));
   }
@@ -152,15 +153,15 @@ TestMount::~TestMount() {
 std::string TestMount::stop_daemon() {
   is_stopped_ = true;
   std::string log;
-  kill(get_pid(), SIGCONT);
+  current_daemon_.send_signal(SIGCONT);
   // Unmounting would not end the daemon if another mount namespace had copied the mount.
-  kill(get_pid(), SIGTERM);
+  current_daemon_.send_signal(SIGTERM);
   EXPECT_NO_THROW({
     const CommandResult result = daemon_.wait_for_exit();
     EXPECT_EQ(result.exit_status, expected_exit_status_) << result;
     log = result.output + result.error_output;
   });
-  EXPECT_TRUE(wait_until([this] { return !is_process_running(get_pid()); }));
+  EXPECT_TRUE(wait_until([this] { return !current_daemon_.is_running(); }));
   if (is_mounted(path_)) run_command({"fusermount3", "-uz", path_});
   return log;
 }
@@ -168,13 +169,13 @@ std::string TestMount::stop_daemon() {
 void TestMount::kill_daemon() {
   if (get_pid() == daemon_.get_pid()) expected_exit_status_ = 128 + SIGKILL;
   kill_without_successor(get_pid());
-  EXPECT_TRUE(wait_until([this] { return !is_process_running(get_pid()); }));
+  EXPECT_TRUE(wait_until([this] { return !current_daemon_.is_running(); }));
 }
 
 void TestMount::restart_daemon(int signal) {
   if (get_pid() == daemon_.get_pid()) expected_exit_status_ = 128 + signal;
-  kill(get_pid(), signal);
-  current_pid_ = wait_for_daemon(path_, get_pid());
+  current_daemon_.send_signal(signal);
+  current_daemon_ = ProcessReference(wait_for_daemon(path_, get_pid()));
 }
 
 void TestMount::replace_daemon(const TestCluster& cluster) {
@@ -182,7 +183,7 @@ void TestMount::replace_daemon(const TestCluster& cluster) {
                                              "--config", cluster.get_client_config(), path_});
   if (result.exit_status != 0)
     throw std::runtime_error("takeover failed: " + testing::PrintToString(result));
-  current_pid_ = wait_for_daemon(path_, get_pid());
+  current_daemon_ = ProcessReference(wait_for_daemon(path_, get_pid()));
 }
 
 void MountTest::SetUp() {

@@ -57,7 +57,7 @@ class TestMount {
   ~TestMount();
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-  [[nodiscard]] pid_t get_pid() const { return current_pid_; }
+  [[nodiscard]] pid_t get_pid() const { return current_daemon_.get_pid(); }
 
   // Calls kill_without_successor, and returns when the daemon has exited.
   void kill_daemon();
@@ -73,7 +73,7 @@ class TestMount {
  private:
   std::filesystem::path path_;
   Process daemon_;
-  pid_t current_pid_ = daemon_.get_pid();  // Or that of its latest successor.
+  ProcessReference current_daemon_{daemon_.get_pid()};  // Or its latest successor.
   Process watchdog_;
   int expected_exit_status_ = 0;
   bool is_stopped_ = false;
