@@ -6,6 +6,7 @@ option(TETHERFS_PLANTED_BUGS "Compile the bugs that the checkers must detect" OF
 option(TETHERFS_BUILD_TESTS "Build the tests and the simulator" ON)
 
 include(cmake/CompilerOptions.cmake)
+include(cmake/CompileTime.cmake)
 include(cmake/Dependencies.cmake)
 
 add_subdirectory(src)

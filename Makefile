@@ -95,10 +95,10 @@ lint: test-packages
 	scripts/check_layers_test.sh
 	scripts/check_layers.sh .
 	scripts/check_guarantees.sh
-	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
-	cmake --build build/release -j $(JOBS) --target tetherfs_protocol
+	cmake --preset lint --log-level=WARNING
+	cmake --build build/lint -j $(JOBS) --target generate_protocol
 	@echo clang-tidy; printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | \
-	  xargs -n 1 -P $(JOBS) clang-tidy-22 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+	  xargs -n 1 -P $(JOBS) clang-tidy-22 -p build/lint --quiet --extra-arg=-fno-caret-diagnostics
 
 format: test-packages
 	@clang-format-19 -i $(CXX_FILES)

@@ -19,8 +19,3 @@ if(TETHERFS_PLANTED_BUGS)
   endif()
   add_compile_definitions(TETHERFS_PLANTED_BUGS)
 endif()
-
-find_program(CCACHE_PROGRAM ccache)
-if(CCACHE_PROGRAM)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
-endif()

@@ -1,12 +1,9 @@
 # Builds the sources below `directory` as the library tetherfs_<directory>.
 function(add_layer directory)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
-  if(NOT sources)
-    set(sources ${CMAKE_CURRENT_BINARY_DIR}/empty.cpp)
-    file(CONFIGURE OUTPUT ${sources} CONTENT "")
-  endif()
   add_library(tetherfs_${directory} STATIC ${sources})
   target_link_libraries(tetherfs_${directory} PUBLIC ${ARGN})
+  precompile_headers(tetherfs_${directory})
 endfunction()
 
 add_layer(base absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
@@ -44,6 +41,7 @@ set_target_properties(tetherfs_base tetherfs_protocol tetherfs_runtime tetherfs_
 
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(tetherfs ${cli_sources})
+precompile_headers(tetherfs <CLI/CLI.hpp> <nlohmann/json.hpp>)
 # These archives precede the shared libraries, and so replace them. That saves an indirect call for
 # each field and allocation: see journal/request-path.md.
 find_library(PROTOBUF_ARCHIVE libprotobuf.a REQUIRED)

@@ -10,9 +10,11 @@ foreach(schema ${schemas})
     OUTPUT ${output}.cc ${output}.h
     COMMAND protobuf::protoc --proto_path=${PROJECT_SOURCE_DIR}/src --cpp_out=${generated_directory} ${schema}
     DEPENDS ${schema})
-  list(APPEND sources ${output}.cc)
+  list(APPEND generated_sources ${output}.cc)
 endforeach()
 
-add_library(tetherfs_protocol STATIC ${sources})
+add_custom_target(generate_protocol DEPENDS ${generated_sources})
+add_library(tetherfs_protocol STATIC ${sources} ${generated_sources})
+add_dependencies(tetherfs_protocol generate_protocol)
 target_include_directories(tetherfs_protocol SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_directory}>)
 target_link_libraries(tetherfs_protocol PUBLIC tetherfs_base protobuf::libprotobuf)

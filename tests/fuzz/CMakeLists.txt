@@ -20,8 +20,8 @@ foreach(layer chunk metadata raft rpc storage)
   target_compile_options(tetherfs_${layer} PRIVATE ${coverage_option})
 endforeach()
 set_source_files_properties(${PROJECT_SOURCE_DIR}/src/client/handle.cpp
-                            ${PROJECT_SOURCE_DIR}/src/runtime/receive_buffer.cpp
-                            ${PROJECT_SOURCE_DIR}/src/runtime/tls_session.cpp
+                            ${PROJECT_SOURCE_DIR}/src/runtime/net/receive_buffer.cpp
+                            ${PROJECT_SOURCE_DIR}/src/runtime/tls/tls_session.cpp
                             DIRECTORY ${PROJECT_SOURCE_DIR}/src
                             PROPERTIES COMPILE_OPTIONS ${coverage_option})
 

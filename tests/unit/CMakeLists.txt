@@ -5,6 +5,7 @@ list(REMOVE_ITEM layers CMakeLists.txt)
 foreach(layer ${layers})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
   add_executable(${layer}_test ${sources})
+  reduce_test_compile_time(${layer}_test)
   target_link_libraries(${layer}_test PRIVATE tetherfs_${layer} GTest::gmock GTest::gtest_main)
   if(TARGET tetherfs_simulated_runtime)
     target_link_libraries(${layer}_test PRIVATE tetherfs_simulated_runtime)
@@ -26,6 +27,7 @@ add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp
                server/simulated_cluster.cpp server/client/page_writer_test.cpp
                server/client/append_burst_test.cpp server/client/unstored_writes_test.cpp)
+reduce_test_compile_time(writer_detection_test)
 target_link_libraries(writer_detection_test PRIVATE tetherfs_server tetherfs_client
                       tetherfs_simulated_runtime GTest::gmock)
 

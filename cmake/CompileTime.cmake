@@ -1,0 +1,30 @@
+# Most of a source's compile time goes to the headers of other projects. ccache saves more than
+# precompiled headers do, and cannot cache their users.
+find_program(CCACHE_PROGRAM ccache)
+if(CCACHE_PROGRAM AND NOT DEFINED ENV{CCACHE_DISABLE})
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+  set(CMAKE_DISABLE_PRECOMPILE_HEADERS ON)
+endif()
+
+# Precompiles the common headers and those in ARGN, if `target` has enough sources to gain from it.
+function(precompile_headers target)
+  get_target_property(sources ${target} SOURCES)
+  list(LENGTH sources source_count)
+  if(source_count LESS 8)
+    return()
+  endif()
+  target_precompile_headers(${target} PRIVATE
+    <algorithm> <chrono> <coroutine> <deque> <filesystem> <functional> <future> <map> <random>
+    <ranges> <set> <span> <thread> <variant>
+    <absl/container/btree_map.h> <absl/container/btree_set.h> <absl/container/flat_hash_map.h>
+    <absl/container/flat_hash_set.h> <absl/container/inlined_vector.h>
+    <absl/functional/any_invocable.h> <fmt/format.h> <google/protobuf/extension_set.h>
+    <google/protobuf/generated_message_reflection.h> <google/protobuf/message.h>
+    <spdlog/spdlog.h> <tl/expected.hpp> ${ARGN})
+endfunction()
+
+# For a test program, which spends its time in the libraries that it links.
+function(reduce_test_compile_time target)
+  precompile_headers(${target} <gmock/gmock.h>)
+  target_compile_options(${target} PRIVATE -O1 -fno-inline-functions)
+endfunction()
