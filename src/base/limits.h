@@ -20,8 +20,10 @@ inline constexpr std::size_t kMaxSupplementaryGroups = 1024;
 inline constexpr std::uint32_t kMaxLinkCount = 65000;
 
 inline constexpr std::uint64_t kMaxFileBytes = std::uint64_t{1} << 50;
-// File data per log entry and per stored extent. More goes into chunks.
+// File data per stored extent. A larger file belongs in chunks.
 inline constexpr std::size_t kMaxInlineBytes = 32 * kKibibyte;
+// File data per log entry. Compaction moves such extents into a chunk.
+inline constexpr std::size_t kMaxInlineWriteBytes = 128 * kKibibyte;
 inline constexpr std::size_t kMaxChunkBytes = 4 * kMebibyte;
 inline constexpr std::size_t kMaxExtentsPerWrite = 256;
 // The total length of the extents of one write, holes included.

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "base/limits.h"
 #include "metadata/state/entries/entry_history.h"
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"
@@ -43,6 +44,9 @@ struct ServiceOptions {
   runtime::Duration max_clock_skew = std::chrono::minutes(1);
   // A part of a file is compacted once it has not been written for this long.
   runtime::Duration compaction_delay = std::chrono::seconds(5);
+  // Per partition. Clients upload each write above kMaxInlineBytes as a chunk while this many bytes
+  // of such writes await compaction. See journal/medium-files.md.
+  std::size_t max_inline_backlog_bytes = 128 * kMebibyte;
   // Bounds the time for which one page of a scan occupies the event loop.
   std::size_t max_scan_page_cells = 2048;
   // The same for one command that erases the locks of an expired lease.
