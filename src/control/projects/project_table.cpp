@@ -113,7 +113,7 @@ proto::ChangeProjectsReply apply_project_change(const proto::ChangeProjectsReque
     case proto::ChangeProjectsRequest::kSetQuota:
       reply.set_refusal(set_quota(request.set_quota(), table));
       break;
-    case proto::ChangeProjectsRequest::CHANGE_NOT_SET:
+    default:
       reply.set_refusal("the request has no change that this release knows");
       break;
   }
