@@ -60,6 +60,8 @@ Task<proto::Response> ChunkGroup::handle_request(const proto::Request& request) 
     auto reply = co_await lookup_chunks(request.lookup_chunks());
     if (reply) *response.mutable_lookup_chunks() = std::move(*reply);
     response.set_error(encode_status(reply));
+  } else if (request.has_retain_chunk()) {
+    leader_.retain_chunk(get_key(request.retain_chunk()));
   } else {
     response.set_error(encode_status(co_await leader_.delete_chunks(request.delete_chunks())));
   }

@@ -173,6 +173,11 @@ Task<Result<void>> Leader::delete_chunks(const proto::DeleteChunksRequest& reque
   co_return co_await log_command(std::move(command));
 }
 
+void Leader::retain_chunk(ChunkKey key) {
+  if (catalog_.list_unconfirmed(key, 1) != std::vector{key}) return;
+  first_retained_key_ = std::min(key, first_retained_key_.value_or(key));
+}
+
 Task<Result<void>> Leader::log_command(proto::ChunkCommand command) {
   const Result<bool> applied = co_await propose(next_key_.term, std::move(command));
   if (!applied) co_return applied.error();
@@ -213,7 +218,7 @@ Task<void> Leader::collect_periodically() {
         shard_.cluster_map.parameters().orphan_grace_milliseconds());
     co_await runtime::sleep_for(shard_.loop,
                                 std::max<runtime::Duration>(grace_period, kMinCollectionInterval));
-    collectable_end_ = end;
+    collectable_end_ = std::min(end, std::exchange(first_retained_key_, {}).value_or(end));
     if (replica_.get_leader_term()) start_collection();
   }
 }

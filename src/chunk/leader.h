@@ -38,6 +38,9 @@ class Leader {
   Task<Result<void>> admit_chunk(const proto::AdmitChunkRequest& request);
   Task<Result<proto::ChunkReference>> write_chunk(proto::WriteChunkRequest& write);
   Task<Result<void>> delete_chunks(const proto::DeleteChunksRequest& request);
+  // If the chunk `key` is unconfirmed, the next collection stops before it. It cannot skip the
+  // chunk, because a fence also covers all lower ids.
+  void retain_chunk(ChunkKey key);
 
   // The next three are for the term in which the replica leads.
 
@@ -67,6 +70,7 @@ class Leader {
   LocalFiles& files_;
   ChunkKey next_key_;
   ChunkKey collectable_end_;  // The chunks below it were logged at least a grace period ago.
+  std::optional<ChunkKey> first_retained_key_;  // Since `collectable_end_` was last set.
   bool are_writes_paused_ = false;
   // The ids of the current term that are issued but neither proposed nor abandoned.
   absl::btree_set<ChunkKey> pending_keys_;

@@ -280,6 +280,14 @@ ClientCounters Session::get_counters() const {
   return counters;
 }
 
+Task<Result<proto::Response>> Session::retain_chunk(const proto::ChunkId& chunk,
+                                                    runtime::MonotonicTime deadline) {
+  proto::Request request;
+  request.set_group(chunk.group());
+  *request.mutable_retain_chunk() = chunk;
+  return router_.call(std::move(request), deadline);
+}
+
 Task<Result<void>> Session::start_request(GroupId partition, runtime::MonotonicTime deadline) {
   if (!is_partition(partition)) co_return Error::kStale;
   ++counters_.request_count;

@@ -101,6 +101,9 @@ class Session {
   [[nodiscard]] rpc::ChunkClient& get_chunk_client() {
     return decorated_chunks_ ? *decorated_chunks_ : chunks_;
   }
+  // Postpones the collection of an uploaded chunk by up to an orphan grace period.
+  Task<Result<proto::Response>> retain_chunk(const proto::ChunkId& chunk,
+                                             runtime::MonotonicTime deadline);
   // Small chunks have a window of their own, so that they do not wait behind streams.
   [[nodiscard]] TransferWindow& get_upload_window(std::size_t chunk_bytes) {
     return chunk_bytes < rpc::kMinAdmittedChunkBytes ? small_upload_window_ : large_upload_window_;

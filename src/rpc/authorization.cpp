@@ -27,6 +27,7 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kGetUsage:
     case Request::kAdmitChunk:
     case Request::kWriteChunk:
+    case Request::kRetainChunk:
     case Request::kReadChunk:
     case Request::kGetClusterMap:
     case Request::kGetShardStatus:

@@ -280,6 +280,9 @@ Task<void> Session::run_request(std::shared_ptr<Session> session, proto::Request
   if (request.has_mutation() && response.error() == 0) {
     server.load_monitor_.record_mutation(start_time, now);
   }
+  if (response.error() == to_underlying(Error::kUnavailable)) {
+    session->outage_end_time_ = std::max(session->outage_end_time_, now + 2 * (now - start_time));
+  }
   if (bulk_bytes > 0) {
     if (shows_progress && response.error() == 0) session->bulk_progress_time_ = now;
     auto& query_counts = session->bulk_query_counts_;
@@ -378,9 +381,18 @@ bool Session::exceeds_fair_share() const {
                                              server_.options_.max_active_request_bytes_per_shard));
 }
 
+// Requests that wait for an unavailable partition use no processor, and must not delay those for
+// other partitions. So only the limits of the shard bound their number.
+bool Session::is_outage_suspected() const {
+  return server_.loop_.get_monotonic_time() < outage_end_time_ ||
+         !server_.handler_.list_silent_servers().empty();
+}
+
 bool Session::has_too_many_requests() const {
-  if (active_call_ids_.size() - heartbeat_count_ >= server_.options_.max_active_requests)
+  if (active_call_ids_.size() - heartbeat_count_ >= server_.options_.max_active_requests &&
+      !is_outage_suspected()) {
     return true;
+  }
   const std::size_t max_bytes = server_.options_.max_active_request_bytes;
   if (active_request_bytes_ < max_bytes) return false;
   // Listings that wait for an unavailable partition must not delay the connection's other requests.

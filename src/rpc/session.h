@@ -54,6 +54,7 @@ class Session final : public std::enable_shared_from_this<Session>,
                                       std::size_t charged_bytes) const;
   [[nodiscard]] bool has_bulk_capacity_for(std::uint64_t object) const;
   [[nodiscard]] bool exceeds_fair_share() const;
+  [[nodiscard]] bool is_outage_suspected() const;
   [[nodiscard]] bool has_too_many_requests() const;
   [[nodiscard]] bool is_queue_full() const;
   void update_backpressure();
@@ -73,6 +74,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   runtime::MonotonicTime next_progress_pong_time_ = runtime::MonotonicTime::min();
   runtime::MonotonicTime next_silence_report_time_ = runtime::MonotonicTime::min();
   runtime::MonotonicTime frame_time_;  // When the latest frame was delivered.
+  // By this time, the retry of each request that gave Error::kUnavailable would have failed too.
+  runtime::MonotonicTime outage_end_time_ = runtime::MonotonicTime::min();
   std::uint64_t highest_call_id_ = 0;
   absl::flat_hash_set<std::uint64_t> active_call_ids_;
   std::size_t active_request_bytes_ = 0;

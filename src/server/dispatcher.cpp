@@ -26,8 +26,9 @@ bool is_group_of_right_kind(const proto::Request& request) {
   const bool is_for_control = request.has_get_cluster_map() || request.has_add_trust_policy() ||
                               request.has_change_membership() || request.has_change_projects() ||
                               request.has_get_usage() || request.has_report_usage();
-  return is_for_control == (group == kControlGroup) &&
-         (request.has_delete_chunks() || request.has_lookup_chunks()) == is_chunk_group(group);
+  const bool is_for_chunks =
+      request.has_delete_chunks() || request.has_lookup_chunks() || request.has_retain_chunk();
+  return is_for_control == (group == kControlGroup) && is_for_chunks == is_chunk_group(group);
 }
 
 }  // namespace

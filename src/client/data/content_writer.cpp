@@ -1,6 +1,8 @@
 #include "client/data/content_writer.h"
 
 #include <algorithm>
+#include <chrono>
+#include <tuple>
 #include <utility>
 
 #include "base/probe.h"
@@ -8,12 +10,17 @@
 #include "client/operations/queries.h"
 #include "client/run_concurrently.h"
 #include "protocol/conversions.h"
+#include "runtime/task_scope.h"
+#include "runtime/timer.h"
+#include "runtime/when_all.h"
 
 namespace tetherfs::client {
 namespace {
 
 // A mutation of punch_hole frees less than a page of extents more than this.
 constexpr int kMaxExtentsPerHoleStep = 4096;
+constexpr int kRetentionsPerGracePeriod = 4;
+constexpr runtime::Duration kMinRetentionInterval = std::chrono::seconds(1);
 
 proto::Mutation make_write(const WriteTarget& target) {
   proto::Mutation mutation;
@@ -81,6 +88,24 @@ Task<WriteBlock::Range> select_hole_step(Session& session, const Call& call, Obj
                                           end_offset - offset, kMaxWriteBytes))};
 }
 
+// Keeps the chunks of `blocks` from being collected while the other blocks are uploaded. After a
+// failure the commit gives Error::kChunkExpired.
+Task<void> retain_chunks_periodically(Session& session, std::span<WriteBlock* const> blocks) {
+  if (!co_await session.load_cluster_map(runtime::kNoDeadline)) co_return;
+  runtime::EventLoop& loop = session.get_loop();
+  const runtime::Duration interval = std::max(
+      session.get_orphan_grace_period() / kRetentionsPerGracePeriod, kMinRetentionInterval);
+  while (true) {
+    co_await runtime::sleep_for(loop, interval);
+    const runtime::MonotonicTime deadline = loop.get_monotonic_time() + interval;
+    std::vector<Task<Result<proto::Response>>> calls;
+    for (const WriteBlock* block : blocks) {
+      if (block->chunk) calls.push_back(session.retain_chunk(block->chunk->id(), deadline));
+    }
+    std::ignore = co_await runtime::when_all(loop, std::move(calls));
+  }
+}
+
 }  // namespace
 
 Task<Result<void>> upload_block(Session& session, ObjectId file, WriteBlock& block,
@@ -100,6 +125,8 @@ Task<Result<void>> upload_block(Session& session, ObjectId file, WriteBlock& blo
 
 Task<Result<FileChange>> commit_blocks(Session& session, const Call& call, WriteTarget target,
                                        std::span<WriteBlock* const> blocks) {
+  runtime::TaskScope retention;
+  if (blocks.size() > 1) retention.spawn(retain_chunks_periodically(session, blocks));
   while (true) {
     std::vector<Task<Result<void>>> uploads;
     for (WriteBlock* block : blocks) {
