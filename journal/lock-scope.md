@@ -63,3 +63,17 @@ These are medians of 21 exclusive unlocks in milliseconds, and in parentheses th
 
 A grant also waits while a mapped file's partition is down, even for a lock in another partition. The lock may guard that file, and a load from its mapping sends no upcall. Dropping the pages instead
 would wait for the same partition if one is modified or being read, and could discard a direct read into them.
+A file counts only once a page fill has its registration. Before, a first fault that waited for a down partition blocked every lock of the mount.
+
+## A fence without a lock
+
+The black-box test once reported a `kLockLost` that no lock of its history explained. That history was not kept, and the code has two such paths.
+
+- All checkers shared their clients, so a lock of one history fenced the calls of the others. Each history with locks now has its clients to itself. The checker is unchanged.
+- The fence began when the partition stored a lock. A request that had timed out could therefore fence its client, until its reversal. It now begins when the caller
+  receives the grant (`ExpiryOfAGrantThatNoCallerReceivedFencesNothing`).
+
+## Read-ahead under a separate lock file
+
+A tester (a model) lost 3 of 48 increments with `pread` and `pwrite`: a sequential reader kept its extents across a grant, because only files with pages were revalidated.
+Every grant now ends the use of all such extents, through one counter.

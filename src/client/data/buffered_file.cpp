@@ -165,8 +165,10 @@ class BufferedFile final : public ExtendedFile {
   Task<Result<void>> prepare_page_fill(Context context) override {
     if (is_writer_ && is_revoked()) co_return Error::kWriterRevoked;
     const auto status = co_await writer_.prepare_fill(start_call(context).deadline);
-    // A reader is not affected by the revocation of another descriptor.
-    if (status.has_error(Error::kWriterRevoked) && !is_writer_) co_return {};
+    // A reader is not affected by another descriptor that can no longer write.
+    const bool is_final =
+        status.has_error(Error::kWriterRevoked) || status.has_error(Error::kSealed);
+    if (is_final && !is_writer_) co_return {};
     co_return status;
   }
 
@@ -220,16 +222,15 @@ class BufferedFile final : public ExtendedFile {
   Task<Result<std::string>> read_range(const Call& call, std::uint64_t offset,
                                        std::uint32_t length) {
     const WriteBuffer& buffer = writer_.get_buffer();
-    const CachedFile& cache = state_->cache;
     const std::uint64_t buffered_end_offset =
         std::clamp(buffer.get_end_offset(), offset, offset + length);
     if (!buffer.is_empty() && buffer.has_only_writes_of(descriptor_.id)) {
-      const std::uint64_t extent_epoch = cache.get_extent_epoch();
+      const std::uint64_t extent_epoch = get_read_epoch();
       const std::vector<WriteBuffer::Piece> pieces = buffer.copy_range(offset, length);
       auto data = co_await reader_.read(call, offset, length, extent_epoch);
       if (!data || (pieces.empty() && offset + data->size() >= buffered_end_offset)) co_return data;
       // After a commit or a truncation, `data` may be newer than `pieces`.
-      if (cache.get_extent_epoch() == extent_epoch) {
+      if (get_read_epoch() == extent_epoch) {
         data->resize(std::max(data->size(), buffered_end_offset - offset));
         for (const auto& piece : pieces)
           data->replace(piece.offset - offset, piece.data.size(), piece.data);
@@ -237,12 +238,17 @@ class BufferedFile final : public ExtendedFile {
         co_return data;
       }
     } else if (!buffer.has_overlap(offset, length)) {
-      auto data = co_await reader_.read(call, offset, length, cache.get_extent_epoch());
+      auto data = co_await reader_.read(call, offset, length, get_read_epoch());
       if (!data || offset + data->size() >= buffered_end_offset) co_return data;
     }
     if (const auto drained = co_await writer_.drain(call.deadline); !drained)
       co_return drained.error();
-    co_return co_await reader_.read(call, offset, length, cache.get_extent_epoch());
+    co_return co_await reader_.read(call, offset, length, get_read_epoch());
+  }
+
+  // A lock may guard any file, so no extents are used across a grant.
+  [[nodiscard]] std::uint64_t get_read_epoch() const {
+    return state_->cache.get_extent_epoch() + files_.get_revalidation_count();
   }
 
   // Client::open_file sends no request, so the barrier of the open precedes the first change.

@@ -54,10 +54,14 @@ bool ExternalCaches::needs_registration() const {
   return private_writer_count_ > 0 || has_had_writable_pages_;
 }
 
-void ExternalCaches::record_fill() {
-  has_pages_ = true;
+void ExternalCaches::record_fill_request() {
   has_had_writable_pages_ = page_writer_count_ > 0;
   ++fill_count_;
+}
+
+void ExternalCaches::record_fill() {
+  record_fill_request();
+  has_pages_ = true;
 }
 
 Task<bool> ExternalCaches::run_action(Action action, runtime::MonotonicTime deadline) {

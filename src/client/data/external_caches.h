@@ -45,7 +45,9 @@ class ExternalCaches {
   // Returns whether run_action is in progress.
   [[nodiscard]] bool is_storing() const { return running_action_count_ > 0; }
 
-  // Call before bytes enter the page cache.
+  // Call the first before a wait for the registration, and the second before bytes enter the page
+  // cache.
+  void record_fill_request();
   void record_fill();
   // Returns false at `deadline`.
   Task<bool> run_action(Action action, runtime::MonotonicTime deadline);

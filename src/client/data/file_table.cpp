@@ -125,6 +125,7 @@ Task<void> FileTable::refresh_external_cache(ObjectId file) const {
 }
 
 Task<void> FileTable::revalidate_caches() {
+  ++revalidation_count_;
   std::vector<Task<void>> revalidations;
   for (const auto& entry : running_files_) {
     auto state = entry.second.lock();

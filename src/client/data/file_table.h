@@ -81,6 +81,7 @@ class FileTable {
   // Call after a lock is granted, which may guard any file. Evicts the writable external caches of
   // the files that another client has changed since their last eviction.
   Task<void> revalidate_caches();
+  [[nodiscard]] std::uint64_t get_revalidation_count() const { return revalidation_count_; }
   // Moves the modified bytes in the external caches of all files to their buffers.
   Task<void> write_back_caches() const;
   // Waits until the buffered writes of all files are committed or lost.
@@ -130,6 +131,7 @@ class FileTable {
   // stored.
   absl::btree_map<ObjectId, std::weak_ptr<FileState>> running_files_;
   std::uint64_t descriptor_count_ = 0;
+  std::uint64_t revalidation_count_ = 0;
   CommitHistory history_;
   InputTracker inputs_;
   CallbackPoller poller_;

@@ -56,7 +56,9 @@ Task<Result<void>> FileWriter::write_back(const Call& call, Descriptor descripto
 
 Task<Result<void>> FileWriter::prepare_fill(runtime::MonotonicTime deadline) {
   if (!external_caches_.may_be_modified()) page_change_time_ = cache_.get_attributes().change_time;
-  external_caches_.record_fill();
+  // Until this returns the fill adds no bytes, so locks need not wait for this file's partition.
+  const absl::Cleanup record_fill = [this] { external_caches_.record_fill(); };
+  external_caches_.record_fill_request();
   if (!external_caches_.needs_registration()) co_return {};
   mark_changed();
   if (const auto loaded = co_await session_.load_cluster_map(deadline); !loaded) co_return loaded;
@@ -64,11 +66,10 @@ Task<Result<void>> FileWriter::prepare_fill(runtime::MonotonicTime deadline) {
   while (!can_register() && needs_page_report() && !page_report_.is_confirmed()) {
     if (update_error_) co_return *update_error_;
     if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
-    external_caches_.record_fill();
+    external_caches_.record_fill_request();
   }
   if (!can_register() || is_planted(PlantedBug::kFillBeforeRegistration)) co_return {};
   const auto status = co_await wait_for_registration(deadline, /*is_write_back=*/false);
-  external_caches_.record_fill();
   mark_changed();
   co_return status;
 }

@@ -188,7 +188,11 @@ Task<Result<void>> LockManager::enqueue_change(const Call& call, ObjectId file, 
   }
   const Result<void> status = co_await change->result.get_future();
   change->is_grant_received.set_value(status.has_value());
-  if (status) change->unreceived_parts.clear();
+  if (status && !change->unreceived_parts.empty()) {
+    change->unreceived_parts.clear();
+    // No change relies on a grant before its caller has it, or after its owner's unlock request.
+    if (!locked.is_unlocking(owner)) session_.get_lock_fence().record_grant({file, owner});
+  }
   saved_.mark_changed(to_underlying(file));
   co_return status;
 }
@@ -349,8 +353,6 @@ void LockManager::record_range(LockedFile& file, LockOwner owner, const LockRang
   if (ranges.empty()) {
     file.held_ranges.erase(owner);
     session_.get_lock_fence().record_release({file.id, owner}, has_expired);
-  } else {
-    session_.get_lock_fence().record_grant({file.id, owner});
   }
   if (file.held_ranges.empty()) set_lease(file, 0);
   update_unlocking(file);

@@ -1,5 +1,6 @@
 // All clients run the simulator's conflict-dense scenarios on one small tree per round.
 
+#include <deque>
 #include <memory>
 #include <utility>
 
@@ -35,13 +36,38 @@ simulation::Configuration generate_configuration(Checker& checker, const Directo
 }
 
 struct ConflictRound {
-  ConflictRound(Checker& checker, std::unique_ptr<Round> started)
-      : round(std::move(started)),
+  ConflictRound(Checker& owner, std::unique_ptr<Round> started)
+      : checker(owner),
+        round(std::move(started)),
         workload(checker.get_random(), generate_configuration(checker, round->get_directory())) {}
 
+  Checker& checker;
   std::unique_ptr<Round> round;
   simulation::Workload workload;
   std::size_t worker_count = 0;
+};
+
+// An expired lock fences every call of its client. A history therefore explains its errors only if
+// no other one uses its clients meanwhile.
+class CheckerPool {
+ public:
+  explicit CheckerPool(Checker& parent) : parent_(parent) {}
+
+  Task<Checker*> acquire_checker() {
+    if (idle_checkers_.empty()) {
+      Checker checker = co_await parent_.create_isolated_checker(parent_.generate_name("clients"));
+      co_return &checkers_.emplace_back(std::move(checker));
+    }
+    Checker* checker = idle_checkers_.back();
+    idle_checkers_.pop_back();
+    co_return checker;
+  }
+  void release_checker(Checker& checker) { idle_checkers_.push_back(&checker); }
+
+ private:
+  Checker& parent_;
+  std::deque<Checker> checkers_;
+  std::vector<Checker*> idle_checkers_;
 };
 
 // A round does not wait for the calls that a fault blocks: the other workers go on to the next one,
@@ -56,7 +82,9 @@ class RoundSequence {
       ++current->worker_count;
       co_await run_scenarios(*current, client_index);
       if (current_ == current) current_.reset();
-      if (--current->worker_count == 0) co_await current->round->finish();
+      if (--current->worker_count > 0) continue;
+      co_await current->round->finish();
+      pool_.release_checker(current->checker);
     }
   }
 
@@ -66,7 +94,8 @@ class RoundSequence {
     if (current_) co_return current_;
     is_starting_ = true;
     co_await checker_.wait_think_time();
-    current_ = std::make_shared<ConflictRound>(checker_, co_await Round::start(checker_));
+    Checker& checker = *co_await pool_.acquire_checker();
+    current_ = std::make_shared<ConflictRound>(checker, co_await Round::start(checker));
     is_starting_ = false;
     co_return current_;
   }
@@ -82,6 +111,7 @@ class RoundSequence {
   }
 
   Checker& checker_;
+  CheckerPool pool_{checker_};
   std::shared_ptr<ConflictRound> current_;
   bool is_starting_ = false;
 };

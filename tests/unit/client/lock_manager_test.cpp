@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/cluster_map.h"
+#include "protocol/features.h"
 #include "unit/client/client_fixture.h"
 
 namespace tetherfs::client {
@@ -107,6 +108,42 @@ TEST_F(LockManagerTest, RevertsAGrantThatArrivesAfterTheTimeout) {
   simulation.run_for(5s);
   EXPECT_THAT(take_changes(), ElementsAre(FieldsAre(kExclusive, 0, 19), FieldsAre(kUnlocked, 0, 9),
                                           FieldsAre(kShared, 10, 19)));
+}
+
+TEST_F(LockManagerTest, ExpiryOfAGrantThatNoCallerReceivedFencesNothing) {
+  bool is_unlock_delayed = true;
+  answer = [&, serve = answer](const proto::Request& request) {
+    const bool is_unlock = request.mutation().has_set_file_lock() &&
+                           request.mutation().set_file_lock().range().mode() == kUnlocked;
+    return is_unlock && is_unlock_delayed ? make_error(Error::kInterrupted) : serve(request);
+  };
+  is_available = false;
+  EXPECT_TRUE(set_lock({LockMode::kExclusive}).has_error(Error::kUnavailable));
+  is_available = true;
+  simulation.run_for(5s);
+  ASSERT_THAT(take_changes().back(), FieldsAre(kUnlocked, 0, kLastLockByte));
+  lease = 0;
+  simulation.run_for(2 * protocol::kDefaultLockLeasePeriod);
+
+  EXPECT_TRUE(simulation.run_task(client->unlink({}, kRootId, "name")));
+}
+
+TEST_F(LockManagerTest, GrantDoesNotWaitForAFileWhoseFirstPageFillIsBlocked) {
+  feature_version = protocol::kMaxFeatureVersion;
+  answer = [serve = answer](const proto::Request& request) {
+    const bool is_lock_request =
+        request.has_renew_lease() || request.mutation().has_set_file_lock();
+    return is_lock_request ? serve(request) : make_error(Error::kInterrupted);
+  };
+  const auto file = client->open_descriptor({.id = make_object_id(GroupId{1}, 6)},
+                                            {.is_writable = true, .cache = {.is_writable = true}});
+  std::optional<Result<void>> filled;
+  runtime::TaskScope fill;
+  fill.spawn(store_result(file->prepare_page_fill({.timeout = std::nullopt}), filled));
+  simulation.run_for(1s);
+
+  EXPECT_TRUE(set_lock({LockMode::kShared}));
+  EXPECT_FALSE(filled);
 }
 
 TEST_F(LockManagerTest, OwnerWithoutLocksDoesNotWaitBehindAnother) {

@@ -118,6 +118,26 @@ TEST_F(PageWriterTest, RegistrationLastsFromTheFirstFillToTheLastDescriptor) {
   EXPECT_FALSE(read_file(file_.id).attributes.has_writers);
 }
 
+TEST_F(PageWriterTest, ReaderFillsPagesOfASealedFileThatIsOpenForWriting) {
+  ASSERT_TRUE(run_task(other_->seal_tree({}, file_.id, nullptr)));
+  const auto reader = mount_->open_descriptor(file_, {});
+  EXPECT_TRUE(run_task(reader->prepare_page_fill({})));
+  EXPECT_TRUE(run_task(descriptor_->prepare_page_fill({})).has_error(Error::kSealed));
+}
+
+TEST_F(PageWriterTest, LockOfAnotherFileDropsTheExtentsOfASequentialReader) {
+  constexpr std::uint32_t kReadBytes = 100'000;
+  ASSERT_TRUE(run_task(other_->write({}, file_.id, 0, std::string(1'000'000, 'x'), Via::kHandle)));
+  for (const std::uint64_t offset : {0U, kReadBytes})
+    ASSERT_TRUE(run_task(descriptor_->read({}, offset, kReadBytes)));
+  constexpr std::uint64_t kNextOffset = 2ULL * kReadBytes;
+  ASSERT_TRUE(run_task(other_->write({}, file_.id, kNextOffset, "new", Via::kHandle)));
+
+  const ObjectId lock = run_task(other_->create_file({}, kRootId, "lock", {}))->attributes.id;
+  ASSERT_TRUE(run_task(mount_->set_lock({}, lock, {}, {LockMode::kShared}, OnLockConflict::kFail)));
+  EXPECT_EQ(run_task(descriptor_->read({}, kNextOffset, 3)).value(), "new");
+}
+
 TEST_F(PageWriterTest, SilentMountWithPagesBlocksPublication) {
   modify_page();
   disconnect_mount();
