@@ -208,6 +208,7 @@ Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& optio
   proto::MountDescription& description = connection_.description;
   encode_options(options, description);
   description.set_mountpoint(path);
+  description.set_key_restrictions(options.key_restrictions);
   description.set_file_system(to_underlying(root.file_system));
   description.set_root_object(to_underlying(root.id));
   description.set_root_node(root.id == kRootId ? NodeTable::make_root_node(root.file_system)

@@ -28,6 +28,7 @@ struct MountOptions {
   bool uses_readdirplus = false;
   std::string source = "tetherfs";  // The first column of the mount table.
   std::string metrics_address;      // Empty serves no metrics.
+  std::string key_restrictions{};   // Those that every daemon of a new mount must have.
   // Options that libfuse passes to the kernel, such as "ro" and "noexec".
   std::vector<std::string> kernel_options;
   // For the successor that the reaper starts. The path is absolute.

@@ -29,6 +29,8 @@
 #include "mount/takeover/daemon_process.h"
 #include "mount/takeover/reaper.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/tls/certificate.h"
+#include "runtime/tls/tls_context.h"
 #include "tetherfs/blocking_client.h"
 
 namespace tetherfs::cli {
@@ -110,6 +112,23 @@ void require_file_system(const client::ClientConfig& config, std::uint64_t mount
                                mounted_file_system));
 }
 
+// An admin key has those of an unrestricted client key.
+std::string describe_key_restrictions(const client::ClientConfig& config) {
+  runtime::Principal principal = client::load_key(config)->get_principal();
+  principal.role = runtime::Role::kClient;
+  return runtime::describe_principal(principal);
+}
+
+// The kernel keeps the names, pages and descriptors that the mount's first key has admitted.
+void require_key_restrictions(const client::ClientConfig& config,
+                              const proto::MountDescription& mount) {
+  const std::string restrictions = describe_key_restrictions(config);
+  if (restrictions == mount.key_restrictions()) return;
+  throw SetupError(fmt::format("{} has {}, but the mount has {}; only a new mount can change that",
+                               config.source_path.string(), restrictions,
+                               mount.key_restrictions()));
+}
+
 // A takeover changes nothing that the kernel knows. Returns the arguments for a replacement of
 // `existing`, should its connection have ended.
 MountArguments inherit_arguments(MountArguments arguments, const client::ClientConfig& config,
@@ -158,6 +177,7 @@ int run_takeover(const MountArguments& arguments) {
   }
   while (std::optional<mount::Handover> handover = mount::request_handover(mountpoint)) {
     const proto::MountDescription& predecessor = handover->connection.description;
+    require_key_restrictions(config, predecessor);
     if (options.uses_readdirplus && !predecessor.uses_readdirplus())
       throw SetupError("--readdirplus: only a new mount can turn it on");
     if (!options.metrics_address.empty() &&
@@ -186,6 +206,7 @@ int run_successor() {
                                     .is_foreground = predecessor.is_foreground()};
   const client::ClientConfig config = client::load_client_config(options.config_path);
   require_file_system(config, predecessor.file_system());
+  require_key_restrictions(config, predecessor);
   if (!mount::stop_predecessor(handover)) return kExitFailure;
   mount::Mount mount(std::move(handover), options);
   start_background_purging();
@@ -219,6 +240,7 @@ int run_mount(const MountArguments& arguments) {
   if (!options.metrics_address.empty()) validate_metrics_address(options.metrics_address);
   const auto root = read_root(arguments, subdirectory);
   if (!root) return report_unusable_cluster(arguments, root.error());
+  options.key_restrictions = describe_key_restrictions(config);
   // A caller that reads an inherited pipe to its end would otherwise wait for the daemon.
   if (!options.is_foreground) closefrom(STDERR_FILENO + 1);
   runtime::FileDescriptor config_lock = lock_config_file(arguments.config_path);

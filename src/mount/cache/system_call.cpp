@@ -12,7 +12,6 @@
 #include <utility>
 
 #include <absl/algorithm/container.h>
-#include <absl/hash/hash.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -186,7 +185,8 @@ SystemCall parse_system_call(const std::string& line) {
   const long number = translate_32_bit_number(raw_number);
   Arguments arguments{};
   for (std::uintptr_t& argument : arguments) argument = std::strtoull(end, &end, /*base=*/16);
-  const std::size_t signature = absl::HashOf(line) | 1;
+  // A successor must get the same value, so the hash has no seed.
+  const std::size_t signature = std::hash<std::string>()(line) | 1;
   const std::uint64_t stack_pointer = std::strtoull(end, &end, /*base=*/16);
   const std::uint64_t program_counter = std::strtoull(end, &end, /*base=*/16);
   if (number == raw_number && std::max(stack_pointer, program_counter) <= UINT32_MAX) {

@@ -15,6 +15,8 @@ namespace {
 
 // Each preparation fails only if the directory has moved again.
 constexpr int kMaxPreparationCount = 3;
+// Each comparison of a rename's operands fails only if its source has changed again.
+constexpr int kMaxComparisonCount = 64;
 
 // The kernel looks up "." to resolve a file handle whose node it does not hold.
 Task<Reply> lookup_handle(Upcall upcall, fuse_ino_t node) {
@@ -135,30 +137,39 @@ Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& en
   co_return co_await state.client.lookup(upcall.get_context(), directory, entry.name);
 }
 
+bool has_type_conflict(const Attributes& source, const Attributes& target) {
+  return (source.type == ObjectType::kDirectory) != (target.type == ObjectType::kDirectory);
+}
+
 // rename(2) fails without a RENAME if only one of its two lookups finds a directory. Returns a
 // result for the current lookup with which it does so only if both results held at one instant. If
 // there is none, makes the kernel repeat the call.
-Task<Result<Attributes>> reconcile_operand_types(const Upcall& upcall, Attributes object) {
+Task<Result<Attributes>> reconcile_operand_types(const Upcall& upcall, Result<Attributes> object) {
   const CallState::Lookup current = upcall.get_call().get_lookup();
   const CallState::Lookup source = upcall.get_call().get_source_lookup().value_or(current);
   if (!source.object || upcall.get_thread() == kUnknownThread ||
-      (source.object->type == ObjectType::kDirectory) == (object.type == ObjectType::kDirectory)) {
+      !has_type_conflict(*source.object, *object)) {
     co_return object;
   }
   const SystemCall call = co_await wait_for_system_call(upcall);
-  if (source.entry != current.entry) {
-    const auto new_source = co_await lookup_object(upcall, source.entry);
-    if (new_source && new_source->id == source.object->id &&
-        new_source->change_time == source.object->change_time) {
-      co_return object;
-    }
-  }
-  if (call.is_replacing_rename()) {
-    if (source.entry == current.entry) co_return *source.object;
+  if (source.entry == current.entry && call.is_replacing_rename()) co_return *source.object;
+  NodeTable& nodes = upcall.get_state().nodes;
+  // The kernel repeats the call only once, so the daemon looks for such an instant itself.
+  Attributes earlier_source = *source.object;
+  for (int count = 0; source.entry != current.entry && count < kMaxComparisonCount; ++count) {
+    const auto later_source = co_await lookup_object(upcall, source.entry);
+    const bool is_unchanged = later_source && later_source->id == earlier_source.id &&
+                              later_source->change_time == earlier_source.change_time;
+    if (is_unchanged && has_type_conflict(earlier_source, *object)) co_return object;
     // For an absent target the servers decide. That reply would detach the mounts in a hashed one.
-    NodeTable& nodes = upcall.get_state().nodes;
     const auto hashed_node = nodes.get_directories().find_hashed_node(current.entry);
-    if (!hashed_node || nodes.get_object(*hashed_node) != object.id) co_return Error::kNotFound;
+    if (call.is_replacing_rename() &&
+        (!hashed_node || nodes.get_object(*hashed_node) != object->id))
+      co_return Error::kNotFound;
+    if (is_unchanged || !later_source) break;
+    earlier_source = *later_source;
+    object = co_await lookup_object(upcall, current.entry);
+    if (!object || !has_type_conflict(*source.object, *object)) co_return object;
   }
   if (call.is_rename ? call.is_replacing_rename() : call.may_be_rename()) {
     upcall.get_call().record_outdated_source();

@@ -27,9 +27,7 @@ void SavedMount::attach_store(runtime::StateStore& store) {
     store_->commit();
   });
   attach_nodes();
-  threads_.attach<proto::SavedThread>(store, proto::SAVED_THREAD,
-                                      std::bind_front(&ThreadTracker::encode, &state_.threads),
-                                      std::bind_front(&ThreadTracker::restore, &state_.threads));
+  attach_threads();
 }
 
 Task<void> SavedMount::recover() {
@@ -78,6 +76,9 @@ void SavedMount::prepare_reply(const Upcall& upcall, const Reply& reply) {
   switch (header.opcode) {
     case FUSE_LOOKUP:
     case FUSE_OPEN:
+    case FUSE_LINK:
+    case FUSE_RMDIR:
+    case FUSE_RENAME:
       threads_.mark_changed(upcall.get_thread());
       break;
     case FUSE_READDIR:
@@ -137,6 +138,21 @@ void SavedMount::attach_nodes() {
   };
   state_.nodes.get_saved_nodes().attach<proto::SavedNode>(*store_, proto::SAVED_NODE, encode,
                                                           restore);
+}
+
+void SavedMount::attach_threads() {
+  const auto encode = [this](pid_t thread, proto::SavedThread& saved) {
+    const bool has_lookup = state_.threads.encode(thread, saved);
+    state_.operands.encode(thread, saved);
+    saved.set_call_signature(state_.call_signatures[thread]);
+    return has_lookup || saved.operand_entry().parent() != 0 || saved.refused_link_source() != 0;
+  };
+  const auto restore = [this](pid_t thread, const proto::SavedThread& saved) {
+    state_.threads.restore(thread, saved);
+    state_.operands.restore(thread, saved);
+    state_.call_signatures[thread] = saved.call_signature();
+  };
+  threads_.attach<proto::SavedThread>(*store_, proto::SAVED_THREAD, encode, restore);
 }
 
 void SavedMount::attach_descriptors() {

@@ -37,6 +37,7 @@ class SavedMount {
 
  private:
   void attach_nodes();
+  void attach_threads();
   void attach_descriptors();
   void attach_locks();
   // For an upcall whose arguments start with fuse_file_info::fh.

@@ -8,6 +8,20 @@
 #include "protocol/saved_state.pb.h"
 
 namespace tetherfs::mount {
+namespace {
+
+void encode_entry(const NodeEntry& entry, proto::SavedEntry& saved) {
+  saved.set_parent(entry.parent);
+  saved.set_name(entry.name);
+}
+
+NodeEntry decode_entry(const proto::SavedEntry& saved) { return {saved.parent(), saved.name()}; }
+
+std::optional<ObjectId> decode_object(std::uint64_t id) {
+  return id != 0 ? std::optional(ObjectId{id}) : std::nullopt;
+}
+
+}  // namespace
 
 bool NodeTable::encode(fuse_ino_t node, proto::SavedNode& saved) const {
   const auto record = nodes_.find(node);
@@ -44,8 +58,7 @@ void DentryTable::encode(fuse_ino_t node, proto::SavedNode& saved_node) const {
   if (record == dentries_.end()) return;
   const Dentry& dentry = record->second;
   proto::SavedNode::Dentry& saved = *saved_node.mutable_dentry();
-  saved.mutable_entry()->set_parent(dentry.entry.parent);
-  saved.mutable_entry()->set_name(dentry.entry.name);
+  encode_entry(dentry.entry, *saved.mutable_entry());
   saved.set_is_hashed(dentry.is_hashed);
   saved.set_is_pinned(dentry.is_pinned);
   saved.set_is_private(dentry.is_private);
@@ -60,7 +73,7 @@ void DentryTable::restore(fuse_ino_t node, const proto::SavedNode& saved_node) {
   const proto::SavedNode::Dentry& saved = saved_node.dentry();
   const Dentry& dentry = dentries_[node] = {
       .object = ObjectId{saved_node.object()},
-      .entry = {saved.entry().parent(), saved.entry().name()},
+      .entry = decode_entry(saved.entry()),
       .is_hashed = saved.is_hashed(),
       .is_pinned = saved.is_pinned(),
       .is_private = saved.is_private(),
@@ -93,8 +106,28 @@ void ThreadTracker::restore(pid_t thread, const proto::SavedThread& saved) {
         ObjectId{saved.last_entry().parent()}, saved.last_entry().name(), saved.last_node(),
         saved.previous_node() != 0 ? std::optional(saved.previous_node()) : std::nullopt};
   }
-  if (saved.last_found_object() != 0) state.last_found_object = ObjectId{saved.last_found_object()};
+  state.last_found_object = decode_object(saved.last_found_object());
   state.is_repeating_open = saved.is_repeating_open();
+}
+
+void OperandTracker::encode(pid_t thread, proto::SavedThread& saved) {
+  const Thread& state = threads_[thread];
+  encode_entry(state.last_entry, *saved.mutable_operand_entry());
+  saved.set_operand_file(to_underlying(state.file.value_or(ObjectId{})));
+  saved.set_operand_directory(to_underlying(state.directory.value_or(ObjectId{})));
+  if (state.refused_entry) encode_entry(*state.refused_entry, *saved.mutable_refused_entry());
+  saved.set_may_have_ended(state.may_have_ended);
+  saved.set_refused_link_source(to_underlying(state.refused_link_source.value_or(ObjectId{})));
+}
+
+void OperandTracker::restore(pid_t thread, const proto::SavedThread& saved) {
+  Thread& state = threads_[thread];
+  state.last_entry = decode_entry(saved.operand_entry());
+  state.file = decode_object(saved.operand_file());
+  state.directory = decode_object(saved.operand_directory());
+  if (saved.has_refused_entry()) state.refused_entry = decode_entry(saved.refused_entry());
+  state.may_have_ended = saved.may_have_ended();
+  state.refused_link_source = decode_object(saved.refused_link_source());
 }
 
 void DescriptorTable::restore(std::uint64_t descriptor, ObjectId object, vfs::OpenFile* file,

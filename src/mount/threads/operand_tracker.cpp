@@ -19,29 +19,27 @@ bool OperandTracker::record_lookup(pid_t thread, const NodeEntry& entry,
   const bool is_refused_entry = state.refused_entry == entry;
   const bool is_directory = object && object->type == ObjectType::kDirectory;
   state.may_have_ended = is_refused_entry || !object;
-  state.has_alias = is_refused_entry && is_directory;
   state.last_entry = entry;
-  state.last_object = object ? std::optional(*object) : std::nullopt;
-  return state.has_alias;
+  state.file = object && !is_directory ? std::optional(object->id) : std::nullopt;
+  state.directory = is_directory && !is_refused_entry ? std::optional(object->id) : std::nullopt;
+  return is_directory && is_refused_entry;
 }
 
 std::optional<ObjectId> OperandTracker::find_file(pid_t thread, const NodeEntry& entry) {
   const Thread& state = threads_[thread];
-  if (state.last_entry != entry || !state.last_object ||
-      state.last_object->type == ObjectType::kDirectory) {
-    return std::nullopt;
-  }
-  return state.last_object->id;
+  return state.last_entry == entry ? state.file : std::nullopt;
 }
 
 std::optional<ObjectId> OperandTracker::start_removal(pid_t thread, const NodeEntry& entry,
                                                       std::optional<ObjectId> cached_directory) {
-  const Thread state = std::exchange(threads_[thread], {});
-  if (state.last_entry != entry) return cached_directory;
-  if (state.has_alias || !state.last_object || state.last_object->type != ObjectType::kDirectory) {
-    return std::nullopt;
-  }
-  return state.last_object->id;
+  Thread& state = threads_[thread];
+  const auto directory = state.last_entry == entry ? state.directory : cached_directory;
+  // The lookup stays, because a successor may serve this upcall again.
+  state.refused_entry.reset();
+  state.refused_link_source.reset();
+  state.may_have_ended = false;
+  if (thread == kUnknownThread) state = {};
+  return directory;
 }
 
 void OperandTracker::record_refusal(pid_t thread, NodeEntry entry) {

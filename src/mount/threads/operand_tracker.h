@@ -9,6 +9,10 @@
 #include "tetherfs/result.h"
 #include "tetherfs/types.h"
 
+namespace tetherfs::proto {
+class SavedThread;
+}
+
 namespace tetherfs::mount {
 
 // Records the objects that the kernel looked up for a thread's next RMDIR, RENAME or LINK. Another
@@ -46,11 +50,17 @@ class OperandTracker {
   // Call when `thread` is known to be in another system call.
   void finish_call(pid_t thread) { threads_[thread] = {}; }
 
+  // In takeover/saved_tables.cpp. A successor that had to guess an operand would use up the
+  // kernel's repetition.
+  void encode(pid_t thread, proto::SavedThread& saved);
+  void restore(pid_t thread, const proto::SavedThread& saved);
+
  private:
   struct Thread {
     NodeEntry last_entry;
-    std::optional<Attributes> last_object;  // Found at `last_entry`.
-    bool has_alias = false;                 // The reply with `last_object` had a new alias.
+    // Found at `last_entry`. The second is empty if the reply had a new alias.
+    std::optional<ObjectId> file;
+    std::optional<ObjectId> directory;
     std::optional<NodeEntry> refused_entry;
     bool may_have_ended = false;  // The last lookup failed or was of `refused_entry`.
     std::optional<ObjectId> refused_link_source;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/saved_state.pb.h"
+
 namespace tetherfs::mount {
 namespace {
 
@@ -63,6 +65,27 @@ TEST_F(OperandTrackerTest, LaterCallGetsNoAliasIfTheOnlyLookupOfTheRepetitionFai
 
   EXPECT_FALSE(look_up_directory(entry_));
   EXPECT_EQ(start_removal(), kDirectory);
+}
+
+TEST_F(OperandTrackerTest, SuccessorContinuesACall) {
+  const auto take_over = [this] {
+    proto::SavedThread saved;
+    std::exchange(tracker_, {}).encode(kThread, saved);
+    tracker_.restore(kThread, saved);
+  };
+  take_over();
+  EXPECT_TRUE(look_up_directory(entry_));
+  take_over();
+  EXPECT_EQ(start_removal(), std::nullopt);
+
+  EXPECT_FALSE(look_up_directory(entry_));
+  take_over();
+  EXPECT_EQ(start_removal(), kDirectory);
+
+  EXPECT_FALSE(look_up_absent_entry(entry_));
+  EXPECT_EQ(start_removal(), std::nullopt);
+  take_over();
+  EXPECT_EQ(start_removal(), std::nullopt);
 }
 
 TEST_F(OperandTrackerTest, FailedLookupOfTheSourceEndsTheRepetition) {

@@ -79,14 +79,9 @@ TEST_F(MountCallStateTest, RenameComparesTheTypesOfOneInstant) {
   create_directories({"y"});
   const std::jthread exchanger =
       start_loop([&] { EXPECT_EQ(try_rename(b / "x", b / "y", RENAME_EXCHANGE), 0); });
-  // ESTALE means that the source has changed during both of the kernel's attempts.
-  int stale_count = 0;
-  for (int round = 0; round < 300 + stale_count; ++round) {
+  for (int round = 0; round < 300; ++round) {
     ASSERT_EQ(try_rename(a / "x", a / "x"), 0) << "round " << round;
-    const int error = try_rename(a / "x", a / "y");
-    ASSERT_THAT(error, testing::AnyOf(EISDIR, ENOTDIR, ESTALE));
-    if (error == ESTALE) ++stale_count;
-    ASSERT_LE(stale_count, 30);
+    ASSERT_THAT(try_rename(a / "x", a / "y"), testing::AnyOf(EISDIR, ENOTDIR));
   }
 }
 

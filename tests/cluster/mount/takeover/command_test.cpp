@@ -10,6 +10,7 @@
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
+#include "cluster/security/key_commands.h"
 #include "cluster/support/command_matchers.h"
 
 namespace tetherfs::cluster_test {
@@ -46,6 +47,10 @@ TEST_F(TakeoverCommandTest, RefusalLeavesTheDaemonRunning) {
   EXPECT_THAT(run_takeover({"--subdir", "/d", a}), has_failure(1, "the mount is of /"));
   EXPECT_THAT(run_takeover({"--readdirplus", a}), has_failure(1, "only a new mount"));
   EXPECT_THAT(run_takeover({"--metrics-address", "x", a}), has_failure(1, "--metrics-address"));
+  const fs::path key = issue_key(*cluster, "squashed.key", {"--root-squash"});
+  EXPECT_THAT(
+      run_tetherfs({"mount", "--takeover", "--config", write_config_for_key(*cluster, key), a}),
+      has_failure(1, "has a client key that squashes root, but the mount has a client key;"));
   for (const char* name : {"client.toml", "client.key"})
     fs::copy_file(cluster->get_directory() / name, a / name);
   EXPECT_THAT(run_tetherfs({"mount", "--takeover", "--config", a / "client.toml", a}),
