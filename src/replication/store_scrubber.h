@@ -5,7 +5,7 @@
 #include "protocol/cluster.pb.h"
 #include "replication/replica_parts.h"
 #include "runtime/task_scope.h"
-#include "storage/store/snapshot_reader.h"
+#include "storage/snapshot/snapshot_reader.h"
 
 namespace tetherfs::replication {
 

@@ -35,6 +35,7 @@
 #include "runtime/net/tcp_listener.h"
 #include "runtime/net/tcp_network.h"
 #include "runtime/program_path.h"
+#include "runtime/threads/background_pool.h"
 #include "runtime/threads/thread_executor.h"
 #include "runtime/tls/tls_context.h"
 #include "server/data_directory.h"
@@ -156,7 +157,8 @@ bool has_chunk_files(const std::filesystem::path& disk) {
 // The event loops and executors of a server, and its listening socket.
 class Threads {
  public:
-  Threads(const ServerConfig& config, const DescriptorBudget& descriptors) {
+  Threads(const ServerConfig& config, const DescriptorBudget& descriptors)
+      : store_snapshot_executor_("store-snapshot", config.shard_count) {
     const auto budget = std::make_shared<runtime::ConnectionBudget>(descriptors.max_connections);
     const std::shared_ptr<runtime::TlsContext> key = load_key(config);
     std::vector<runtime::TcpNetwork*> networks;
@@ -249,7 +251,7 @@ class Threads {
   runtime::ThreadExecutor log_executor_{"wal"};
   runtime::ThreadExecutor store_write_executor_{"store-write"};
   runtime::ThreadExecutor store_sync_executor_{"store-sync"};
-  runtime::ThreadExecutor store_snapshot_executor_{"store-snapshot"};
+  runtime::BackgroundPool store_snapshot_executor_;
   runtime::ExecutorPool store_readers_{"store-read", kStoreReadThreadCount};
   runtime::ExecutorPool chunk_writers_{"chunk-write", kChunkThreadCount};
   runtime::ExecutorPool chunk_readers_{"chunk-read", kChunkThreadCount};

@@ -254,6 +254,7 @@ void GroupStore::set_applied_position(LogPosition position) {
     start_flush();
   }
   shard_.limit_unflushed_bytes();
+  shard_.count_applied_entry();
   shard_.cache_.evict_pages(0);
 }
 
@@ -310,14 +311,15 @@ std::shared_ptr<SnapshotReader> GroupStore::create_snapshot_reader() {
 // A snapshot is received into a new generation, which no manifest names before the commit.
 void GroupStore::begin_snapshot() {
   abandon_snapshot();
-  received_keys_ = reserve_generation();
+  snapshot_writer_.emplace(shard_.loop_, shard_.writer_, reserve_generation(),
+                           shard_.options_.snapshot_table_bytes);
 }
 
 void GroupStore::abandon_snapshot() {
-  if (!received_keys_) return;
-  erase_in_background(received_keys_->get_first_key(), received_keys_->get_end_key());
-  received_keys_.reset();
-  received_cell_bytes_ = 0;
+  if (!snapshot_writer_) return;
+  const KeySpace keys = snapshot_writer_->get_keys();
+  erase_in_background(keys.get_first_key(), keys.get_end_key());
+  snapshot_writer_.reset();
 }
 
 void GroupStore::erase_in_background(std::string first_key, std::string end_key) {
@@ -326,33 +328,23 @@ void GroupStore::erase_in_background(std::string first_key, std::string end_key)
                                     std::move(first_key), std::move(end_key)));
 }
 
-Task<Result<void>> GroupStore::write_snapshot_chunk(std::string data, CellValidator is_cell_valid) {
-  check(received_keys_.has_value(), "begin_snapshot precedes write_snapshot_chunk");
-  const auto byte_count = std::make_shared<std::optional<std::uint64_t>>();
-  co_await shard_.writer_.write(
-      shard_.loop_, [byte_count, data = std::move(data), keys = *received_keys_,
-                     is_cell_valid = std::move(is_cell_valid)] {
-        std::optional<WriteBatch> batch = decode_snapshot_chunk(data, keys, is_cell_valid);
-        if (!batch) return WriteBatch{};
-        *byte_count = 0;
-        for (const Mutation& cell : *batch) **byte_count += cell.key.size() + cell.operand.size();
-        return std::move(*batch);
-      });
-  if (!*byte_count) co_return Error::kInvalidArgument;
-  received_cell_bytes_ += **byte_count;
-  co_return {};
+Task<Result<void>> GroupStore::write_snapshot_chunk(SnapshotChunk chunk,
+                                                    CellValidator is_cell_valid) {
+  check(snapshot_writer_.has_value(), "begin_snapshot precedes write_snapshot_chunk");
+  return snapshot_writer_->write_chunk(std::move(chunk), std::move(is_cell_valid));
 }
 
 void GroupStore::commit_snapshot(LogPosition position, std::string replica_metadata) {
-  check(received_keys_.has_value(), "begin_snapshot precedes commit_snapshot");
+  check(snapshot_writer_.has_value(), "begin_snapshot precedes commit_snapshot");
   check(position.index >= applied_position_.index, "a snapshot is not older than the state");
   discard_changes();
   changes_ = shard_.cache_.begin_change_set();
   cache_namespace_ = shard_.cache_.create_namespace();
 
-  const KeySpace old_keys = std::exchange(keys_, *std::exchange(received_keys_, std::nullopt));
+  const KeySpace old_keys = std::exchange(keys_, snapshot_writer_->get_keys());
   applied_position_ = position;
-  cell_bytes_ = std::exchange(received_cell_bytes_, 0);
+  cell_bytes_ = snapshot_writer_->get_cell_bytes();
+  snapshot_writer_.reset();
   replica_metadata_ = std::move(replica_metadata);
   flush_with_manifest({erase_generation(old_keys)});
 }

@@ -13,7 +13,8 @@
 #include "storage/log/log_types.h"
 #include "storage/row_store.h"
 #include "storage/shard_store.h"
-#include "storage/store/snapshot_reader.h"
+#include "storage/snapshot/snapshot_reader.h"
+#include "storage/snapshot/snapshot_writer.h"
 #include "tetherfs/result.h"
 #include "tetherfs/task.h"
 
@@ -84,9 +85,9 @@ class GroupStore final : public RowStore {
   // Discards what has been received of an unfinished snapshot.
   void abandon_snapshot();
 
-  // Stores the next SnapshotChunk::data in the background, or returns Error::kInvalidArgument if it
-  // is malformed. The chunk belongs to the snapshot that is being received when the Task starts.
-  Task<Result<void>> write_snapshot_chunk(std::string data,
+  // As SnapshotWriter::write_chunk. The Task must finish or be cancelled before the snapshot is
+  // abandoned.
+  Task<Result<void>> write_snapshot_chunk(SnapshotChunk chunk,
                                           CellValidator is_cell_valid = accept_any_cell);
 
   // Replaces the state by the received snapshot, whose write_snapshot_chunk calls must all have
@@ -120,12 +121,11 @@ class GroupStore final : public RowStore {
 
   ShardStore& shard_;
   KeySpace keys_;
-  std::optional<KeySpace> received_keys_;  // Of the snapshot that is being received.
+  std::optional<SnapshotWriter> snapshot_writer_;  // Of the snapshot that is being received.
   std::uint32_t last_generation_ = 0;
   CacheNamespace cache_namespace_;
   std::string replica_metadata_;
   std::uint64_t cell_bytes_ = 0;
-  std::uint64_t received_cell_bytes_ = 0;
   bool is_applying_ = false;
   std::string* effects_ = nullptr;
 

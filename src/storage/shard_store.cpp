@@ -69,6 +69,16 @@ void ShardStore::limit_unflushed_bytes() {
   }
 }
 
+void ShardStore::count_applied_entry() {
+  if (++applied_entry_count_ >= options_.checkpoint_entry_count) {
+    writer_.start_checkpoint_after(checkpoint_number_);
+  }
+  if (checkpoint_number_ == writer_.get_checkpoint_number()) return;
+  checkpoint_number_ = writer_.get_checkpoint_number();
+  applied_entry_count_ = 0;
+  for (const auto& [group, store] : groups_) store->request_sync(store->applied_position_.index);
+}
+
 void ShardStore::release_flushing_bytes(std::size_t byte_count) {
   const bool was_backlogged = is_backlogged();
   flushing_bytes_ -= byte_count;

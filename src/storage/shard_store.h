@@ -33,6 +33,11 @@ struct StoreOptions {
   // GroupStore::request_sync waits for the next multiple of this interval, so that the groups of
   // all shards share one sync.
   runtime::Duration sync_interval = std::chrono::milliseconds(500);
+  // Once one shard has applied this many entries since its last checkpoint, all busy shards make
+  // their applied state durable. That bounds the replay after a restart.
+  std::uint64_t checkpoint_entry_count = 65536;
+  // The keys and values of each table file of a received snapshot.
+  std::size_t snapshot_table_bytes = 32 * kMebibyte;
 };
 
 // What the GroupStores of one event loop share: the cache, the budget for changes and the sync
@@ -65,6 +70,7 @@ class ShardStore {
   // Writes the changes of `flush` atomically with `mutations`.
   Task<void> run_flush(std::shared_ptr<Flush> flush, KeySpace keys, WriteBatch mutations);
   void limit_unflushed_bytes();
+  void count_applied_entry();
   void release_flushing_bytes(std::size_t byte_count);
   void schedule_sync();
 
@@ -76,6 +82,8 @@ class ShardStore {
   std::map<GroupId, GroupStore*> groups_;
   std::size_t unflushed_bytes_ = 0;
   std::size_t flushing_bytes_ = 0;
+  std::uint64_t checkpoint_number_ = 0;
+  std::uint64_t applied_entry_count_ = 0;  // Since that checkpoint.
   runtime::Callback drain_callback_;
   runtime::Timer sync_timer_;
   runtime::TaskScope flush_tasks_;  // They outlast their groups, whose pages must stay until then.

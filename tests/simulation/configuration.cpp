@@ -95,6 +95,8 @@ server::ServerOptions generate_server_options(Random& random) {
       vary_option(random, options.store.dirty_bytes, {kKibibyte, 8 * kKibibyte});
   options.store.flush_bytes = vary_option(random, options.store.flush_bytes, {1, kKibibyte});
   options.store.sync_interval = vary_option(random, options.store.sync_interval, {10ms, 100ms});
+  options.store.checkpoint_entry_count = options.log.segment_bytes / 32;
+  options.store.snapshot_table_bytes = options.log.segment_bytes / 4;
 
   options.metadata.session_timeout =
       vary_option(random, options.metadata.session_timeout, {2s, 10s});

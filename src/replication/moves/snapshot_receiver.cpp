@@ -76,7 +76,8 @@ Task<void> SnapshotReceiver::store_chunk(ServerId sender, proto::SnapshotChunk c
   co_await runtime::sleep_for(
       loop, transfer_->slot->reserve_bandwidth(loop.get_monotonic_time(), chunk.data().size()));
   const Result<void> stored = co_await replica_.store.write_snapshot_chunk(
-      std::move(*chunk.mutable_data()), std::move(is_cell_valid));
+      {std::move(*chunk.mutable_data()), chunk.is_last(), chunk.is_compressed()},
+      std::move(is_cell_valid));
   if (!stored) {
     spdlog::error("refusing a malformed snapshot of group {} from server {}",
                   to_underlying(replica_.group), to_underlying(sender));
@@ -112,6 +113,7 @@ void SnapshotReceiver::respond(ServerId sender, std::uint64_t transfer_id, bool 
   proto::RaftMessage message;
   proto::SnapshotResponse& response = *message.mutable_snapshot_response();
   response.set_transfer_id(transfer_id);
+  response.set_accepts_compression(true);
   if (transfer_ && transfer_->id == transfer_id) {
     response.set_next_sequence(transfer_->next_sequence);
   } else {

@@ -36,7 +36,7 @@ void SnapshotSender::handle_response(const proto::SnapshotResponse& response) {
   if (!slot_ || response.transfer_id() != chunk.transfer_id()) return;
   if (response.is_ended()) {
     replica_.node.on_snapshot_ended(receiver_);
-  } else if (chunk_read_.get_task_count() > 0) {
+  } else if (!is_chunk_in_flight_) {
     return;
   } else if (response.is_deferred() && chunk.sequence() == 0) {
     slot_.reset();
@@ -46,13 +46,15 @@ void SnapshotSender::handle_response(const proto::SnapshotResponse& response) {
                            replica_.shard.options.raft.election_timeout_ticks;
     ++replica_.shard.counters.snapshots_deferred;
   } else if (!chunk.is_last() && response.next_sequence() == chunk.sequence() + 1) {
-    if (chunk.sequence() == 0) ++replica_.shard.counters.snapshots_sent;
-    chunk_read_.spawn(read_next_chunk());
+    is_chunk_in_flight_ = false;
+    if (chunk.sequence() > 0) return acknowledgement_.set_value({});
+    ++replica_.shard.counters.snapshots_sent;
+    transfer_.spawn(send_chunks(response.accepts_compression()));
   }
 }
 
 void SnapshotSender::tick() {
-  if (chunk_read_.get_task_count() > 0 || ++waited_ticks_ < retry_ticks_) return;
+  if ((slot_ && !is_chunk_in_flight_) || ++waited_ticks_ < retry_ticks_) return;
   if (!slot_) return try_start();
   const ReplicationOptions& options = replica_.shard.options;
   if (options.tick_interval * static_cast<std::int64_t>(waited_ticks_) >=
@@ -67,32 +69,42 @@ void SnapshotSender::tick() {
 
 std::optional<LogIndex> SnapshotSender::find_accepted_index() const {
   const bool is_accepted =
-      message_.snapshot_chunk().sequence() > 0 || chunk_read_.get_task_count() > 0;
+      message_.snapshot_chunk().sequence() > 0 || transfer_.get_task_count() > 0;
   return is_accepted ? std::optional(reader_->get_position().index) : std::nullopt;
 }
 
 // A chunk that took more than two ticks has delayed the heartbeats behind it.
-std::size_t SnapshotSender::choose_chunk_bytes() const {
+std::size_t SnapshotSender::choose_chunk_bytes(std::size_t last_bytes) const {
   const std::size_t max_bytes = replica_.shard.options.snapshot_chunk_bytes;
-  const std::size_t last_bytes = message_.snapshot_chunk().data().size();
   return std::clamp<std::size_t>(2 * last_bytes / std::max<std::uint64_t>(waited_ticks_, 1),
                                  (max_bytes + 3) / 4, max_bytes);
 }
 
-Task<void> SnapshotSender::read_next_chunk() {
+Task<void> SnapshotSender::send_chunks(bool compresses) {
   runtime::EventLoop& loop = replica_.shard.loop;
-  storage::SnapshotChunk read = co_await reader_->read_chunk(choose_chunk_bytes());
-  co_await runtime::sleep_for(
-      loop, slot_->reserve_bandwidth(loop.get_monotonic_time(), read.data.size()));
-  sent_bytes_ += read.data.size();
   proto::SnapshotChunk& chunk = *message_.mutable_snapshot_chunk();
-  chunk.set_sequence(chunk.sequence() + 1);
-  chunk.set_data(std::move(read.data));
-  chunk.set_is_last(read.is_last);
-  send_new_chunk();
+  std::size_t last_bytes = 0;
+  for (std::size_t chunk_bytes = choose_chunk_bytes(last_bytes); !chunk.is_last();) {
+    storage::SnapshotChunk read = co_await reader_->read_chunk(chunk_bytes, compresses);
+    if (chunk.sequence() > 0) {
+      co_await acknowledgement_.get_future();
+      acknowledgement_ = runtime::Promise<std::monostate>(loop);
+      chunk_bytes = choose_chunk_bytes(last_bytes);
+    }
+    co_await runtime::sleep_for(
+        loop, slot_->reserve_bandwidth(loop.get_monotonic_time(), read.data.size()));
+    last_bytes = read.get_uncompressed_size();
+    sent_bytes_ += last_bytes;
+    chunk.set_sequence(chunk.sequence() + 1);
+    chunk.set_data(std::move(read.data));
+    chunk.set_is_last(read.is_last);
+    chunk.set_is_compressed(read.is_compressed);
+    send_new_chunk();
+  }
 }
 
 void SnapshotSender::send_new_chunk() {
+  is_chunk_in_flight_ = true;
   waited_ticks_ = 0;
   retry_ticks_ = replica_.shard.options.raft.election_timeout_ticks;
   // A chunk claims leadership of the node's current term.

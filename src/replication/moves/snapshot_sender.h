@@ -9,14 +9,14 @@
 #include "replication/moves/transfer_limiter.h"
 #include "replication/replica_parts.h"
 #include "runtime/task_scope.h"
-#include "storage/store/snapshot_reader.h"
+#include "storage/snapshot/snapshot_reader.h"
 #include "tetherfs/task.h"
 
 namespace tetherfs::replication {
 
 // Sends the leader's applied state to one member, once both servers have a free slot. Chunk 0 is
-// empty, so that a busy receiver defers it at no cost. Each further chunk is sent once the previous
-// one is stored. Destruction abandons the transfer.
+// empty, so that a busy receiver defers it at no cost. Each further chunk is read while the
+// previous one is in flight, and sent once that is stored. Destruction abandons the transfer.
 class SnapshotSender {
  public:
   SnapshotSender(ReplicaParts replica, ServerId receiver);
@@ -32,20 +32,22 @@ class SnapshotSender {
 
  private:
   void try_start();
-  [[nodiscard]] std::size_t choose_chunk_bytes() const;
-  Task<void> read_next_chunk();
+  [[nodiscard]] std::size_t choose_chunk_bytes(std::size_t last_bytes) const;
+  Task<void> send_chunks(bool compresses);
   void send_new_chunk();
 
   ReplicaParts replica_;
   ServerId receiver_;
   TransferLimiter::Slot slot_;
   std::shared_ptr<storage::SnapshotReader> reader_;
-  proto::RaftMessage message_;  // The chunk in flight.
-  std::uint64_t sent_bytes_ = 0;
+  proto::RaftMessage message_;  // The last chunk.
+  bool is_chunk_in_flight_ = false;
+  runtime::Promise<std::monostate> acknowledgement_{replica_.shard.loop};
+  std::uint64_t sent_bytes_ = 0;  // Before compression.
   // Both count from the chunk's first transmission, or from the receiver's deferral.
   std::uint64_t waited_ticks_ = 0;
   std::uint64_t retry_ticks_ = 0;
-  runtime::TaskScope chunk_read_;
+  runtime::TaskScope transfer_;
 };
 
 }  // namespace tetherfs::replication

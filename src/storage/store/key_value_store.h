@@ -51,6 +51,20 @@ class KeyValueReader {
                     Visitor visitor) const = 0;
 };
 
+// A sorted file that enters a KeyValueStore as a whole. One thread at a time may use it, and every
+// method may block. Destruction before `ingest` removes the file, and so does a restart.
+class TableBuilder {
+ public:
+  virtual ~TableBuilder() = default;
+
+  // `key` must exceed the previous one.
+  virtual void add_value(std::string_view key, std::string_view value) = 0;
+  // Syncs the file, which must have a value.
+  virtual void finish() = 0;
+  // Makes the values visible and durable, even if earlier batches are not yet durable.
+  virtual void ingest() = 0;
+};
+
 // The applied state of all groups of a server.
 class KeyValueStore : public KeyValueReader {
  public:
@@ -59,6 +73,8 @@ class KeyValueStore : public KeyValueReader {
   void write(const WriteBatch& mutations) {
     write_batch([&](BatchWriter batch) { append_mutations(mutations, batch); });
   }
+
+  [[nodiscard]] virtual std::unique_ptr<TableBuilder> create_table() = 0;
 
   // Makes every batch durable whose write has returned. Slow: StoreWriter coalesces the calls.
   virtual void sync() = 0;

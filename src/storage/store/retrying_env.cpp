@@ -168,6 +168,20 @@ class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
         [&] { return target()->NewRandomAccessFile(path, options, file, context); });
   }
 
+  // An ingestion links a table and syncs it through this descriptor.
+  IOStatus ReopenWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                              std::unique_ptr<rocksdb::FSWritableFile>* file,
+                              IODebugContext* context) override {
+    return retry_for_descriptor(
+        [&] { return target()->ReopenWritableFile(path, options, file, context); });
+  }
+
+  IOStatus LinkFile(const std::string& old_path, const std::string& new_path,
+                    const IOOptions& options, IODebugContext* context) override {
+    return retry_when_full(
+        make_room_, [&] { return target()->LinkFile(old_path, new_path, options, context); });
+  }
+
   IOStatus RenameFile(const std::string& old_path, const std::string& new_path,
                       const IOOptions& options, IODebugContext* context) override {
     return retry_when_full(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdarg>
 #include <cstdio>
 #include <utility>
@@ -21,6 +22,7 @@
 #include "base/damage.h"
 #include "runtime/disk/pinned_directory.h"
 #include "storage/store/retrying_env.h"
+#include "storage/store/rocksdb_table_builder.h"
 #include "storage/store/space_reclaimer.h"
 #include "tetherfs/result.h"
 
@@ -122,6 +124,7 @@ void scan_range(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
                 KeyValueReader::Visitor visitor) {
   rocksdb::ReadOptions options;
   options.snapshot = snapshot;
+  options.fill_cache = snapshot == nullptr;  // A snapshot is read once.
   options.iterate_upper_bound = &end_key;
   options.auto_prefix_mode = true;  // Uses the prefix filter if the range is within one prefix.
   // Otherwise RocksDB before 8.5.2 drops some read errors and reports a short scan as complete.
@@ -209,6 +212,13 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     check_status(*database_, database_->Write(options, &encoded), "write");
+  }
+
+  std::unique_ptr<TableBuilder> create_table() override {
+    return create_rocksdb_table(database_, ++table_count_,
+                                [&database = *database_](const rocksdb::Status& status) {
+                                  check_status(database, status, "adding a table");
+                                });
   }
 
   void sync() override { check_status(*database_, database_->Flush({}), "flush"); }
@@ -306,6 +316,7 @@ class RocksDbStore final : public KeyValueStore {
 
   std::shared_ptr<rocksdb::DB> database_;
   std::shared_ptr<SpaceReclaimer> reclaimer_;
+  std::atomic<std::uint64_t> table_count_ = 0;
 };
 
 }  // namespace
@@ -327,8 +338,9 @@ std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& d
     throw SetupError(cause);
   }
   const auto close_database = [env](rocksdb::DB* open_database) { delete open_database; };
-  return std::make_unique<RocksDbStore>(std::shared_ptr<rocksdb::DB>(database, close_database),
-                                        reclaimer);
+  std::shared_ptr<rocksdb::DB> owned_database(database, close_database);
+  remove_unfinished_tables(directory);
+  return std::make_unique<RocksDbStore>(std::move(owned_database), reclaimer);
 }
 
 }  // namespace tetherfs::storage

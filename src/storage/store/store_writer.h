@@ -40,7 +40,8 @@ class StoreWriter {
 
   // A callback posted here sees every earlier write and no later one.
   [[nodiscard]] runtime::Executor& get_write_executor() const { return write_executor_; }
-  // For long scans, which must delay neither flushes nor cache misses.
+  // For long scans, which must delay neither flushes nor cache misses. It may run
+  // several callbacks at once.
   [[nodiscard]] runtime::Executor& get_snapshot_executor() const { return snapshot_executor_; }
   [[nodiscard]] const std::vector<runtime::Executor*>& get_read_executors() const {
     return read_executors_;
@@ -56,6 +57,12 @@ class StoreWriter {
   runtime::Future<WriteSequence> sync(runtime::EventLoop& loop);
 
   [[nodiscard]] WriteSequence get_durable_sequence() const { return durable_sequence_; }
+
+  // Shards take their checkpoints together, because each sync adds a table that reads must search.
+  [[nodiscard]] std::uint64_t get_checkpoint_number() const { return checkpoint_number_; }
+  void start_checkpoint_after(std::uint64_t number) {
+    checkpoint_number_.compare_exchange_strong(number, number + 1);
+  }
 
   // Verifies all files of the store in the background. Requests during a pass share the next one.
   void request_verification();
@@ -73,6 +80,7 @@ class StoreWriter {
   std::vector<runtime::Executor*> read_executors_;
   std::atomic<WriteSequence> written_sequence_ = 0;
   std::atomic<WriteSequence> durable_sequence_ = 0;
+  std::atomic<std::uint64_t> checkpoint_number_ = 0;
   std::atomic<std::size_t> verification_request_count_ = 0;  // Those not yet served.
 };
 

@@ -58,6 +58,31 @@ class Snapshot final : public storage::KeyValueReader {
 
 }  // namespace
 
+class SimulatedKeyValueStore::Table final : public storage::TableBuilder {
+ public:
+  explicit Table(SimulatedKeyValueStore& store) : store_(store) {}
+
+  void add_value(std::string_view key, std::string_view value) override {
+    check(values_.empty() || values_.back().key < key, "the keys of a table ascend");
+    values_.push_back({storage::Mutation::Type::kPut, std::string(key), std::string(value)});
+  }
+
+  void finish() override { check(!values_.empty(), "a table has a value"); }
+
+  void ingest() override {
+    apply_batch(store_.contents_, values_);
+    apply_batch(store_.synced_contents_, values_);
+  }
+
+ private:
+  SimulatedKeyValueStore& store_;
+  storage::WriteBatch values_;
+};
+
+std::unique_ptr<storage::TableBuilder> SimulatedKeyValueStore::create_table() {
+  return std::make_unique<Table>(*this);
+}
+
 std::optional<std::string> SimulatedKeyValueStore::get(std::string_view key) const {
   ++read_count_;
   return find_value(contents_, key);

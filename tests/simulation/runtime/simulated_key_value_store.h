@@ -22,6 +22,7 @@ class SimulatedKeyValueStore final : public storage::KeyValueStore {
   [[nodiscard]] std::optional<std::string> get(std::string_view key) const override;
   void scan(std::string_view first_key, std::string_view end_key, Visitor visitor) const override;
   void write_batch(absl::FunctionRef<void(storage::BatchWriter)> build_batch) override;
+  [[nodiscard]] std::unique_ptr<storage::TableBuilder> create_table() override;
   void sync() override;
   // Here kEraseRange removes its keys at once.
   void purge_erased_ranges(std::string_view /*first_key*/, std::string_view /*end_key*/) override {}
@@ -44,6 +45,8 @@ class SimulatedKeyValueStore final : public storage::KeyValueStore {
   [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }
 
  private:
+  class Table;
+
   Contents contents_;
   Contents synced_contents_;
   std::deque<storage::WriteBatch> unsynced_batches_;

@@ -315,13 +315,53 @@ TEST_F(GroupStoreTest, CrashBeforeTheSyncRestoresTheOldCellsAndDeletesTheReceive
   EXPECT_EQ(store.get_contents().size(), 3 + 100 + kBookkeepingKeyCount);
 }
 
-TEST_F(GroupStoreTest, MalformedSnapshotChunkIsRejected) {
+TEST_F(GroupStoreTest, CrashOfANewReplicaDiscardsItsIngestedTables) {
+  simulation::SimulatedKeyValueStore source_store;
+  StoreServer source(simulation, source_store, {});
+  put_cells(source.get_group(), 100);
+  simulation.run_task(
+      transfer_snapshot(*source.get_group().create_snapshot_reader(), get_group(), 200));
+  const KeySpace received_keys = read_last_generation(store, GroupId{0});
+  store.crash(0);
+  EXPECT_EQ(read_last_generation(store, GroupId{0}).generation, received_keys.generation);
+
+  restart_server();
+  run_background_work();
+  EXPECT_TRUE(read_all_cells(get_group()).empty());
+  EXPECT_LE(store.get_contents().size(), kBookkeepingKeyCount);
+}
+
+TEST_F(GroupStoreTest, UncompressedChunkIsAStoreCellsMessage) {
+  put_cells(get_group(), 1);
   proto::StoreCells cells;
-  cells.add_cells()->set_table(256);
-  get_group().begin_snapshot();
-  for (const std::string& data : {std::string("\xff"), cells.SerializeAsString()}) {
-    EXPECT_TRUE(simulation.run_task(get_group().write_snapshot_chunk(data))
-                    .has_error(Error::kInvalidArgument));
+  proto::StoreCell& cell = *cells.add_cells();
+  cell.set_table(kRow.table);
+  cell.set_row(kRow.id);
+  cell.set_column(make_column(0));
+  cell.set_value("value");
+  EXPECT_EQ(simulation.run_task(read_chunk(*get_group().create_snapshot_reader(), 200)).data,
+            cells.SerializeAsString());
+}
+
+TEST_F(GroupStoreTest, MalformedSnapshotChunkIsRejected) {
+  const auto encode_cells = [](std::initializer_list<std::uint32_t> tables) {
+    proto::StoreCells cells;
+    for (const std::uint32_t table : tables) cells.add_cells()->set_table(table);
+    return cells.SerializeAsString();
+  };
+  const auto write_chunk = [&](const SnapshotChunk& chunk) {
+    get_group().begin_snapshot();
+    return simulation.run_task(get_group().write_snapshot_chunk(chunk));
+  };
+  const std::string valid_data = encode_cells({1, 2});
+  for (const bool is_last : {false, true}) {
+    EXPECT_TRUE(write_chunk({valid_data, is_last}));
+    EXPECT_FALSE(write_chunk({valid_data, is_last, /*is_compressed=*/true}));
+    for (const std::string& data :
+         {std::string("\xff"), encode_cells({256}), encode_cells({1, 1}), encode_cells({2, 1}),
+          valid_data.substr(0, valid_data.size() - 1)}) {
+      EXPECT_TRUE(write_chunk({data, is_last}).has_error(Error::kInvalidArgument));
+    }
   }
 }
 

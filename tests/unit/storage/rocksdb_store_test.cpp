@@ -1,5 +1,6 @@
 #include "storage/store/rocksdb_store.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <memory>
@@ -63,6 +64,42 @@ TEST_F(RocksDbStoreTest, SnapshotIgnoresLaterWritesAndOutlivesTheStore) {
   EXPECT_EQ(store->get(make_key(1)), std::nullopt);
   store.reset();
   EXPECT_EQ(snapshot->get(make_key(1)), "value");
+}
+
+TEST_F(RocksDbStoreTest, IngestedTableIsDurableAndNewerThanAnErasedRange) {
+  put_value(1, "erased");
+  store->write({{Mutation::Type::kEraseRange, make_key(0), make_key(9)}});
+  store->sync();
+  const std::unique_ptr<TableBuilder> table = store->create_table();
+  table->add_value(make_key(2), "ingested");
+  table->finish();
+  EXPECT_EQ(store->get(make_key(2)), std::nullopt);
+  table->ingest();
+  for (const std::string& table_path : store->verify_manifest()) store->verify_table(table_path);
+  const fs::path copy_path = directory.get_path() / "copy";
+  fs::copy(path, copy_path);
+
+  const std::unique_ptr<KeyValueStore> copy = open_rocksdb_store(copy_path, {});
+  copy->purge_erased_ranges(make_key(0), make_key(9));
+  EXPECT_EQ(copy->get(make_key(1)), std::nullopt);
+  EXPECT_EQ(copy->get(make_key(2)), "ingested");
+}
+
+TEST_F(RocksDbStoreTest, UnfinishedTableIsRemovedByItsBuilderOrByARestart) {
+  const auto count_unfinished_tables = [](const fs::path& store_path) {
+    return std::count_if(fs::directory_iterator(store_path), {},
+                         [](const fs::path& file) { return file.extension() == ".incoming"; });
+  };
+  std::unique_ptr<TableBuilder> table = store->create_table();
+  table->add_value(make_key(1), "value");
+  const fs::path copy_path = directory.get_path() / "copy";
+  fs::copy(path, copy_path);
+  table.reset();
+  EXPECT_EQ(count_unfinished_tables(path), 0);
+
+  EXPECT_EQ(count_unfinished_tables(copy_path), 1);
+  EXPECT_EQ(open_rocksdb_store(copy_path, {})->get(make_key(1)), std::nullopt);
+  EXPECT_EQ(count_unfinished_tables(copy_path), 0);
 }
 
 TEST_F(RocksDbStoreTest, SecondOpenIsRefused) { expect_open_error(); }

@@ -61,9 +61,9 @@ inline Task<void> transfer_snapshot(SnapshotReader& reader, GroupStore& target,
                                     std::size_t chunk_bytes) {
   target.begin_snapshot();
   for (bool is_last = false; !is_last;) {
-    SnapshotChunk chunk = co_await reader.read_chunk(chunk_bytes);
+    SnapshotChunk chunk = co_await reader.read_chunk(chunk_bytes, /*compresses=*/true);
     is_last = chunk.is_last;
-    const Result<void> result = co_await target.write_snapshot_chunk(std::move(chunk.data));
+    const Result<void> result = co_await target.write_snapshot_chunk(std::move(chunk));
     check(result.has_value(), "a chunk of a SnapshotReader is valid");
   }
 }

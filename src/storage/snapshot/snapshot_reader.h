@@ -10,18 +10,13 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
-#include "storage/cell_validator.h"
 #include "storage/log/log_types.h"
+#include "storage/snapshot/snapshot_chunk.h"
 #include "storage/store/store_keys.h"
 #include "storage/store/store_writer.h"
 #include "tetherfs/task.h"
 
 namespace tetherfs::storage {
-
-struct SnapshotChunk {
-  std::string data;  // For GroupStore::write_snapshot_chunk.
-  bool is_last = false;
-};
 
 struct DigestProgress {
   std::uint64_t digest = 0;
@@ -43,11 +38,14 @@ class SnapshotReader {
   [[nodiscard]] LogPosition get_position() const { return position_; }
   [[nodiscard]] const std::string& get_replica_metadata() const { return replica_metadata_; }
 
-  // Reads the next chunk in the background. It exceeds `max_bytes` by at most one cell. An empty
-  // group has one chunk. Only one read runs at a time, and none follows a cancelled one.
-  Task<SnapshotChunk> read_chunk(std::size_t max_bytes);
+  // Reads the next chunk in the background. Before compression, it exceeds `max_bytes` by at most
+  // one cell. An empty group has one chunk. Only one read runs at a time, and none follows a
+  // cancelled one.
+  Task<SnapshotChunk> read_chunk(std::size_t max_bytes, bool compresses = false);
   // Like read_chunk, but adds the cells to `digest`. The result does not depend on `max_bytes`.
   Task<DigestProgress> extend_digest(std::uint64_t digest, std::size_t max_bytes);
+  // Like read_chunk, but calls `function` with a read-only store, which is the same in every call.
+  Task<void> read_rows(absl::AnyInvocable<void(RowStore&)> function);
 
  private:
   struct Cursor;
@@ -61,10 +59,5 @@ class SnapshotReader {
   std::shared_ptr<Cursor> cursor_;  // Used only on `executor_` once it is open.
   std::optional<runtime::Future<std::monostate>> pending_open_;
 };
-
-// Returns the batch that stores a SnapshotChunk::data under `keys`, or nothing if it is malformed.
-[[nodiscard]] std::optional<WriteBatch> decode_snapshot_chunk(const std::string& data,
-                                                              KeySpace keys,
-                                                              const CellValidator& is_cell_valid);
 
 }  // namespace tetherfs::storage
