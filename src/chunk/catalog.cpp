@@ -172,6 +172,18 @@ std::optional<proto::ChunkRecord> Catalog::find_chunk(ChunkKey key) const {
   return record ? record : find_coded(key);
 }
 
+Task<void> Catalog::prefetch_chunks(
+    const google::protobuf::RepeatedPtrField<proto::ChunkId>& chunks) const {
+  bool are_cached = true;
+  for (const proto::ChunkId& chunk : chunks) {
+    const ChunkKey key = get_key(chunk);
+    are_cached &= store_.prefetch_cells({kReplicatedChunkTable, key.term}, make_column(key), 0);
+    if (!header_.has_stripe_totals()) continue;
+    are_cached &= store_.prefetch_cells({kCodedChunkTable, key.term}, make_column(key), 0);
+  }
+  if (!are_cached) co_await store_.wait_for_prefetches();
+}
+
 std::optional<proto::ChunkRecord> Catalog::find_replicated(ChunkKey key) const {
   return storage::find_record<proto::ChunkRecord>(store_, {kReplicatedChunkTable, key.term},
                                                   make_column(key));

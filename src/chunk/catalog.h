@@ -42,6 +42,9 @@ class Catalog {
   Changes apply(const proto::ChunkCommand& command, std::uint64_t membership_version);
 
   [[nodiscard]] std::optional<proto::ChunkRecord> find_chunk(ChunkKey key) const;
+  // Afterwards, find_chunk is unlikely to block the loop for any of `chunks`.
+  Task<void> prefetch_chunks(
+      const google::protobuf::RepeatedPtrField<proto::ChunkId>& chunks) const;
   [[nodiscard]] std::optional<proto::ChunkRecord> find_replicated(ChunkKey key) const;
   [[nodiscard]] std::optional<proto::ChunkRecord> find_coded(ChunkKey key) const;
   // Loads the records in the background. Returns nothing unless the chunk is coded.

@@ -138,6 +138,7 @@ Task<Result<proto::ReadChunkReply>> ChunkGroup::read_chunk(const proto::ReadChun
 Task<Result<proto::LookupChunksReply>> ChunkGroup::lookup_chunks(
     const proto::LookupChunksRequest& request) {
   if (std::cmp_greater(request.chunks_size(), kMaxChunkBatch)) co_return Error::kInvalidArgument;
+  if (replica_.get_leader_term()) co_await catalog_.prefetch_chunks(request.chunks());
   if (const auto status = co_await replica_.wait_for_read_barrier(); !status)
     co_return status.error();
   proto::LookupChunksReply reply;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include <fmt/format.h>
 
@@ -9,10 +10,8 @@
 #include "verify/fsck/chunk_references.h"
 #include "verify/fsck/cluster_reader.h"
 #include "verify/fsck/confirmation.h"
-#include "verify/fsck/object_sums.h"
-#include "verify/fsck/project_inspector.h"
-#include "verify/fsck/scan_summary.h"
 #include "verify/fsck/stripes.h"
+#include "verify/fsck/suspects.h"
 #include "verify/history_format.h"
 
 namespace tetherfs::verify {
@@ -20,26 +19,22 @@ namespace tetherfs::verify {
 Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
                           FsckOptions options) {
   ClusterReader reader(loop, caller, map, options.request_timeout);
-  FsckReport report;
-  ObjectSums sums(options.max_suspect_count, options.spill_directory);
-  ScanSummary summary(report, sums);
-  ProjectInspector projects(report);
-  co_await reader.scan_partitions(
-      [&](GroupId partition, const proto::ScanReply& page) {
-        summary.add_page(partition, page);
-        projects.add_page(partition, page);
-      },
-      [&](const proto::ScanReply& page) { return check_chunk_references(reader, page, report); });
+  Suspects suspects = co_await find_suspects(reader, options, /*checks_chunks=*/true);
+  FsckReport report = std::move(suspects.report);
   co_await check_chunk_groups(reader, map, report);
 
-  while (!reader.has_failed()) {
-    std::vector<ObjectId> suspects = sums.take_nonzero_objects();
-    if (suspects.empty()) break;
-    co_await confirm_object_defects(reader, std::move(suspects), report);
+  for (const auto& [sums, confirm_defects] :
+       {std::pair(&suspects.record_sums, &confirm_object_defects),
+        std::pair(&suspects.project_sums, &confirm_projects)}) {
+    while (!reader.has_failed()) {
+      std::vector<ObjectId> objects = sums->take_nonzero_objects();
+      if (objects.empty()) break;
+      co_await confirm_defects(reader, std::move(objects), report);
+    }
   }
-  co_await confirm_seals(reader, summary.get_remote_sealed_entries(), report);
-  co_await confirm_unreachable_directories(reader, summary.find_detached_directories(), report);
-  co_await projects.confirm_defects(reader);
+  co_await confirm_seals(reader, std::move(suspects.remote_sealed_entries), report);
+  co_await confirm_unreachable_directories(reader, std::move(suspects.detached_directories),
+                                           report);
 
   std::ranges::sort(report.defects, {}, [](const Defect& defect) {
     return std::tie(defect.object, defect.kind, defect.description);
@@ -47,7 +42,7 @@ Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::
   // Several extents may reference the same defective chunk.
   report.defects.erase(std::ranges::unique(report.defects).begin(), report.defects.end());
   report.scan_count = reader.get_scan_count();
-  report.has_spill_failed = sums.has_failed();
+  report.has_spill_failed = suspects.record_sums.has_failed() || suspects.project_sums.has_failed();
   report.unavailable_groups = reader.get_unavailable_groups();
   co_return report;
 }

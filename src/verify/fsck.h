@@ -56,6 +56,8 @@ struct Defect {
 struct FsckOptions {
   // How long to retry one request before its group counts as unavailable.
   runtime::Duration request_timeout = std::chrono::seconds(30);
+  // Of the first scan. See metadata::SumSketch.
+  std::uint32_t sketch_width = 4096;
   // Bounds the suspect objects in memory. Each further such number costs one more scan.
   std::size_t max_suspect_count = 4'000'000;
   std::filesystem::path spill_directory = "/var/tmp";
@@ -101,10 +103,11 @@ struct FsckReport {
 };
 
 // Scans every partition of `map` in parallel and checks the tree. Changes nothing, and reports no
-// false defect while clients change the tree. Memory is proportional to the number of directories.
+// false defect while clients change the tree. Memory is proportional to the number of directories
+// whose parent is in another partition.
 //
-// 1. A scan sums up the records of each object so that those that agree cancel out. It looks up
-//    the chunks of each page in their groups. The bytes of chunks are not read.
+// 1. Each leader sums up the records of each object so that those that agree cancel out. It looks
+//    up the chunks of each page in their groups. The bytes of chunks are not read.
 // 2. Another scan and a lookup of each name judge the other objects, between two linearizable
 //    reads of their change times. A defect is reported only if that time has not changed
 //    and no extent was written during that scan.

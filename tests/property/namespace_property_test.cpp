@@ -12,10 +12,10 @@
 #include <rapidcheck/gtest.h>
 
 #include "base/escape.h"
+#include "base/hash_fields.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "property/call_generator.h"
 #include "property/library_differences.h"
-#include "verify/hash_fields.h"
 #include "verify/history_format.h"
 
 namespace tetherfs::property_test {

@@ -188,7 +188,7 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kReportOpen:
       return handle_report_open(request.report_open(), response);
     case proto::Request::kScan:
-      return handle_scan(request.scan(), response);
+      return scans_.handle_scan(request.scan(), *response.mutable_scan());
     case proto::Request::kPrepare:
       if (request.requires_writer_barrier() &&
           is_flush_required(term_.state, request.prepare().step())) {
@@ -363,21 +363,6 @@ Task<Result<void>> Leader::handle_subtree_search(const proto::Request& request,
   // The intents of a finished operation would otherwise wait for the next command.
   if (response.read_subtree().is_changing()) term_.settlements.flush();
   co_return {};
-}
-
-Task<Result<void>> Leader::handle_scan(const proto::ScanRequest& request,
-                                       proto::Response& response) {
-  // A scan reads only applied cells, and should not miss a mutation that has been answered.
-  if (!term_.pending_commits.is_empty()) {
-    proto::PartitionCommand command;
-    command.mutable_settlement();
-    if (const auto applied = co_await term_.propose(command); !applied) co_return applied.error();
-  }
-  const auto status = co_await term_.wait_to_read(ReadClass::kBulk);
-  if (!status) co_return status;
-  auto page = scan_partition(request, term_.state, term_.shard.options.max_scan_page_cells);
-  if (page) page->set_applied_index(term_.get_applied_index());
-  co_return store_reply(std::move(page), *response.mutable_scan());
 }
 
 Task<Result<void>> Leader::handle_report_open(const proto::ReportOpenRequest& request,

@@ -11,6 +11,7 @@
 #include "metadata/leader/transactions/participant.h"
 #include "metadata/leader/transactions/priority_table.h"
 #include "metadata/projects/usage_reporter.h"
+#include "metadata/scan/scan_sessions.h"
 
 namespace tetherfs::metadata {
 
@@ -48,7 +49,6 @@ class Leader {
                                        proto::Response& response);
   Task<Result<void>> handle_subtree_search(const proto::Request& request,
                                            proto::Response& response);
-  Task<Result<void>> handle_scan(const proto::ScanRequest& request, proto::Response& response);
   Task<Result<void>> handle_report_open(const proto::ReportOpenRequest& request,
                                         proto::Response& response);
   Task<Result<void>> handle_fence_chunks(const proto::FenceChunksRequest& request,
@@ -69,6 +69,7 @@ class Leader {
   Retagger retagger_;
   TrashCollector trash_collector_{term_};
   UsageReporter usage_reporter_;
+  ScanSessions scans_{term_};
 };
 
 }  // namespace tetherfs::metadata

@@ -26,7 +26,7 @@ Result<void> test_file_lock(const proto::TestFileLockRequest& request, View& vie
 Result<void> read_links(const proto::ReadLinksRequest& request, View& view,
                         proto::ReadLinksReply& reply);
 
-Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
-                                        const PartitionState& state, std::size_t max_cell_count);
+void scan_partition(const proto::ScanRequest& request, const PartitionState& state,
+                    std::size_t max_cell_count, proto::ScanReply& page);
 
 }  // namespace tetherfs::metadata

@@ -105,16 +105,14 @@ class PageBuilder {
 };
 
 // A cursor is the queue index and the object of the last item.
-Result<proto::ScanReply> scan_replaced_orphans(std::string_view cursor, const PartitionState& state,
-                                               std::size_t max_item_count) {
+void scan_replaced_orphans(std::string_view cursor, const PartitionState& state,
+                           std::size_t max_item_count, proto::ScanReply& page) {
   OrphanQueue::Item last_item;
   if (!cursor.empty()) {
-    if (cursor.size() != sizeof(LogIndex) + sizeof(ObjectId)) return Error::kInvalidArgument;
     last_item = {read_big_endian(cursor), ObjectId{get_column_number(cursor, 1)}};
   }
   const auto items =
       state.orphans.list(last_item, std::numeric_limits<LogIndex>::max(), max_item_count);
-  proto::ScanReply page;
   for (const OrphanQueue::Item& item : items) {
     if (item.replacement == ObjectId{}) continue;
     const auto object = state.objects.find(item.object);
@@ -128,23 +126,17 @@ Result<proto::ScanReply> scan_replaced_orphans(std::string_view cursor, const Pa
   if (items.size() == max_item_count) {
     page.set_next_cursor(make_column({items.back().index, to_underlying(items.back().object)}));
   }
-  return page;
 }
 
 }  // namespace
 
-Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
-                                        const PartitionState& state, std::size_t max_cell_count) {
+void scan_partition(const proto::ScanRequest& request, const PartitionState& state,
+                    std::size_t max_cell_count, proto::ScanReply& page) {
   if (request.lists_replaced_orphans())
-    return scan_replaced_orphans(request.cursor(), state, max_cell_count);
+    return scan_replaced_orphans(request.cursor(), state, max_cell_count, page);
   // A cursor is the row number and the column of the next cell.
-  NamedColumn start;
-  if (!request.cursor().empty()) {
-    if (request.cursor().size() < sizeof start.number) return Error::kInvalidArgument;
-    start = *parse_column({}, request.cursor());
-  }
-
-  proto::ScanReply page;
+  const NamedColumn start =
+      request.cursor().empty() ? NamedColumn() : *parse_column({}, request.cursor());
   page.set_intent_count(state.intents.get_intent_count());
   PageBuilder builder(state, page);
   builder.resume_row(start.number);
@@ -161,7 +153,6 @@ Result<proto::ScanReply> scan_partition(const proto::ScanRequest& request,
       });
   builder.check_writers();
   if (page.next_cursor().empty()) page.set_usage_checksum(state.usage.compute_checksum());
-  return page;
 }
 
 }  // namespace tetherfs::metadata

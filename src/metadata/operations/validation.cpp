@@ -7,6 +7,7 @@
 
 #include "base/access.h"
 #include "base/limits.h"
+#include "metadata/scan/sum_sketch.h"
 #include "protocol/lease.h"
 
 namespace tetherfs::metadata {
@@ -32,6 +33,7 @@ class Validator {
       check_batch(request.report_open().objects(), kMaxOpenReportBatch);
     if (request.has_read_links()) check_batch(request.read_links().objects(), kMaxAttributeBatch);
     if (request.has_read_subtree()) check_subtree_read(request.read_subtree());
+    if (request.has_scan()) check_scan(request.scan());
     if (request.has_get_project()) check_local(request.get_project().object());
     if (request.has_prepare()) check_local(request.prepare().step().object());
     if (request.has_flush_writers()) {
@@ -65,6 +67,17 @@ class Validator {
   void check_batch(const google::protobuf::RepeatedField<std::uint64_t>& ids, std::size_t limit) {
     require(static_cast<std::size_t>(ids.size()) <= limit);
     for (const std::uint64_t id : ids) check_local(id);
+  }
+
+  void check_scan(const proto::ScanRequest& request) {
+    const std::size_t cursor_bytes = request.cursor().size();
+    require(cursor_bytes == 0 || cursor_bytes >= sizeof(std::uint64_t));
+    if (request.lists_replaced_orphans()) {
+      require(request.scan_id() == 0 &&
+              (cursor_bytes == 0 || cursor_bytes == sizeof(LogIndex) + sizeof(ObjectId)));
+    }
+    const std::uint32_t sketch_width = request.reduction().sketch_width();
+    require(sketch_width == 0 || (cursor_bytes == 0 && sketch_width <= SumSketch::kMaxWidth));
   }
 
   void check_subtree_read(const proto::ReadSubtreeRequest& request) {

@@ -11,7 +11,7 @@
 namespace tetherfs::replication {
 namespace {
 
-constexpr LogIndex kLookaheadEntryCount = 64;
+constexpr LogIndex kLookaheadEntryCount = 512;
 // A cache that is too small may evict the rows as fast as they are loaded.
 constexpr int kMaxWaitsPerEntry = 3;
 // Waiting is then useless for the next entries too, so this many are applied without it.

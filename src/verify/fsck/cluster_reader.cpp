@@ -11,6 +11,8 @@ namespace tetherfs::verify {
 namespace {
 
 constexpr std::size_t kMaxConcurrentTasks = 128;
+// Each change of a partition's leader loses its snapshot.
+constexpr int kMaxLostScanCount = 16;
 
 Task<void> run_worker(std::size_t& next_index, std::size_t task_count,
                       const std::function<Task<void>(std::size_t)>& start_task) {
@@ -26,20 +28,31 @@ bool is_absence(Error error) {
 
 }  // namespace
 
-Task<void> ClusterReader::scan_partitions(PageVisitor visitor, PageCheck check) {
+Task<void> ClusterReader::scan_partitions(std::optional<proto::ScanReduction> reduction,
+                                          PageVisitor visitor, PageCheck check) {
   ++scan_count_;
-  co_await run_concurrently(partition_count_, [&](std::size_t partition) {
-    return scan_partition(GroupId{static_cast<std::uint32_t>(partition)}, {}, visitor, check);
-  });
+  proto::ScanRequest scan;
+  if (reduction) {
+    scan.set_scan_id(loop_.generate_random() | 1);
+    *scan.mutable_reduction() = std::move(*reduction);
+  }
+  return run_scans(std::move(scan), std::move(visitor), std::move(check));
 }
 
 Task<void> ClusterReader::scan_replaced_orphans(PageVisitor visitor) {
   proto::ScanRequest scan;
   scan.set_lists_replaced_orphans(true);
-  const PageCheck no_check;
-  co_await run_concurrently(partition_count_, [&](std::size_t partition) {
-    return scan_partition(GroupId{static_cast<std::uint32_t>(partition)}, scan, visitor, no_check);
-  });
+  return run_scans(std::move(scan), std::move(visitor), {});
+}
+
+// All partitions start at once, so that few transactions fall between their snapshots.
+Task<void> ClusterReader::run_scans(proto::ScanRequest scan, PageVisitor visitor, PageCheck check) {
+  std::vector<Task<void>> scans;
+  scans.reserve(partition_count_);
+  for (std::uint32_t partition = 0; partition < partition_count_; ++partition) {
+    scans.push_back(scan_partition(GroupId{partition}, scan, visitor, check));
+  }
+  co_await runtime::when_all(loop_, std::move(scans));
 }
 
 Task<std::optional<Attributes>> ClusterReader::get_attributes(ObjectId object) {
@@ -126,20 +139,39 @@ Task<void> ClusterReader::run_concurrently(std::size_t task_count,
   co_await runtime::when_all(loop_, std::move(workers));
 }
 
-Task<void> ClusterReader::scan_partition(GroupId partition, proto::ScanRequest scan,
+Task<void> ClusterReader::scan_partition(GroupId partition, const proto::ScanRequest& first_request,
                                          const PageVisitor& visitor, const PageCheck& check) {
   proto::Request request;
-  *request.mutable_scan() = std::move(scan);
-  do {
-    const Result<proto::Response> response = co_await send_request(partition, request);
-    if (!response) {
-      unavailable_groups_.insert(partition);
-      co_return;
+  proto::ScanRequest& scan = *request.mutable_scan() = first_request;
+  std::optional<LogIndex> summary_index;
+  for (int lost_count = 0; lost_count <= kMaxLostScanCount;) {
+    Result<proto::Response> response = co_await send_request(partition, request);
+    if (!response) break;
+    proto::ScanReply& page = *response->mutable_scan();
+    // A new leader may run an earlier release, or have a snapshot from a delayed first request.
+    if (page.is_scan_lost() ||
+        (summary_index && (!page.has_summary() || page.applied_index() != summary_index))) {
+      ++lost_count;
+      scan.set_scan_id(loop_.generate_random() | 1);
+      *scan.mutable_reduction() = first_request.reduction();
+      if (scan.reduction().sketch_width() == 0) continue;
+      scan.clear_cursor();
+      summary_index.reset();
+      page.Clear();
+      page.set_is_scan_lost(true);
+      visitor(partition, page);
+      continue;
     }
-    visitor(partition, response->scan());
-    if (check) co_await check(response->scan());
-    request.mutable_scan()->set_cursor(response->scan().next_cursor());
-  } while (!request.scan().cursor().empty());
+    visitor(partition, page);
+    if (check) co_await check(page);
+    if (page.next_cursor().empty()) co_return;
+    if (page.has_summary()) summary_index = page.applied_index();
+    // The visitor cannot undo plain pages, so the scan must not start again after one.
+    if (scan.reduction().sketch_width() != 0 && !summary_index) scan.clear_scan_id();
+    scan.set_cursor(page.next_cursor());
+    scan.clear_reduction();
+  }
+  unavailable_groups_.insert(partition);
 }
 
 Task<std::optional<proto::QueryReply>> ClusterReader::send_query(ObjectId object,

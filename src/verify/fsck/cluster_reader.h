@@ -43,7 +43,11 @@ class ClusterReader {
 
   // Visits each partition's pages in order, and the partitions concurrently. If `check` is set, a
   // partition's next page waits for it.
-  Task<void> scan_partitions(PageVisitor visitor, PageCheck check = {});
+  //
+  // A server may ignore `reduction`. Either all pages of a partition have a summary, or none. When
+  // its summary has to start again, `visitor` gets a page with is_scan_lost.
+  Task<void> scan_partitions(std::optional<proto::ScanReduction> reduction, PageVisitor visitor,
+                             PageCheck check = {});
   // The same for pages of ScanReply.replaced_orphans.
   Task<void> scan_replaced_orphans(PageVisitor visitor);
   [[nodiscard]] std::uint64_t get_scan_count() const { return scan_count_; }
@@ -64,14 +68,16 @@ class ClusterReader {
   Task<void> run_concurrently(std::size_t task_count,
                               std::function<Task<void>(std::size_t)> start_task);
 
+  void report_failure(GroupId group) { unavailable_groups_.insert(group); }
   [[nodiscard]] bool has_failed() const { return !unavailable_groups_.empty(); }
   [[nodiscard]] std::vector<GroupId> get_unavailable_groups() const {
     return {unavailable_groups_.begin(), unavailable_groups_.end()};
   }
 
  private:
-  Task<void> scan_partition(GroupId partition, proto::ScanRequest scan, const PageVisitor& visitor,
-                            const PageCheck& check);
+  Task<void> run_scans(proto::ScanRequest scan, PageVisitor visitor, PageCheck check);
+  Task<void> scan_partition(GroupId partition, const proto::ScanRequest& first_request,
+                            const PageVisitor& visitor, const PageCheck& check);
   Task<std::optional<proto::QueryReply>> send_query(ObjectId object, proto::Query query);
   Task<std::optional<proto::Response>> send_read(ObjectId object, proto::Request request);
   Task<Result<proto::Response>> send_request(GroupId group, proto::Request request);

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include <fmt/format.h>
@@ -37,6 +38,32 @@ Task<void> judge_seal(ClusterReader& reader, ObjectId id, FsckReport& report) {
   report.defects.push_back(
       {DefectKind::kUnsealedEntry, id,
        "is in a sealed directory, but is not sealed; run `tetherfs fs seal` on it"});
+}
+
+// Reads the parent of `child` between two reads of `child`.
+Task<void> judge_project(ClusterReader& reader, ObjectId child, FsckReport& report) {
+  const auto before = co_await reader.get_project(child);
+  if (!before || before->is_retag_pending() || before->tag().is_root() ||
+      before->tag().parent() == 0) {
+    co_return;
+  }
+  const ObjectId parent_id{before->tag().parent()};
+  const auto parent = co_await reader.get_project(parent_id);
+  if (!parent || parent->is_retag_pending() || parent->tag().project() == before->tag().project()) {
+    co_return;
+  }
+  const auto get_version = [](const proto::GetProjectReply& reply) {
+    return std::tuple(reply.retag_count(), reply.link_version(), reply.is_retag_pending());
+  };
+  const auto after = co_await reader.get_project(child);
+  if (!after || get_version(*after) != get_version(*before)) {
+    ++report.changed_count;
+    co_return;
+  }
+  report.defects.push_back(
+      {DefectKind::kWrongProject, child,
+       fmt::format("it has project {}, but its parent {} has project {}", before->tag().project(),
+                   format_id(parent_id), parent->tag().project())});
 }
 
 // A transaction that had committed before the object's first read may still have been pending in a
@@ -146,8 +173,7 @@ Task<void> confirm_object_defects(ClusterReader& reader, std::vector<ObjectId> s
     return read_version(reader, suspects[index], versions[index]);
   });
   if (reader.has_failed()) co_return;
-  std::map<ObjectId, ObjectRecords> records = co_await collect_records(
-      reader, [&suspects](ObjectId id) { return std::ranges::binary_search(suspects, id); });
+  std::map<ObjectId, ObjectRecords> records = co_await collect_records(reader, suspects);
   co_await reader.run_concurrently(suspects.size(), [&](std::size_t index) {
     return judge_object(reader, suspects[index], versions[index], records[suspects[index]], report);
   });
@@ -156,6 +182,13 @@ Task<void> confirm_object_defects(ClusterReader& reader, std::vector<ObjectId> s
 Task<void> confirm_seals(ClusterReader& reader, std::vector<ObjectId> objects, FsckReport& report) {
   co_await reader.run_concurrently(objects.size(), [&](std::size_t index) {
     return judge_seal(reader, objects[index], report);
+  });
+}
+
+Task<void> confirm_projects(ClusterReader& reader, std::vector<ObjectId> objects,
+                            FsckReport& report) {
+  co_await reader.run_concurrently(objects.size(), [&](std::size_t index) {
+    return judge_project(reader, objects[index], report);
   });
 }
 

@@ -23,4 +23,8 @@ Task<void> confirm_unreachable_directories(ClusterReader& reader, std::vector<Ob
 // Reports each of `objects` that has a name and is not sealed.
 Task<void> confirm_seals(ClusterReader& reader, std::vector<ObjectId> objects, FsckReport& report);
 
+// Reports each of `objects` that lacks the project of its parent, unless a retag is pending.
+Task<void> confirm_projects(ClusterReader& reader, std::vector<ObjectId> objects,
+                            FsckReport& report);
+
 }  // namespace tetherfs::verify

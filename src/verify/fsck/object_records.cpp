@@ -1,20 +1,26 @@
 #include "verify/fsck/object_records.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <fmt/format.h>
 
+#include "metadata/scan/cookie_order.h"
 #include "protocol/conversions.h"
-#include "verify/fsck/cookie_order.h"
 #include "verify/history_format.h"
 
 namespace tetherfs::verify {
 namespace {
 
+using metadata::ExtentFindings;
+using metadata::hash_chunk_use;
+
+// Every partition gets the list. With more objects, they send all their records instead.
+constexpr std::size_t kMaxSelectedCount = 131072;
+
 class RecordCollector {
  public:
-  explicit RecordCollector(std::function<bool(ObjectId)> is_selected)
-      : is_selected_(std::move(is_selected)) {
+  explicit RecordCollector(const std::vector<ObjectId>& objects) : objects_(objects) {
     find_records(to_underlying(kRootId));
   }
 
@@ -37,7 +43,7 @@ class RecordCollector {
 
  private:
   ObjectRecords* find_records(std::uint64_t id) {
-    return is_selected_(ObjectId{id}) ? &records_[ObjectId{id}] : nullptr;
+    return std::ranges::binary_search(objects_, ObjectId{id}) ? &records_[ObjectId{id}] : nullptr;
   }
 
   void add_content(GroupId partition, const proto::ScanReply& page) {
@@ -68,10 +74,10 @@ class RecordCollector {
     }
   }
 
-  std::function<bool(ObjectId)> is_selected_;
+  const std::vector<ObjectId>& objects_;
   std::map<ObjectId, ObjectRecords> records_;
-  CookieOrder cookie_order_;
-  ExtentInspector extent_inspector_;
+  metadata::CookieOrder cookie_order_;
+  metadata::ExtentInspector extent_inspector_;
 };
 
 std::string format_name(const EntryName& name) {
@@ -185,11 +191,17 @@ class DefectFinder {
 }  // namespace
 
 Task<std::map<ObjectId, ObjectRecords>> collect_records(ClusterReader& reader,
-                                                        std::function<bool(ObjectId)> is_selected) {
-  RecordCollector collector(std::move(is_selected));
-  co_await reader.scan_partitions([&collector](GroupId partition, const proto::ScanReply& page) {
-    collector.add_page(partition, page);
-  });
+                                                        const std::vector<ObjectId>& objects) {
+  RecordCollector collector(objects);
+  std::optional<proto::ScanReduction> reduction;
+  if (objects.size() <= kMaxSelectedCount) {
+    reduction.emplace();
+    for (const ObjectId id : objects) reduction->add_selected_objects(to_underlying(id));
+  }
+  co_await reader.scan_partitions(std::move(reduction),
+                                  [&collector](GroupId partition, const proto::ScanReply& page) {
+                                    collector.add_page(partition, page);
+                                  });
   co_return collector.take_records();
 }
 

@@ -1,16 +1,15 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "metadata/scan/extent_inspector.h"
 #include "verify/fsck.h"
 #include "verify/fsck/cluster_reader.h"
-#include "verify/fsck/extent_inspector.h"
 
 namespace tetherfs::verify {
 
@@ -30,7 +29,7 @@ struct ObjectRecords {
   // About its extents.
   std::uint64_t content_bytes = 0;
   std::uint64_t chunk_use_sum = 0;  // See hash_chunk_use.
-  ExtentFindings extent_findings;
+  metadata::ExtentFindings extent_findings;
 
   // About the entries that it contains.
   std::uint64_t entry_count = 0;
@@ -38,10 +37,10 @@ struct ObjectRecords {
   bool has_ordered_cookies = true;
 };
 
-// Scans every partition and returns the records of the objects that `is_selected` accepts. A
+// Scans every partition and returns the records of `objects`, which are in ascending order. A
 // selected root is in the result even if it has no record.
 Task<std::map<ObjectId, ObjectRecords>> collect_records(ClusterReader& reader,
-                                                        std::function<bool(ObjectId)> is_selected);
+                                                        const std::vector<ObjectId>& objects);
 
 // For an `entry` that names `id`, which lacks that parent link.
 [[nodiscard]] Defect make_missing_link_defect(ObjectId id, const EntryName& entry);

@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "verify/hash_fields.h"
+#include "base/hash_fields.h"
 
 namespace tetherfs::verify {
 namespace {

@@ -16,8 +16,7 @@
 #include "verify/fsck/cluster_reader.h"
 #include "verify/fsck/confirmation.h"
 #include "verify/fsck/object_records.h"
-#include "verify/fsck/object_sums.h"
-#include "verify/fsck/scan_summary.h"
+#include "verify/fsck/suspects.h"
 
 namespace tetherfs::verify {
 namespace {
@@ -102,19 +101,14 @@ class TreeRepairer {
   // `objects` must be in ascending order.
   Task<std::map<ObjectId, ObjectRecords>> read_records(std::vector<ObjectId> objects) {
     if (objects.empty() || has_failed()) co_return {};
-    co_return co_await collect_records(
-        reader_, [&objects](ObjectId id) { return std::ranges::binary_search(objects, id); });
+    co_return co_await collect_records(reader_, objects);
   }
 
   Task<void> find_suspects() {
     if (has_failed()) co_return;
-    FsckReport counts;
-    ObjectSums sums(options_.max_suspect_count, options_.spill_directory);
-    ScanSummary summary(counts, sums);
-    co_await reader_.scan_partitions([&summary](GroupId partition, const proto::ScanReply& page) {
-      summary.add_page(partition, page);
-    });
-    detached_directories_ = summary.find_detached_directories();
+    Suspects found = co_await verify::find_suspects(reader_, options_, /*checks_chunks=*/false);
+    ObjectSums& sums = found.record_sums;
+    detached_directories_ = std::move(found.detached_directories);
     while (!has_failed()) {
       std::vector<ObjectId> suspects = sums.take_nonzero_objects();
       if (suspects.empty()) break;

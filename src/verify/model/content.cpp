@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "verify/hash_fields.h"
+#include "base/hash_fields.h"
 
 namespace tetherfs::verify {
 

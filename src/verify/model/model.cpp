@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "verify/cookie_range.h"
+#include "base/cookie_range.h"
 #include "verify/operation_traits.h"
 
 namespace tetherfs::verify {

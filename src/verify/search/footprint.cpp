@@ -4,7 +4,7 @@
 #include <string>
 #include <utility>
 
-#include "verify/hash_fields.h"
+#include "base/hash_fields.h"
 #include "verify/operation_traits.h"
 
 namespace tetherfs::verify {

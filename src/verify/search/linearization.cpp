@@ -6,7 +6,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "verify/hash_fields.h"
+#include "base/hash_fields.h"
 
 namespace tetherfs::verify {
 

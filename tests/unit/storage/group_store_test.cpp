@@ -272,6 +272,19 @@ TEST_F(GroupStoreTest, RequestsOfAllGroupsShareOneSync) {
   EXPECT_EQ(store.get_sync_count(), 1);
 }
 
+TEST_F(GroupStoreTest, CheckpointCoversEveryGroupOfTheShard) {
+  server.emplace(simulation, store, StoreOptions{.checkpoint_entry_count = 8});
+  put_cells(get_group(0), 3);
+  put_cells(get_group(1), 4);
+  run_background_work();
+  EXPECT_EQ(store.get_sync_count(), 0);
+
+  put_cells(get_group(1), 2);
+  run_background_work();
+  EXPECT_EQ(get_group(0).get_durable_position().index, 3);
+  EXPECT_EQ(get_group(1).get_durable_position().index, 5);
+}
+
 TEST_F(GroupStoreTest, DigestDependsOnlyOnTheCells) {
   put_cells(get_group(0), 10);
   put_cells(get_group(1), 10);

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/cookie_range.h"
 #include "simulation/runtime/random.h"
-#include "verify/cookie_range.h"
 #include "verify/history_recorder.h"
 #include "verify/model/rules.h"
 #include "verify/operation_traits.h"

@@ -1,11 +1,11 @@
-#include "verify/fsck/extent_inspector.h"
+#include "metadata/scan/extent_inspector.h"
 
 #include <algorithm>
 
+#include "base/hash_fields.h"
 #include "protocol/extent.h"
-#include "verify/hash_fields.h"
 
-namespace tetherfs::verify {
+namespace tetherfs::metadata {
 namespace {
 
 bool is_malformed(const proto::Extent& extent) {
@@ -32,8 +32,18 @@ ExtentFindings& ExtentFindings::operator|=(const ExtentFindings& other) {
 void ExtentInspector::inspect_page(GroupId partition, const proto::ScanReply& page,
                                    Visitor visitor) {
   Position& position = positions_[partition];
+  auto next_object = page.objects().begin();
   for (const proto::ScanReply::StoredExtent& item : page.extents()) {
-    if (item.object() != position.object) position = start_object(page, item.object());
+    if (item.object() != position.object) {
+      position = {.object = item.object(), .applied_index = page.applied_index()};
+      const auto object = std::find_if(next_object, page.objects().end(), [&](const auto& record) {
+        return record.attributes().id() == item.object();
+      });
+      if (object != page.objects().end()) {
+        position = start_object(page, *object);
+        next_object = object;
+      }
+    }
     const proto::Extent& extent = item.extent();
     const std::uint64_t end_offset = protocol::get_end_offset(extent);
     visitor(item, {.overlaps = extent.offset() < position.end_offset,
@@ -43,19 +53,15 @@ void ExtentInspector::inspect_page(GroupId partition, const proto::ScanReply& pa
     position.end_offset = end_offset;
   }
   if (page.objects().empty()) return;
-  const std::uint64_t last_object = page.objects().rbegin()->attributes().id();
-  if (last_object != position.object) position = start_object(page, last_object);
+  const proto::ScanReply::Object& last_object = *page.objects().rbegin();
+  if (last_object.attributes().id() != position.object) position = start_object(page, last_object);
 }
 
 ExtentInspector::Position ExtentInspector::start_object(const proto::ScanReply& page,
-                                                        std::uint64_t object) {
-  Position position{.object = object, .applied_index = page.applied_index()};
-  const auto record = std::ranges::find(page.objects(), object,
-                                        [](const auto& item) { return item.attributes().id(); });
-  if (record != page.objects().end() && !record->has_dead_extents()) {
-    position.max_end_offset = record->attributes().size();
-  }
-  return position;
+                                                        const proto::ScanReply::Object& object) {
+  return {.object = object.attributes().id(),
+          .max_end_offset = object.has_dead_extents() ? kMaxFileBytes : object.attributes().size(),
+          .applied_index = page.applied_index()};
 }
 
 std::uint64_t hash_chunk_use(const proto::ScanReply::StoredExtent& item) {
@@ -67,4 +73,4 @@ std::uint64_t hash_chunk_use(const proto::ScanReply::ChunkUse& item) {
   return -item.referenced_bytes() * hash_chunk(item.object(), item.chunk());
 }
 
-}  // namespace tetherfs::verify
+}  // namespace tetherfs::metadata

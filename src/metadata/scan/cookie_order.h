@@ -4,11 +4,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/cookie_range.h"
 #include "base/ids.h"
 #include "protocol/namespace.pb.h"
-#include "verify/cookie_range.h"
 
-namespace tetherfs::verify {
+namespace tetherfs::metadata {
 
 // Follows the entries of one scan, which returns those of a directory together, in listing order.
 class CookieOrder {
@@ -31,4 +31,4 @@ class CookieOrder {
   absl::flat_hash_map<GroupId, Position> positions_;
 };
 
-}  // namespace tetherfs::verify
+}  // namespace tetherfs::metadata

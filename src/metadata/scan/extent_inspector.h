@@ -9,7 +9,7 @@
 #include "base/limits.h"
 #include "protocol/namespace.pb.h"
 
-namespace tetherfs::verify {
+namespace tetherfs::metadata {
 
 struct ExtentFindings {
   bool overlaps = false;      // Starts before the end of its predecessor.
@@ -39,7 +39,8 @@ class ExtentInspector {
     std::uint64_t end_offset = 0;
   };
 
-  [[nodiscard]] static Position start_object(const proto::ScanReply& page, std::uint64_t object);
+  [[nodiscard]] static Position start_object(const proto::ScanReply& page,
+                                             const proto::ScanReply::Object& object);
 
   absl::flat_hash_map<GroupId, Position> positions_;
 };
@@ -49,4 +50,4 @@ class ExtentInspector {
 [[nodiscard]] std::uint64_t hash_chunk_use(const proto::ScanReply::StoredExtent& item);
 [[nodiscard]] std::uint64_t hash_chunk_use(const proto::ScanReply::ChunkUse& item);
 
-}  // namespace tetherfs::verify
+}  // namespace tetherfs::metadata

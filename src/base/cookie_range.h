@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-namespace tetherfs::verify {
+namespace tetherfs {
 
 // The range that DirectoryEntry::cookie promises.
 inline constexpr std::uint64_t kMinCookie = 3;
@@ -12,4 +12,4 @@ inline constexpr std::uint64_t kMaxCookie = (std::uint64_t{1} << 63) - 1;
   return cookie >= kMinCookie && cookie <= kMaxCookie;
 }
 
-}  // namespace tetherfs::verify
+}  // namespace tetherfs

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <string_view>
 
-namespace tetherfs::verify {
+namespace tetherfs {
 
 // Hashes `bytes` and integer or enum `fields`. Unlike absl::Hash, the result is the same in every
 // process.
@@ -16,4 +16,4 @@ template <typename... Fields>
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), XXH3_64bits(words.data(), sizeof(words)));
 }
 
-}  // namespace tetherfs::verify
+}  // namespace tetherfs

@@ -1,0 +1,120 @@
+#include "metadata/scan/snapshot_scan.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "metadata/operations/queries.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+// A reply ends with the page that reaches either limit.
+constexpr int kMaxPageCount = 32;
+constexpr std::size_t kMaxReplyBytes = 512 * kKibibyte;
+// Bounds each list of a summary part, in multiples of the cells of a page. It keeps pairs together.
+constexpr std::size_t kNumbersPerPageCell = 16;
+
+template <typename Item, typename Predicate>
+void retain_items(google::protobuf::RepeatedPtrField<Item>& items, Predicate is_retained) {
+  int retained_count = 0;
+  for (int index = 0; index < items.size(); ++index) {
+    if (is_retained(items[index])) items.SwapElements(index, retained_count++);
+  }
+  items.DeleteSubrange(retained_count, items.size() - retained_count);
+}
+
+void move_last_numbers(SumSketch::Numbers& source, std::size_t max_count,
+                       SumSketch::Numbers& target) {
+  const auto count = static_cast<int>(std::min<std::size_t>(source.size(), max_count));
+  target.Add(source.end() - count, source.end());
+  source.Truncate(source.size() - count);
+}
+
+}  // namespace
+
+SnapshotScan::SnapshotScan(const proto::ScanRequest& request, const PartitionState& state,
+                           LogIndex applied_index, std::size_t page_cell_count)
+    : partition_(state.partition),
+      parameters_(state.parameters),
+      applied_index_(applied_index),
+      page_cell_count_(page_cell_count),
+      cursor_(request.cursor()),
+      selected_objects_(request.reduction().selected_objects().begin(),
+                        request.reduction().selected_objects().end()),
+      record_sketch_(request.reduction().sketch_width()),
+      project_sketch_(request.reduction().sketch_width()) {
+  if (request.reduction().sketch_width() == 0) return;
+  summarizer_.emplace(partition_, std::bind_front(&SumSketch::add_term, &record_sketch_),
+                      std::bind_front(&SumSketch::add_term, &project_sketch_));
+}
+
+proto::ScanReply SnapshotScan::read_reply(storage::RowStore& snapshot) {
+  proto::ScanReply reply;
+  reply.set_applied_index(applied_index_);
+  if (!state_) state_.emplace(partition_, snapshot, parameters_, entry_history_).load();
+  reply.set_intent_count(state_->intents.get_intent_count());
+  if (summarizer_) reply.mutable_summary();
+  read_pages(reply);
+  if (!cursor_ && summarizer_) {
+    unsent_summary_ = std::move(*summarizer_).finish_summary();
+    summarizer_.reset();
+  }
+  if (unsent_summary_) add_summary_part(reply);
+  return reply;
+}
+
+void SnapshotScan::read_pages(proto::ScanReply& reply) {
+  proto::ScanRequest request;
+  std::size_t byte_count = 0;
+  for (int count = 0; cursor_ && count < kMaxPageCount && byte_count < kMaxReplyBytes; ++count) {
+    request.set_cursor(*std::exchange(cursor_, std::nullopt));
+    google::protobuf::Arena arena;
+    proto::ScanReply& page = *google::protobuf::Arena::CreateMessage<proto::ScanReply>(&arena);
+    scan_partition(request, *state_, page_cell_count_, page);
+    if (!page.next_cursor().empty()) cursor_ = page.next_cursor();
+    page.set_applied_index(applied_index_);
+    reduce_page(page);
+    byte_count += page.ByteSizeLong();
+    page.set_incomplete_file_count(page.incomplete_file_count() + reply.incomplete_file_count());
+    reply.MergeFrom(page);
+  }
+  reply.set_next_cursor(cursor_.value_or(""));
+}
+
+void SnapshotScan::reduce_page(proto::ScanReply& page) {
+  if (summarizer_) summarizer_->add_page(page);
+  const auto is_selected = [this](std::uint64_t id) {
+    return !summarizer_ && selected_objects_.contains(id);
+  };
+  retain_items(*page.mutable_objects(),
+               [&](const auto& item) { return is_selected(item.attributes().id()); });
+  retain_items(*page.mutable_links(), [&](const auto& item) { return is_selected(item.object()); });
+  retain_items(*page.mutable_chunk_uses(),
+               [&](const auto& item) { return is_selected(item.object()); });
+  retain_items(*page.mutable_entries(), [&](const auto& item) {
+    return is_selected(item.directory()) || is_selected(item.entry().id());
+  });
+  retain_items(*page.mutable_extents(), [&](const auto& item) {
+    return summarizer_ ? item.extent().has_slice() : is_selected(item.object());
+  });
+}
+
+void SnapshotScan::add_summary_part(proto::ScanReply& reply) {
+  proto::ScanSummary& part = *reply.mutable_summary();
+  const std::size_t max_count = kNumbersPerPageCell * page_cell_count_;
+  SumSketch::Numbers& links = *unsent_summary_->mutable_directory_links();
+  SumSketch::Numbers& sealed_entries = *unsent_summary_->mutable_remote_sealed_entries();
+  if (std::cmp_less_equal(links.size() + sealed_entries.size(), max_count)) {
+    part = std::move(*unsent_summary_);
+    record_sketch_.encode_cells(*part.mutable_record_sketch());
+    project_sketch_.encode_cells(*part.mutable_project_sketch());
+    return;
+  }
+  move_last_numbers(links, max_count, *part.mutable_directory_links());
+  move_last_numbers(sealed_entries, max_count, *part.mutable_remote_sealed_entries());
+  // To a server of an earlier release, this cursor lies after the last row.
+  reply.set_next_cursor(make_column({UINT64_MAX, ++summary_part_count_}));
+}
+
+}  // namespace tetherfs::metadata
