@@ -119,9 +119,9 @@ SnapshotReader::SnapshotReader(runtime::EventLoop& loop, StoreWriter& writer, Ke
       }));
 }
 
+// A Future that outlived a cancelled coroutine would resume it.
 Task<void> SnapshotReader::wait_until_open() {
-  if (pending_open_) co_await *pending_open_;
-  pending_open_.reset();
+  if (auto open = std::exchange(pending_open_, std::nullopt)) co_await *open;
 }
 
 Task<SnapshotChunk> SnapshotReader::read_chunk(std::size_t max_bytes, bool compresses) {

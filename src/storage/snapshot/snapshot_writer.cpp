@@ -86,8 +86,7 @@ Task<void> SnapshotWriter::ingest_table() {
     return std::monostate();
   });
   // After a crash that kept the table and lost the reservation, the generation would be reused.
-  if (reservation_sync_) co_await *reservation_sync_;
-  reservation_sync_.reset();
+  if (auto sync = std::exchange(reservation_sync_, std::nullopt)) co_await *sync;
   co_await run_in_background(writer_.get_write_executor(), loop_, [progress = progress_] {
     std::exchange(progress->table, nullptr)->ingest();
     return std::monostate();

@@ -7,6 +7,8 @@
 
 #include <rocksdb/metadata.h>
 
+#include "base/ids.h"
+
 namespace tetherfs::storage {
 namespace {
 
@@ -120,10 +122,11 @@ void IncrementalCompactor::set_split_keys(std::vector<std::string> keys) {
 }
 
 std::unique_ptr<rocksdb::SstPartitioner> IncrementalCompactor::CreatePartitioner(
-    const rocksdb::SstPartitioner::Context& /*context*/) const {
+    const rocksdb::SstPartitioner::Context& context) const {
   const std::scoped_lock lock(mutex_);
-  if (split_keys_.empty()) return nullptr;
-  return std::make_unique<KeyPartitioner>(split_keys_);
+  if (!split_keys_.empty()) return std::make_unique<KeyPartitioner>(split_keys_);
+  if (!separates_groups_ || context.output_level != kLevelCount - 1) return nullptr;
+  return std::make_unique<rocksdb::SstPartitionerFixedPrefix>(sizeof(GroupId));
 }
 
 }  // namespace tetherfs::storage

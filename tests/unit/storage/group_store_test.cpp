@@ -329,11 +329,8 @@ TEST_F(GroupStoreTest, CrashBeforeTheSyncRestoresTheOldCellsAndDeletesTheReceive
 }
 
 TEST_F(GroupStoreTest, CrashOfANewReplicaDiscardsItsIngestedTables) {
-  simulation::SimulatedKeyValueStore source_store;
-  StoreServer source(simulation, source_store, {});
-  put_cells(source.get_group(), 100);
-  simulation.run_task(
-      transfer_snapshot(*source.get_group().create_snapshot_reader(), get_group(), 200));
+  put_cells(get_group(1), 100);
+  simulation.run_task(transfer_snapshot(*get_group(1).create_snapshot_reader(), get_group(), 200));
   const KeySpace received_keys = read_last_generation(store, GroupId{0});
   store.crash(0);
   EXPECT_EQ(read_last_generation(store, GroupId{0}).generation, received_keys.generation);
