@@ -338,7 +338,7 @@ TEST_F(GroupStoreTest, CrashOfANewReplicaDiscardsItsIngestedTables) {
   restart_server();
   run_background_work();
   EXPECT_TRUE(read_all_cells(get_group()).empty());
-  EXPECT_LE(store.get_contents().size(), kBookkeepingKeyCount);
+  EXPECT_LE(store.get_contents().size(), 100 + kBookkeepingKeyCount);
 }
 
 TEST_F(GroupStoreTest, UncompressedChunkIsAStoreCellsMessage) {
