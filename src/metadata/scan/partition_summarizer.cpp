@@ -64,8 +64,9 @@ void PartitionSummarizer::add_object(const proto::ScanReply::Object& object) {
     owners_[attributes.id()] = {tag.project(), attributes.is_sealed()};
   }
   if (tag.is_charged()) {
-    usage_checksum_ +=
-        protocol::hash_usage({tag.project(), attributes.uid()}, {attributes.allocated_bytes(), 1});
+    usage_checksum_ += protocol::hash_usage(
+        {tag.project(), attributes.uid()},
+        protocol::make_object_usage(attributes.allocated_bytes(), tag.is_trash()));
   }
 
   const ObjectId id{attributes.id()};

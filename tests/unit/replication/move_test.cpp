@@ -31,7 +31,7 @@ class MoveTest : public ClusterTest {
   // A snapshot of one group then takes about two seconds.
   static ClusterOptions make_slow_snapshot_options() {
     ClusterOptions options = make_tiny_options();
-    options.replication.snapshot_bytes_per_second = 800;
+    options.replication.snapshot_bytes_per_second = 500;
     return options;
   }
 

@@ -259,8 +259,12 @@ ClusterOptions make_tiny_options() {
                           .max_apply_batch = 3,
                           .snapshot_chunk_bytes = 200},
           .log = {.segment_bytes = 4 * kKibibyte, .budget_bytes = 8 * kKibibyte},
-          .store = {
-              .cache_bytes = 1000, .dirty_bytes = 2000, .flush_bytes = 500, .sync_interval = 20ms}};
+          .store = {.cache_bytes = 1000,
+                    .dirty_bytes = 2000,
+                    .flush_bytes = 500,
+                    .sync_interval = 20ms,
+                    .checkpoint_entry_count = 32,
+                    .snapshot_table_bytes = 400}};
 }
 
 TestCluster::Machine::Machine(simulation::Random& random) : disk(random) {}
