@@ -46,3 +46,16 @@ probably the local link. A silent connection with queued bytes is closed. `SlowU
 
 With one server behind a `tbf` queue of 100 ms, a mount stored 8 MiB in 104 s at 1 Mbit/s, and in 41 s at 2 Mbit/s. At 1 Mbit/s, 42d504e had
 not finished after 220 s. Each is one run.
+
+## Uploads that outlast the grace period
+
+An atomic write of 64 MiB needs more than the default grace period below 1.8 Mbit/s. Its first chunks were collected, and it started again for ever.
+
+| Option | Result |
+| --- | --- |
+| Commit in steps | The write would not be atomic |
+| Register each chunk in the file's partition | A log entry per chunk, and a new kind of orphan |
+| The client asks the chunk's leader to postpone its collection | Chosen. The leader keeps one id in memory, and a fast write sends nothing |
+
+A fence covers all lower ids, so the leader also postpones the later chunks of its group. After a change of leader the client may have to upload
+again. `WriteThatOutlastsSeveralGracePeriodsSendsEachChunkOnce` tests it.

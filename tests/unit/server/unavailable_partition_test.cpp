@@ -226,25 +226,23 @@ TEST_F(StalledIntentTest, WaitingChmodDoesNotBlockRenamesOfOtherNames) {
   expect_renames_during_calls([this] { return set_directory_mode(); });
 }
 
-// Ends by expecting the wrong result of a known issue in README.md.
-using KnownIssueUnavailablePartitionTest = UnavailablePartitionTest;
-
-TEST_F(KnownIssueUnavailablePartitionTest, ManyWaitingRenamesDelayAnotherCallOfTheirClient) {
+TEST_F(UnavailablePartitionTest, ManyWaitingRenamesDoNotDelayAnotherCallOfTheirClient) {
   const std::size_t rename_count = rpc::RpcServerOptions().max_active_requests + 1000;
   for (std::size_t index = 0; index < rename_count; ++index) {
     create_file(incoming_, std::to_string(index));
   }
-  const std::unique_ptr<Client> other_client = cluster_.create_client();
   run_for(3s);
   cluster_.stop_server(3);
   for (std::size_t index = 0; index < rename_count; ++index) {
     renames_.spawn(move_entry(incoming_, std::to_string(index), remote_));
   }
-  run_for(500ms);
-  ASSERT_TRUE(
-      run(other_client->lookup({.timeout = 500ms}, kRootId, "absent")).has_error(Error::kNotFound));
-  EXPECT_TRUE(
-      run(client_->lookup({.timeout = 500ms}, kRootId, "absent")).has_error(Error::kUnavailable));
+  for (int count = 0; count < 12; ++count) {
+    run_for(500ms);
+    const std::string name = "absent-" + std::to_string(count);
+    ASSERT_TRUE(run(client_->lookup({.timeout = 100ms}, kRootId, name)).has_error(Error::kNotFound))
+        << name;
+  }
+  EXPECT_EQ(renames_.get_task_count(), rename_count);
 }
 
 }  // namespace

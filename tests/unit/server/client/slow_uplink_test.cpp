@@ -120,14 +120,15 @@ class SlowUplinkTest : public testing::Test, private runtime::Network {
     }
   }
 
-  // The link needs 68 s for the write.
-  void expect_large_write_succeeds(std::chrono::seconds timeout) {
+  // The link needs 34 s for each chunk.
+  void expect_large_write_succeeds(std::chrono::seconds timeout, std::size_t chunk_count = 2) {
     const auto client = create_client();
     simulation::Simulation& simulation = cluster_.get_simulation();
     const ObjectId file =
         simulation.run_task(client->create_file({}, kRootId, "file", {})).value().attributes.id;
-    EXPECT_TRUE(simulation.run_task(client->write(
-        {.timeout = timeout}, file, 0, std::string(2 * kMaxChunkBytes, 'x'), Via::kHandle)));
+    EXPECT_TRUE(simulation.run_task(client->write({.timeout = timeout}, file, 0,
+                                                  std::string(chunk_count * kMaxChunkBytes, 'x'),
+                                                  Via::kHandle)));
   }
 
   UplinkState uplink_;
@@ -165,6 +166,12 @@ TEST_F(SlowUplinkTest, UploadSwitchesServersAtTheFirstStallOfEachOfTwoPaths) {
 TEST_F(SlowUplinkTest, ChunksThatTakeAMinuteAreSentOnce) {
   expect_large_write_succeeds(/*timeout=*/75s);
   EXPECT_EQ(uplink_.large_frame_count, 2);
+}
+
+// The orphan grace period is 60 s.
+TEST_F(SlowUplinkTest, WriteThatOutlastsSeveralGracePeriodsSendsEachChunkOnce) {
+  expect_large_write_succeeds(/*timeout=*/360s, /*chunk_count=*/10);
+  EXPECT_EQ(uplink_.large_frame_count, 10);
 }
 
 TEST_F(SlowUplinkTest, UploadFinishesAlthoughEveryPathKeepsStalling) {
