@@ -3,7 +3,8 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <vector>
+#include <string>
+#include <string_view>
 
 #include <absl/container/btree_map.h>
 
@@ -30,35 +31,45 @@ class ShardRelay {
 
   // Returns the response of `shard`. The client cannot see that this loop is stuck, so after
   // `silence_timeout` the error is kInterrupted, and then kUnavailable until the loop runs again.
-  Task<proto::Response> relay_request(ShardIndex shard, proto::Request request);
+  //
+  // The messages travel serialized and in batches, so that `shard` reads one contiguous buffer and
+  // frees only its own allocations. See journal/hot-directory.md.
+  Task<proto::Response> relay_request(ShardIndex shard, const proto::Request& request);
+  // The same without a copy, for a request or a response that contains a chunk.
+  Task<proto::Response> relay_bulk_request(ShardIndex shard, proto::Request request);
 
   [[nodiscard]] std::uint64_t get_relayed_count() const { return last_call_id_; }
 
  private:
-  // Has the request, so that the loop which has allocated it also frees it.
-  struct FinishedCall {
-    std::uint64_t call_id;
-    proto::Request request;
-    proto::Response response;
+  // Serialized messages, each with its call id.
+  struct Batch {
+    std::string bytes;
+    std::size_t message_count = 0;
   };
 
-  // Used only on the loop of the relay that owns it, except for `finished_calls`.
+  // Used only on the loop of the relay that owns it, except for `responses`.
   struct Link {
     Link(ShardRelay& owner, ShardIndex shard);
 
     void check_target();
     void record_input();
-    void return_finished_calls();
+    [[nodiscard]] runtime::Future<proto::Response> start_call(std::uint64_t call_id);
+    void finish_call(std::uint64_t call_id, proto::Response response);
+    void send_requests();
+    void send_responses();
 
     ShardRelay& source;
     ShardRelay& target;
     SilenceMonitor monitor;
     bool is_unresponsive = false;
     absl::btree_map<std::uint64_t, runtime::Promise<proto::Response>> calls;
-    std::vector<FinishedCall> finished_calls;  // On the target's loop, until that is idle.
+    Batch requests;
+    Batch responses;  // On the target's loop.
   };
 
-  Task<void> serve_request(Link& link, std::uint64_t call_id, proto::Request request);
+  Task<void> serve_request(Link& link, std::uint64_t call_id, std::string_view request_bytes,
+                           runtime::Duration delay);
+  Task<void> serve_bulk_request(Link& link, std::uint64_t call_id, proto::Request request);
 
   runtime::EventLoop& loop_;
   InboundHandler& handler_;

@@ -40,7 +40,7 @@ Task<proto::Response> TransferLoop::handle_request(proto::Request& request) {
   proto::Request relayed_request;
   relayed_request.Swap(&request);
   request.set_call_id(relayed_request.call_id());
-  return relay_.relay_request(shard, std::move(relayed_request));
+  return relay_.relay_bulk_request(shard, std::move(relayed_request));
 }
 
 bool TransferLoop::is_server_removed(ServerId server) const {

@@ -1,4 +1,5 @@
 #include "rpc/shard_relay.h"
+#include "runtime/when_all.h"
 #include "unit/rpc/simulated_rpc.h"
 
 namespace tetherfs::rpc {
@@ -96,6 +97,44 @@ TEST_F(SharedConnectionTest, RelayFailsCallsToAStuckShardButNotSlowOnes) {
   simulation.run_for(1ms);
   EXPECT_EQ(get_error(), 0);
   EXPECT_EQ(handler.requests.size(), 3);
+}
+
+// Returns Request.observed_time in Response.time, after that many milliseconds modulo 3.
+class EchoHandler final : public InboundHandler {
+ public:
+  explicit EchoHandler(runtime::EventLoop& loop) : loop_(loop) {}
+
+  Task<proto::Response> handle_request(proto::Request& request) override {
+    co_await runtime::sleep_for(loop_, request.observed_time() % 3 * 1ms);
+    proto::Response response;
+    response.set_time(request.observed_time());
+    co_return response;
+  }
+  bool handle_peer_batch(Endpoint /*sender*/, std::string_view /*payload*/) override {
+    return false;
+  }
+
+ private:
+  runtime::EventLoop& loop_;
+};
+
+TEST_F(SharedConnectionTest, RelayMatchesReorderedResponsesAcrossBatches) {
+  EchoHandler handler(loop);
+  ShardRelay target(loop, handler, nullptr, 200ms);
+  ShardRelay source(
+      loop, handler, [&](ShardIndex /*shard*/) -> ShardRelay& { return target; }, 200ms);
+  std::vector<proto::Request> requests(100);
+  std::vector<Task<proto::Response>> calls;
+  for (std::int64_t number = 0; proto::Request & request : requests) {
+    request.set_observed_time(number++);
+    calls.push_back(number % 10 == 0 ? source.relay_bulk_request(1, request)
+                                     : source.relay_request(1, request));
+  }
+  const auto responses = simulation.run_task(runtime::when_all(loop, std::move(calls)));
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    EXPECT_EQ(responses[index].error(), 0);
+    EXPECT_EQ(responses[index].time(), requests[index].observed_time());
+  }
 }
 
 }  // namespace
