@@ -10,6 +10,9 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr runtime::Duration kMaxQueueTime = std::chrono::seconds(1);
+// Bounds the time in the queue to about this many durations of a move. With a fixed limit, the
+// callers of a closed loop would all collect at the busiest shard.
+constexpr std::size_t kMaxQueuedPerAdmitted = 2;
 
 }  // namespace
 
@@ -42,7 +45,10 @@ void MoveAdmission::admit_move(Queue::iterator position) {
 }
 
 void MoveAdmission::admit_oldest_moves() {
-  while (move_count_ < max_move_count_ && !queue_.empty()) admit_move(queue_.begin());
+  while (!queue_.empty() &&
+         (move_count_ < max_move_count_ || queue_.size() > kMaxQueuedPerAdmitted * move_count_)) {
+    admit_move(queue_.begin());
+  }
 }
 
 }  // namespace tetherfs::metadata

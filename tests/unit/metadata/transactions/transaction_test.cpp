@@ -298,6 +298,28 @@ TEST_P(TransactionTest, MovesAboveTheLimitQueueForAtMostASecond) {
   EXPECT_TRUE(directory_move && *directory_move);
 }
 
+TEST_P(TransactionTest, LongQueueOfDirectoryMovesAdmitsTheOldest) {
+  const std::size_t max_queue_length = 2 * ServiceOptions().max_directory_moves;
+  const auto get_name = [](std::size_t index) { return "queued-" + std::to_string(index); };
+  for (std::size_t index = 0; index <= max_queue_length; ++index) {
+    create(make_mkdir(a_, get_name(index), 1));
+  }
+  occupy_move_slots();
+  const auto start_move = [&](std::size_t index) -> const Call& {
+    return start(make_rename(a_, get_name(index), c_, get_name(index)));
+  };
+  const Call& oldest_move = start_move(0);
+  run_for(milliseconds(10));
+  for (std::size_t index = 1; index < max_queue_length; ++index) start_move(index);
+  run_for(milliseconds(100));
+  ASSERT_FALSE(oldest_move);
+
+  const Call& newest_move = start_move(max_queue_length);
+  run_for(milliseconds(100));
+  EXPECT_TRUE(oldest_move && *oldest_move);
+  EXPECT_FALSE(newest_move);
+}
+
 TEST_P(TransactionTest, ExchangeWithADirectoryQueuesAsAMoveAndHoldsNoLockMeanwhile) {
   const ObjectId directory = create(make_mkdir(c_, "directory", 3));
   occupy_move_slots();
