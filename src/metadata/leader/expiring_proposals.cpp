@@ -52,7 +52,7 @@ bool changes_any_lock(const PartitionState& state, const proto::PartitionCommand
 Task<Result<std::any>> ExpiringProposals::track_proposal(Task<Result<std::any>> proposal,
                                                          const proto::PartitionCommand& command,
                                                          runtime::MonotonicTime expiry_time) {
-  const auto position = commands_.emplace(expiry_time, &command);
+  const auto position = commands_.emplace_hint(commands_.end(), expiry_time, &command);
   const absl::Cleanup finish_proposal = [&] {
     commands_.erase(position);
     finished_.notify_all();

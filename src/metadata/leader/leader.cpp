@@ -162,6 +162,8 @@ Task<Result<void>> Leader::handle_with_lease(const proto::LeaseRequest& lease,
                                : std::nullopt) {
     co_await term_.leases.wait_for_change(*item);
     response.Clear();
+    rpc::report_wait(response, "lease recalls",
+                     term_.shard.loop.get_monotonic_time() - arrival_time);
     status = co_await dispatch_request(request, response);
   }
   // Grants cover the values in a query's reply, so nothing may suspend between its read and this.

@@ -115,12 +115,13 @@ class GrantSelector {
     return grant;
   }
 
-  void grant_entry(ObjectId directory, const std::string& name, const proto::Entry& entry) {
-    if (auto* grant =
-            add_grant({directory, entry.cookie()}, {directory, Lock::Scope::kEntry, name})) {
-      *grant->mutable_entry() = entry;
-      grant->mutable_entry()->set_name(name);
-    }
+  // Returns false if the grant is withheld.
+  bool grant_entry(ObjectId directory, const std::string& name, const proto::Entry& entry) {
+    auto* grant = add_grant({directory, entry.cookie()}, {directory, Lock::Scope::kEntry, name});
+    if (grant == nullptr) return false;
+    *grant->mutable_entry() = entry;
+    grant->mutable_entry()->set_name(name);
+    return true;
   }
 
   void grant_listing(const Object& directory) {
@@ -219,8 +220,8 @@ class GrantSelector {
     }
     proto::Entry entry;
     read_entry(view_, directory->id, name, entry);
-    grant_entry(directory->id, name, entry);
-    if (entry.id() != 0) grant_object(entry.id());
+    // Without the entry, the client could not release the object in its next change of the name.
+    if (grant_entry(directory->id, name, entry) && entry.id() != 0) grant_object(entry.id());
   }
 
   [[nodiscard]] bool is_released(LeaseItem item) const {

@@ -35,8 +35,8 @@ LeaseSessions::LeaseSessions(ShardContext& shard, GroupId partition, Term term)
       last_number_(protocol::encode_time(shard.clock.get_time())) {}
 
 LeaseSession* LeaseSessions::find_session(std::uint64_t number) {
-  const auto session = sessions_.find(number);
-  return session == sessions_.end() ? nullptr : &session->second;
+  const auto session = session_index_.find(number);
+  return session == session_index_.end() ? nullptr : session->second;
 }
 
 LeaseSession* LeaseSessions::find_session(const proto::LeaseRequest& request) {
@@ -57,6 +57,7 @@ LeaseSession* LeaseSessions::open_session(std::uint64_t client) {
   LeaseSession& session = sessions_[++last_number_];
   session.number = last_number_;
   session.client = client;
+  session_index_.emplace(session.number, &session);
   open_sessions_.emplace(client, &session);
   return &session;
 }
@@ -143,6 +144,7 @@ runtime::MonotonicTime LeaseSessions::find_latest_deadline() const {
 
 void LeaseSessions::erase_session(LeaseSession& session) {
   close_session(session);
+  session_index_.erase(session.number);
   sessions_.erase(sessions_.find(session.number));
 }
 

@@ -85,6 +85,7 @@ class LeaseSessions {
   const Term term_;
   std::uint64_t last_number_;
   std::map<std::uint64_t, LeaseSession> sessions_;                   // By number.
+  absl::flat_hash_map<std::uint64_t, LeaseSession*> session_index_;  // By number.
   absl::flat_hash_map<std::uint64_t, LeaseSession*> open_sessions_;  // By client.
 };
 

@@ -40,6 +40,11 @@ std::shared_ptr<SSL_SESSION> copy_session(const SSL_SESSION& session) {
   return {SSL_SESSION_dup(&session), SSL_SESSION_free};
 }
 
+// ERR_clear_error visits every slot of the queue, even if it is empty.
+void clear_error_queue() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
+
 }  // namespace
 
 TlsSession::TlsSession(std::shared_ptr<TlsContext> context, Side side,
@@ -142,7 +147,7 @@ void TlsSession::set_record_buffers_retained(bool is_retained) {
 void TlsSession::advance_handshake() {
   if (!ssl_) create_ssl();
   handshake_bytes_ += input_.size();
-  ERR_clear_error();
+  clear_error_queue();
   const int result = SSL_do_handshake(ssl_.get());
   if (result != 1) {
     handle_error(result);
@@ -201,13 +206,13 @@ void TlsSession::handle_error(int result) {
     refusal_ = describe_alert(reason, context_->get_key_path());
     is_own_key_revoked_ = reason == SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED && peer_.has_value();
   }
-  ERR_clear_error();
+  clear_error_queue();
 }
 
 bool TlsSession::has_input() const { return !input_.empty() || SSL_pending(ssl_.get()) > 0; }
 
 std::size_t TlsSession::decrypt(std::span<char> space) {
-  ERR_clear_error();
+  clear_error_queue();
   std::size_t total_bytes = 0;
   while (total_bytes < space.size() && has_input()) {
     std::size_t byte_count = 0;
@@ -224,7 +229,7 @@ std::size_t TlsSession::decrypt(std::span<char> space) {
 
 void TlsSession::encrypt(std::string_view plaintext) {
   if (plaintext.empty() || state_ == State::kFailed) return;
-  ERR_clear_error();
+  clear_error_queue();
   const std::size_t new_record_count = (plaintext.size() - 1) / kMaxRecordBytes + 1;
   if (record_count_ >= records_per_traffic_key_) {
     record_count_ = 0;

@@ -214,6 +214,19 @@ TEST_F(LeaseTest, PolledDirectoryThatKeepsChangingIsNotGranted) {
   EXPECT_TRUE(reader_.has_grant({kRootId, LeaseItem::kListing}));
 }
 
+TEST_F(LeaseTest, CreatorOfAPolledNameThatKeepsChangingGetsNoGrantOnTheFile) {
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"temporary"})));
+    create(make_create(kRootId, "temporary"));
+    ASSERT_TRUE(send(make_rename(kRootId, "temporary", kRootId, std::to_string(index))));
+  }
+  ASSERT_TRUE(send_as(writer_, make_create(kRootId, "temporary")));
+  ASSERT_FALSE(writer_.has_grant(make_entry_item(kRootId, "temporary")));
+  EXPECT_FALSE(writer_.has_grant({lookup(kRootId, "temporary").value(), LeaseItem::kAttributes}));
+  ASSERT_TRUE(send_as(writer_, make_rename(kRootId, "temporary", kRootId, "output")));
+  EXPECT_EQ(writer_.notification_count, 0);
+}
+
 TEST_F(LeaseTest, NewLeaderReadsAtOnceAndChangesAfterEarlierLeases) {
   ASSERT_TRUE(send_as(reader_, make_walk(kRootId, {"f"})));
   fail_over(0);
