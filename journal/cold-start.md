@@ -40,3 +40,12 @@ Twenty servers and ten client hosts should answer it. On each host, with the sam
 tetherfs bench cold-start --config client.toml --clients 400 --rate 6000 --files 2000 --shared-directory reference \
   --start-time T --no-server-figures --log-slow-calls --json
 ```
+
+## Answer
+
+At `fc6b0c90`, on twelve 4-core servers and ten 8-core hosts with a round trip of 4 ms, one run had 4,000 clients, 50,000 calls/s and `--idle-seconds 40`.
+It did not collapse. The first 250 ms served 73% of the offered load, and every later interval at least 97%. The longest call took 315 ms.
+The first phase, which follows the preload and a shorter pause, had a call of 680 ms. Its slow calls were lookups in the root's partition, with failed attempts at two servers.
+
+No stall of all hosts occurred, there or in 60 s of `mix` and `publish` through 400 mounts. The cause of the 2 s stall thus remains unknown. The run had a quarter of
+the load that collapsed, so only the full size can show that the collapse is gone.

@@ -30,13 +30,13 @@ Task<Outcome<ResolvedPath>> walk_path(Connection& connection, std::string_view p
   std::vector<std::string> stack;
   push_components(stack, std::string(path));
 
-  ObjectId directory = kRootId;
+  ObjectId directory = client.get_root();
   for (int link_count = 0; !stack.empty();) {
     std::string name = std::move(stack.back());
     stack.pop_back();
     if (name == ".") continue;
     if (name == "..") {
-      if (directory == kRootId) co_return Failure(EXDEV, "the path leads above the root");
+      if (directory == client.get_root()) co_return Failure(EXDEV, "the path leads above the root");
       const auto parent = co_await client.get_parent(context, directory);
       if (!parent) co_return parent.error();
       directory = *parent;

@@ -22,7 +22,7 @@ ChunkGroup::ChunkGroup(ShardContext& shard, replication::Replica& replica)
                         .scrub_item = std::bind_front(&ChunkGroup::scrub_chunk, this)}),
       leader_(shard, replica, catalog_, files_),
       stripes_(shard, replica, catalog_, files_, leader_),
-      squashed_reads_(shard, replica, catalog_) {}
+      read_guard_(shard, replica, catalog_) {}
 
 Task<proto::Response> ChunkGroup::handle_bulk_request(proto::Request& request) {
   proto::Response response;
@@ -46,7 +46,7 @@ Task<proto::Response> ChunkGroup::handle_bulk_request(proto::Request& request) {
     if (reply) *response.mutable_offer_chunks() = std::move(*reply);
     response.set_error(encode_status(reply));
   } else {
-    auto reply = co_await read_chunk(request.read_chunk());
+    auto reply = co_await read_chunk(request.read_chunk(), request.key_scope());
     if (reply) *response.mutable_read_chunk() = std::move(*reply);
     response.set_error(encode_status(reply));
   }
@@ -106,12 +106,11 @@ Result<proto::OfferChunksReply> ChunkGroup::answer_offer(
 }
 
 // A chunk is immutable, so verified bytes need no barrier. Only their absence needs one.
-Task<Result<proto::ReadChunkReply>> ChunkGroup::read_chunk(const proto::ReadChunkRequest& range) {
+Task<Result<proto::ReadChunkReply>> ChunkGroup::read_chunk(const proto::ReadChunkRequest& range,
+                                                           const proto::KeyScope& scope) {
   if (!is_valid(range.chunk(), range.length())) co_return Error::kInvalidArgument;
-  if (range.is_root_squashed()) {
-    const Result<void> status = co_await squashed_reads_.authorize_read(get_key(range.chunk()));
-    if (!status) co_return status.error();
-  }
+  const Result<void> status = co_await read_guard_.authorize_read(range, scope);
+  if (!status) co_return status.error();
   const ChunkKey key = get_key(range.chunk());
   const std::optional<Catalog::CodedChunk> coded = co_await catalog_.load_coded(key);
   if (coded && std::uint64_t{range.offset()} + range.length() > coded->record.length()) {

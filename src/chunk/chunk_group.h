@@ -7,9 +7,9 @@
 #include "chunk/coding/stripe_manager.h"
 #include "chunk/files/local_files.h"
 #include "chunk/leader.h"
+#include "chunk/read_guard.h"
 #include "chunk/repair/scrubber.h"
 #include "chunk/shard_context.h"
-#include "chunk/squashed_reads.h"
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"
 
@@ -50,7 +50,8 @@ class ChunkGroup final : public replication::StateMachine {
   Task<Result<void>> restore_chunk(proto::RestoreChunkRequest& request);
   [[nodiscard]] Result<proto::OfferChunksReply> answer_offer(
       const proto::OfferChunksRequest& offer) const;
-  Task<Result<proto::ReadChunkReply>> read_chunk(const proto::ReadChunkRequest& range);
+  Task<Result<proto::ReadChunkReply>> read_chunk(const proto::ReadChunkRequest& range,
+                                                 const proto::KeyScope& scope);
   Task<Result<proto::LookupChunksReply>> lookup_chunks(const proto::LookupChunksRequest& request);
   void list_stripes(ChunkKey first, proto::LookupChunksReply& reply) const;
   Task<ScrubCounts> scrub_chunk(ChunkKey key);
@@ -63,7 +64,7 @@ class ChunkGroup final : public replication::StateMachine {
   Scrubber scrubber_;
   Leader leader_;
   StripeManager stripes_;
-  SquashedReadGuard squashed_reads_;
+  ReadGuard read_guard_;
 };
 
 }  // namespace tetherfs::chunk

@@ -16,19 +16,23 @@ constexpr runtime::Duration kAnswerLifetime = std::chrono::seconds(90);
 }  // namespace
 
 Task<Result<proto::Attributes>> OwnerQueries::fetch_attributes(ObjectId file,
+                                                               const proto::KeyScope& scope,
                                                                bool may_be_isolated) {
   PartitionStatus& partition = partitions_[get_partition(file)];
   if (!partition.has_failed &&
       (!may_be_isolated || loop_.get_monotonic_time() < partition.answer_expiry)) {
-    co_return co_await send_query(file, /*is_probe=*/false);
+    co_return co_await send_query(file, scope, /*is_probe=*/false);
   }
   if (!std::exchange(partition.is_probing, true)) probes_.spawn(probe_partition(file));
   co_return Error::kUnavailable;
 }
 
-Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file, bool is_probe) {
+Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file,
+                                                         const proto::KeyScope& scope,
+                                                         bool is_probe) {
   proto::Request request;
   request.set_group(to_underlying(get_partition(file)));
+  *request.mutable_query()->mutable_credentials()->mutable_projects() = scope.projects();
   proto::GetAttributesRequest& query = *request.mutable_query()->mutable_get_attributes();
   query.add_objects(to_underlying(file));
   query.set_via_descriptor(true);
@@ -47,7 +51,7 @@ Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file, bool is_
 }
 
 Task<void> OwnerQueries::probe_partition(ObjectId file) {
-  std::ignore = co_await send_query(file, /*is_probe=*/true);
+  std::ignore = co_await send_query(file, proto::KeyScope::default_instance(), /*is_probe=*/true);
   PartitionStatus& partition = partitions_[get_partition(file)];
   partition.is_probing = false;
   partition.answer_expiry = loop_.get_monotonic_time() + kAnswerLifetime;

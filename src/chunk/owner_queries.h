@@ -19,8 +19,10 @@ class OwnerQueries {
   OwnerQueries(runtime::EventLoop& loop, rpc::Caller& caller) : loop_(loop), caller_(caller) {}
 
   // Fails at once if the partition did not answer its last query. If `may_be_isolated`, it
-  // also fails unless a probe has finished recently.
-  Task<Result<proto::Attributes>> fetch_attributes(ObjectId file, bool may_be_isolated);
+  // also fails unless a probe has finished recently. A file outside `scope` gives
+  // Error::kAccessDenied.
+  Task<Result<proto::Attributes>> fetch_attributes(ObjectId file, const proto::KeyScope& scope,
+                                                   bool may_be_isolated);
 
  private:
   struct PartitionStatus {
@@ -29,7 +31,8 @@ class OwnerQueries {
     bool is_probing = false;
   };
 
-  Task<Result<proto::Attributes>> send_query(ObjectId file, bool is_probe);
+  Task<Result<proto::Attributes>> send_query(ObjectId file, const proto::KeyScope& scope,
+                                             bool is_probe);
   Task<void> probe_partition(ObjectId file);
 
   runtime::EventLoop& loop_;

@@ -81,6 +81,10 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& option, HelperArguments& arguments) {
        arguments.mount.subdirectory = option.value;
      }},
+    {"project=NAME", "Mount the root directory of this project. subdir starts there.",
+     [](const ParsedOption& option, HelperArguments& arguments) {
+       arguments.mount.project_name = option.value;
+     }},
     {"metrics_address=HOST:PORT", "Serve /metrics for Prometheus. :PORT listens on loopback.",
      [](const ParsedOption& option, HelperArguments& arguments) {
        arguments.mount.options.metrics_address = option.value;

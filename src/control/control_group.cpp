@@ -12,6 +12,7 @@
 #include "control/trust_policy.h"
 #include "protocol/features.h"
 #include "protocol/history.h"
+#include "protocol/key_scope.h"
 #include "protocol/map_update.h"
 #include "storage/record.h"
 
@@ -41,6 +42,21 @@ Result<proto::ClusterMap> compute_next_map(const proto::ControlCommand& command,
   }
   if (!status) return status.error();
   return std::move(*map);
+}
+
+// Removes other projects, and the quotas and counters that cover them.
+void limit_to_scope(const proto::KeyScope& scope, proto::GetUsageReply& reply) {
+  const auto erase_others = [&scope](auto* items, const auto& get_project) {
+    const auto is_other = [&](const auto& item) {
+      return !protocol::is_in_scope(scope, get_project(item));
+    };
+    items->erase(std::remove_if(items->begin(), items->end(), is_other), items->end());
+  };
+  const auto get_scope_project = [](const auto& item) { return item.scope().project(); };
+  erase_others(reply.mutable_table()->mutable_projects(), std::mem_fn(&proto::Project::id));
+  erase_others(reply.mutable_table()->mutable_quotas(), get_scope_project);
+  erase_others(reply.mutable_counters(), get_scope_project);
+  erase_others(reply.mutable_retagging_projects(), std::identity());
 }
 
 }  // namespace
@@ -88,6 +104,7 @@ Task<Result<void>> ControlGroup::handle_project_request(const proto::Request& re
     *response.mutable_report_usage() = usage_->handle_report(request.report_usage(), now);
   } else if (request.has_get_usage()) {
     *response.mutable_usage() = usage_->get_usage(request.get_usage(), now);
+    if (request.has_key_scope()) limit_to_scope(request.key_scope(), *response.mutable_usage());
   } else {
     proto::ControlCommand command;
     *command.mutable_change_projects() = request.change_projects();

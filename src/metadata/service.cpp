@@ -15,6 +15,7 @@
 #include "metadata/state/cell_validation.h"
 #include "protocol/features.h"
 #include "protocol/history.h"
+#include "protocol/key_scope.h"
 #include "rpc/wait_profile.h"
 #include "storage/effects.h"
 #include "storage/wire_record.h"
@@ -25,7 +26,13 @@ namespace {
 // Each component of a path takes one round.
 constexpr int kMaxPreloadRounds = 8;
 
-void finish_response(ShardContext& shard, const Result<void>& status, proto::Response& response) {
+void finish_response(ShardContext& shard, const proto::Request& request, const Result<void>& status,
+                     proto::Response& response) {
+  // As in a chroot, a key's root is its own parent.
+  if (const std::uint64_t root = request.key_scope().root();
+      root != 0 && request.query().get_parent().directory() == root) {
+    response.mutable_query()->mutable_get_parent()->set_parent(root);
+  }
   response.set_error(encode_status(status));
   if (!status) response.clear_body();
   response.set_time(std::max(response.time(), protocol::encode_time(shard.clock.get_time())));
@@ -38,6 +45,20 @@ void clear_mount_conditions(proto::Mutation& mutation) {
   if (mutation.has_set_attributes()) {
     mutation.mutable_set_attributes()->clear_clears_privilege_bits();
   }
+}
+
+// Checks the requests that name an object and have no credentials. View checks the others.
+Result<void> check_key_scope(const PartitionState& state, const proto::Request& request) {
+  if (!request.has_key_scope()) return {};
+  for (const std::uint64_t id : {request.flush_writers().file(), request.get_project().object(),
+                                 request.list_writers().first_file()}) {
+    if (id == 0 || !state.is_local(ObjectId{id})) continue;
+    const auto object = state.objects.find(ObjectId{id});
+    if (object && !protocol::is_in_scope(request.key_scope(), object->project)) {
+      return Error::kAccessDenied;
+    }
+  }
+  return {};
 }
 
 class PartitionReplica final : public Partition {
@@ -144,8 +165,8 @@ class PartitionReplica final : public Partition {
     // A follower that is cut off could return the extents from before a compaction for ever.
     if (!leader && request.is_sealed_read() && replica_.get_leader() &&
         validate_request(request, state_.partition)) {
-      finish_response(shard_, co_await serve_sealed_read(shard_, state_, request, response),
-                      response);
+      finish_response(shard_, request,
+                      co_await serve_sealed_read(shard_, state_, request, response), response);
       co_return response;
     }
     auto status = leader ? validate_request(request, state_.partition) : Error::kNotLeader;
@@ -173,6 +194,7 @@ class PartitionReplica final : public Partition {
                        shard_.loop.get_monotonic_time() - start_time);
       if (leader != leader_) status = Error::kNotLeader;
     }
+    if (status) status = check_key_scope(state_, request);
     if (status) status = co_await leader->handle_request(effective_request, response);
     // Clients learned these errors in the same release.
     if ((status.has_error(Error::kSealed) || status.has_error(Error::kSealedLinkSource)) &&
@@ -187,7 +209,7 @@ class PartitionReplica final : public Partition {
     if (status.has_error(Error::kQuotaExceeded) && !request.accepts_quota_error()) {
       status = Error::kNoSpace;
     }
-    finish_response(shard_, status, response);
+    finish_response(shard_, request, status, response);
     co_return response;
   }
 
@@ -239,10 +261,11 @@ class ShardService final : public Service {
   }
 
   Task<proto::Response> resolve_paths(const proto::Request& request) override {
-    auto reply = co_await metadata::resolve_paths(shard_, request.resolve_paths());
+    auto reply =
+        co_await metadata::resolve_paths(shard_, request.resolve_paths(), request.key_scope());
     proto::Response response;
     if (reply) *response.mutable_resolve_paths() = std::move(*reply);
-    finish_response(shard_, reply ? Result<void>() : reply.error(), response);
+    finish_response(shard_, request, reply ? Result<void>() : reply.error(), response);
     co_return response;
   }
 

@@ -6,6 +6,7 @@ namespace tetherfs::mount {
 namespace {
 
 Result<std::string> remove_root_prefix(const std::string& path, const std::string& root_path) {
+  if (root_path == "/") return path;  // The root of a key's project.
   if (path == root_path) return std::string("/");
   if (!path.starts_with(root_path + '/')) return Error::kStale;
   return path.substr(root_path.size());

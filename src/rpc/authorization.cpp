@@ -8,7 +8,8 @@ namespace {
 using proto::Request;
 
 // Each includes the ones before it. Servers need all, because they forward requests.
-enum class Privilege : std::uint8_t { kSquashedClient, kClient, kAdmin, kServer };
+// The handler of a request for kProjectClient must check Request.key_scope.
+enum class Privilege : std::uint8_t { kProjectClient, kSquashedClient, kClient, kAdmin, kServer };
 
 Privilege get_required_privilege(const Request& request) {
   switch (request.body_case()) {
@@ -31,9 +32,9 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kReadChunk:
     case Request::kGetClusterMap:
     case Request::kGetShardStatus:
-      return Privilege::kSquashedClient;
+      return Privilege::kProjectClient;
     case Request::kListWriters:
-      return request.list_writers().is_single_file() ? Privilege::kSquashedClient
+      return request.list_writers().is_single_file() ? Privilege::kProjectClient
                                                      : Privilege::kClient;
     // For fsck. They ignore permissions, but show nothing that root could not list.
     case Request::kScan:
@@ -58,7 +59,25 @@ Privilege get_required_privilege(const Request& request) {
 Privilege get_privilege(const runtime::Principal& principal) {
   if (principal.role == runtime::Role::kServer) return Privilege::kServer;
   if (principal.role == runtime::Role::kAdmin) return Privilege::kAdmin;
+  if (!principal.projects.empty()) return Privilege::kProjectClient;
   return principal.squashes_root ? Privilege::kSquashedClient : Privilege::kClient;
+}
+
+// For a request that a client may send.
+bool is_permitted_read_only(const Request& request) {
+  switch (request.body_case()) {
+    case Request::kMutation:
+      return request.mutation().has_cancel() ||
+             (request.mutation().has_set_file_lock() &&
+              request.mutation().set_file_lock().range().mode() != proto::FileLockRange::EXCLUSIVE);
+    case Request::kFlushWriters:  // Any other barrier can revoke a writer.
+      return request.flush_writers().barrier().purpose() == proto::WriterBarrier::UNMAPPED_PAGES;
+    case Request::kAdmitChunk:
+    case Request::kWriteChunk:
+      return false;
+    default:
+      return true;
+  }
 }
 
 void squash_credentials(proto::Credentials& credentials) {
@@ -68,21 +87,51 @@ void squash_credentials(proto::Credentials& credentials) {
   credentials.set_is_root_squashed(true);
 }
 
-}  // namespace
-
-bool is_authorized(const runtime::Principal& sender, const Request& request) {
-  return get_privilege(sender) >= get_required_privilege(request);
+// Returns null if the type of `request` has no credentials. Absent ones read as those of root, so
+// they are created.
+proto::Credentials* find_credentials(Request& request) {
+  if (request.has_mutation()) return request.mutable_mutation()->mutable_credentials();
+  if (request.has_query()) return request.mutable_query()->mutable_credentials();
+  return nullptr;
 }
 
-// Absent credentials read as root, so they are created.
 void squash_root(Request& request) {
-  if (request.has_mutation())
-    squash_credentials(*request.mutable_mutation()->mutable_credentials());
+  if (proto::Credentials* credentials = find_credentials(request)) squash_credentials(*credentials);
   if (request.has_read_chunk()) request.mutable_read_chunk()->set_is_root_squashed(true);
   if (request.has_get_project() && request.get_project().uid() == 0) {
     request.mutable_get_project()->set_uid(kNobodyId);
   }
-  if (request.has_query()) squash_credentials(*request.mutable_query()->mutable_credentials());
+}
+
+void limit_to_projects(const runtime::Principal& sender, Request& request) {
+  proto::KeyScope& scope = *request.mutable_key_scope();
+  scope.mutable_projects()->Assign(sender.projects.begin(), sender.projects.end());
+  scope.set_root(to_underlying(sender.root));
+  if (proto::Credentials* credentials = find_credentials(request)) {
+    *credentials->mutable_projects() = scope.projects();
+  }
+}
+
+}  // namespace
+
+bool is_authorized(const runtime::Principal& sender, const Request& request) {
+  return get_privilege(sender) >= get_required_privilege(request) &&
+         (!sender.is_read_only || is_permitted_read_only(request));
+}
+
+void apply_key_restrictions(const runtime::Principal& sender, Request& request) {
+  if (sender.role == runtime::Role::kServer) return;
+  if (sender.squashes_root) squash_root(request);
+  if (!sender.projects.empty()) {
+    limit_to_projects(sender, request);
+  } else if (!request.mutation().credentials().projects().empty()) {
+    // A replica of an earlier release would ignore them, and diverge.
+    request.mutable_mutation()->mutable_credentials()->clear_projects();
+  }
+  // The server of a fragment cannot tell who may read it.
+  if (request.has_read_chunk() && !sender.may_read_all_files()) {
+    request.mutable_read_chunk()->clear_accepts_redirect();
+  }
 }
 
 }  // namespace tetherfs::rpc

@@ -13,8 +13,9 @@ inline constexpr std::uint32_t kNobodyId = 65534;
 // Returns whether `sender` may send `request`. Only servers may send a type that is not classified.
 [[nodiscard]] bool is_authorized(const runtime::Principal& sender, const proto::Request& request);
 
-// Replaces user and group 0 in the credentials of `request`, and marks them as squashed. The server
-// that receives a request from a client does this, so a forwarded request is already squashed.
-void squash_root(proto::Request& request);
+// Writes the restrictions of `sender` into `request`: its projects, and kNobodyId for user and
+// group 0 if it squashes root. A request from a server keeps those of the client that it is
+// forwarded for.
+void apply_key_restrictions(const runtime::Principal& sender, proto::Request& request);
 
 }  // namespace tetherfs::rpc

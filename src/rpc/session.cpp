@@ -237,7 +237,7 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   }
   if (!sender_) request.clear_forwarding_server();
   if (request.forwarding_server() == 0) request.set_connection_id(accepts_notifications_ ? id_ : 0);
-  if (peer_.squashes_root) squash_root(request);
+  apply_key_restrictions(peer_, request);
   const std::size_t charged_bytes =
       std::max(frame_bytes, is_bulk_request(request) ? kBulkQueryBytes : 0);
   if (!has_capacity_for(request, charged_bytes)) return send_error(call_id, Error::kOverloaded);

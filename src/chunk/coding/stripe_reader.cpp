@@ -66,8 +66,7 @@ Task<Result<ReadChunkReply>> StripeReader::read_chunk(const proto::StripeRecord&
 
   const proto::FragmentRecord& fragment = stripe.fragments(index);
   if (get_condition(stripe, index) <= DiskCondition::kLeaving) {
-    // The server of a fragment cannot tell whether a root-squashed client may read it.
-    if (range.accepts_redirect() && !range.is_root_squashed()) {
+    if (range.accepts_redirect()) {
       hit_probe<"coding.read_redirected">();
       ReadChunkReply reply;
       reply.set_redirect_server(fragment.server());

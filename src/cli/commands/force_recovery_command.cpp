@@ -373,7 +373,7 @@ ClusterHealth recover_groups(const client::ClientConfig& config, const Arguments
 int force_recovery(const Arguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
   // The repair would report its refused scans as Error::kUnavailable.
-  if (arguments.is_confirmed && client::load_key(config)->get_principal().squashes_root) {
+  if (arguments.is_confirmed && !client::load_key(config)->get_principal().may_read_all_files()) {
     throw SetupError(kAdminKeyRequired);
   }
   ClusterHealth health =

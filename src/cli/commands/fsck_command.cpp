@@ -64,9 +64,10 @@ Result<verify::FsckReport> check_cluster(const FsckArguments& arguments) {
   const verify::FsckOptions options{.request_timeout = std::chrono::ceil<runtime::Duration>(
                                         std::chrono::duration<double>(arguments.timeout_seconds))};
   const std::shared_ptr<runtime::TlsContext> key = client::load_key(config);
-  if (key->get_principal().squashes_root) {
+  if (!key->get_principal().may_read_all_files()) {
     throw SetupError(
-        fmt::format("{}: fsck needs a key that does not squash root", config.key_file.string()));
+        fmt::format("{}: fsck needs a key that does not squash root and has no project",
+                    config.key_file.string()));
   }
   runtime::EpollEventLoop loop;
   runtime::TcpNetwork network(loop, key);

@@ -88,7 +88,7 @@ int list_files(const IncompleteArguments& arguments) {
                          protocol::Feature::kRegisteredWriters);
   const auto rows = caller.run_task(list_rows(caller));
   if (rows.has_error(Error::kNotPermitted)) {
-    throw SetupError("this command needs a key that does not squash root");
+    throw SetupError("this command needs a key that does not squash root and has no project");
   }
   if (rows.has_error(Error::kUnavailable)) {
     throw UnavailableError("a partition has no leader, or is still indexing after an upgrade");

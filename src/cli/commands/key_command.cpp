@@ -12,6 +12,7 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/projects/project_client.h"
 #include "cli/trust_policy_client.h"
 #include "runtime/tls/key_authority.h"
 
@@ -24,6 +25,9 @@ using runtime::format_key_id;
 using runtime::KeyId;
 using runtime::Role;
 
+// Keeps a certificate well within the input that a server accepts before authentication.
+constexpr std::size_t kMaxProjectCount = 32;
+
 struct KeyArguments {
   fs::path config_path;
   double timeout_seconds = 30;
@@ -32,6 +36,8 @@ struct KeyArguments {
   Role role = Role::kClient;
   std::uint32_t server = 0;
   bool squashes_root = false;
+  bool is_read_only = false;
+  std::vector<std::string> project_names;
   std::string label;
   bool revokes_old_key = false;
   bool is_json = false;
@@ -55,6 +61,7 @@ class KeyCommands {
   [[nodiscard]] runtime::KeyAuthority open_authority() const {
     return {config_.authority_directory, config_.file_system};
   }
+  void limit_to_projects(runtime::Principal& principal) const;
   void retire_authority(KeyId id) const;
 
   const KeyArguments& arguments_;
@@ -64,20 +71,48 @@ class KeyCommands {
 
 Role get_role(const Certificate& key) { return key.get_subject().principal.role; }
 
+void KeyCommands::limit_to_projects(runtime::Principal& principal) const {
+  const std::vector<std::string>& names = arguments_.project_names;
+  if (names.size() > kMaxProjectCount) {
+    throw SetupError(
+        fmt::format("--project: a key can have at most {} projects", kMaxProjectCount));
+  }
+  const ProjectClient client{arguments_.config_path, arguments_.timeout_seconds};
+  std::string root_prefix;
+  for (const std::string& name : names) {
+    const auto [project, path] = client.find_project(name);
+    const std::string prefix = fs::path(path) / "";
+    if (principal.projects.empty()) {
+      principal.root = ObjectId{project.root()};
+      root_prefix = prefix;
+    } else if (!prefix.starts_with(root_prefix)) {
+      throw SetupError(
+          fmt::format("--project {}: not inside the key's first project, {}", name, names.front()));
+    }
+    principal.projects.push_back(project.id());
+  }
+}
+
 void KeyCommands::issue_key() {
-  const runtime::Principal principal{.role = arguments_.role,
-                                     .server = ServerId{arguments_.server},
-                                     .squashes_root = arguments_.squashes_root};
+  runtime::Principal principal{.role = arguments_.role,
+                               .server = ServerId{arguments_.server},
+                               .squashes_root = arguments_.squashes_root,
+                               .is_read_only = arguments_.is_read_only};
   if ((principal.role == Role::kServer) != (arguments_.server != 0)) {
     throw SetupError("--role server and --server require each other");
   }
   if (principal.squashes_root && principal.role != Role::kClient) {
     throw SetupError("--root-squash requires --role client");
   }
+  if ((principal.is_read_only || !arguments_.project_names.empty()) &&
+      principal.role != Role::kClient) {
+    throw SetupError("--project and --read-only require --role client");
+  }
   if (fs::exists(arguments_.key_path)) {
     throw SetupError(fmt::format("{}: the file exists; `tetherfs key rotate` replaces a key",
                                  arguments_.key_path.string()));
   }
+  limit_to_projects(principal);
   const Certificate key =
       open_authority().issue_key(arguments_.key_path, principal, arguments_.label);
   fmt::print("{}\n", format_key_id(key.get_id()));
@@ -100,6 +135,8 @@ void KeyCommands::list_keys() {
                     {"role", runtime::get_role_name(principal.role)},
                     {"server", to_underlying(principal.server)},
                     {"root_squash", principal.squashes_root},
+                    {"read_only", principal.is_read_only},
+                    {"project_ids", principal.projects},
                     {"label", label}});
   }
   if (arguments_.is_json) text = nlohmann::ordered_json{{"keys", json}}.dump(2) + '\n';
@@ -210,9 +247,16 @@ void add_issue_action(CLI::App& parent, const std::shared_ptr<KeyArguments>& arg
   command.add_option("--server", arguments->server, "The server id of a server key");
   command.add_flag("--root-squash", arguments->squashes_root,
                    "Servers treat user and group 0 as 65534");
+  command.add_flag("--read-only", arguments->is_read_only, "Servers refuse all changes");
+  command
+      .add_option("--project", arguments->project_names,
+                  "Limit the key to this project. Repeat it for projects inside that one")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
   command.add_option("--label", arguments->label, "Shown by `key list`");
   set_examples(command,
-               {"tetherfs key issue --config admin.toml --root-squash --label lab lab.key"});
+               {"tetherfs key issue --config admin.toml --root-squash --label lab lab.key",
+                "tetherfs key issue --config admin.toml --project oncology --read-only guest.key"});
 }
 
 }  // namespace

@@ -21,6 +21,7 @@
 #include "cli/allocator.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/projects/project_client.h"
 #include "client/config.h"
 #include "client/process_credentials.h"
 #include "metrics/endpoint.h"
@@ -48,13 +49,21 @@ std::string normalize_subdirectory(const std::string& path) {
   return '/' + absl::StrJoin(names, "/");
 }
 
+// Returns the path of the directory to mount, from the root of the key.
+std::string resolve_subdirectory(const MountArguments& arguments) {
+  std::string path = normalize_subdirectory(arguments.subdirectory);
+  if (!arguments.project_name) return path;
+  const ProjectClient client{arguments.config_path, static_cast<double>(arguments.timeout_seconds)};
+  return normalize_subdirectory(client.find_project(*arguments.project_name).second + path);
+}
+
 // The client's thread has ended on return, so the process may fork.
 Result<Handle> read_root(const MountArguments& arguments, const std::string& subdirectory) {
   BlockingClient client(arguments.config_path,
                         {.credentials = client::get_process_credentials(),
                          .timeout = std::chrono::seconds(arguments.timeout_seconds)},
                         {.cache_bytes = 0});
-  if (const auto root = client.get_attributes(kRootId); !root) return root.error();
+  if (const auto root = client.get_attributes(client.get_root()); !root) return root.error();
   const Result<Attributes> directory = client.lookup_path(subdirectory);
   if (directory && directory->type == ObjectType::kDirectory)
     return client.get_handle(directory->id);
@@ -140,11 +149,12 @@ MountArguments inherit_arguments(MountArguments arguments, const client::ClientC
   } else {
     require_file_system(config, std::strtoull(source.first.c_str(), nullptr, /*base=*/16));
   }
-  const std::string subdirectory = normalize_subdirectory(arguments.subdirectory);
+  const std::string subdirectory = resolve_subdirectory(arguments);
   if (subdirectory != "/" && subdirectory != source.second)
     throw SetupError(fmt::format("--subdir {}: the mount is of {}", subdirectory, source.second));
   if (arguments.is_read_only && !existing.is_read_only)
     throw SetupError("--read-only: the mount is writable; use mount -o remount,ro");
+  arguments.project_name.reset();
   arguments.subdirectory = source.second;
   arguments.is_read_only = existing.is_read_only;
   arguments.options.kernel_options = existing.restrictions;
@@ -227,14 +237,16 @@ int run_mount_process(mount::ProcessRole role) {
 int run_mount(const MountArguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
   const std::filesystem::path mountpoint = mount::validate_mountpoint(arguments.mountpoint);
-  const std::string subdirectory = normalize_subdirectory(arguments.subdirectory);
+  const std::string subdirectory = resolve_subdirectory(arguments);
   mount::MountOptions options = arguments.options;
   options.config_path = std::filesystem::absolute(arguments.config_path);
   options.source = fmt::format("{:016x}:{}", to_underlying(config.file_system), subdirectory);
-  if (arguments.is_read_only) options.kernel_options.emplace_back("ro");
+  const bool is_read_only =
+      arguments.is_read_only || client::load_key(config)->get_principal().is_read_only;
+  if (is_read_only) options.kernel_options.emplace_back("ro");
   const auto is_done = [&] {
     return arguments.is_idempotent &&
-           is_already_mounted(mountpoint, {options.source, arguments.is_read_only});
+           is_already_mounted(mountpoint, {options.source, is_read_only});
   };
   if (is_done()) return kExitSuccess;
   if (!options.metrics_address.empty()) validate_metrics_address(options.metrics_address);
@@ -266,6 +278,10 @@ void add_mount_command(CLI::App& app) {
   command
       .add_option("--subdir", arguments->subdirectory, "Mount this directory instead of the root")
       ->type_name("PATH");
+  command
+      .add_option("--project", arguments->project_name,
+                  "Mount the root directory of this project; --subdir starts there")
+      ->type_name("NAME");
   command
       .add_option("--metrics-address", arguments->options.metrics_address,
                   "Serve /metrics for Prometheus; :PORT listens on loopback")

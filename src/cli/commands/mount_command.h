@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "mount/mount.h"
@@ -14,7 +15,8 @@ inline constexpr std::uint32_t kMaxMountTimeoutSeconds = 1'000'000;
 struct MountArguments {
   std::filesystem::path config_path;
   std::filesystem::path mountpoint;
-  std::string subdirectory = "/";
+  std::optional<std::string> project_name;
+  std::string subdirectory = "/";  // From the root of that project, or else of the key.
   mount::MountOptions options;
   bool is_read_only = false;
   bool is_takeover = false;

@@ -44,8 +44,9 @@ TargetEntry resolve_target(BlockingClient& client, const std::string& path) {
   if (path.empty() || std::ranges::count(names, "..") > 0) {
     throw std::runtime_error(fmt::format(R"(PATH "{}": expected a path without "..")", path));
   }
-  TargetEntry target{client, kRootId, "",
-                     require_success("reach the cluster", client.get_attributes(kRootId))};
+  TargetEntry target{
+      client, client.get_root(), "",
+      require_success("reach the cluster", client.get_attributes(client.get_root()))};
   for (const std::string& name : names) {
     if (!target.existing) {
       target.existing = require_success("create a parent of PATH",

@@ -120,6 +120,19 @@ std::map<std::uint64_t, std::string> ProjectClient::resolve_roots(
   return run_requests(*this, std::bind_front(read_paths, std::cref(table)));
 }
 
+std::pair<proto::Project, std::string> ProjectClient::find_project(const std::string& name) const {
+  const proto::ProjectTable table = fetch_state().table();
+  proto::ProjectTable selection;
+  *selection.add_projects() =
+      *std::ranges::find(table.projects(), get_project_id(table, name), &proto::Project::id);
+  const std::map<std::uint64_t, std::string> paths = resolve_roots(selection);
+  if (paths.empty()) {
+    throw std::runtime_error(fmt::format(
+        "the root directory of project {} is removed, or outside this key's root", name));
+  }
+  return {selection.projects(0), paths.begin()->second};
+}
+
 proto::ChangeProjectsReply ProjectClient::apply_change(
     const proto::ChangeProjectsRequest& change) const {
   proto::Request request = make_control_request();

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include <CLI/CLI.hpp>
 
@@ -24,6 +25,9 @@ struct ProjectClient {
   // Returns the path of each project's root by project id. A removed root has none.
   [[nodiscard]] std::map<std::uint64_t, std::string> resolve_roots(
       const proto::ProjectTable& table) const;
+
+  // Returns the project `name`, and the path of its root.
+  [[nodiscard]] std::pair<proto::Project, std::string> find_project(const std::string& name) const;
 
   // Returns once every partition follows the change.
   [[nodiscard]] proto::ChangeProjectsReply apply_change(

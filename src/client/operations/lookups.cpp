@@ -28,7 +28,7 @@ constexpr int kMaxRenamedTargetCount = 1000;
 
 // A path of which the components `remaining` are not resolved yet.
 struct PathWalk {
-  EntryTarget target{.id = kRootId, .type = ObjectType::kDirectory};
+  EntryTarget target;
   Names remaining;
 
   // Returns an error if `target` ends the walk.
@@ -233,7 +233,7 @@ Task<Result<void>> check_search_permission(Session& session, const Call& call, O
 // With the detail ENTRY, the result has only the id and the type.
 Task<Result<Attributes>> walk_path(Session& session, const Call& call, Names names, Detail detail) {
   const bool needs_attributes = detail != proto::LookupRequest::ENTRY;
-  PathWalk walk{.remaining = names};
+  PathWalk walk{{session.get_root(), ObjectType::kDirectory}, names};
   for (bool has_missed = false;; has_missed = true) {
     walk_cached_names(session, call, walk, needs_attributes ? 1 : 0);
     const Result<void> status = walk.check_target();

@@ -10,6 +10,7 @@
 #include "metadata/operations/permissions.h"
 #include "metadata/operations/queries.h"
 #include "metadata/sealing/sealed_reads.h"
+#include "protocol/key_scope.h"
 #include "protocol/request_cost.h"
 
 namespace tetherfs::metadata {
@@ -84,6 +85,7 @@ class GrantSelector {
     }
     if (object.has_error(Error::kConflict)) object = state_.objects.find(ObjectId{id});
     if (object && object->is_orphan()) return Error::kStale;
+    if (object && !protocol::is_in_scope(caller_, object->project)) return Error::kAccessDenied;
     if (object && request_.accepts_sealed_grants() && is_interior_object(state_, *object))
       interior_objects_.insert(object->id);
     // What the client writes after a cache hit must not be older than what it read.
@@ -140,7 +142,11 @@ class GrantSelector {
     attributes.set_mode(directory.mode);
     attributes.set_uid(directory.uid);
     attributes.set_gid(directory.gid);
-    if (directory.id != kRootId) encode(directory.first_link, *grant->mutable_link());
+    if (directory.id == ObjectId{request_.key_scope().root()}) {
+      grant->mutable_link()->set_directory(to_underlying(directory.id));
+    } else if (directory.id != kRootId) {
+      encode(directory.first_link, *grant->mutable_link());
+    }
   }
 
   // Returns the grant on the attributes, or null.

@@ -2,6 +2,7 @@
 
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/queries.h"
+#include "protocol/key_scope.h"
 
 // A lock is taken through a descriptor and is independent of names, so no intent conflicts with it.
 namespace tetherfs::metadata {
@@ -13,6 +14,11 @@ bool is_private_to_root(const Attributes& file) {
   return file.uid == 0 && (file.mode & (group_bits | S_IROTH | S_IWOTH)) == 0;
 }
 
+bool may_lock(const proto::Credentials& caller, const Object& file) {
+  return protocol::is_in_scope(caller, file.project) &&
+         (!caller.is_root_squashed() || !is_private_to_root(file));
+}
+
 }  // namespace
 
 MutationResult apply_set_file_lock(const proto::SetFileLockRequest& request,
@@ -20,7 +26,7 @@ MutationResult apply_set_file_lock(const proto::SetFileLockRequest& request,
   FileLockTable& locks = mutation.state.file_locks;
   const auto object = mutation.state.objects.find(ObjectId{request.object()});
   if (!object) return object.error();
-  if (mutation.execution.get_caller().is_root_squashed() && is_private_to_root(*object) &&
+  if (!may_lock(mutation.execution.get_caller(), *object) &&
       request.range().mode() != proto::FileLockRange::UNLOCKED &&
       mutation.state.header.has_feature(protocol::Feature::kSquashedLockCheck)) {
     return Error::kAccessDenied;
@@ -40,9 +46,7 @@ Result<void> test_file_lock(const proto::TestFileLockRequest& request, View& vie
                             proto::TestFileLockReply& reply) {
   const auto object = view.get_state().objects.find(ObjectId{request.object()});
   if (!object) return object.error();
-  if (view.get_caller().is_root_squashed() && is_private_to_root(*object)) {
-    return Error::kAccessDenied;
-  }
+  if (!may_lock(view.get_caller(), *object)) return Error::kAccessDenied;
   reply = view.get_state().file_locks.find_conflict(object->id, request.owner(), request.range());
   // A client's id lets any key holder release its locks and replace its stored replies.
   if (reply.conflict_client() != request.owner().client()) reply.clear_conflict_client();

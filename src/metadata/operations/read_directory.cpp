@@ -5,18 +5,21 @@
 #include "metadata/operations/permissions.h"
 #include "metadata/operations/queries.h"
 #include "protocol/conversions.h"
+#include "protocol/key_scope.h"
 #include "protocol/lease.h"
 
 namespace tetherfs::metadata {
 namespace {
 
-void add_attributes(const PartitionState& state, proto::ReadDirectoryReply& page) {
+void add_attributes(const View& view, proto::ReadDirectoryReply& page) {
+  const PartitionState& state = view.get_state();
   for (proto::Entry& entry : *page.mutable_entries()) {
     const ObjectId id{entry.id()};
     if (!state.is_local(id) || state.intents.is_locked({id, Lock::Scope::kObject, {}}, {}))
       continue;
     if (const auto object = state.objects.find(id);
-        object && !object->is_orphan() && !object->has_exclusive_writer) {
+        object && !object->is_orphan() && !object->has_exclusive_writer &&
+        protocol::is_in_scope(view.get_caller(), object->project)) {
       protocol::encode(*object, *entry.mutable_attributes());
     }
   }
@@ -93,6 +96,7 @@ Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& vi
   const PartitionState& state = view.get_state();
   auto directory = state.objects.find(ObjectId{request.directory()});
   if (!directory) return directory.error();
+  if (!protocol::is_in_scope(view.get_caller(), directory->project)) return Error::kAccessDenied;
   // No intent was pending when a version in the history was read, and later ones do not affect it.
   const bool lists_earlier_version = request.has_version() &&
                                      state.entries.keeps_versions(*directory) &&
@@ -113,7 +117,7 @@ Result<void> read_directory(const proto::ReadDirectoryRequest& request, View& vi
              !status) {
     return status;
   }
-  if (request.with_attributes()) add_attributes(state, reply);
+  if (request.with_attributes()) add_attributes(view, reply);
   return {};
 }
 

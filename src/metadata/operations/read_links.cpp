@@ -59,6 +59,7 @@ Result<void> read_links(const proto::ReadLinksRequest& request, View& view,
 
     encode(object->first_link, *item.mutable_link());
     item.set_version(object->link_version);
+    item.set_project(object->project);
     const ObjectId parent = object->first_link.directory;
     // The caller may not need the parent, so its intent must not delay the reply.
     if (object->id != kRootId && parent != kRootId && state.is_local(parent) &&

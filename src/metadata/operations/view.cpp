@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/operations/steps.h"
+#include "protocol/key_scope.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -70,6 +71,9 @@ Result<Object> View::read_object(const Lock& lock, Via via) {
   if (read_locks_ != nullptr) read_locks_->insert(lock);
   auto object = has_intents() ? find_with_pending_commits(lock) : state_.objects.find(lock.object);
   if (!object) return object;
+  if (checks_key_scope_ && !protocol::is_in_scope(caller_, object->project)) {
+    return Error::kAccessDenied;
+  }
   if (object->is_orphan() && via == Via::kHandle) return Error::kStale;
   if (object->has_exclusive_writer && checks_exclusive_writers_) {
     exclusive_file_ = object->id;

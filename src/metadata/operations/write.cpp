@@ -110,10 +110,27 @@ Result<void> write_extents(const proto::WriteRequest& request, const LocalMutati
   return {};
 }
 
+// Returns whether `request` only gives up a registration of its session, or a part of one.
+bool only_ends_registration(const proto::WriteRequest& request, const PartitionState& state) {
+  const proto::WriterUpdate& update = request.writer();
+  if (!request.extents().empty() || request.has_attribute_changes() ||
+      request.has_buffer_report() || update.action() == proto::WriterUpdate::REGISTER ||
+      update.exclusivity() == proto::WriterUpdate::ACQUIRE) {
+    return false;
+  }
+  const auto file = state.objects.find(ObjectId{request.object()});
+  return file && state.writers.find_registration(*file, update.session());
+}
+
 }  // namespace
 
 MutationResult apply_write(const proto::WriteRequest& request, const LocalMutation& mutation) {
   PartitionState& state = mutation.state;
+  // The writer of a file that has left its key's projects must be able to report its lost writes.
+  if (!mutation.execution.get_caller().projects().empty() &&
+      only_ends_registration(request, state)) {
+    mutation.execution.ignore_key_scope();
+  }
   auto file =
       mutation.execution.read_file(ObjectId{request.object()}, get_via(request), kAccessWrite);
   if (!file) return file.error();

@@ -111,7 +111,7 @@ Task<Result<void>> LinkCollector::send_request(proto::Request request, LinkMap& 
     auto& link = links[ObjectId{item.object()}];
     link.reset();
     if (!item.has_link()) continue;
-    link = {decode(item.link()), item.version()};
+    link = {decode(item.link()), item.version(), item.project()};
     parents.push_back(link->link.directory);
   }
   co_return {};

@@ -1,7 +1,9 @@
 #include "metadata/paths/path_resolver.h"
 
+#include <algorithm>
 #include <numeric>
 #include <ranges>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -10,6 +12,7 @@
 #include "base/limits.h"
 #include "base/probe.h"
 #include "metadata/paths/link_collector.h"
+#include "protocol/key_scope.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -18,9 +21,15 @@ namespace {
 // start.
 constexpr int kMaxBatchRoundCount = 8;
 
-Result<std::string> format_path(const Chain& chain) {
+// Returns the path from the root of `scope`, if it has one.
+Result<std::string> format_path(const Chain& chain, const proto::KeyScope& scope) {
+  const ObjectId root = scope.projects().empty() ? kRootId : ObjectId{scope.root()};
+  const auto root_link =
+      std::ranges::find_if(chain.links, [root](const auto link) { return link->first == root; });
+  if (root != kRootId && root_link == chain.links.end()) return Error::kAccessDenied;
   std::string path;
-  for (const auto link : std::views::reverse(chain.links)) {
+  for (const auto link : std::views::reverse(std::span(chain.links.begin(), root_link))) {
+    if (!protocol::is_in_scope(scope, link->second->project)) return Error::kAccessDenied;
     path += '/';
     path += link->second->link.name;
     if (path.size() > kMaxResolvedPathBytes) return Error::kNameTooLong;
@@ -30,14 +39,15 @@ Result<std::string> format_path(const Chain& chain) {
 
 // Returns Error::kConflict if the chain changed or has an intent, and Error::kUnavailable if
 // `collector` has skipped one of its partitions.
-Result<std::string> confirm_path(ObjectId object, const LinkCollector& collector,
-                                 const LinkMap& earlier, const LinkMap& later) {
+Result<std::string> confirm_path(ObjectId object, const proto::KeyScope& scope,
+                                 const LinkCollector& collector, const LinkMap& earlier,
+                                 const LinkMap& later) {
   if (const auto link = later.find(object); link != later.end() && !link->second) {
     return Error::kStale;
   }
   const Chain chain = follow_links(earlier, object);
   if (!chain.is_confirmed_by(later)) return Error::kConflict;
-  if (chain.reaches_end) return format_path(chain);
+  if (chain.reaches_end) return format_path(chain, scope);
   const ObjectId top = chain.links.empty() ? object : chain.links.back()->second->link.directory;
   if (chain.links.empty() || !earlier.contains(top)) {
     return collector.has_skipped(get_partition(top)) ? Error::kUnavailable : Error::kConflict;
@@ -49,7 +59,8 @@ Result<std::string> confirm_path(ObjectId object, const LinkCollector& collector
 }  // namespace
 
 Task<Result<proto::ResolvePathsReply>> resolve_paths(ShardContext& shard,
-                                                     const proto::ResolvePathsRequest& request) {
+                                                     const proto::ResolvePathsRequest& request,
+                                                     const proto::KeyScope& scope) {
   if (request.objects_size() > static_cast<int>(kMaxPathBatch)) co_return Error::kInvalidArgument;
   proto::ResolvePathsReply reply;
   std::vector<ObjectId> objects;
@@ -73,7 +84,7 @@ Task<Result<proto::ResolvePathsReply>> resolve_paths(ShardContext& shard,
       if (earlier->size() > kMaxAttributeBatch) {
         co_await shard.read_scheduler.wait_for_turn(ReadClass::kBulk);
       }
-      auto path = confirm_path(objects[index], collector, *earlier, *later);
+      auto path = confirm_path(objects[index], scope, collector, *earlier, *later);
       reply.mutable_items(index)->set_error(encode_status(path));
       if (path.has_error(Error::kConflict)) {
         hit_probe<"metadata.path_changed_during_resolution">();

@@ -4,8 +4,10 @@
 #include <array>
 #include <charconv>
 #include <utility>
+#include <vector>
 
-#include <fmt/core.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <openssl/pem.h>
 
 #include "base/check.h"
@@ -23,6 +25,9 @@ constexpr int kRestrictionAttribute = NID_title;
 constexpr int kLabelAttribute = NID_description;
 
 constexpr std::string_view kRootSquash = "root-squash";
+constexpr std::string_view kReadOnly = "read-only";
+constexpr std::string_view kProjectPrefix = "project=";
+constexpr std::string_view kRootPrefix = "root=";
 constexpr std::array<std::string_view, 4> kRoleNames = {"client", "admin", "server", "authority"};
 
 std::string format_number(std::uint64_t number) { return fmt::format("{:016x}", number); }
@@ -49,6 +54,34 @@ void add_attribute(X509_NAME& name, int attribute, std::string_view value) {
         "OpenSSL accepts an attribute of a subject name");
 }
 
+std::string format_restrictions(const Principal& principal) {
+  std::vector<std::string> restrictions;
+  if (principal.squashes_root) restrictions.emplace_back(kRootSquash);
+  if (principal.is_read_only) restrictions.emplace_back(kReadOnly);
+  for (const std::uint64_t project : principal.projects) {
+    restrictions.emplace_back(kProjectPrefix) += format_number(project);
+  }
+  if (!principal.projects.empty()) {
+    restrictions.emplace_back(kRootPrefix) += format_number(to_underlying(principal.root));
+  }
+  return fmt::to_string(fmt::join(restrictions, ","));
+}
+
+// Returns nothing unless `text` is a result of format_restrictions.
+std::optional<Principal> parse_restrictions(const std::string& text) {
+  Principal principal;
+  const std::vector<std::string> restrictions = absl::StrSplit(text, ',');
+  for (const std::string_view restriction : restrictions) {
+    const std::uint64_t value =
+        parse_number(restriction.substr(restriction.find('=') + 1)).value_or(0);
+    principal.squashes_root |= restriction == kRootSquash;
+    principal.is_read_only |= restriction == kReadOnly;
+    if (restriction.starts_with(kProjectPrefix)) principal.projects.push_back(value);
+    if (restriction.starts_with(kRootPrefix)) principal.root = ObjectId{value};
+  }
+  return format_restrictions(principal) == text ? std::optional(principal) : std::nullopt;
+}
+
 void encode_subject(const KeyDescription& subject, X509_NAME& name) {
   const Principal& principal = subject.principal;
   add_attribute(name, kFileSystemAttribute, format_number(to_underlying(subject.file_system)));
@@ -57,7 +90,9 @@ void encode_subject(const KeyDescription& subject, X509_NAME& name) {
   if (principal.role == Role::kServer) {
     add_attribute(name, kServerAttribute, format_number(to_underlying(principal.server)));
   }
-  if (principal.squashes_root) add_attribute(name, kRestrictionAttribute, kRootSquash);
+  if (const std::string restrictions = format_restrictions(principal); !restrictions.empty()) {
+    add_attribute(name, kRestrictionAttribute, restrictions);
+  }
   if (!subject.label.empty()) add_attribute(name, kLabelAttribute, subject.label);
 }
 
@@ -67,14 +102,13 @@ std::optional<KeyDescription> decode_subject(const X509_NAME& name) {
   const auto id = parse_key_id(get_attribute(name, kKeyIdAttribute));
   const auto* role = std::ranges::find(kRoleNames, get_attribute(name, kRoleAttribute));
   const auto server = parse_number(get_attribute(name, kServerAttribute));
-  const std::string restriction = get_attribute(name, kRestrictionAttribute);
-  if (!file_system || !id || role == kRoleNames.end()) return std::nullopt;
-  if (!restriction.empty() && restriction != kRootSquash) return std::nullopt;
+  auto principal = parse_restrictions(get_attribute(name, kRestrictionAttribute));
+  if (!file_system || !id || role == kRoleNames.end() || !principal) return std::nullopt;
+  principal->role = static_cast<Role>(role - kRoleNames.begin());
+  principal->server = static_cast<ServerId>(server.value_or(0));
   return KeyDescription{.file_system = FileSystemId{*file_system},
                         .id = *id,
-                        .principal = {.role = static_cast<Role>(role - kRoleNames.begin()),
-                                      .server = static_cast<ServerId>(server.value_or(0)),
-                                      .squashes_root = !restriction.empty()},
+                        .principal = std::move(*principal),
                         .label = get_attribute(name, kLabelAttribute)};
 }
 
@@ -147,9 +181,12 @@ std::string describe_principal(const Principal& principal) {
   if (principal.role == Role::kServer) {
     return fmt::format("the key of server {}", to_underlying(principal.server));
   }
-  if (principal.squashes_root) return "a client key that squashes root";
-  return fmt::format("{} {} key", principal.role == Role::kClient ? "a" : "an",
-                     get_role_name(principal.role));
+  if (principal.role != Role::kClient)
+    return fmt::format("an {} key", get_role_name(principal.role));
+  std::string text = principal.is_read_only ? "a read-only client key" : "a client key";
+  if (!principal.projects.empty())
+    text += fmt::format(" for project id {}", fmt::join(principal.projects, ", "));
+  return principal.squashes_root ? text + " that squashes root" : text;
 }
 
 }  // namespace tetherfs::runtime

@@ -75,7 +75,7 @@ TEST(AuthorizationTest, EveryRequestWithCredentialsIsSquashedEvenIfItOmitsThem) 
     const FieldDescriptor* field = proto::Request::descriptor()->FindFieldByName(name);
     proto::Request request;
     proto::Request::GetReflection()->MutableMessage(&request, field);
-    squash_root(request);
+    apply_key_restrictions(kSquashedClient, request);
     EXPECT_EQ(request.ShortDebugString().find("uid: 65534 gid: 65534") != std::string::npos,
               contains_credentials(*field->message_type()))
         << name;

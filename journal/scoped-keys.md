@@ -1,0 +1,27 @@
+# Keys limited to a project or to reading
+
+## Problem
+
+Any client key could act as any user in the whole tree. A lab's hosts could not be kept from other labs' data, and a guest could not be given reading only.
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to decide whether an object is in scope | Walk its parent links; compare its project id | The id is in the record that every operation has loaded already. A walk costs a round trip per partition, and has no answer for an orphan |
+| Where paths start | At the file system's root, with search permission on the project's ancestors; at the project's root | The ancestors change with each rename, and their names would be disclosed. The key therefore holds the id of the project's root, and the client needs no request to learn it |
+| Several projects | Any set; only projects inside the first | No path would lead to the others |
+| Where to refuse a read-only key | In each operation; at the connection | At the connection, by request type. A new operation is then refused without further code |
+
+A key with a project has the lowest privilege in `authorization.cpp`. A new request type is thus refused until someone classifies it, and `KeyScopeCoverageTest`
+fails for a new operation that is not sent with an id outside the scope.
+
+## What the single check in `View::read_object` missed
+
+Reading every use of `ObjectTable::find` gave these: file locks, the attributes in a listing, a listing of an earlier version, the grants of prefetched objects,
+and three requests without credentials. A grant also carried the name and the parent of the project's root.
+
+A writer whose file is moved out of its project must be able to report that it lost a write. Otherwise its registration stays, and nothing marks the file as
+incomplete. A write that only ends an existing registration is therefore exempt.
+
+Open reports are not checked. That would read the record of each of millions of open files, and a forged report only delays the freeing of an orphan.

@@ -1,0 +1,66 @@
+#include <unistd.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <string>
+
+#include <gmock/gmock.h>
+
+#include "base/limits.h"
+#include "cluster/mount/support/mount_calls.h"
+#include "cluster/mount/support/mount_fixture.h"
+#include "cluster/security/key_commands.h"
+#include "cluster/support/command_matchers.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class MountKeyScopeTest : public MountTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "mounting a subdirectory requires root";
+    MountTest::SetUp();
+    if (IsSkipped()) return;
+    fs::create_directories(a / "labs/one/run");
+    ASSERT_THAT(run_tetherfs({"project", "create", "/labs/one", "lab", "--wait", "--config",
+                              cluster->get_admin_config()}),
+                has_exit_status(0));
+  }
+
+  fs::path write_config(const std::string& name, const Arguments& options) {
+    return write_config_for_key(*cluster, issue_key(*cluster, name, options));
+  }
+};
+
+TEST_F(MountKeyScopeTest, ProjectMountPublishesThroughAServerKill) {
+  const TestMount writer(*cluster, "writer",
+                         {"--config", write_config("1.key", {"--project", "lab"})});
+  const TestMount reader(*cluster, "reader",
+                         {"--project", "lab", "--config", write_config("2.key", {"--read-only"})});
+  const std::string content(kMebibyte, 'c');
+  write_text_file(a / "labs/one/input", content);
+  cluster->kill_server(1);
+  fs::copy_file(writer.get_path() / "input", writer.get_path() / "run/output");
+  ASSERT_EQ(try_rename(writer.get_path() / "run", writer.get_path() / "done"), 0);
+  EXPECT_TRUE(read_content(reader.get_path() / "done/output") == content);
+  EXPECT_THAT(list_names(writer.get_path()), testing::ElementsAre("done", "input"));
+  EXPECT_EQ(try_open(reader.get_path() / "input", O_WRONLY), EROFS);
+}
+
+TEST_F(MountKeyScopeTest, WriteToAFileThatLeftTheProjectFailsAndIsNotPublished) {
+  TestMount writer(*cluster, "writer", {"--config", write_config("1.key", {"--project", "lab"})});
+  {
+    const FileDescriptor file = open_file(writer.get_path() / "run/output", O_CREAT | O_WRONLY);
+    ASSERT_EQ(try_write(file, "inside"), 0);
+    ASSERT_EQ(try_rename(a / "labs/one/run/output", a / "moved"), 0);
+    const int error = try_write(file, "outside");
+    EXPECT_EQ(error != 0 ? error : get_errno(fsync(file.get())), EACCES);
+  }
+  EXPECT_EQ(read_content(b / "moved"), "inside");
+  EXPECT_EQ(try_rename(b / "moved", b / "published"), EIO);
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
