@@ -18,6 +18,7 @@ namespace {
 
 // Every command carries the watermark, so a busy group needs no entry just for that.
 constexpr runtime::Duration kWatermarkDelay = std::chrono::milliseconds(200);
+constexpr runtime::Duration kMaxAttemptInterval = std::chrono::seconds(1);
 constexpr runtime::Duration kOwnerCheckTimeout = std::chrono::seconds(1);
 constexpr runtime::Duration kMinCollectionInterval = std::chrono::milliseconds(10);
 // A leader whose memory was restored repeats its term and its counter. A step that depends on the
@@ -58,6 +59,7 @@ Task<Result<proto::ChunkReference>> Leader::write_chunk(proto::WriteChunkRequest
     ++shard_.counters.chunks_refused;
     co_return Error::kOverloaded;
   }
+  if (!try_start_attempt()) co_return Error::kUnavailable;
 
   const ChunkKey key = issue_key(write.checksum() ^ write.owner());
   proto::ChunkReference reference;
@@ -97,6 +99,15 @@ Result<void> Leader::check_writable() const {
     }
   }
   return {};
+}
+
+bool Leader::try_start_attempt() {
+  if (!first_failure_time_) return true;
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  if (now < next_attempt_time_) return false;
+  next_attempt_time_ =
+      now + std::min<runtime::Duration>(now - *first_failure_time_, kMaxAttemptInterval);
+  return true;
 }
 
 // Gives Error::kStale if no partition would answer the collector for a chunk of `owner`.
@@ -143,8 +154,12 @@ Task<Result<void>> Leader::store_and_log(ChunkKey key, proto::WriteChunkRequest&
   pending_keys_.erase(key);
   if (!holders) {
     hit_probe<"chunk.distribution_failed">();
+    if (holders.error() != Error::kNoSpace && !first_failure_time_) {
+      first_failure_time_ = shard_.loop.get_monotonic_time();
+    }
     co_return holders.error();
   }
+  first_failure_time_.reset();
 
   for (const ServerId holder : *holders) add.mutable_record()->add_holders(to_underlying(holder));
   const Result<bool> is_added = co_await propose(key.term, std::move(command));

@@ -52,6 +52,8 @@ class Leader {
 
  private:
   [[nodiscard]] Result<void> check_writable() const;
+  // Returns false if writes are failing, and another one has started recently.
+  [[nodiscard]] bool try_start_attempt();
   Task<Result<void>> check_owner(ObjectId owner);
   Task<Result<void>> store_and_log(ChunkKey key, proto::WriteChunkRequest& write,
                                    std::unique_ptr<WriteAdmission::Permit> permit);
@@ -72,6 +74,9 @@ class Leader {
   ChunkKey collectable_end_;  // The chunks below it were logged at least a grace period ago.
   std::optional<ChunkKey> first_retained_key_;  // Since `collectable_end_` was last set.
   bool are_writes_paused_ = false;
+  // Each failed write leaves files behind for a while, so retries must not be faster than removals.
+  std::optional<runtime::MonotonicTime> first_failure_time_;  // Since the last stored chunk.
+  runtime::MonotonicTime next_attempt_time_;
   // The ids of the current term that are issued but neither proposed nor abandoned.
   absl::btree_set<ChunkKey> pending_keys_;
   runtime::TaskScope distributions_;

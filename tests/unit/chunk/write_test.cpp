@@ -190,6 +190,30 @@ TEST(ChunkWriteTest, FullMajorityGivesNoSpaceAndStillReadsAndDeletes) {
   cluster.expect_replicated(0);
 }
 
+TEST(ChunkWriteTest, RetriesWithoutAMajorityOfCopiesAreSpacedOut) {
+  // The other two replicas take part in Raft, and refuse each copy once their disks have stalled.
+  ChunkCluster cluster(1, {.chunk = {.max_store_bytes = 8 * kLength}});
+  for (const std::uint32_t server : {2, 3})
+    cluster.get_machine(server).chunk_writer->set_paused(true);
+  std::vector<Task<Result<proto::ChunkReference>>> writes;
+  writes.reserve(16);
+  for (int count = 0; count < 16; ++count) {
+    writes.push_back(cluster.start_write(make_data(kLength), 100s));
+  }
+  std::vector<Result<proto::ChunkReference>> results;
+  runtime::TaskScope scope;
+  scope.spawn(runtime::detail::store_result(
+      runtime::when_all(cluster.get_client_loop(), std::move(writes)), results));
+  cluster.run_for(20s);
+  EXPECT_LT(cluster.list_files(1).size() + cluster.get_counter(1, "chunk_files_removed"), 80);
+
+  for (const std::uint32_t server : {2, 3})
+    cluster.get_machine(server).chunk_writer->set_paused(false);
+  cluster.run_for(20s);
+  ASSERT_THAT(results, SizeIs(16));
+  for (const auto& chunk : results) EXPECT_TRUE(chunk);
+}
+
 TEST(ChunkWriteTest, WritesAboveTheMemoryBudgetAreRefusedAndRetried) {
   ChunkCluster cluster(1, {.chunk = {.max_write_bytes = 2 * kLength}});
   for (const std::uint32_t server : {2, 3})
