@@ -129,6 +129,25 @@ Task<std::optional<proto::LookupChunksReply>> ClusterReader::lookup_chunks(
   co_return std::nullopt;
 }
 
+Task<bool> ClusterReader::is_chunk_unreadable(proto::ChunkReference chunk) {
+  for (std::uint32_t offset = 0; offset < chunk.length() && !has_failed();) {
+    proto::Request request;
+    *request.mutable_read_chunk()->mutable_chunk() = chunk.id();
+    request.mutable_read_chunk()->set_offset(offset);
+    request.mutable_read_chunk()->set_length(chunk.length() - offset);
+    const GroupId group{chunk.id().group()};
+    const Result<proto::Response> response = co_await send_request(group, std::move(request));
+    if (response.has_error(Error::kCorrupt) || response.has_error(Error::kNotFound)) co_return true;
+    if (response.has_error(Error::kChunkExpired)) break;
+    if (!response || response->read_chunk().data().empty()) {
+      unavailable_groups_.insert(group);
+      break;
+    }
+    offset += response->read_chunk().data().size();
+  }
+  co_return false;
+}
+
 Task<void> ClusterReader::run_concurrently(std::size_t task_count,
                                            std::function<Task<void>(std::size_t)> start_task) {
   std::size_t next_index = 0;

@@ -62,6 +62,8 @@ class ClusterReader {
   // A reply has one record per chunk. A group that does not exist lists no chunk.
   Task<std::optional<proto::LookupChunksReply>> lookup_chunks(GroupId group,
                                                               proto::LookupChunksRequest lookup);
+  // Reads `chunk`, and returns whether its group lists it and cannot supply some of its bytes.
+  Task<bool> is_chunk_unreadable(proto::ChunkReference chunk);
   [[nodiscard]] std::uint32_t get_chunk_group_count() const { return chunk_group_count_; }
 
   // Awaits start_task(index) for each index below `task_count`, a bounded number at a time.

@@ -33,7 +33,8 @@ std::string describe_misplacement(const proto::StripeRecord& stripe, const proto
 }
 
 // A chunk whose own fragments are intact needs no decoding.
-bool is_readable(const proto::StripeRecord& stripe, std::uint32_t offset, std::uint32_t length) {
+bool is_certainly_readable(const proto::StripeRecord& stripe, std::uint32_t offset,
+                           std::uint32_t length) {
   const auto& fragments = stripe.fragments();
   const auto is_damaged = &proto::FragmentRecord::is_damaged;
   return std::cmp_less_equal(std::ranges::count_if(fragments, is_damaged),
@@ -49,7 +50,13 @@ Task<void> check_group(ClusterReader& reader, GroupId group, const proto::Cluste
   proto::ChunkId& cursor = *request.mutable_first_stripe();
   while (const auto reply = co_await reader.lookup_chunks(group, request)) {
     for (const Stripe& stripe : reply->stripes()) {
-      check_stripe(stripe, map, report);
+      for (const int index : check_stripe(stripe, map, report)) {
+        const ObjectId file{stripe.chunks(index).owner()};
+        if (!report.unreadable_files.contains(file) &&
+            co_await reader.is_chunk_unreadable(stripe.content().chunks(index))) {
+          report.unreadable_files.insert(file);
+        }
+      }
       cursor = stripe.record().id();
       cursor.set_counter(cursor.counter() + 1);
     }
@@ -63,7 +70,8 @@ Task<void> check_group(ClusterReader& reader, GroupId group, const proto::Cluste
 
 }  // namespace
 
-void check_stripe(const Stripe& stripe, const proto::ClusterMap& map, FsckReport& report) {
+std::vector<int> check_stripe(const Stripe& stripe, const proto::ClusterMap& map,
+                              FsckReport& report) {
   const proto::StripeRecord& record = stripe.record();
   const auto add_defect = [&](DefectKind kind, const std::string& description) {
     const proto::ChunkId& id = record.id();
@@ -74,12 +82,14 @@ void check_stripe(const Stripe& stripe, const proto::ClusterMap& map, FsckReport
   };
   if (!protocol::is_stripe_valid(record) ||
       stripe.chunks_size() != stripe.content().chunks_size()) {
-    return add_defect(DefectKind::kInvalidStripe, "is malformed");
+    add_defect(DefectKind::kInvalidStripe, "is malformed");
+    return {};
   }
   if (const std::string description = describe_misplacement(record, map); !description.empty()) {
     add_defect(DefectKind::kMisplacedFragments, description);
   }
 
+  std::vector<int> suspect_indexes;
   std::uint64_t end_offset = 0;
   std::uint64_t live_length = 0;
   for (int index = 0; index < stripe.chunks_size(); ++index) {
@@ -89,12 +99,13 @@ void check_stripe(const Stripe& stripe, const proto::ClusterMap& map, FsckReport
     if (chunk.location().stripe().SerializeAsString() != record.id().SerializeAsString()) continue;
     if (length == 0 || chunk.length() != length ||
         chunk.location().offset() != end_offset - length || end_offset > record.data_length()) {
-      return add_defect(DefectKind::kInvalidStripe,
-                        fmt::format("disagrees with the location of its chunk {}", index));
+      add_defect(DefectKind::kInvalidStripe,
+                 fmt::format("disagrees with the location of its chunk {}", index));
+      return {};
     }
     live_length += length;
-    if (!is_readable(record, chunk.location().offset(), length)) {
-      report.unreadable_files.insert(ObjectId{chunk.owner()});
+    if (!is_certainly_readable(record, chunk.location().offset(), length)) {
+      suspect_indexes.push_back(index);
     }
   }
   if (live_length != record.live_length()) {
@@ -102,6 +113,7 @@ void check_stripe(const Stripe& stripe, const proto::ClusterMap& map, FsckReport
                fmt::format("counts {} live bytes, but its chunks have {}", record.live_length(),
                            live_length));
   }
+  return suspect_indexes;
 }
 
 Task<void> check_chunk_groups(ClusterReader& reader, const proto::ClusterMap& map,

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "runtime/task_scope.h"
+#include "simulation/runtime/process.h"
+#include "simulation/runtime/simulation.h"
 #include "verify/fsck/stripes.h"
 
 namespace tetherfs::verify {
@@ -9,9 +12,10 @@ using testing::ElementsAre;
 using testing::Field;
 
 // A 2+2 stripe on servers 1 to 4, whose data fragments are the chunks of the files 1 and 2.
-class StripeCheckTest : public testing::Test {
+class StripeCheckTest : public testing::Test, public rpc::Caller {
  protected:
   StripeCheckTest() {
+    map_.add_chunk_groups();
     record_.mutable_id()->set_term(1);
     record_.mutable_code()->set_data_count(2);
     record_.mutable_code()->set_parity_count(2);
@@ -23,7 +27,9 @@ class StripeCheckTest : public testing::Test {
       record_.add_fragments()->set_server(server);
     }
     for (const std::uint32_t owner : {1, 2}) {
-      stripe_.mutable_content()->add_chunks()->set_length(100);
+      proto::ChunkReference& reference = *stripe_.mutable_content()->add_chunks();
+      reference.mutable_id()->set_group(to_underlying(kFirstChunkGroup));
+      reference.set_length(100);
       proto::ChunkRecord& chunk = *stripe_.add_chunks();
       chunk.set_owner(owner);
       chunk.set_length(100);
@@ -32,9 +38,27 @@ class StripeCheckTest : public testing::Test {
     }
   }
 
+  Task<Result<proto::Response>> call(proto::Request request,
+                                     runtime::MonotonicTime /*deadline*/) override {
+    proto::Response response;
+    if (request.has_read_chunk()) {
+      if (request.read_chunk().offset() >= decodable_bytes_) co_return Error::kCorrupt;
+      response.mutable_read_chunk()->set_data(std::string(50, 'x'));
+    } else if (request.lookup_chunks().first_stripe().term() == 0) {
+      *response.mutable_lookup_chunks()->add_stripes() = stripe_;
+    }
+    co_return response;
+  }
+
   FsckReport run_check() {
+    simulation::Simulation simulation(1);
+    simulation::Process process(simulation, "client:1");
+    ClusterReader reader(process.get_loop(), *this, map_, std::chrono::seconds(1));
     FsckReport report;
-    check_stripe(stripe_, map_, report);
+    runtime::TaskScope scope;
+    scope.spawn(check_chunk_groups(reader, map_, report));
+    simulation.run_for(std::chrono::seconds(1));
+    EXPECT_EQ(scope.get_task_count(), 0);
     return report;
   }
 
@@ -42,6 +66,7 @@ class StripeCheckTest : public testing::Test {
     EXPECT_THAT(run_check().defects, ElementsAre(Field(&Defect::kind, kind)));
   }
 
+  std::uint32_t decodable_bytes_ = 50;  // Of each chunk.
   proto::ClusterMap map_;
   proto::LookupChunksReply::Stripe stripe_;
   proto::StripeRecord& record_ = *stripe_.mutable_record();
@@ -76,6 +101,8 @@ TEST_F(StripeCheckTest, NamesOnlyTheFilesThatCannotBeDecoded) {
     record_.mutable_fragments(index)->set_is_damaged(true);
   }
   EXPECT_THAT(run_check().unreadable_files, ElementsAre(ObjectId{2}));
+  decodable_bytes_ = 100;  // The damage is in different blocks.
+  EXPECT_TRUE(run_check().is_consistent());
 }
 
 }  // namespace
