@@ -74,6 +74,7 @@ bool is_permitted_read_only(const Request& request) {
       return request.flush_writers().barrier().purpose() == proto::WriterBarrier::UNMAPPED_PAGES;
     case Request::kAdmitChunk:
     case Request::kWriteChunk:
+    case Request::kRetainChunk:
       return false;
     default:
       return true;

@@ -162,8 +162,8 @@ TEST_F(KeyScopeTest, EveryRequestForAnObjectOutsideTheProjectIsRefused) {
 }
 
 TEST(KeyScopeCoverageTest, EveryOperationOfClientsIsSentOutsideTheProject) {
-  const std::set<std::string> operations_without_client_operand = {"cancel", "purge_entry",
-                                                                   "retag"};
+  const std::set<std::string> operations_without_client_operand = {
+      "cancel", "list_trash", "purge_trash", "purge_entry", "retag"};
   for (const auto* type : {proto::Query::descriptor(), proto::Mutation::descriptor()}) {
     const auto& operations = *type->FindOneofByName("operation");
     for (int index = 0; index < operations.field_count(); ++index) {
@@ -185,8 +185,9 @@ TEST_F(KeyScopeTest, RepliesShowNothingOutsideTheProject) {
   EXPECT_THAT(send_request(*scoped, listing),
               testing::AllOf(HasSubstr("grants"), HasSubstr("linked"), Not(HasSubstr("uid: 4321")),
                              Not(HasSubstr("\"lab\""))));
-  EXPECT_THAT(send_request(*scoped, "get_usage {}"),
-              testing::AllOf(HasSubstr("lab"), Not(HasSubstr("other")), Not(HasSubstr("nested"))));
+  EXPECT_THAT(
+      send_request(*scoped, fmt::format("group: {} get_usage {{}}", to_underlying(kControlGroup))),
+      testing::AllOf(HasSubstr("lab"), Not(HasSubstr("other")), Not(HasSubstr("nested"))));
   EXPECT_EQ(response_.usage().counters_size(), 1);
 
   const std::string foreign_read = make_chunk_read("$FILE");

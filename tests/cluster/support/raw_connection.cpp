@@ -82,8 +82,9 @@ void RawConnection::send_bytes(std::string_view bytes) {
 }
 
 std::string RawConnection::send_hello(std::optional<rpc::Endpoint> sender) {
-  send_bytes(make_frame(
-      rpc::make_hello({to_underlying(file_system_), sender}, ServerId{1}).SerializeAsString()));
+  proto::Envelope hello = rpc::make_hello({to_underlying(file_system_), sender}, ServerId{1});
+  hello.mutable_hello()->set_accepts_notifications(true);  // Servers otherwise give no grants.
+  send_bytes(make_frame(hello.SerializeAsString()));
   const std::optional<proto::Envelope> reply = receive_envelope();
   return reply ? reply->hello_reply().refusal() : "closed: " + session_->get_refusal();
 }

@@ -21,7 +21,7 @@ class OwnerQueriesTest : public testing::Test, private rpc::Caller {
   // Returns whether the query succeeded, and sets `query_duration_`.
   bool run_query(bool may_be_isolated, ObjectId object = kRootId) {
     const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
-    const auto file = simulation_.run_task(queries_.fetch_attributes(object, may_be_isolated));
+    const auto file = simulation_.run_task(queries_.fetch_attributes(object, {}, may_be_isolated));
     query_duration_ = loop_.get_monotonic_time() - start_time;
     return file.has_value();
   }

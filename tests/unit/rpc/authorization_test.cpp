@@ -64,6 +64,23 @@ TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
                                      "delete_chunks", "store_chunk"}));
 }
 
+TEST(AuthorizationTest, ReadOnlyKeyWithAProjectHasExactlyItsRequests) {
+  EXPECT_THAT(list_requests({.is_read_only = true, .projects = {1}}),
+              UnorderedElementsAre("query", "resolve_paths", "report_open", "renew_lease",
+                                   "get_space", "read_chunk", "get_cluster_map", "get_shard_status",
+                                   "update_lease", "report_open_batch", "poll_writer_callbacks",
+                                   "get_project", "get_usage"));
+}
+
+TEST(AuthorizationTest, OnlyAKeyThatMayReadAllFilesIsRedirectedToFragments) {
+  for (const Principal& sender : {kClient, kSquashedClient, Principal{.projects = {1}}}) {
+    proto::Request request;
+    request.mutable_read_chunk()->set_accepts_redirect(true);
+    apply_key_restrictions(sender, request);
+    EXPECT_EQ(request.read_chunk().accepts_redirect(), sender == kClient);
+  }
+}
+
 TEST(AuthorizationTest, SquashedClientListsTheWritersOfASingleFile) {
   proto::Request request;
   request.mutable_list_writers()->set_is_single_file(true);
