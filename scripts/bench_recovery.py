@@ -14,6 +14,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -43,10 +44,20 @@ class Cluster:
         subprocess.run([self.program, "cluster", "stop", self.directory], check=True,
                        stdout=subprocess.DEVNULL)
 
+    def get_pid(self, server_id: int) -> int:
+        return int((self.directory / f"server-{server_id}/pid").read_text())
+
+    def read_cpu_ticks(self) -> Counter[str]:
+        """Returns the user and system time of all servers, by the kind of thread."""
+        ticks: Counter[str] = Counter()
+        for server_id in SERVER_IDS:
+            for path in Path(f"/proc/{self.get_pid(server_id)}/task").glob("*/stat"):
+                fields = path.read_text().split()
+                ticks[fields[1].strip("()-0123456789")] += int(fields[13]) + int(fields[14])
+        return ticks
+
     def kill_servers(self, *server_ids: int) -> None:
-        pids = [int((self.directory / f"server-{server_id}/pid").read_text())
-                for server_id in server_ids]
-        descriptors = [os.pidfd_open(pid) for pid in pids]
+        descriptors = [os.pidfd_open(self.get_pid(server_id)) for server_id in server_ids]
         for descriptor in descriptors:
             signal.pidfd_send_signal(descriptor, signal.SIGKILL)
         for descriptor in descriptors:
@@ -72,6 +83,16 @@ def import_small_files(cluster: Cluster, source: Path, file_count: int) -> None:
                        check=True, capture_output=True)
 
 
+def measure_cpu_time(cluster: Cluster, seconds: int, rate: int) -> None:
+    start_ticks = cluster.read_cpu_ticks()
+    time.sleep(seconds)
+    ticks = cluster.read_cpu_ticks() - start_ticks
+    scale = 1e6 / os.sysconf("SC_CLK_TCK") / seconds / rate
+    print(f"server CPU per operation: {ticks.total() * scale:.0f} us;",
+          ", ".join(f"{name} {count * scale:.0f}" for name, count in ticks.most_common(6)),
+          flush=True)
+
+
 def measure_restarts(cluster: Cluster, arguments: argparse.Namespace) -> None:
     interval = arguments.interval_seconds
     # The first interval has no fault, and the last one has an fsck.
@@ -85,6 +106,7 @@ def measure_restarts(cluster: Cluster, arguments: argparse.Namespace) -> None:
         if not any(line.startswith("Measuring") for line in bench.stderr):
             raise RuntimeError("the preload failed")
         start_time = time.monotonic()
+        measure_cpu_time(cluster, interval, arguments.rate)
         for index in range(1, arguments.restarts + 2):
             time.sleep(max(0.0, start_time + index * interval + 1 - time.monotonic()))
             if index <= arguments.restarts:
