@@ -150,7 +150,11 @@ TEST(FsckCommandTest, ReportsNoFalseDefectWhileExtentsChangeBetweenPages) {
       get_value(client.write(id, kBaseSize + position * kMebibyte, data));
     });
   }
-  expect_consistent_under_load(cluster, load);
+  // The changes stay within one partition, so its snapshot has no suspect.
+  for (int run = 0; run < 30; ++run) {
+    if (run % 2 == 0) load.wait_for_progress();
+    EXPECT_EQ(get_consistent_report(cluster)["scan_count"], 1);
+  }
 }
 
 TEST(FsckCommandTest, DistinguishesUnavailablePartitionsFromDefects) {
