@@ -145,6 +145,7 @@ class SlowUplinkTest : public testing::Test, private runtime::Network {
   }
   void set_accept_handler(runtime::AcceptHandler /*handler*/) override {}
   void add_trust_policy(const runtime::TrustPolicy& /*policy*/) override {}
+  [[nodiscard]] runtime::Principal get_principal() const override { return {}; }
 
   simulation::Process process_{cluster_.get_simulation(), "client:1"};
 };
