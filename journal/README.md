@@ -96,6 +96,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [What the black-box test used to hide](stricter-black-box-test.md)
 - [Replacing a mount's daemon](takeover.md)
 - [Transactions across partitions](transactions.md)
+- [The trash](trash.md)
 - [Locks and stores that the kernel does not report](unreported-locks.md)
 - [The mount's own cost](upcall-cost.md)
 - [Unstored writes during an upgrade](upgrade-window.md)

@@ -33,6 +33,7 @@ Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file,
   proto::Request request;
   request.set_group(to_underlying(get_partition(file)));
   *request.mutable_query()->mutable_credentials()->mutable_projects() = scope.projects();
+  request.mutable_query()->set_includes_trash(true);
   proto::GetAttributesRequest& query = *request.mutable_query()->mutable_get_attributes();
   query.add_objects(to_underlying(file));
   query.set_via_descriptor(true);

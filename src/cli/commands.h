@@ -19,6 +19,7 @@ void add_disk_command(CLI::App& app);
 void add_project_command(CLI::App& app);
 void add_quota_command(CLI::App& app);
 void add_usage_command(CLI::App& app);
+void add_trash_command(CLI::App& app);
 void add_handle_command(CLI::App& app);
 void add_fs_command(CLI::App& app);
 void add_incomplete_command(CLI::App& fs_command);

@@ -17,6 +17,7 @@
 #include "client/operations/xattrs.h"
 #include "client/recovery/recovery.h"
 #include "client/session.h"
+#include "client/trash/trash_operations.h"
 #include "protocol/acl_setting.h"
 
 namespace tetherfs::client {
@@ -202,17 +203,16 @@ class ClusterClient final : public ExtendedClient {
                                         std::string name) override {
     return client::remove_sealed_tree(session_, start_call(context), directory, std::move(name));
   }
-  Task<Result<TrashListing>> list_trash(Context /*context*/,
-                                        TrashSelection /*selection*/) override {
-    co_return Error::kUnsupported;
+  Task<Result<TrashListing>> list_trash(Context context, TrashSelection selection) override {
+    return client::list_trash(session_, std::move(context), std::move(selection));
   }
-  Task<Result<void>> restore_trash(Context /*context*/, TrashSelection /*selection*/,
-                                   RestoreOptions /*options*/, RestoreReport* /*report*/) override {
-    co_return Error::kUnsupported;
+  Task<Result<void>> restore_trash(Context context, TrashSelection selection,
+                                   RestoreOptions options, RestoreReport* report) override {
+    return client::restore_trash(session_, content_, std::move(context), std::move(selection),
+                                 std::move(options), report);
   }
-  Task<Result<std::uint64_t>> purge_trash(Context /*context*/,
-                                          TrashSelection /*selection*/) override {
-    co_return Error::kUnsupported;
+  Task<Result<std::uint64_t>> purge_trash(Context context, TrashSelection selection) override {
+    return client::purge_trash(session_, std::move(context), std::move(selection));
   }
   [[nodiscard]] bool are_acls_enabled() const override {
     return protocol::are_acls_enabled(*session_.get_cluster_map());

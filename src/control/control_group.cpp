@@ -101,6 +101,7 @@ Task<Result<void>> ControlGroup::handle_project_request(const proto::Request& re
   usage_->set_partition_count(get_map().partitions_size());
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
   if (request.has_report_usage()) {
+    usage_->update_eviction_time(controller_->get_fill_percent(), shard_.loop.get_wall_time(), now);
     *response.mutable_report_usage() = usage_->handle_report(request.report_usage(), now);
   } else if (request.has_get_usage()) {
     *response.mutable_usage() = usage_->get_usage(request.get_usage(), now);

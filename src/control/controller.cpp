@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "control/control_group.h"
+#include "control/file_system_space.h"
 #include "control/map_update.h"
 #include "control/membership_change.h"
 #include "control/placement/planner.h"
@@ -110,6 +111,7 @@ Task<Result<bool>> Controller::run_round() {
       Counters::kOmit);
   const ClusterObservation& observation =
       monitor_.record_poll(health, shard_.loop.get_monotonic_time());
+  fill_percent_ = compute_fill_percent(health);
 
   proto::ClusterMap base = *map;
   base.set_version(compute_base_version(*map, observation, shard_.loop.get_wall_time()));

@@ -185,7 +185,11 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       state.retags.advance_items(command.advance_retags());
       break;
     case proto::PartitionCommand::kSetTrashPolicies:
+      state.trash.set_policies(command.set_trash_policies());
+      break;
     case proto::PartitionCommand::kExpireTrash:
+      state.trash.expire_entries(command.expire_trash(), index);
+      break;
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;

@@ -49,6 +49,7 @@ class RowPreloader {
       load_cells(kOrphanRow, make_column({orphans[0].queue_index()}), orphans.size());
     }
     for (const auto& item : command.fence_chunks().items()) load_object(item.owner());
+    for (const auto& key : command.expire_trash().keys()) load_trash_entry(decode(key));
   }
 
  private:
@@ -72,6 +73,11 @@ class RowPreloader {
   }
 
   void load_writers(std::uint64_t id) { load_object(id, kLossColumn, kWriterCellCount); }
+
+  void load_trash_entry(const TrashKey& key) {
+    is_complete_ &= state_.trash.prefetch_index(key, /*count=*/0);
+    is_complete_ &= state_.trash.prefetch_entry(key);
+  }
 
   bool load_entry(std::uint64_t directory, std::string_view name) {
     return load_object(directory, state_.entries.get_column(name));
@@ -131,6 +137,7 @@ class RowPreloader {
     if (mutation.set_attributes().has_writer()) load_writers(mutation.set_attributes().object());
     if (mutation.has_accept_file()) load_writers(mutation.accept_file().object());
     if (mutation.has_seal()) load_object(mutation.seal().object());
+    for (const auto& key : mutation.purge_trash().keys()) load_trash_entry(decode(key));
     if (mutation.has_purge_entry())
       load_entry_and_target(mutation.purge_entry().directory(), mutation.purge_entry().name());
     if (mutation.has_create()) {

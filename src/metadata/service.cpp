@@ -181,7 +181,9 @@ class PartitionReplica final : public Partition {
         !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kEntryRepair)) {
       status = Error::kUnsupported;
     }
-    if (status && (request.mutation().has_seal() || request.mutation().remove().is_sealed_tree()) &&
+    if (status &&
+        (request.mutation().has_seal() || request.mutation().remove().is_sealed_tree() ||
+         request.mutation().has_purge_trash()) &&
         !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kSealedTrees)) {
       status = Error::kOverloaded;  // The sender has a later cluster map than this server.
     }
@@ -291,6 +293,8 @@ class ShardService final : public Service {
             {"intent_inquiries", counters.intent_inquiries},
             {"orphans_collected", counters.orphans_collected},
             {"retags", counters.retags},
+            {"trash_entries_expired", counters.trash_entries_expired},
+            {"trash_entries_evicted", counters.trash_entries_evicted},
             {"numbers_recycled", counters.numbers_recycled},
             {"sessions_expired", counters.sessions_expired},
             {"leases_expired", counters.leases_expired},

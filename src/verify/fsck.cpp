@@ -91,6 +91,10 @@ std::string_view get_name(DefectKind kind) {
       return "wrong_project";
     case DefectKind::kWrongUsage:
       return "wrong_usage";
+    case DefectKind::kTrashMismatch:
+      return "trash_mismatch";
+    case DefectKind::kInvalidAcl:
+      return "invalid_acl";
   }
   abort_process("invalid DefectKind");
 }

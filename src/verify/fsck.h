@@ -40,6 +40,8 @@ enum class DefectKind : std::uint8_t {
   kWriterMismatch,  // A file's registrations and marks disagree with its record or the index.
   kWrongProject,    // An object lacks the project of its parent, and no retag is pending.
   kWrongUsage,      // A partition's usage counters disagree with its objects.
+  kTrashMismatch,   // An object's trash entries disagree with its record or the index.
+  kInvalidAcl,
 };
 
 // Returns the name used in reports, such as "dangling_entry".

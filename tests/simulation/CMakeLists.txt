@@ -52,7 +52,7 @@ else()
   add_simulation_test(writers tetherfs_simulator --workload writers --seeds 100 --require-coverage
                       --coverage-prefix writers. client.writer_ subtree.file_flushed)
   add_simulation_test(projects tetherfs_simulator --workload projects --seeds 40 --require-coverage
-                      --coverage-prefix projects.)
+                      --coverage-prefix projects. trash.)
   add_simulation_test(missed_probe_fails_the_run ${CMAKE_COMMAND}
                       -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
                       -P ${CMAKE_CURRENT_SOURCE_DIR}/expect_missed_probe.cmake)
@@ -82,7 +82,8 @@ if(TETHERFS_PLANTED_BUGS)
     set_tests_properties(simulation.writers_detect_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug rename-keeps-project promoted-link-keeps-project owner-change-keeps-charge
-              remote-usage-ignored write-ignores-quota)
+              remote-usage-ignored write-ignores-quota trashed-object-is-reachable
+              trashed-object-is-freed trash-ignores-owner replaced-file-skips-trash)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload projects --planted-bug ${bug}
                         --seeds 400 --expect-violations 1)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)

@@ -80,7 +80,7 @@ void run_round(Testbed& testbed, std::optional<ProjectWorkload>& projects) {
 std::optional<SeedFailure> run_phases(Testbed& testbed, std::optional<ProjectWorkload>& projects) {
   try {
     prepare_applications(testbed);
-    if (projects) projects->prepare_quota();
+    if (projects) projects->prepare_trees();
     testbed.faults.enable_frame_faults();
     for (int round = 0; round < kRoundCount; ++round) run_round(testbed, projects);
     run_liveness_phase(testbed, [&] {

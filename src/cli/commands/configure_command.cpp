@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/membership.h"
 #include "cli/options.h"
+#include "cli/projects/project_client.h"
 #include "control/placement/placement.h"
 #include "control/placement/topology.h"
 #include "protocol/stripe.h"
@@ -24,6 +25,7 @@ struct ConfigureArguments {
   std::string erasure_code;
   std::optional<std::uint32_t> encode_after_seconds;
   std::string fragment_collection;
+  std::optional<std::uint32_t> trash_purge_percent;
 };
 
 void set_lost_server_seconds(const client::ClientConfig& config, std::uint32_t seconds) {
@@ -84,6 +86,13 @@ void change_coding_policy(const client::ClientConfig& config, const ConfigureArg
     fmt::print("Unlisted fragments are being deleted.\n");
 }
 
+void set_trash_purge_percent(const std::filesystem::path& config_path, std::uint32_t percent) {
+  proto::ChangeProjectsRequest change;
+  change.set_set_trash_eviction_percent(percent);
+  std::ignore = ProjectClient{config_path}.apply_change(change);
+  fmt::print("The oldest trash is purged while the file system is over {}% full.\n", percent);
+}
+
 int configure_cluster(const ConfigureArguments& arguments) {
   const client::ClientConfig config = client::load_client_config(arguments.config_path);
   change_coding_policy(config, arguments);
@@ -91,6 +100,8 @@ int configure_cluster(const ConfigureArguments& arguments) {
     set_lost_server_seconds(config, *arguments.lost_server_seconds);
   if (arguments.replica_count) raise_replica_count(config, *arguments.replica_count);
   if (!arguments.leases.empty()) set_leases(config, arguments.leases);
+  if (arguments.trash_purge_percent)
+    set_trash_purge_percent(arguments.config_path, *arguments.trash_purge_percent);
   return kExitSuccess;
 }
 
@@ -129,6 +140,11 @@ void add_configure_command(CLI::App& app) {
       .add_option("--fragment-collection", arguments->fragment_collection,
                   "Delete the fragments that a forced recovery has left unlisted")
       ->check(CLI::IsMember({"on"}));
+  settings
+      .add_option("--trash-purge-percent", arguments->trash_purge_percent,
+                  "How full the file system may be before the oldest trash is purged; 90 at first")
+      ->check(CLI::Range(1, 100).description(""))
+      ->type_name("N");
   set_examples(command, {"tetherfs configure --config admin.toml --lost-server-seconds 600",
                          "tetherfs configure --config admin.toml --replicas 3",
                          "tetherfs configure --config admin.toml --erasure-code 11+4",

@@ -1,3 +1,4 @@
+#include <chrono>
 #include <memory>
 #include <string>
 #include <tuple>
@@ -11,17 +12,20 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/projects/project_client.h"
+#include "protocol/trash.h"
 #include "tetherfs/blocking_client.h"
 
 namespace tetherfs::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
+using Days = std::chrono::duration<double, std::chrono::days::period>;
 
 struct ProjectArguments {
   ProjectClient client;
   std::string path;
   std::string name;
+  double trash_days = protocol::kDefaultTrashRetention.count();
   bool should_wait = false;
   bool is_json = false;
 };
@@ -42,14 +46,29 @@ ObjectId lookup_root(const ProjectArguments& arguments) {
                                : message);
 }
 
+std::uint64_t get_retention_seconds(const ProjectArguments& arguments) {
+  return std::chrono::ceil<std::chrono::seconds>(Days(arguments.trash_days)).count();
+}
+
 int create_project(const ProjectArguments& arguments) {
   proto::ChangeProjectsRequest change;
   change.mutable_create_project()->set_name(arguments.name);
   change.mutable_create_project()->set_root(to_underlying(lookup_root(arguments)));
+  change.mutable_create_project()->set_trash_retention_seconds(get_retention_seconds(arguments));
   const std::uint64_t project = arguments.client.apply_change(change).project();
   if (arguments.should_wait) arguments.client.wait_for_retagging(project);
   fmt::print("{} is the root of project {}.{}\n", escape_name(arguments.path), arguments.name,
              arguments.should_wait ? "" : " Its existing files are retagged in the background.");
+  return kExitSuccess;
+}
+
+int change_project(const ProjectArguments& arguments) {
+  proto::ChangeProjectsRequest change;
+  proto::TrashPolicy& policy = *change.mutable_set_trash_policy();
+  policy.set_project(get_project_id(arguments.client.fetch_state().table(), arguments.name));
+  policy.set_retention_seconds(get_retention_seconds(arguments));
+  std::ignore = arguments.client.apply_change(change);
+  fmt::print("Project {} keeps its trash for {} days.\n", arguments.name, arguments.trash_days);
   return kExitSuccess;
 }
 
@@ -69,10 +88,12 @@ int list_projects(const ProjectArguments& arguments) {
     const char* idle_state = state.is_retag_state_known() ? "ready" : "unknown";
     const bool is_retagging = absl::c_linear_search(state.retagging_projects(), project.id());
     const auto path = paths.find(project.id());
-    rows.push_back({{"project", project.name()},
-                    {"id", project.id()},
-                    {"state", is_retagging ? "retagging" : idle_state},
-                    {"path", path == paths.end() ? Json() : Json(escape_name(path->second))}});
+    rows.push_back(
+        {{"project", project.name()},
+         {"id", project.id()},
+         {"state", is_retagging ? "retagging" : idle_state},
+         {"trash_days", Days(std::chrono::seconds(project.trash_retention_seconds())).count()},
+         {"path", path == paths.end() ? Json() : Json(escape_name(path->second))}});
   }
   if (arguments.is_json) {
     fmt::print("{}\n", rows.dump(2));
@@ -80,6 +101,14 @@ int list_projects(const ProjectArguments& arguments) {
     print_table(rows);
   }
   return kExitSuccess;
+}
+
+CLI::Option* add_trash_days_option(CLI::App& command, ProjectArguments& arguments) {
+  return command
+      .add_option("--trash-days", arguments.trash_days,
+                  "How long removed and replaced files can be restored; 0 keeps none")
+      ->check(make_range_validator(0, protocol::kMaxTrashRetention.count()))
+      ->type_name("DAYS");
 }
 
 }  // namespace
@@ -101,7 +130,15 @@ void add_project_command(CLI::App& app) {
   create.add_option("NAME", arguments->name, "Letters, digits, '.', '_' and '-'")->required();
   create.add_flag("--wait", arguments->should_wait,
                   "Wait until the usage includes all existing files");
+  add_trash_days_option(create, *arguments)->capture_default_str();
   set_action(create, [arguments] { return create_project(*arguments); });
+
+  CLI::App& change = *command.add_subcommand(
+      "set", "Change how long a project keeps its trash, also that which it has");
+  arguments->client.add_options(change, /*needs_admin_key=*/true);
+  change.add_option("NAME", arguments->name, "The project")->required();
+  add_trash_days_option(change, *arguments)->required();
+  set_action(change, [arguments] { return change_project(*arguments); });
 
   CLI::App& remove = *command.add_subcommand(
       "remove", "Remove a project and its quotas. Its files join the enclosing project");

@@ -18,18 +18,25 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 using protocol::UsageScope;
-using Row = std::pair<UsageScope, QuotaUsage>;
+
+struct UsageWithTrash : QuotaUsage {
+  std::uint64_t trash_byte_count = 0;
+  std::uint64_t trash_file_count = 0;
+};
+using Row = std::pair<UsageScope, UsageWithTrash>;
 
 std::vector<Row> compute_rows(const proto::GetUsageReply& usage,
                               const std::set<UsageScope>& scopes) {
-  std::map<UsageScope, QuotaUsage> sums;
+  std::map<UsageScope, UsageWithTrash> sums;
   for (const proto::Quota& quota : usage.table().quotas()) {
-    sums[protocol::decode(quota.scope())] = protocol::decode(quota);
+    sums[protocol::decode(quota.scope())] = {protocol::decode(quota)};
   }
   for (const proto::UsageCounter& counter : usage.counters()) {
     for (const UsageScope scope : protocol::decode(counter.scope()).list_quota_scopes()) {
       sums[scope].byte_count += counter.usage().byte_count();
       sums[scope].file_count += counter.usage().file_count();
+      sums[scope].trash_byte_count += counter.usage().trash_byte_count();
+      sums[scope].trash_file_count += counter.usage().trash_file_count();
     }
   }
   std::vector<Row> rows;
@@ -65,7 +72,9 @@ Json encode_row(const proto::ProjectTable& table, const Row& row, bool is_json) 
           {"bytes", encode_bytes(usage.byte_count)},
           {"max_bytes", usage.max_bytes ? encode_bytes(*usage.max_bytes) : Json()},
           {"files", usage.file_count},
-          {"max_files", usage.max_files ? Json(*usage.max_files) : Json()}};
+          {"max_files", usage.max_files ? Json(*usage.max_files) : Json()},
+          {"trash_bytes", encode_bytes(usage.trash_byte_count)},
+          {"trash_files", usage.trash_file_count}};
 }
 
 }  // namespace

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include "base/ids.h"
+#include "protocol/trash.h"
 #include "protocol/usage.h"
 
 namespace tetherfs::control {
@@ -30,6 +32,14 @@ void erase_messages(google::protobuf::RepeatedPtrField<Message>& messages, Predi
   messages.erase(std::remove_if(messages.begin(), messages.end(), predicate), messages.end());
 }
 
+Refusal check_retention(std::uint64_t retention_seconds) {
+  if (std::cmp_less_equal(retention_seconds,
+                          std::chrono::seconds(protocol::kMaxTrashRetention).count()))
+    return {};
+  return fmt::format("the trash retention of {} s exceeds {} days", retention_seconds,
+                     protocol::kMaxTrashRetention.count());
+}
+
 Refusal create_project(const proto::Project& project, proto::ProjectTable& table,
                        proto::ChangeProjectsReply& reply) {
   if (!is_project_name(project.name())) {
@@ -41,8 +51,15 @@ Refusal create_project(const proto::Project& project, proto::ProjectTable& table
   if (project.root() == 0 || !is_partition(get_partition(ObjectId{project.root()}))) {
     return fmt::format("the root {} is not an object id", project.root());
   }
+  if (Refusal refusal = check_retention(project.trash_retention_seconds()); !refusal.empty())
+    return refusal;
   for (const proto::Project& other : table.projects()) {
     if (other.name() == project.name() && other.root() == project.root()) {
+      if (other.trash_retention_seconds() != project.trash_retention_seconds()) {
+        return fmt::format(
+            "project {} exists with another trash retention; see tetherfs project set",
+            other.name());
+      }
       reply.set_project(other.id());
       return {};
     }
@@ -69,6 +86,24 @@ void remove_project(std::uint64_t id, proto::ProjectTable& table) {
   erase_messages(*table.mutable_quotas(), [&](const proto::Quota& quota) {
     return quota.scope().has_project() && quota.scope().project() == id;
   });
+}
+
+Refusal set_trash_policy(const proto::TrashPolicy& policy, proto::ProjectTable& table) {
+  if (Refusal refusal = check_retention(policy.retention_seconds()); !refusal.empty())
+    return refusal;
+  for (proto::Project& project : *table.mutable_projects()) {
+    if (project.id() != policy.project()) continue;
+    project.set_trash_retention_seconds(policy.retention_seconds());
+    return {};
+  }
+  return fmt::format("no project has the id {}", policy.project());
+}
+
+Refusal set_trash_eviction_percent(std::uint32_t percent, proto::ProjectTable& table) {
+  if (percent < 1 || percent > 100)
+    return fmt::format("the percentage {} is not from 1 to 100", percent);
+  table.set_trash_eviction_percent(percent);
+  return {};
 }
 
 Refusal set_quota(const proto::ChangeProjectsRequest::SetQuota& change,
@@ -113,7 +148,13 @@ proto::ChangeProjectsReply apply_project_change(const proto::ChangeProjectsReque
     case proto::ChangeProjectsRequest::kSetQuota:
       reply.set_refusal(set_quota(request.set_quota(), table));
       break;
-    default:
+    case proto::ChangeProjectsRequest::kSetTrashPolicy:
+      reply.set_refusal(set_trash_policy(request.set_trash_policy(), table));
+      break;
+    case proto::ChangeProjectsRequest::kSetTrashEvictionPercent:
+      reply.set_refusal(set_trash_eviction_percent(request.set_trash_eviction_percent(), table));
+      break;
+    case proto::ChangeProjectsRequest::CHANGE_NOT_SET:
       reply.set_refusal("the request has no change that this release knows");
       break;
   }

@@ -4,6 +4,11 @@
 #include <chrono>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
+#include "protocol/conversions.h"
+#include "protocol/trash.h"
+
 namespace tetherfs::control {
 namespace {
 
@@ -11,6 +16,10 @@ using protocol::Usage;
 using protocol::UsageScope;
 
 constexpr runtime::Duration kSilenceTimeout = std::chrono::seconds(10);
+// Each step evicts this part of the range from the oldest entry to the present, and at least one
+// interval. The interval covers the deletion of the chunks and the next poll of the disks.
+constexpr int kEvictionStepDivisor = 8;
+constexpr runtime::Duration kEvictionInterval = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -19,6 +28,33 @@ void UsageAggregator::set_partition_count(std::size_t partition_count) {
     clear_partition(partitions_[index]);
   }
   partitions_.resize(partition_count);
+}
+
+void UsageAggregator::update_eviction_time(double fill_percent, Timestamp wall_time,
+                                           runtime::MonotonicTime now) {
+  const std::uint32_t max_percent = table_.trash_eviction_percent() != 0
+                                        ? table_.trash_eviction_percent()
+                                        : protocol::kDefaultTrashEvictionPercent;
+  if (fill_percent <= max_percent || next_eviction_step_time_ == runtime::MonotonicTime()) {
+    eviction_time_ = {};
+    // A new leader thus has the reports of all available partitions before its first step.
+    next_eviction_step_time_ = now + kEvictionInterval;
+  }
+  if (now < next_eviction_step_time_) return;
+  next_eviction_step_time_ = now + kEvictionInterval;
+  Timestamp oldest_time = Timestamp::max();
+  for (const PartitionReports& partition : partitions_) {
+    if (partition.oldest_trash_time && now < partition.report_time + kSilenceTimeout) {
+      oldest_time = std::min(oldest_time, *partition.oldest_trash_time);
+    }
+  }
+  if (oldest_time > Timestamp::max() - kEvictionInterval) return;
+  eviction_time_ =
+      oldest_time + std::max<runtime::Duration>((wall_time - oldest_time) / kEvictionStepDivisor,
+                                                kEvictionInterval);
+  spdlog::warn("the file system is {:.1f}% full: purging the trash that is older than {} s",
+               fill_percent,
+               std::max<std::int64_t>((wall_time - eviction_time_) / std::chrono::seconds(1), 0));
 }
 
 proto::ReportUsageReply UsageAggregator::handle_report(const proto::ReportUsageRequest& report,
@@ -67,6 +103,9 @@ void UsageAggregator::record_report(const proto::ReportUsageRequest& report,
   partition.sequence = report.sequence();
   partition.previous_index = std::exchange(partition.last_index, ++last_index_);
   partition.applied_version = std::min(report.quota_version(), report.root_version());
+  partition.oldest_trash_time.reset();
+  if (report.has_oldest_trash_time())
+    partition.oldest_trash_time = protocol::decode_time(report.oldest_trash_time());
   if (report.sequence() == 1) session_start_index_ = last_index_;
   for (const std::uint64_t id : report.retagging_projects()) retag_indexes_[id] = last_index_;
 
@@ -97,6 +136,7 @@ void UsageAggregator::add_usage(UsageScope scope, Usage change) {
 proto::ReportUsageReply UsageAggregator::make_reply(const proto::ReportUsageRequest& report) const {
   proto::ReportUsageReply reply;
   reply.set_table_version(table_.version());
+  reply.set_trash_eviction_time(protocol::encode_time(eviction_time_));
   if (complete_count_ == partitions_.size()) {
     *reply.mutable_file_system_usage() = protocol::encode(file_system_usage_);
   }
@@ -109,6 +149,9 @@ proto::ReportUsageReply UsageAggregator::make_reply(const proto::ReportUsageRequ
   }
   if (has_table) return reply;
   for (const proto::Project& project : table_.projects()) {
+    proto::TrashPolicy& policy = *reply.add_trash_policies();
+    policy.set_project(project.id());
+    policy.set_retention_seconds(project.trash_retention_seconds());
     if (get_partition(ObjectId{project.root()}) != GroupId{report.partition()}) continue;
     (*reply.add_projects() = project).clear_name();
   }

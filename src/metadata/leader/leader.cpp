@@ -15,6 +15,7 @@
 #include "metadata/leader/transactions/staging.h"
 #include "metadata/operations/queries.h"
 #include "metadata/sealing/entry_check.h"
+#include "metadata/trash/trash_requests.h"
 #include "metadata/writers/report_indexer.h"
 #include "metadata/writers/subtree_reads.h"
 #include "metadata/writers/writer_administration.h"
@@ -95,6 +96,7 @@ void Leader::start() {
   orphan_collector_.start();
   retagger_.watch_queue();
   usage_reporter_.start();
+  trash_collector_.start();
 }
 
 void Leader::stop() {
@@ -186,7 +188,9 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
       if (request.mutation().has_seal()) return handle_seal(request, response);
       return handle_mutation(request, response);
     case proto::Request::kQuery:
-      return handle_query(request, response);
+      if (!request.query().has_list_trash()) return handle_query(request, response);
+      trash_collector_.hold_entries(request.query().list_trash());
+      return serve_trash_listing(term_, request.query(), response);
     case proto::Request::kReportOpen:
       return handle_report_open(request.report_open(), response);
     case proto::Request::kScan:

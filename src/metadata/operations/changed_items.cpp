@@ -64,6 +64,7 @@ LeaseItems list_changed_items(const View& view, const proto::Mutation& mutation,
     case proto::Mutation::kSeal:
       return list_object_items(mutation.seal().object(), false);
     case proto::Mutation::kSetFileLock:
+    case proto::Mutation::kPurgeTrash:
     case proto::Mutation::kAcceptFile:
       return {};
     default:

@@ -4,6 +4,7 @@
 
 #include "metadata/operations/changed_items.h"
 #include "metadata/sealing/seal_mutations.h"
+#include "metadata/trash/trash_requests.h"
 #include "metadata/writers/writer_updates.h"
 #include "protocol/conversions.h"
 
@@ -48,6 +49,8 @@ MutationResult run_mutation(const proto::Mutation& mutation, Execution& executio
       return apply_cancel(mutation.id(), local);
     case proto::Mutation::kRelinkOrphan:
       return apply_relink_orphan(mutation.relink_orphan(), local);
+    case proto::Mutation::kPurgeTrash:
+      return apply_purge_trash(mutation.purge_trash(), local);
     case proto::Mutation::kSeal:
       return apply_seal(mutation.seal(), local);
     default:

@@ -2,8 +2,7 @@
 
 #include <cstdint>
 
-#include "protocol/namespace.pb.h"
-#include "tetherfs/types.h"
+#include "metadata/state/object.h"
 
 // The POSIX permission rules, as Linux applies them.
 namespace tetherfs::metadata {
@@ -15,7 +14,14 @@ inline constexpr std::uint32_t kModeMask = 07777;
 [[nodiscard]] bool is_in_group_or_root(const proto::Credentials& caller, std::uint32_t gid);
 
 [[nodiscard]] bool has_access(const proto::Credentials& caller, const Attributes& object,
-                              std::uint32_t access_mask);
+                              std::string_view access_acl, std::uint32_t access_mask);
+[[nodiscard]] inline bool has_access(const proto::Credentials& caller, const Object& object,
+                                     std::uint32_t access_mask) {
+  return has_access(caller, object, object.access_acl, access_mask);
+}
+
+// A user needs the directories of others for the paths of their own objects.
+[[nodiscard]] bool is_visible_in_trash(const proto::Credentials& caller, const Object& object);
 
 // Clears the bits that would run a changed file with its owner's or group's privileges. Like Linux,
 // keeps a setgid bit only if the group may not execute the file and `caller` could set that bit.

@@ -53,7 +53,8 @@ Result<void> read_file(const proto::ReadRequest& request, View& view, proto::Rea
   if (!file) return file.error();
   const auto attributes = find_named_attributes(request, view.get_state(), *file);
   if (!attributes) return Error::kNotFound;
-  if (has_required_name && !has_access(view.get_caller(), *attributes, kAccessRead)) {
+  if (has_required_name &&
+      !has_access(view.get_caller(), *attributes, file->access_acl, kAccessRead)) {
     return Error::kAccessDenied;
   }
   protocol::encode(*attributes, *reply.mutable_attributes());
@@ -109,6 +110,7 @@ Result<void> get_parent(const proto::GetParentRequest& request, View& view,
 
 Result<void> run_query(const proto::Query& query, View& view, proto::QueryReply& reply) {
   view.ignore_intents_if_planted();
+  if (query.includes_trash()) view.include_trash();
   reply.clear_result();
   switch (query.operation_case()) {
     case proto::Query::kLookup:

@@ -16,10 +16,9 @@ MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execu
     return Error::kWouldBlock;
   }
 
-  const auto removed = execution.run_step(
-      {target->id, Step::RemoveLink{.link = link,
-                                    .requires_owner = entry->requires_owner,
-                                    .is_sealed_tree = request.is_sealed_tree()}});
+  Step::RemoveLink removal = execution.make_removal(link, *entry);
+  removal.is_sealed_tree = request.is_sealed_tree();
+  const auto removed = execution.run_step({target->id, std::move(removal)});
   // An entry outlives its object if a forced recovery of the object's partition has lost that.
   if (!removed && !removed.has_error(Error::kStale)) return removed.error();
   execution.set_entry(link, std::nullopt);

@@ -70,7 +70,8 @@ Result<void> replace_target(Execution& execution, EntryTarget moved, const Entry
   if (moved.is_directory() != replaced->is_directory()) {
     return moved.is_directory() ? Error::kNotDirectory : Error::kIsDirectory;
   }
-  Step::RemoveLink removal{target, target_entry.requires_owner};
+  Step::RemoveLink removal = execution.make_removal(target, target_entry);
+  if (is_planted(PlantedBug::kReplacedFileSkipsTrash)) removal.project = 0;
   if (records_replacement && !moved.is_directory() &&
       get_partition(moved.id) != get_partition(replaced->id)) {
     removal.replacement = moved.id;

@@ -3,10 +3,14 @@
 #include "base/limits.h"
 #include "metadata/operations/queries.h"
 #include "metadata/projects/retag_steps.h"
+#include "metadata/trash/trash_check.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
 namespace {
+
+// In a cursor, in place of an object number.
+constexpr std::uint64_t kTrashIndexNumber = std::uint64_t{1} << kMaxObjectNumberBits;
 
 // Adds the cells of the object table, in order, to a page.
 class PageBuilder {
@@ -43,6 +47,8 @@ class PageBuilder {
     } else if (column == kLossColumn || column.starts_with(kAbandonedPrefix) ||
                column.starts_with(kRegistrationPrefix)) {
       add_writer_file();
+    } else if (column.starts_with(kTrashPrefix)) {
+      trash_check_.add_entry(owner_, column);
     } else if (column.starts_with(kChunkUsePrefix)) {
       add_chunk_use(column, parse_record<proto::ChunkUseRecord>(value));
     }
@@ -56,6 +62,8 @@ class PageBuilder {
     }
   }
 
+  void check_trash() { trash_check_.check_cells(); }
+
  private:
   void add_writer_file() {
     if (writer_files_.empty() || writer_files_.back().id != owner_.id)
@@ -63,6 +71,7 @@ class PageBuilder {
   }
 
   void add_object() {
+    trash_check_.add_object(owner_);
     if (owner_.has_writer_state() || state_.writers.get_indexed_files().contains(owner_.id)) {
       add_writer_file();
     }
@@ -102,7 +111,27 @@ class PageBuilder {
   proto::ScanReply& page_;
   Object owner_;  // The object of the current row.
   std::vector<Object> writer_files_;
+  TrashCheck trash_check_{state_, page_};
 };
+
+void scan_objects(NamedColumn start, const PartitionState& state, std::size_t max_cell_count,
+                  proto::ScanReply& page) {
+  PageBuilder builder(state, page);
+  builder.resume_row(start.number);
+  std::size_t cell_count = 0;
+  state.store.scan_table(
+      {kObjectTable, start.number}, start.name,
+      [&](std::uint64_t number, std::string_view column, std::string_view value) {
+        if (++cell_count > max_cell_count) {
+          page.set_next_cursor(make_column({}, {number, column}));
+          return false;
+        }
+        builder.add_cell(number, column, value);
+        return true;
+      });
+  builder.check_writers();
+  builder.check_trash();
+}
 
 // A cursor is the queue index and the object of the last item.
 void scan_replaced_orphans(std::string_view cursor, const PartitionState& state,
@@ -138,20 +167,12 @@ void scan_partition(const proto::ScanRequest& request, const PartitionState& sta
   const NamedColumn start =
       request.cursor().empty() ? NamedColumn() : *parse_column({}, request.cursor());
   page.set_intent_count(state.intents.get_intent_count());
-  PageBuilder builder(state, page);
-  builder.resume_row(start.number);
-  std::size_t cell_count = 0;
-  state.store.scan_table(
-      {kObjectTable, start.number}, start.name,
-      [&](std::uint64_t number, std::string_view column, std::string_view value) {
-        if (++cell_count > max_cell_count) {
-          page.set_next_cursor(make_column({}, {number, column}));
-          return false;
-        }
-        builder.add_cell(number, column, value);
-        return true;
-      });
-  builder.check_writers();
+  if (start.number != kTrashIndexNumber) scan_objects(start, state, max_cell_count, page);
+  if (page.next_cursor().empty()) {
+    const auto next_column = check_trash_index(
+        state, start.number == kTrashIndexNumber ? start.name : "", max_cell_count, page);
+    if (next_column) page.set_next_cursor(make_column({}, {kTrashIndexNumber, *next_column}));
+  }
   if (page.next_cursor().empty()) page.set_usage_checksum(state.usage.compute_checksum());
 }
 

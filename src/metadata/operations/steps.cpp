@@ -154,6 +154,8 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
     const auto& removal = std::get<Step::RemoveLink>(step.kind);
     removed_link = &removal.link;
     state.objects.remove_link(*object, *removed_link);
+    state.trash.add_entry(*object, object->is_project_root ? object->project : removal.project,
+                          point.time, removal.link, removal.remover_uid);
     if (object->link_version != previous_link_version) {
       on_first_link_replaced(state, *object, point.index);
     }

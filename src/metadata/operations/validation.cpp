@@ -9,6 +9,8 @@
 #include "base/limits.h"
 #include "metadata/scan/sum_sketch.h"
 #include "protocol/lease.h"
+#include "protocol/trash.h"
+#include "protocol/usage.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -221,6 +223,17 @@ class Validator {
             is_type_without_content(request.type()));
   }
 
+  void check_trash_listing(const proto::ListTrashRequest& request) {
+    require(proto::ListTrashRequest::Content_IsValid(request.content()) &&
+            request.skipped_projects_size() <= protocol::kMaxProjectCount &&
+            request.min_time() >= 0 && request.first_key().removal_time() >= 0);
+  }
+
+  void check_trash_purge(const proto::PurgeTrashRequest& request) {
+    require(request.keys_size() <= protocol::kMaxTrashBatch);
+    for (const proto::TrashKey& key : request.keys()) check_local(key.object());
+  }
+
   void check_mutation(const proto::Mutation& mutation) {
     check_credentials(mutation.credentials());
     require(mutation.id().sequence() > 0 && mutation.id().watermark() <= mutation.id().sequence());
@@ -256,6 +269,7 @@ class Validator {
       case proto::Mutation::kRelinkOrphan:
         return check_local(mutation.relink_orphan().object());
       case proto::Mutation::kPurgeTrash:
+        return check_trash_purge(mutation.purge_trash());
       case proto::Mutation::kPurgeEntry:
       case proto::Mutation::kRetag:  // Only the leader itself starts one.
       case proto::Mutation::OPERATION_NOT_SET:
@@ -289,6 +303,7 @@ class Validator {
       case proto::Query::kTestFileLock:
         return check_file_lock(query.test_file_lock());
       case proto::Query::kListTrash:
+        return check_trash_listing(query.list_trash());
       case proto::Query::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);
     }

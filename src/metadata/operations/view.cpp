@@ -50,7 +50,8 @@ Result<Object> View::find_with_pending_commits(const Lock& lock) {
 
 Result<Object> View::find_trashed_object(ObjectId id) const {
   auto object = state_.objects.find_including_deleted(id);
-  if (!object || !object->is_trashed || !is_owner_or_root(caller_, *object)) return Error::kStale;
+  if (!object || !object->is_trashed || !is_visible_in_trash(caller_, *object))
+    return Error::kStale;
   return object;
 }
 
@@ -70,6 +71,7 @@ void View::forget_conflict() {
 Result<Object> View::read_object(const Lock& lock, Via via) {
   if (read_locks_ != nullptr) read_locks_->insert(lock);
   auto object = has_intents() ? find_with_pending_commits(lock) : state_.objects.find(lock.object);
+  if (includes_trash_ && object.has_error(Error::kStale)) object = find_trashed_object(lock.object);
   if (!object) return object;
   if (checks_key_scope_ && !protocol::is_in_scope(caller_, object->project)) {
     return Error::kAccessDenied;

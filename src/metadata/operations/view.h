@@ -43,6 +43,7 @@ class View {
 
   // Lets Via::kDescriptor reach the trashed objects of the caller, or all for root.
   void include_trash() { includes_trash_ = true; }
+  [[nodiscard]] bool includes_trash() const { return includes_trash_; }
 
   // Adds the lock of each later read to `locks`. An entry's lock without a name is a listing.
   void record_reads(std::set<Lock>& locks) { read_locks_ = &locks; }

@@ -73,7 +73,10 @@ Result<void> get_xattr(const proto::GetXattrRequest& request, View& view,
     return {};
   }
   if (!supports_xattrs(*object)) return Error::kNoAttribute;
-  if (!has_access(view.get_caller(), *object, kAccessRead)) return Error::kAccessDenied;
+  // The owner can no longer change the mode of a removed object.
+  const bool is_restore = view.includes_trash() && is_owner_or_root(view.get_caller(), *object);
+  if (!is_restore && !has_access(view.get_caller(), *object, kAccessRead))
+    return Error::kAccessDenied;
   const auto value = xattrs.find(object->id, request.name());
   if (!value) return Error::kNoAttribute;
   reply.mutable_value()->assign(*value);

@@ -93,6 +93,7 @@ proto::ProjectTag make_project_tag(const PartitionState& state, const Object& ob
   tag.set_is_root(object.is_project_root);
   tag.set_parent(object.is_orphan() ? 0 : to_underlying(object.first_link.directory));
   tag.set_is_charged(state.objects.is_counted(object.id) && get_charge(object) != Usage());
+  tag.set_is_trash(get_charge(object).trash_file_count != 0);
   return tag;
 }
 

@@ -83,7 +83,10 @@ Task<Result<void>> UsageReporter::send_report() {
   if (reply.has_file_system_usage())
     file_system_usage_ = protocol::decode(reply.file_system_usage());
   if (const auto status = co_await log_quotas(reply); !status) co_return status;
+  trash_collector_.set_eviction_time(protocol::decode_time(reply.trash_eviction_time()));
   if (std::exchange(session_.quota_version, reply.table_version()) != reply.table_version()) {
+    if (const auto status = co_await trash_collector_.log_policies(reply.trash_policies()); !status)
+      co_return status;
     ProjectRoots roots;
     for (const proto::Project& project : reply.projects()) {
       roots.emplace(ObjectId{project.root()}, project.id());
@@ -132,7 +135,7 @@ Task<Result<void>> UsageReporter::log_quotas(const proto::ReportUsageReply& repl
   auto& changes = *command.mutable_set_quotas()->mutable_quotas();
   for (proto::Quota quota : reply.quotas()) {
     const UsageScope scope = protocol::decode(quota.scope());
-    Usage remote_usage = protocol::decode(quota.usage()) - own_usage.at(scope);
+    Usage remote_usage = (protocol::decode(quota.usage()) - own_usage.at(scope)).get_live_usage();
     const auto stored = table.find_quota(scope);
     if (stored && !reply.has_file_system_usage()) {
       remote_usage = {std::max(remote_usage.byte_count, stored->remote_usage.byte_count),

@@ -20,6 +20,13 @@ Usage parse_usage(std::string_view value, std::size_t index = 0) {
   return {get_column_number(value, 2 * index), get_column_number(value, 2 * index + 1)};
 }
 
+// The second pair is absent without trash.
+Usage parse_counter(std::string_view value) {
+  const Usage live = parse_usage(value);
+  const Usage trash = value.size() >= sizeof(NumericColumn<4>) ? parse_usage(value, 1) : Usage();
+  return {live.byte_count, live.file_count, trash.byte_count, trash.file_count};
+}
+
 Quota parse_quota(std::string_view value) {
   return {parse_usage(value, 0), parse_usage(value, 1), parse_usage(value, 2)};
 }
@@ -30,11 +37,15 @@ void UsageTable::add_usage(UsageScope scope, Usage change) {
   if (change == Usage()) return;
   const NumericColumn column = make_scope_column(scope);
   const auto stored = store_.get(kUsageRow, column);
-  const Usage usage = (stored ? parse_usage(*stored) : Usage()) + change;
+  const Usage usage = (stored ? parse_counter(*stored) : Usage()) + change;
   if (usage == Usage()) {
     store_.erase(kUsageRow, column);
-  } else {
+  } else if (usage == usage.get_live_usage()) {
     store_.put(kUsageRow, column, NumericColumn(usage.byte_count, usage.file_count));
+  } else {
+    store_.put(kUsageRow, column,
+               NumericColumn(usage.byte_count, usage.file_count, usage.trash_byte_count,
+                             usage.trash_file_count));
   }
   for (const UsageScope quota_scope : scope.list_quota_scopes()) {
     if (auto quota = find_quota(quota_scope)) {
@@ -132,7 +143,7 @@ void UsageTable::visit_counters(UsageScope first_scope,
                                 absl::FunctionRef<bool(UsageScope, Usage)> visitor) const {
   store_.scan_row(kUsageRow, make_scope_column(first_scope),
                   [&](std::string_view column, std::string_view value) {
-                    return visitor(parse_scope(column), parse_usage(value));
+                    return visitor(parse_scope(column), parse_counter(value));
                   });
 }
 

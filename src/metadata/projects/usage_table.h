@@ -21,8 +21,9 @@ using protocol::UsageScope;
 
 // Returns what `object` adds to the counter of its scope.
 [[nodiscard]] inline Usage get_charge(const Object& object) {
-  if (object.is_deleted || (object.is_orphan() && !object.is_orphan_in_use)) return {};
-  return {object.allocated_bytes, 1};
+  const bool is_live = !object.is_orphan() || object.is_orphan_in_use;
+  if (object.is_deleted || (!is_live && !object.has_trash_entries)) return {};
+  return protocol::make_object_usage(object.allocated_bytes, /*is_trash=*/!is_live);
 }
 
 // The partition's usage counters, one per project and owner, and its copy of every quota. Both are

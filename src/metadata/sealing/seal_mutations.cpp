@@ -34,8 +34,10 @@ MutationResult plan_purge(const proto::PurgeEntryRequest& request, Execution& ex
   if (!directory->is_orphan() || !directory->is_sealed) return Error::kInvalidArgument;
   const auto target = execution.find_entry(link.directory, link.name);
   if (!target) return {};
-  const auto removed = execution.run_step(
-      {target->id, Step::RemoveLink{.link = link, .is_sealed_tree = target->is_directory()}});
+  const auto removed =
+      execution.run_step({target->id, Step::RemoveLink{.link = link,
+                                                       .is_sealed_tree = target->is_directory(),
+                                                       .project = directory->project}});
   // Any other error means that a forced recovery has lost the object, its link or its seal. fsck
   // then finds what remains.
   if (removed.has_error(Error::kConflict)) return Error::kConflict;

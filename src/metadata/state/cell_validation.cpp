@@ -47,6 +47,10 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
     case kUsageRow.id:
     case kRetagRow.id:
       return column.size() == 2 * sizeof(std::uint64_t) && has_numbers(value, 2);
+    case kTrashRow.id:
+      return column.size() == 3 * sizeof(std::uint64_t);
+    case kTrashPolicyRow.id:
+      return column.size() == sizeof(std::uint64_t) && has_numbers(value, 2);
     case kQuotaRow.id:
       return column.size() == 2 * sizeof(std::uint64_t) && has_numbers(value, 6);
     case kProjectRootRow.id:
@@ -79,6 +83,7 @@ bool is_object_cell_valid(std::string_view column, std::string_view value) {
   if (prefix == kLinkPrefix) return has_numbers(suffix, 1);
   if (prefix == kChunkUsePrefix)
     return has_numbers(suffix, 3) && is_record<proto::ChunkUseRecord>(value);
+  if (prefix == kTrashPrefix) return has_numbers(suffix, 2) && is_record<proto::TrashRecord>(value);
   if (prefix == kLossColumn) return is_record<proto::WriterHost>(value);
   if (prefix == kAbandonedPrefix || prefix == kRegistrationPrefix)
     return has_numbers(suffix, 1) && is_record<proto::WriterRecord>(value);
@@ -106,7 +111,8 @@ bool is_cell_valid(storage::RowKey row, std::string_view column, std::string_vie
 
 bool can_effects_change_row(storage::RowKey row) {
   return row.table == kObjectTable || row.table == kSessionTable || row == kHeaderRow ||
-         row == kOrphanRow || row == kWriterIndexRow || row == kUsageRow || row == kQuotaRow;
+         row == kOrphanRow || row == kWriterIndexRow || row == kUsageRow || row == kQuotaRow ||
+         row == kTrashRow;
 }
 
 bool are_partition_effects_valid(std::string_view effects) {

@@ -47,7 +47,10 @@ Object ObjectTable::parse_object(std::uint64_t number, std::string_view record_b
 // Each of these two has one result variable, so that the Object is never moved.
 Result<Object> ObjectTable::find(ObjectId id) const {
   Result<Object> object = find_including_deleted(id);
-  if (object && object->is_deleted) object = Error::kStale;
+  if (object && (object->is_deleted ||
+                 (object->is_trashed && !is_planted(PlantedBug::kTrashedObjectIsReachable)))) {
+    object = Error::kStale;
+  }
   return object;
 }
 

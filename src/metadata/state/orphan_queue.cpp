@@ -1,5 +1,6 @@
 #include "metadata/state/orphan_queue.h"
 
+#include "base/planted_bug.h"
 #include "base/probe.h"
 
 namespace tetherfs::metadata {
@@ -12,6 +13,20 @@ OrphanQueue::Item decode_item(std::string_view column, std::string_view value) {
   item.replacement = ObjectId{record.object()};
   item.link = decode(record.link());
   return item;
+}
+
+// Returns false if the object has no trash entry. It keeps its writer cells, which show a restore
+// that it may be incomplete.
+bool move_to_trash(ObjectTable& objects, ObjectId id) {
+  auto object = objects.find(id);
+  if (!object || !object->has_trash_entries || is_planted(PlantedBug::kTrashedObjectIsFreed))
+    return false;
+  hit_probe<"trash.orphan_trashed">();
+  object->is_trashed = true;
+  object->is_orphan_in_use = object->has_exclusive_writer = object->is_exclusivity_suspended =
+      false;
+  objects.put(*object);
+  return true;
 }
 
 }  // namespace
@@ -64,8 +79,8 @@ void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex 
       push(item);
       mark_in_use(item.object);
     } else {
-      writers_.remove_from_index(ObjectId{orphan.object()});
-      trims_.delete_object(ObjectId{orphan.object()}, index);
+      writers_.remove_from_index(item.object);
+      if (!move_to_trash(objects_, item.object)) trims_.delete_object(item.object, index);
     }
   }
 }

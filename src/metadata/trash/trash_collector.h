@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -36,11 +37,15 @@ class TrashCollector {
   Task<void> collect_periodically();
   // Returns the removal time of the oldest entry that remains.
   Task<std::optional<Timestamp>> collect_project(std::uint64_t project);
+  // Erases entries from `first_key` on. Returns false if it has erased none.
+  Task<bool> expire_batch(TrashKey first_key);
   // Returns the latest removal time at which an entry of `project` has expired.
   [[nodiscard]] Timestamp compute_expiry_time(std::uint64_t project);
 
   LeaderTerm& term_;
-  runtime::MonotonicTime first_expiry_time_;
+  // The wall time at the start of each pass of the last hold period, and of the pass before those.
+  std::deque<Timestamp> wall_times_;
+  bool has_waited_for_holds_ = false;
   std::map<std::uint64_t, Holds> holds_;  // By project.
   std::set<std::uint64_t> removed_projects_;
   std::optional<Timestamp> oldest_time_;

@@ -155,7 +155,8 @@ bool WriterTable::is_consistent(const Object& file) const {
          (!file.has_exclusive_writer || file.registration_count == 1) &&
          count_cells(kAbandonedPrefix) == file.abandoned_count &&
          (file.has_lost_write || !store_.get(objects_.get_row(file.id), kLossColumn)) &&
-         (is_indexed == file.has_writer_state() || (!is_indexed && !is_index_complete()));
+         (is_indexed == (file.has_writer_state() && !file.is_trashed) ||
+          (!is_indexed && !is_index_complete()));
 }
 
 }  // namespace tetherfs::metadata

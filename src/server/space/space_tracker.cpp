@@ -5,9 +5,8 @@
 #include <utility>
 #include <vector>
 
-#include "control/placement/topology.h"
+#include "control/file_system_space.h"
 #include "protocol/cluster_map.h"
-#include "protocol/stripe.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -16,21 +15,6 @@ namespace {
 
 constexpr runtime::Duration kReportLifetime = std::chrono::milliseconds(250);
 constexpr runtime::Duration kRequestTimeout = std::chrono::milliseconds(250);
-
-// Returns how many bytes of files fit into `domains`, once they are converted.
-std::uint64_t compute_file_bytes(const protocol::DomainBytes& domains,
-                                 const proto::ClusterMap& map) {
-  const proto::ErasureCode& code = map.coding().code();
-  if (map.coding().is_conversion_enabled() && protocol::is_code_valid(code)) {
-    const std::uint32_t fragment_count = protocol::get_fragment_count(code);
-    const std::uint64_t raw_bytes =
-        protocol::compute_usable_bytes(domains, fragment_count, code.parity_count());
-    if (raw_bytes > 0) return raw_bytes / fragment_count * code.data_count();
-  }
-  const auto replica_count = static_cast<std::uint32_t>(std::max<std::size_t>(
-      std::min<std::size_t>(control::get_group_size(map), domains.size()), 1));
-  return protocol::compute_usable_bytes(domains, replica_count, 1) / replica_count;
-}
 
 }  // namespace
 
@@ -82,24 +66,8 @@ Task<proto::Space> SpaceTracker::measure_file_system() {
   }
   co_await runtime::when_all(loop_, std::move(refreshes));
 
-  std::map<std::uint64_t, std::uint64_t> server_counts_by_volume;
-  for (const proto::ServerInfo& server : map->servers()) {
-    ++server_counts_by_volume[reports_[ServerId{server.id()}].space.volume_id()];
-  }
-  protocol::DomainBytes total_bytes;
-  protocol::DomainBytes available_bytes;
-  for (const proto::ServerInfo& server : map->servers()) {
-    const proto::Space& space = reports_[ServerId{server.id()}].space;
-    if (space.total_bytes() == 0) continue;  // The server has not answered yet.
-    const protocol::FailureDomain domain = protocol::get_failure_domain(*map, server.id());
-    const std::uint64_t server_count = server_counts_by_volume[space.volume_id()];
-    total_bytes[domain] += space.total_bytes() / server_count;
-    available_bytes[domain] += space.available_bytes() / server_count;
-  }
-  proto::Space sum;
-  sum.set_total_bytes(compute_file_bytes(total_bytes, *map));
-  sum.set_available_bytes(compute_file_bytes(available_bytes, *map));
-  co_return sum;
+  co_return control::sum_file_system_space(
+      *map, [this](ServerId server) { return reports_[server].space; });
 }
 
 Task<proto::Response> SpaceTracker::handle_request(const proto::GetSpaceRequest& request) {

@@ -59,6 +59,7 @@ Task<std::optional<Attributes>> ClusterReader::get_attributes(ObjectId object) {
   proto::Query query;
   query.mutable_get_attributes()->add_objects(to_underlying(object));
   query.mutable_get_attributes()->set_via_descriptor(true);
+  query.set_includes_trash(true);
   const auto reply = co_await send_query(object, std::move(query));
   if (!reply) co_return std::nullopt;
   const auto& items = reply->get_attributes().items();
@@ -102,6 +103,7 @@ Task<proto::ExtentPage> ClusterReader::read_extents(ObjectId file, std::uint64_t
   proto::Query query;
   query.mutable_read()->set_object(to_underlying(file));
   query.mutable_read()->set_via_descriptor(true);
+  query.set_includes_trash(true);
   query.mutable_read()->set_offset(offset);
   query.mutable_read()->set_length(length);
   const auto reply = co_await send_query(file, std::move(query));

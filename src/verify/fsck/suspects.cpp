@@ -96,6 +96,15 @@ class SummaryCollector {
           {DefectKind::kWriterMismatch, ObjectId{file},
            "its writer cells disagree with its record or the writer index"});
     }
+    for (const std::uint64_t object : page.trash_mismatches()) {
+      suspects_.report.defects.push_back(
+          {DefectKind::kTrashMismatch, ObjectId{object},
+           "its trash entries disagree with its record or the trash index"});
+    }
+    for (const std::uint64_t object : page.invalid_acls()) {
+      suspects_.report.defects.push_back(
+          {DefectKind::kInvalidAcl, ObjectId{object}, "it has an invalid ACL"});
+    }
   }
 
   void add_counts(GroupId partition, const proto::ScanSummary& summary) {

@@ -43,7 +43,8 @@ TEST_F(MountQuotaTest, WriteOverTheLimitFailsAfterAServerKillAndIsNotPublished) 
       has_exit_status(0));
   EXPECT_EQ(nlohmann::json::parse(run_as_admin({"usage", "--project", "lab", "--json"}).output),
             nlohmann::json::parse(R"([{"project": "lab", "uid": null, "bytes": 3145728,
-                                       "max_bytes": 4194304, "files": 3, "max_files": 1500}])"));
+                                       "max_bytes": 4194304, "files": 3, "max_files": 1500,
+                                       "trash_bytes": 0, "trash_files": 0}])"));
   const struct statvfs project = get_statistics(b / "lab/run");
   EXPECT_EQ(std::tuple(project.f_blocks * project.f_frsize, project.f_bavail * project.f_frsize,
                        project.f_files, project.f_ffree),

@@ -11,10 +11,12 @@ namespace tetherfs::simulation {
 
 using namespace std::chrono_literals;
 
-proto::ChangeProjectsRequest make_project_creation(ObjectId root, const std::string& name) {
+proto::ChangeProjectsRequest make_project_creation(ObjectId root, const std::string& name,
+                                                   std::uint64_t trash_retention_seconds) {
   proto::ChangeProjectsRequest change;
   change.mutable_create_project()->set_root(to_underlying(root));
   change.mutable_create_project()->set_name(name);
+  change.mutable_create_project()->set_trash_retention_seconds(trash_retention_seconds);
   return change;
 }
 

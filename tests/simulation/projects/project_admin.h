@@ -35,8 +35,8 @@ Result<T> expect_result(Simulation& simulation, std::string_view call_name, Task
                                 result ? "success" : get_message(result.error())));
 }
 
-[[nodiscard]] proto::ChangeProjectsRequest make_project_creation(ObjectId root,
-                                                                 const std::string& name);
+[[nodiscard]] proto::ChangeProjectsRequest make_project_creation(
+    ObjectId root, const std::string& name, std::uint64_t trash_retention_seconds = 0);
 [[nodiscard]] proto::ChangeProjectsRequest make_project_removal(std::uint64_t project);
 // An empty `limit` removes the quota.
 [[nodiscard]] proto::ChangeProjectsRequest make_quota_change(protocol::UsageScope scope,

@@ -38,24 +38,26 @@ void move_files_by_links(Testbed& testbed) {
 
 }  // namespace
 
-void ProjectWorkload::prepare_quota() {
+void ProjectWorkload::prepare_trees() {
   const std::optional<ObjectId> directory = testbed_.applications.get_directory();
   const auto& parameters = testbed_.configuration.cluster_map.parameters();
   // With few object numbers, any creation may fail.
   if (!directory || parameters.object_number_bits() < kDefaultObjectNumberBits) return;
   quota_workload_.emplace(testbed_, admin_, *directory);
-  ++first_project_id_;
+  trash_workload_.emplace(testbed_, admin_, *directory);
+  first_project_id_ += 2;
 }
 
 void ProjectWorkload::start_change() {
   Random& random = testbed_.random;
   if (quota_workload_) quota_workload_->start_calls();
+  if (trash_workload_ && random.generate_bool(0.3)) trash_workload_->start_tree();
   if (creation_count_ == 0 || random.generate_bool(0.6)) {
     const auto directories = testbed_.workload.get_hints().list_entries(ObjectType::kDirectory);
     const bool uses_root = directories.empty() || random.generate_bool(0.1);
-    return admin_.start_change(
-        make_project_creation(uses_root ? kRootId : random.choose_element(directories).id,
-                              std::to_string(++creation_count_)));
+    const ObjectId root = uses_root ? kRootId : random.choose_element(directories).id;
+    return admin_.start_change(make_project_creation(root, std::to_string(++creation_count_),
+                                                     random.choose_value({0, 1, 3600})));
   }
   admin_.start_change(
       make_project_removal(first_project_id_ + random.generate_below(creation_count_)));
@@ -68,6 +70,7 @@ void ProjectWorkload::check_settled_tree() {
   const proto::ProjectTable table = admin_.wait_until_settled().table();
   check_usage(check_projects(table));
   if (quota_workload_) quota_workload_->check_enforcement();
+  if (trash_workload_) trash_workload_->check_trees();
 
   for (const auto& project : table.projects())
     admin_.start_change(make_project_removal(project.id()));
@@ -75,6 +78,7 @@ void ProjectWorkload::check_settled_tree() {
     admin_.start_change(make_quota_change(protocol::decode(quota.scope()), std::nullopt));
   }
   check_usage(check_projects(admin_.wait_until_settled().table()));
+  std::ignore = expect_result(simulation_, "purge_trash", get_client().purge_trash({}, {"/"}));
 }
 
 void ProjectWorkload::read_subtree(ObjectId directory, std::map<ObjectId, Attributes>& objects) {
@@ -128,7 +132,8 @@ void ProjectWorkload::check_usage(const UsageCounters& expected) {
     const proto::GetUsageReply state = admin_.wait_until_settled();
     UsageCounters reported;
     for (const proto::UsageCounter& counter : state.counters()) {
-      reported[protocol::decode(counter.scope())] = protocol::decode(counter.usage());
+      const protocol::Usage usage = protocol::decode(counter.usage()).get_live_usage();
+      if (usage != protocol::Usage()) reported[protocol::decode(counter.scope())] = usage;
     }
     if (reported == expected) return;
     if (simulation_.get_time() < deadline) continue;

@@ -4,11 +4,12 @@
 #include <optional>
 
 #include "simulation/projects/quota_workload.h"
+#include "simulation/projects/trash_workload.h"
 
 namespace tetherfs::simulation {
 
 // Creates and removes projects in the tree that the library workload is changing. The history
-// check then shows that retagging changes no result.
+// check then shows that retagging and the trash change no result.
 class ProjectWorkload {
  public:
   // `testbed` must outlive the workload.
@@ -16,7 +17,7 @@ class ProjectWorkload {
       : testbed_(testbed), admin_(testbed.simulation, testbed.configuration.cluster_map) {}
 
   // Call before the first fault.
-  void prepare_quota();
+  void prepare_trees();
   void start_change();
 
   // Requires a cluster without faults or calls. Compares each object's project and the reported
@@ -39,6 +40,7 @@ class ProjectWorkload {
   Simulation& simulation_ = testbed_.simulation;
   ProjectAdmin admin_;
   std::optional<QuotaWorkload> quota_workload_;
+  std::optional<TrashWorkload> trash_workload_;
   std::uint64_t first_project_id_ = 1;  // Of those that start_change creates.
   std::uint64_t creation_count_ = 0;
 };

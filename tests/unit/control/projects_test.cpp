@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
+#include "control/file_system_space.h"
 #include "control/projects/project_table.h"
 #include "control/projects/usage_aggregator.h"
 
@@ -124,6 +125,54 @@ TEST_F(UsageAggregatorTest, CountersBeyondOneMessageAreInTheNextPage) {
   const proto::GetUsageReply last_page = aggregator_.get_usage(request, now_);
   EXPECT_EQ(std::tuple(last_page.counters_size(), last_page.has_next_scope()),
             std::tuple(1, false));
+}
+
+TEST_F(UsageAggregatorTest, TrashOfAllPartitionsIsEvictedOldestFirstOnlyAboveTheLimit) {
+  const Timestamp wall_time(100h);
+  std::uint64_t sequence = 0;
+  const auto run_interval = [&](double fill_percent, std::chrono::nanoseconds oldest_time) {
+    const runtime::MonotonicTime now(++sequence * 9s);
+    aggregator_.update_eviction_time(fill_percent, wall_time, now);
+    proto::ReportUsageReply reply;
+    for (const std::uint32_t partition : {0, 1}) {
+      proto::ReportUsageRequest report = make_report(partition, 1, sequence, 0);
+      report.set_oldest_trash_time((partition == 0 ? oldest_time : 99h).count());
+      reply = aggregator_.handle_report(report, now);
+    }
+    return std::chrono::nanoseconds(reply.trash_eviction_time());
+  };
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(run_interval(90, 20h), 0h);
+  EXPECT_EQ(run_interval(91, 20h), 0h);
+  EXPECT_EQ(run_interval(91, 20h), 30h);
+  EXPECT_EQ(run_interval(91, 36h), 30h);
+  EXPECT_EQ(run_interval(91, 36h), 44h);
+  ASSERT_EQ(get_refusal("set_trash_eviction_percent: 95"), "");
+  EXPECT_EQ(run_interval(91, 45h), 0h);
+  EXPECT_THAT(get_refusal("set_trash_eviction_percent: 0"), HasSubstr("from 1 to 100"));
+}
+
+TEST(FillPercentTest, FullestKindOfDiskOfAServerThatEveryGroupNeedsCounts) {
+  const auto map = std::make_shared<proto::ClusterMap>();
+  map->mutable_policy()->set_replica_count(3);
+  ClusterHealth health{.map = map};
+  for (const std::uint32_t id : {1, 2, 3}) {
+    map->add_servers()->set_id(id);
+    map->add_ring(id);
+    ServerHealth& server = health.servers.emplace_back(*map->servers().rbegin());
+    for (proto::Space* space :
+         {server.status.mutable_disk_space(), server.status.mutable_chunk_space()}) {
+      space->set_volume_id(id);
+      space->set_total_bytes(1024);
+      space->set_available_bytes(768);
+    }
+  }
+  EXPECT_EQ(compute_fill_percent(health), 25);
+  health.servers[0].status.mutable_chunk_space()->set_available_bytes(512);
+  EXPECT_EQ(compute_fill_percent(health), 50);
+  health.servers[1].status.mutable_disk_space()->set_available_bytes(256);
+  EXPECT_EQ(compute_fill_percent(health), 75);
+  health.servers[1].error = Error::kUnavailable;
+  EXPECT_EQ(compute_fill_percent(health), 50);
 }
 
 }  // namespace

@@ -28,12 +28,13 @@ Result<void> TrimQueue::resize(Object& file, std::uint64_t size, LogIndex index)
 }
 
 void TrimQueue::delete_object(ObjectId id, LogIndex index) {
-  auto object = objects_.find(id);
-  if (!object) {
+  auto object = objects_.find_including_deleted(id);
+  if (!object || object->is_deleted) {
     spdlog::error("the queued orphan {} has no record; run fsck", to_underlying(id));
     return;
   }
   object->is_deleted = true;
+  object->is_trashed = object->has_trash_entries = false;
   object->size = 0;
   if (!erase_deleted_object(*object, index)) store_.put(kTrimRow, get_column(id), {});
 }

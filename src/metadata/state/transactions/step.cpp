@@ -40,6 +40,8 @@ struct StepEncoder {
     message.mutable_remove_link()->set_requires_owner(removal.requires_owner);
     message.mutable_remove_link()->set_is_sealed_tree(removal.is_sealed_tree);
     message.mutable_remove_link()->set_replacement(to_underlying(removal.replacement));
+    message.mutable_remove_link()->set_project(removal.project);
+    if (removal.remover_uid) message.mutable_remove_link()->set_remover_uid(*removal.remover_uid);
   }
   void operator()(const Step::MoveLink& move) const {
     proto::Step::MoveLink& body = *message.mutable_move_link();
@@ -70,6 +72,15 @@ struct StepEncoder {
 
   proto::Step& message;
 };
+
+Step::RemoveLink decode_removal(const proto::Step::RemoveLink& body) {
+  return {decode(body.link()),
+          body.requires_owner(),
+          ObjectId{body.replacement()},
+          body.is_sealed_tree(),
+          body.project(),
+          body.has_remover_uid() ? std::optional(body.remover_uid()) : std::nullopt};
+}
 
 Step::MoveLink decode_move(const proto::Step::MoveLink& body) {
   return {
@@ -115,10 +126,7 @@ Step decode(const proto::Step& message) {
                                     get_write_barrier_time(message.add_link()),
                                     message.add_link().project()}};
     case proto::Step::kRemoveLink:
-      return {object, Step::RemoveLink{decode(message.remove_link().link()),
-                                       message.remove_link().requires_owner(),
-                                       ObjectId{message.remove_link().replacement()},
-                                       message.remove_link().is_sealed_tree()}};
+      return {object, decode_removal(message.remove_link())};
     case proto::Step::kMoveLink:
       return {object, decode_move(message.move_link())};
     case proto::Step::kCreateDirectory: {

@@ -1,0 +1,222 @@
+#include "client/trash/object_copier.h"
+
+#include <sys/stat.h>
+
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/acl.h"
+#include "client/data/content_writer.h"
+#include "client/operations/mutations.h"
+#include "client/operations/queries.h"
+#include "client/operations/xattrs.h"
+#include "protocol/conversions.h"
+
+namespace tetherfs::client {
+namespace {
+
+constexpr std::uint64_t kMaxBytesInProgress = 64 * kMebibyte;
+constexpr std::uint32_t kPrivateFileMode = S_IRUSR | S_IWUSR;
+
+// A caller that asks for an incomplete file also accepts one that is still being written.
+bool has_changed(const TrashItem& source, const Attributes& current) {
+  return current.content_version != source.attributes.content_version && !source.may_be_incomplete;
+}
+
+}  // namespace
+
+ObjectCopier::ObjectCopier(Session& session, ContentReader& content, Context context,
+                           WorkerPool& workers, std::uint64_t& copied_byte_count)
+    : session_(session),
+      content_(content),
+      context_(std::move(context)),
+      workers_(workers),
+      copied_byte_count_(copied_byte_count) {}
+
+Call ObjectCopier::start_call() const {
+  Call call = session_.start_call(context_);
+  call.includes_trash = true;
+  return call;
+}
+
+Task<Result<Attributes>> ObjectCopier::create_copy(const TrashItem& source, ObjectId directory,
+                                                   const std::string& name) {
+  const Attributes& object = source.attributes;
+  if (object.type == ObjectType::kFile) co_return co_await copy_file(source, directory, name);
+  if (object.type == ObjectType::kDirectory) {
+    co_return co_await create_directory(session_, start_call(), directory, name, {.mode = S_IRWXU});
+  }
+  if (object.type != ObjectType::kSymlink) {
+    co_return co_await create_special_file(session_, start_call(), directory, name,
+                                           {object.type, kPrivateFileMode, object.device});
+  }
+  const auto target = co_await read_symlink(session_, start_call(), object.id);
+  if (!target) co_return target.error();
+  co_return co_await create_symlink(session_, start_call(), directory, name, *target);
+}
+
+Task<Result<Attributes>> ObjectCopier::copy_file(const TrashItem& source, ObjectId directory,
+                                                 const std::string& name) {
+  const Attributes& file = source.attributes;
+  CreateOptions options{.mode = kPrivateFileMode};
+  const bool is_inline = file.size <= kMaxInlineBytes && file.allocated_bytes == file.size;
+  if (is_inline && file.size > 0) {
+    auto content = co_await content_.read(start_call(), file.id, 0, file.size, Via::kDescriptor);
+    if (!content) co_return content.error();
+    if (has_changed(source, content->attributes)) co_return Error::kWouldBlock;
+    options.content = std::move(content->data);
+  }
+  const auto created = co_await create_file(session_, start_call(), directory, name,
+                                            std::move(options), /*writer=*/nullptr);
+  if (!created) co_return created.error();
+  copied_byte_count_ += created->attributes.size;
+  if (!is_inline) {
+    const auto status = co_await visit_blocks(
+        source, std::bind_front(&ObjectCopier::write_block, this, created->attributes.id));
+    if (!status) co_return status.error();
+  }
+  co_return created->attributes;
+}
+
+Task<Result<void>> ObjectCopier::visit_blocks(const TrashItem& source, BlockVisitor visitor) {
+  const std::uint64_t size = source.attributes.size;
+  for (std::uint64_t offset = 0; offset < size;) {
+    const auto page =
+        co_await content_.read_page(start_call(), source.attributes.id, offset, size - offset);
+    if (!page) co_return page.error();
+    if (has_changed(source, protocol::decode(page->attributes()))) co_return Error::kWouldBlock;
+    std::vector<Block> blocks;
+    for (const proto::Extent& extent : page->content().extents()) {
+      if (blocks.empty() || blocks.back().offset + blocks.back().length != extent.offset() ||
+          blocks.back().length + extent.length() > kMaxChunkBytes) {
+        blocks.push_back({extent.offset()});
+      }
+      blocks.back().length += extent.length();
+    }
+    if (blocks.empty()) break;
+    const auto start_block = [&](std::size_t index) {
+      return visit_block(source, *page, blocks[index], visitor);
+    };
+    if (const auto status = co_await workers_.run_jobs(blocks.size(), start_block); !status)
+      co_return status;
+    offset = page->content().end_offset();
+  }
+  co_return {};
+}
+
+Task<Result<void>> ObjectCopier::visit_block(const TrashItem& source, const proto::ReadReply& page,
+                                             Block block, const BlockVisitor& visitor) {
+  while (block_byte_count_ >= kMaxBytesInProgress) co_await block_finished_.wait();
+  block_byte_count_ += block.length;
+  const absl::Cleanup finish_block = [&] {
+    block_byte_count_ -= block.length;
+    block_finished_.notify_all();
+  };
+  auto range = co_await content_.read_from_page(start_call(), page, block.offset, block.length,
+                                                Via::kDescriptor);
+  if (!range) co_return range.error();
+  if (has_changed(source, range->content.attributes)) co_return Error::kWouldBlock;
+  co_return co_await visitor(block.offset, std::move(range->content.data));
+}
+
+Task<Result<void>> ObjectCopier::write_block(ObjectId file, std::uint64_t offset,
+                                             std::string data) {
+  const std::size_t byte_count = data.size();
+  const auto change = co_await write(session_, start_call(), {.file = file, .via = Via::kHandle},
+                                     offset, std::move(data));
+  if (!change) co_return change.error();
+  copied_byte_count_ += byte_count;
+  co_return {};
+}
+
+Task<Result<void>> ObjectCopier::compare_block(ObjectId file, std::uint64_t offset,
+                                               std::string data) {
+  const auto content =
+      co_await content_.read(start_call(), file, offset, data.size(), Via::kDescriptor);
+  if (!content) co_return content.error();
+  if (content->data != data) co_return Error::kExists;
+  co_return {};
+}
+
+Task<Result<bool>> ObjectCopier::is_copy(const TrashItem& source, const Attributes& object) {
+  const auto get_fields = [](const Attributes& value) {
+    return std::tuple(value.type, value.uid, value.size, value.allocated_bytes, value.device,
+                      value.modification_time);
+  };
+  if (get_fields(source.attributes) != get_fields(object)) co_return false;
+  if (object.type == ObjectType::kSymlink) {
+    const auto expected = co_await read_symlink(session_, start_call(), source.attributes.id);
+    const auto target = co_await read_symlink(session_, start_call(), object.id);
+    if (!expected || !target) co_return expected ? target.error() : expected.error();
+    co_return *expected == *target;
+  }
+  const auto status =
+      co_await visit_blocks(source, std::bind_front(&ObjectCopier::compare_block, this, object.id));
+  if (!status && status.error() != Error::kExists) co_return status.error();
+  co_return status.has_value();
+}
+
+Task<Result<Attributes>> ObjectCopier::make_private(Attributes copy) {
+  if (std::exchange(copy.has_default_acl, false)) {
+    if (const auto status = co_await store_xattr(copy.id, kDefaultAclName, ""); !status)
+      co_return status.error();
+  }
+  if ((copy.mode & ACCESSPERMS) == S_IRWXU) co_return copy;
+  const auto change = co_await set_attributes(
+      session_, start_call(), copy.id, {.mode = S_IRWXU | (copy.mode & S_ISGID)}, Via::kHandle);
+  if (!change) co_return change.error();
+  co_return change->attributes;
+}
+
+Task<Result<bool>> ObjectCopier::copy_attributes(const TrashItem& source, const Attributes& copy) {
+  const Attributes& original = source.attributes;
+  if (const auto status = co_await copy_xattrs(source, copy.id); !status) co_return status.error();
+  if (copy.has_access_acl || !source.access_acl.empty()) {
+    // Its mask stays empty until the copy has its group.
+    const auto status = co_await store_xattr(copy.id, kAccessAclName,
+                                             apply_mode_to_acl(source.access_acl, copy.mode));
+    if (!status) co_return status.error();
+  }
+  AttributeChanges changes{.gid = original.gid,
+                           .access_time = TimeChange{original.access_time},
+                           .modification_time = TimeChange{original.modification_time}};
+  if (original.type != ObjectType::kSymlink) changes.mode = original.mode;
+  if (copy.uid == 0) changes.uid = original.uid;
+  if (original.type == ObjectType::kFile && copy.size != original.size)
+    changes.size = original.size;
+  auto change = co_await set_attributes(session_, start_call(), copy.id, changes, Via::kHandle);
+  if (change.has_error(Error::kNotPermitted)) {
+    changes.gid.reset();
+    if (changes.mode) *changes.mode &= S_IRWXU | S_ISVTX;
+    change = co_await set_attributes(session_, start_call(), copy.id, changes, Via::kHandle);
+  }
+  if (!change) co_return change.error();
+  co_return changes.gid.has_value();
+}
+
+Task<Result<void>> ObjectCopier::copy_xattrs(const TrashItem& source, ObjectId copy) {
+  const auto names =
+      co_await list_xattrs(session_, start_call(), source.attributes.id, Via::kDescriptor);
+  if (!names) co_return names.error();
+  for (const std::string& name : *names) {
+    if (name == kAccessAclName) continue;
+    auto value =
+        co_await get_xattr(session_, start_call(), source.attributes.id, name, Via::kDescriptor);
+    if (value.has_error(Error::kAccessDenied)) continue;  // A directory of another user.
+    if (!value) co_return value.error();
+    if (const auto status = co_await store_xattr(copy, name, std::move(*value)); !status)
+      co_return status;
+  }
+  co_return {};
+}
+
+Task<Result<void>> ObjectCopier::store_xattr(ObjectId copy, std::string_view name,
+                                             std::string value) {
+  return set_xattr(session_, start_call(), copy, std::string(name), std::move(value),
+                   XattrCondition::kNone, Via::kHandle);
+}
+
+}  // namespace tetherfs::client

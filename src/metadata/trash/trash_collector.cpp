@@ -1,0 +1,145 @@
+#include "metadata/trash/trash_collector.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/planted_bug.h"
+#include "base/probe.h"
+#include "protocol/trash.h"
+#include "runtime/timer.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+// A further hold extends an existing one, and so covers more entries than it needs.
+constexpr std::size_t kMaxHoldsPerProject = 16;
+
+bool has_objects(const PartitionState& state, std::uint64_t project) {
+  const UsageTable::Counters counters = state.usage.list_counters({project, 0}, /*max_count=*/1);
+  return !counters.empty() && counters.begin()->first.project == project;
+}
+
+}  // namespace
+
+void TrashCollector::start() { term_.spawn(collect_periodically()); }
+
+void TrashCollector::hold_entries(const proto::ListTrashRequest& request) {
+  if (!request.holds_entries() || is_planted(PlantedBug::kTrashHoldIgnored)) return;
+  const runtime::MonotonicTime end_time = term_.shard.loop.get_monotonic_time() +
+                                          protocol::get_trash_hold_period(term_.shard.cluster_map);
+  auto policies = term_.state.trash.list_policies();
+  for (const std::uint64_t project : request.skipped_projects()) policies.erase(project);
+  for (const auto& [project, policy] : policies) {
+    Holds& holds = holds_[project];
+    holds[protocol::decode_time(request.min_time())] = end_time;
+    if (holds.size() <= kMaxHoldsPerProject) continue;
+    holds.erase(std::prev(holds.end()));
+    holds.rbegin()->second = end_time;
+  }
+}
+
+// The trash of a removed project keeps its retention, so a control group that has lost a project
+// in a forced recovery destroys nothing.
+Task<Result<void>> TrashCollector::log_policies(
+    const google::protobuf::RepeatedPtrField<proto::TrashPolicy>& policies) {
+  auto stored_policies = term_.state.trash.list_policies();
+  proto::PartitionCommand command;
+  for (const proto::TrashPolicy& policy : policies) {
+    const auto stored = stored_policies.extract(policy.project());
+    if (std::cmp_not_equal(stored ? stored.mapped().retention.count() : 0,
+                           policy.retention_seconds())) {
+      *command.mutable_set_trash_policies()->add_policies() = policy;
+    }
+  }
+  removed_projects_.clear();
+  for (const auto& [project, policy] : stored_policies) removed_projects_.insert(project);
+  if (!command.has_set_trash_policies()) co_return {};
+  if (const auto applied = co_await term_.propose(command); !applied) co_return applied.error();
+  co_return {};
+}
+
+Task<void> TrashCollector::collect_periodically() {
+  const runtime::Duration interval = term_.shard.get_collection_interval();
+  const std::size_t passes_per_hold =
+      protocol::get_trash_hold_period(term_.shard.cluster_map) / interval + 1;
+  while (true) {
+    co_await runtime::sleep_for(term_.shard.loop, interval);
+    wall_times_.push_back(term_.shard.clock.get_wall_time());
+    has_waited_for_holds_ = wall_times_.size() > passes_per_hold;
+    if (has_waited_for_holds_) wall_times_.pop_front();
+    if (!term_.state.store.prefetch_cells(kTrashPolicyRow, {}, protocol::kMaxProjectCount)) {
+      co_await term_.state.store.wait_for_prefetches();
+    }
+    std::optional<Timestamp> oldest_time;
+    for (const auto& [project, policy] : term_.state.trash.list_policies()) {
+      const auto time = co_await collect_project(project);
+      if (time) oldest_time = std::min(oldest_time.value_or(*time), *time);
+    }
+    oldest_time_ = oldest_time;
+  }
+}
+
+Task<std::optional<Timestamp>> TrashCollector::collect_project(std::uint64_t project) {
+  const PartitionState& state = term_.state;
+  for (TrashKey first_key{project};;) {
+    if (!state.trash.prefetch_index(first_key, 1)) co_await state.store.wait_for_prefetches();
+    const auto oldest = state.trash.list_entries(first_key, Timestamp::max(), 1);
+    if (oldest.empty()) break;
+    first_key = oldest.front().key;
+    if (!co_await expire_batch(first_key)) co_return first_key.removal_time;
+  }
+  // Its remaining objects are removed into its trash until they are retagged.
+  if (removed_projects_.contains(project) && !has_objects(state, project)) {
+    proto::PartitionCommand command;
+    command.mutable_set_trash_policies()->add_removed_projects(project);
+    std::ignore = co_await term_.propose(command);
+  }
+  co_return std::nullopt;
+}
+
+Task<bool> TrashCollector::expire_batch(TrashKey first_key) {
+  const PartitionState& state = term_.state;
+  const auto compute_max_time = [&] {
+    return std::max(compute_expiry_time(first_key.project), eviction_time_);
+  };
+  if (first_key.removal_time > compute_max_time()) co_return false;
+  if (!state.trash.prefetch_index(first_key, protocol::kMaxTrashBatch))
+    co_await state.store.wait_for_prefetches();
+  bool are_cached = true;
+  for (const auto& item :
+       state.trash.list_entries(first_key, compute_max_time(), protocol::kMaxTrashBatch)) {
+    are_cached &= state.trash.prefetch_entry(item.key);
+  }
+  if (!are_cached) co_await state.store.wait_for_prefetches();
+
+  // A hold may have arrived meanwhile.
+  const auto items =
+      state.trash.list_entries(first_key, compute_max_time(), protocol::kMaxTrashBatch);
+  const Timestamp expiry_time = compute_expiry_time(first_key.project);
+  proto::PartitionCommand command;
+  for (const auto& item : items) *command.mutable_expire_trash()->add_keys() = encode(item.key);
+  if (items.empty() || !co_await term_.propose(command)) co_return false;
+  Counters& counters = term_.shard.counters;
+  for (const auto& item : items) {
+    ++(item.key.removal_time <= expiry_time ? counters.trash_entries_expired
+                                            : counters.trash_entries_evicted);
+  }
+  co_return true;
+}
+
+Timestamp TrashCollector::compute_expiry_time(std::uint64_t project) {
+  const auto policy = term_.state.trash.find_policy(project);
+  if (!policy || !has_waited_for_holds_) return Timestamp::min();
+  // A wall clock that has jumped ahead is corrected within a hold period.
+  const Timestamp time = std::ranges::min(wall_times_) - policy->retention;
+  const auto holds = holds_.find(project);
+  if (holds == holds_.end()) return time;
+  const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
+  std::erase_if(holds->second, [&](const auto& hold) { return hold.second < now; });
+  if (holds->second.empty() || holds->second.begin()->first > time) return time;
+  hit_probe<"trash.expiry_held">();
+  return holds->second.begin()->first - Timestamp::duration(1);
+}
+
+}  // namespace tetherfs::metadata
