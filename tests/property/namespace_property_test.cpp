@@ -29,7 +29,7 @@ using cluster_test::TestMount;
 struct ValueFormatter {
   std::string operator()(std::monostate /*value*/) const { return "ok"; }
   std::string operator()(const std::string& bytes) const {
-    return fmt::format("{} bytes with hash {:x}", bytes.size(), verify::hash_fields(bytes, 0));
+    return fmt::format("{} bytes with hash {:x}", bytes.size(), hash_fields(bytes, 0));
   }
   std::string operator()(const Attributes& object) const {
     return fmt::format("{} (mode {:04o}, owner {}:{}, links {}, size {})",
