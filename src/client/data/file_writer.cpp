@@ -249,6 +249,8 @@ Task<Result<void>> FileWriter::wait_for_admission(const Call& call, Descriptor d
     }
     // The page may hold stores from before the revocation, whichever File the kernel has chosen.
     if (evictions_.get_task_count() > 0) co_return Error::kWriterRevoked;
+    // The leader may have suspended the exclusivity, so that queries would miss this append.
+    if (registration_.is_expired()) end_burst();
     if (descriptor.appends && burst_.get_state() != AppendBurst::State::kHeld)
       co_return Error::kWouldBlock;
     // The commit of another write may query the file, which waits for the end of the exclusivity.

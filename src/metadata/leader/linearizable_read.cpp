@@ -90,8 +90,9 @@ Task<Result<void>> read_linearizably(LeaderTerm& term, ReadOptions options,
     const Result<void> result = read(view);
     if (const auto file = view.get_exclusive_file(); file && options.writers != nullptr) {
       waiter.reset();  // Its claim could delay the holder's commit.
-      if (const auto status = co_await options.writers->end_exclusivity(*file); !status)
-        co_return status;
+      const auto status =
+          co_await options.writers->end_exclusivity(*file, WriterMonitor::OnTimeout::kSuspend);
+      if (!status) co_return status;
       continue;
     }
     if (!read_locks.empty() && proposals.has_expired_change(term.state, start_time, read_locks)) {

@@ -46,9 +46,12 @@ bool MutationBarrier::has_unflushed_operand() const {
 }
 
 Task<Result<void>> MutationBarrier::flush_operand() {
-  const auto status = co_await monitor_.flush_file(
-      get_operand(),
-      make_barrier(mutation_.has_accept_file() ? Barrier::PUBLICATION : Barrier::TRUNCATION));
+  const ObjectId file = get_operand();
+  if (!mutation_.has_accept_file())
+    co_return co_await monitor_.flush_file(file, make_barrier(Barrier::TRUNCATION));
+  // The first barrier revokes the silent writers, and the second waits for the BufferReports.
+  auto status = co_await monitor_.flush_file(file, make_barrier(Barrier::OPEN));
+  if (status) status = co_await monitor_.flush_file(file, make_barrier(Barrier::PUBLICATION));
   if (!status && is_publication_error(status.error())) co_return {};
   co_return status;
 }

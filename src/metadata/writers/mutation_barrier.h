@@ -28,7 +28,9 @@ class MutationBarrier {
   // Runs the barrier of such a mutation. After an error, the client must send it again.
   Task<Result<void>> flush_operand();
 
-  Task<Result<void>> end_exclusivity(ObjectId file) { return monitor_.end_exclusivity(file); }
+  Task<Result<void>> end_exclusivity(ObjectId file) {
+    return monitor_.end_exclusivity(file, WriterMonitor::OnTimeout::kRevoke);
+  }
 
   // Runs the barrier of a publication for `object`, a file or a directory of any partition. An
   // error for which is_publication_error is true answers the mutation. After another, the client

@@ -37,6 +37,15 @@ bool has_asynchronous_unmap(const WriterTable& writers, const Object& file,
   return is_found;
 }
 
+std::vector<std::uint64_t> list_sessions(const WriterTable& writers, const Object& file) {
+  std::vector<std::uint64_t> sessions;
+  writers.visit_registrations(file, [&](std::uint64_t session, const auto& /*record*/) {
+    sessions.push_back(session);
+    return true;
+  });
+  return sessions;
+}
+
 }  // namespace
 
 bool WriterMonitor::is_enabled() const {
@@ -108,6 +117,10 @@ Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier) {
     if (round == nullptr) {
       const auto status = check_file(*file, barrier, *start);
       if (!status.has_error(Error::kOverloaded)) co_return status;
+    } else if (barrier.purpose() == Barrier::PUBLICATION && is_abandoned(*file, barrier, *round)) {
+      co_return file->has_lost_write ? Error::kWriteLost : Error::kFileAbandoned;
+    } else if (barrier.purpose() != Barrier::UNMAPPED_PAGES) {
+      handle_timeouts(*file, *round, OnTimeout::kRevoke);
     }
     store_start(barrier_id, *start);
     if (loop.get_monotonic_time() >= deadline) co_return Error::kOverloaded;
@@ -120,7 +133,7 @@ Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier) {
   co_return Error::kNotLeader;
 }
 
-Task<Result<void>> WriterMonitor::end_exclusivity(ObjectId id) {
+Task<Result<void>> WriterMonitor::end_exclusivity(ObjectId id, OnTimeout action) {
   hit_probe<"metadata.exclusive_writer_called_back">();
   runtime::EventLoop& loop = term_.shard.loop;
   const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kMaxBarrierWait;
@@ -132,36 +145,23 @@ Task<Result<void>> WriterMonitor::end_exclusivity(ObjectId id) {
   while (term_.is_active()) {
     const auto file = term_.state.objects.find(id);
     if (!file || !file->has_exclusive_writer) co_return {};
+    if (action == OnTimeout::kSuspend && file->is_exclusivity_suspended) co_return {};
     if (std::exchange(content_version, file->content_version) != file->content_version ||
         !term_.state.writers.has_registration_since(*file, start.index))
       start = {.index = term_.get_applied_index(), .round_number = rounds_.get_last_number()};
     CallbackRounds::Round* round = advance_rounds(*file, barrier, start);
     if (loop.get_monotonic_time() >= deadline) co_return Error::kOverloaded;
     if (round != nullptr) {
+      handle_timeouts(*file, *round, action);
       co_await round->changed.wait(deadline);
     } else {
       // An append precedes each acquisition. So the session does not know of this one, as after a
       // forced recovery.
-      revoke_all_sessions(*file);
+      start_revocation(*file, list_sessions(term_.state.writers, *file), action);
       co_await runtime::sleep_for(loop, kReportCheckInterval);
     }
   }
   co_return Error::kNotLeader;
-}
-
-void WriterMonitor::revoke_all_sessions(const Object& file) {
-  if (!revoking_files_.insert(file.id).second) return;
-  proto::RevokeWritersCommand revocation;
-  revocation.set_file(to_underlying(file.id));
-  term_.state.writers.visit_registrations(file, [&](std::uint64_t session, const auto& record) {
-    auto& writer = *revocation.add_writers();
-    writer.set_session(session);
-    writer.set_registration(record.registration());
-    return true;
-  });
-  spdlog::warn("revoking the writer of file {}: its exclusivity has outlasted a callback",
-               to_underlying(file.id));
-  term_.spawn(run_revocation(std::move(revocation)));
 }
 
 WriterMonitor::BarrierStart WriterMonitor::find_start(const BarrierId& id,
@@ -191,11 +191,7 @@ CallbackRounds::Round* WriterMonitor::advance_rounds(const Object& file, const B
     return nullptr;
   }
   if (!round.is_running()) {
-    std::vector<std::uint64_t> sessions;
-    writers.visit_registrations(file, [&](std::uint64_t session, const auto& /*record*/) {
-      sessions.push_back(session);
-      return true;
-    });
+    const std::vector<std::uint64_t> sessions = list_sessions(writers, file);
     rounds_.start_round(key, sessions, activity_.get_tick());
     term_.shard.counters.writer_callbacks += sessions.size();
   }
@@ -205,28 +201,50 @@ CallbackRounds::Round* WriterMonitor::advance_rounds(const Object& file, const B
     };
     return std::ranges::all_of(round.remaining_sessions, is_expired) ? nullptr : &round;
   }
-  revoke_expired_sessions(file, round);
   return &round;
 }
 
-void WriterMonitor::revoke_expired_sessions(const Object& file, CallbackRounds::Round& round) {
+bool WriterMonitor::check_timeouts(std::uint64_t session, const CallbackRounds::Round& round) {
+  return activity_.record_conflict(session) || activity_.is_stalled(session, round.start_tick);
+}
+
+bool WriterMonitor::is_abandoned(const Object& file, const Barrier& barrier,
+                                 const CallbackRounds::Round& round) {
+  return std::ranges::any_of(round.remaining_sessions, [&](std::uint64_t session) {
+    if (!check_timeouts(session, round)) return false;
+    const auto record = term_.state.writers.find_registration(file, session);
+    return record && !has_rebooted(record->host(), barrier.host());
+  });
+}
+
+void WriterMonitor::handle_timeouts(const Object& file, CallbackRounds::Round& round,
+                                    OnTimeout action) {
   const Tick tick = activity_.get_tick();
-  if (std::exchange(round.timeout_check_tick, tick) == tick || revoking_files_.contains(file.id)) {
-    return;
+  if (std::exchange(round.timeout_check_tick, tick) == tick) return;
+  std::vector<std::uint64_t> sessions;
+  for (const std::uint64_t session : round.remaining_sessions) {
+    if (check_timeouts(session, round)) sessions.push_back(session);
   }
+  start_revocation(file, sessions, action);
+}
+
+void WriterMonitor::start_revocation(const Object& file, std::span<const std::uint64_t> sessions,
+                                     OnTimeout action) {
+  if (revoking_files_.contains(file.id)) return;
   proto::RevokeWritersCommand revocation;
   revocation.set_file(to_underlying(file.id));
-  for (const std::uint64_t session : round.remaining_sessions) {
-    const bool is_silent = activity_.record_conflict(session);
-    if (!is_silent && !activity_.is_stalled(session, round.start_tick)) continue;
+  revocation.set_suspends_exclusivity(action == OnTimeout::kSuspend);
+  for (const std::uint64_t session : sessions) {
     const auto record = term_.state.writers.find_registration(file, session);
     if (!record) continue;
     auto& writer = *revocation.add_writers();
     writer.set_session(session);
     writer.set_registration(record->registration());
-    spdlog::warn("revoking the writer of file {} on host \"{}\": {}", to_underlying(file.id),
-                 escape_name(record->host().name()),
-                 is_silent ? "it has not polled for 10 s" : "it has stored nothing for 60 s");
+    spdlog::warn("{} the writer of file {} on host \"{}\": {}",
+                 action == OnTimeout::kSuspend ? "answering queries without" : "revoking",
+                 to_underlying(file.id), escape_name(record->host().name()),
+                 activity_.is_silent(session) ? "it has not polled for 10 s"
+                                              : "its callback makes no progress");
   }
   if (revocation.writers().empty()) return;
   revoking_files_.insert(file.id);
@@ -235,7 +253,7 @@ void WriterMonitor::revoke_expired_sessions(const Object& file, CallbackRounds::
 
 // After a failure, the next check of the timeouts proposes it again.
 Task<void> WriterMonitor::run_revocation(proto::RevokeWritersCommand revocation) {
-  if (co_await propose_revocation(revocation)) {
+  if (co_await propose_revocation(revocation) && !revocation.suspends_exclusivity()) {
     term_.shard.counters.writers_revoked += revocation.writers().size();
   }
   revoking_files_.erase(ObjectId{revocation.file()});
@@ -258,12 +276,12 @@ Result<void> WriterMonitor::check_file(const Object& file, const Barrier& barrie
                                        const BarrierStart& start) const {
   if (barrier.purpose() != Barrier::PUBLICATION) return {};
   if (file.has_lost_write) return Error::kWriteLost;
-  bool is_abandoned = false;
+  bool has_mark = false;
   term_.state.writers.visit_abandoned_marks(file, [&](auto /*session*/, const auto& mark) {
-    is_abandoned = !has_rebooted(mark.host(), barrier.host());
-    return !is_abandoned;
+    has_mark = !has_rebooted(mark.host(), barrier.host());
+    return !has_mark;
   });
-  if (is_abandoned) return Error::kFileAbandoned;
+  if (has_mark) return Error::kFileAbandoned;
   if (barrier.ignores_reports()) return {};
   Result<void> status;
   for (const PendingReport& report : list_pending_reports(file)) {

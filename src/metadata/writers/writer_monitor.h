@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <tuple>
 
 #include <absl/container/flat_hash_map.h>
@@ -17,12 +18,17 @@ inline constexpr runtime::Duration kMaxBarrierWait = std::chrono::seconds(1);
 //
 //   1. Record the start: the applied log index, and the number of the last round.
 //   2. While a registration from before the start exists and no later round has finished, start a
-//      round or wait for the running one. Revoke its sessions that are silent or stalled.
-//   3. For a publication, wait for the BufferReports from before the start, and check the marks.
+//      round or wait for the running one.
+//   3. Revoke a session that is silent or stalled only if the caller may then change or publish the
+//      file. A reader proceeds without that session, and a rename or a link fails.
+//   4. For a publication, wait for the BufferReports from before the start, and check the marks.
 //
-// Only a revocation is logged. A new leader runs each barrier again, with new timeouts.
+// Only revocations and suspensions are logged. A new leader runs each barrier again, with new timeouts.
 class WriterMonitor {
  public:
+  // What happens to an exclusive writer that does not answer. After kSuspend it can still commit.
+  enum class OnTimeout : std::uint8_t { kRevoke, kSuspend };
+
   explicit WriterMonitor(LeaderTerm& term)
       : term_(term), rounds_(term.shard.loop, term.get_term()) {}
 
@@ -52,9 +58,9 @@ class WriterMonitor {
   Task<Result<proto::PollWriterCallbacksReply>> handle_poll(
       const proto::PollWriterCallbacksRequest& request);
 
-  // Calls back the exclusive writer of a file until it has none. Error::kOverloaded is as in
-  // flush_file.
-  Task<Result<void>> end_exclusivity(ObjectId id);
+  // Calls back the exclusive writer of a file until it has none, or `action` has been applied.
+  // Error::kOverloaded is as in flush_file.
+  Task<Result<void>> end_exclusivity(ObjectId id, OnTimeout action);
 
   // Recalls the file's attributes and logs `revocation`. Fails with Error::kOverloaded while an
   // intent locks the file.
@@ -76,8 +82,14 @@ class WriterMonitor {
   // Returns the running round that the barrier must wait for, or null.
   CallbackRounds::Round* advance_rounds(const Object& file, const proto::WriterBarrier& barrier,
                                         const BarrierStart& start);
-  void revoke_expired_sessions(const Object& file, CallbackRounds::Round& round);
-  void revoke_all_sessions(const Object& file);
+  // Records that a barrier waits for `session`, and returns whether it is silent or stalled.
+  [[nodiscard]] bool check_timeouts(std::uint64_t session, const CallbackRounds::Round& round);
+  // Returns whether a session of `round` has timed out whose mark would fail this publication.
+  [[nodiscard]] bool is_abandoned(const Object& file, const proto::WriterBarrier& barrier,
+                                  const CallbackRounds::Round& round);
+  void handle_timeouts(const Object& file, CallbackRounds::Round& round, OnTimeout action);
+  void start_revocation(const Object& file, std::span<const std::uint64_t> sessions,
+                        OnTimeout action);
   Task<void> run_revocation(proto::RevokeWritersCommand revocation);
   // Error::kOverloaded means that the publication must still wait for a BufferReport.
   Result<void> check_file(const Object& file, const proto::WriterBarrier& barrier,

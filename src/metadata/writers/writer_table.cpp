@@ -81,14 +81,14 @@ void WriterTable::put_registration(Object& file, std::uint64_t session,
     ++file.registration_count;
   }
   file.has_writers = true;
-  file.has_exclusive_writer = false;
+  file.has_exclusive_writer = file.is_exclusivity_suspended = false;
   put_record(store_, objects_.get_row(file.id), make_registration_column(session), record);
 }
 
 void WriterTable::erase_registration(Object& file, std::uint64_t session) {
   store_.erase(objects_.get_row(file.id), make_registration_column(session));
   file.has_writers = --file.registration_count != 0;
-  file.has_exclusive_writer = false;
+  file.has_exclusive_writer = file.is_exclusivity_suspended = false;
   ended_registrations_.push_back({file.id, session});
 }
 
@@ -153,6 +153,7 @@ bool WriterTable::is_consistent(const Object& file) const {
   const bool is_indexed = index_.contains(file.id);
   return count_cells(kRegistrationPrefix) == file.registration_count &&
          (!file.has_exclusive_writer || file.registration_count == 1) &&
+         (!file.is_exclusivity_suspended || file.has_exclusive_writer) &&
          count_cells(kAbandonedPrefix) == file.abandoned_count &&
          (file.has_lost_write || !store_.get(objects_.get_row(file.id), kLossColumn)) &&
          (is_indexed == (file.has_writer_state() && !file.is_trashed) ||

@@ -69,6 +69,7 @@ void apply_writer_update(const LocalMutation& mutation, Object& file, const Upda
     report_loss(writers, file, update);
   }
   if (update.exclusivity() != Update::UNCHANGED) {
+    file.is_exclusivity_suspended = false;
     file.has_exclusive_writer =
         update.exclusivity() == Update::ACQUIRE &&
         (file.registration_count == 1 || is_planted(PlantedBug::kExclusiveBesideOtherWriter));
@@ -122,6 +123,12 @@ bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& 
   if (!file) return true;
   if (state.intents.is_locked({file->id, Lock::Scope::kObject, {}}, std::nullopt)) return false;
   for (const auto& writer : command.writers()) {
+    if (command.suspends_exclusivity()) {
+      const auto holder = state.writers.find_registration(*file, writer.session());
+      if (holder && holder->registration() == writer.registration())
+        file->is_exclusivity_suspended = file->has_exclusive_writer;
+      continue;
+    }
     const auto record =
         end_registration(state.writers, *file, writer.session(), writer.registration());
     if (record && !command.is_host_dead() && !is_planted(PlantedBug::kNoAbandonedMark)) {
