@@ -217,7 +217,7 @@ Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& optio
   connection_.control_file = runtime::create_memory_file("tetherfs-control");
   const BoundRoot bound_root{description.root_node(),
                              to_entry({.id = root.id}, root.file_system).generation};
-  if (!mount_with_bound_root(*session_, path, bound_root, [this] { connect_session(); })) {
+  if (!mount_with_bound_root(*session_, path, bound_root, [&] { connect_session(options); })) {
     // The handle of an unbound root would open another directory on the next such mount.
     if (root.id != kRootId) {
       throw SetupError(fmt::format("cannot mount a subdirectory on {}: that requires CAP_SYS_ADMIN",
@@ -227,7 +227,7 @@ Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& optio
     description.set_root_node(FUSE_ROOT_ID);
     mount_session_.reset(create_session(&state_, options));
     session_.reset(create_session(&state_, options));
-    connect_session();
+    connect_session(options);
   }
   description.set_device_number(read_device_number(path).value_or(0));
 }
@@ -247,7 +247,7 @@ Mount::Mount(Handover handover, const MountOptions& options)
   process_init_upcall();
 }
 
-void Mount::connect_session() {
+void Mount::connect_session(const MountOptions& options) {
   fuse_buf init{};
   const absl::Cleanup free_buffer = [&init] { std::free(init.mem); };
   // libfuse prints the cause.
@@ -258,6 +258,7 @@ void Mount::connect_session() {
   }
   connection_.device =
       runtime::FileDescriptor(fcntl(fuse_session_fd(session_.get()), F_DUPFD_CLOEXEC, 0));
+  if (!options.allows_direct_mmap) remove_direct_mmap_flag(init);
   connection_.description.set_init_upcall(init.mem, init.size);
   process_init_upcall();
 }

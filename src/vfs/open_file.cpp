@@ -34,6 +34,8 @@ bool should_use_direct_io(const Services& services, const Attributes& file,
   const int access_mode = request.flags & O_ACCMODE;
   if (access_mode == O_RDONLY)
     return services.has_direct_mmap() && !can_cache_reads(services, file, request);
+  // No server would wait for modified pages, so a shared mapping must fail with ENODEV.
+  if (!services.client.is_feature_active(protocol::Feature::kRegisteredWriters)) return true;
   return services.has_direct_mmap() || access_mode != O_RDWR || (request.flags & O_APPEND) != 0 ||
          (file.mode & (S_ISUID | S_ISGID)) != 0;
 }
@@ -56,9 +58,10 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
       credentials_(request.credentials),
       open_flags_(request.flags),
       is_writable_((request.flags & O_ACCMODE) != O_RDONLY),
-      can_modify_pages_((request.flags & O_ACCMODE) == O_RDWR),
       uses_direct_io_(request.restored ? request.restored->uses_direct_io
-                                       : should_use_direct_io(services, file, request)) {
+                                       : should_use_direct_io(services, file, request)),
+      can_modify_pages_((request.flags & O_ACCMODE) == O_RDWR &&
+                        (services.has_direct_mmap() || !uses_direct_io_)) {
   ++inode_->descriptor_count;
   record_program_open(services, *inode_, file, open_flags_);
   if (is_writable_) ++inode_->writable_descriptor_count;

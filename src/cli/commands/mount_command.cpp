@@ -23,16 +23,18 @@
 #include "cli/options.h"
 #include "cli/projects/project_client.h"
 #include "client/config.h"
+#include "client/extended_client.h"
 #include "client/process_credentials.h"
 #include "metrics/endpoint.h"
 #include "mount/fuse.h"
 #include "mount/mountpoint.h"
 #include "mount/takeover/daemon_process.h"
 #include "mount/takeover/reaper.h"
+#include "protocol/features.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/tls/certificate.h"
 #include "runtime/tls/tls_context.h"
-#include "tetherfs/blocking_client.h"
+#include "tetherfs/client_thread.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -57,16 +59,29 @@ std::string resolve_subdirectory(const MountArguments& arguments) {
   return normalize_subdirectory(client.find_project(*arguments.project_name).second + path);
 }
 
+struct MountRoot {
+  Handle handle;
+  bool has_registered_writers = false;  // Whether that Feature is active.
+};
+
 // The client's thread has ended on return, so the process may fork.
-Result<Handle> read_root(const MountArguments& arguments, const std::string& subdirectory) {
-  BlockingClient client(arguments.config_path,
-                        {.credentials = client::get_process_credentials(),
-                         .timeout = std::chrono::seconds(arguments.timeout_seconds)},
-                        {.cache_bytes = 0});
-  if (const auto root = client.get_attributes(client.get_root()); !root) return root.error();
-  const Result<Attributes> directory = client.lookup_path(subdirectory);
+Result<MountRoot> read_root(const MountArguments& arguments, const std::string& subdirectory) {
+  ClientThread thread(arguments.config_path, {.cache_bytes = 0});
+  const Context context{.credentials = client::get_process_credentials(),
+                        .timeout = std::chrono::seconds(arguments.timeout_seconds)};
+  const auto read_feature = [&](Client& client) -> Task<Result<bool>> {
+    const auto root = co_await client.get_attributes(context, client.get_root(), Via::kHandle);
+    if (!root) co_return root.error();
+    co_return dynamic_cast<client::ExtendedClient&>(client).is_feature_active(
+        protocol::Feature::kRegisteredWriters);
+  };
+  const Result<bool> has_registered_writers = thread.submit(read_feature).get();
+  if (!has_registered_writers) return has_registered_writers.error();
+  const Result<Attributes> directory =
+      thread.submit([&](Client& client) { return client.lookup_path(context, subdirectory); })
+          .get();
   if (directory && directory->type == ObjectType::kDirectory)
-    return client.get_handle(directory->id);
+    return MountRoot{thread.get_client().get_handle(directory->id), *has_registered_writers};
   const Error error = directory ? Error::kNotDirectory : directory.error();
   if (error == Error::kUnavailable) return error;
   throw SetupError(fmt::format("subdir {}: {}", subdirectory, get_message(error)));
@@ -253,11 +268,18 @@ int run_mount(const MountArguments& arguments) {
   const auto root = read_root(arguments, subdirectory);
   if (!root) return report_unusable_cluster(arguments, root.error());
   options.key_restrictions = describe_key_restrictions(config);
+  options.allows_direct_mmap = root->has_registered_writers;
+  if (!options.allows_direct_mmap && !arguments.is_read_only) {
+    spdlog::warn(
+        "until the servers are upgraded to feature version 5, a shared mapping of an O_RDWR "
+        "descriptor on {} fails with ENODEV",
+        mountpoint.string());
+  }
   // A caller that reads an inherited pipe to its end would otherwise wait for the daemon.
   if (!options.is_foreground) closefrom(STDERR_FILENO + 1);
   runtime::FileDescriptor config_lock = lock_config_file(arguments.config_path);
   if (is_done()) return kExitSuccess;
-  mount::Mount mount(mountpoint, *root, options);
+  mount::Mount mount(mountpoint, root->handle, options);
   config_lock = {};
   if (!options.is_foreground) {
     if (fuse_daemonize(/*foreground=*/0) != 0) return kExitFailure;

@@ -104,14 +104,6 @@ Task<Result<void>> FileTable::drain_all(const Call& call) const {
   return wait_for_all(session_.get_loop(), std::move(tasks));
 }
 
-Task<Result<void>> FileTable::store_unregistered_writes(const Call& call) const {
-  DrainTasks tasks;
-  if (session_.is_feature_active(protocol::Feature::kRegisteredWriters)) co_return {};
-  for (const auto& [file, state] : running_files_)
-    tasks.push_back(store_writes(state.lock(), Action::kWriteBack, call.deadline));
-  co_return co_await wait_for_all(session_.get_loop(), std::move(tasks));
-}
-
 Task<Result<void>> FileTable::synchronize(const Call& call, ObjectId file) const {
   const auto state = find(file);
   if (!state) co_return {};

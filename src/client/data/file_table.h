@@ -68,8 +68,6 @@ class FileTable {
                            FileWriter::Release release = FileWriter::Release::kNever) const;
   // Includes the writes in external caches, and releases each registration that it can.
   Task<Result<void>> drain_all(const Call& call) const;
-  // Stores the modified bytes of external caches for which no server would call this client back.
-  Task<Result<void>> store_unregistered_writes(const Call& call) const;
 
   // File locks
 

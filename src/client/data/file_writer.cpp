@@ -55,20 +55,15 @@ Task<Result<void>> FileWriter::write_back(const Call& call, Descriptor descripto
 }
 
 Task<Result<void>> FileWriter::prepare_fill(runtime::MonotonicTime deadline) {
-  if (!external_caches_.may_be_modified()) page_change_time_ = cache_.get_attributes().change_time;
   // Until this returns the fill adds no bytes, so locks need not wait for this file's partition.
   const absl::Cleanup record_fill = [this] { external_caches_.record_fill(); };
   external_caches_.record_fill_request();
   if (!external_caches_.needs_registration()) co_return {};
   mark_changed();
   if (const auto loaded = co_await session_.load_cluster_map(deadline); !loaded) co_return loaded;
-  if (!is_running_ || !can_register()) wake();
-  while (!can_register() && needs_page_report() && !page_report_.is_confirmed()) {
-    if (update_error_) co_return *update_error_;
-    if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
-    external_caches_.record_fill_request();
-  }
-  if (!can_register() || is_planted(PlantedBug::kFillBeforeRegistration)) co_return {};
+  if (!can_register()) co_return Error::kUnsupported;
+  if (!is_running_) wake();
+  if (is_planted(PlantedBug::kFillBeforeRegistration)) co_return {};
   const auto status = co_await wait_for_registration(deadline, /*is_write_back=*/false);
   mark_changed();
   co_return status;
@@ -170,7 +165,7 @@ void FileWriter::adopt_registration(const proto::WriterUpdate& update, const Fil
 }
 
 void FileWriter::record_truncation(const FileChange& change, std::uint64_t error_count) {
-  own_truncation_time_ = page_change_time_ = change.attributes.change_time;
+  own_truncation_time_ = change.attributes.change_time;
   registration_.set_truncation_time(own_truncation_time_);
   mark_changed();
   // A write that was lost meanwhile may have followed the truncation.
@@ -204,7 +199,7 @@ Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descrip
   const LockLeases::Pin lease_pin = leases.pin_lease(file_);
   if (source.lease == kExpiredLease && !is_planted(PlantedBug::kNoLockFence))
     co_return Error::kLockLost;
-  if (!can_register() && !is_write_back) {
+  if (!can_register()) {
     if (const auto status = errors_.get_status(descriptor.error_count_at_open); !status)
       co_return status;
     co_return co_await write_through(call, offset, data, baseline);
@@ -279,7 +274,6 @@ void FileWriter::record_arrival() {
 // A write-back needs no confirmation, because its bytes were accepted long before.
 bool FileWriter::can_accept_bytes(bool is_write_back) const {
   if (unreported_loss_) return false;
-  if (!can_register()) return true;
   if (is_planted(PlantedBug::kWriteBeforeRegistration) && registration_.is_absent()) return true;
   return registration_.is_held() && (is_write_back || !registration_.is_expired());
 }

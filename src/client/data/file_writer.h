@@ -10,7 +10,6 @@
 #include "client/data/append_burst.h"
 #include "client/data/cached_file.h"
 #include "client/data/descriptor_errors.h"
-#include "client/data/page_report.h"
 #include "client/data/registration.h"
 #include "client/data/write_buffer.h"
 #include "client/locks/lock_leases.h"
@@ -36,8 +35,8 @@ struct Descriptor {
 //      incomplete, before any call that meets it returns.
 //   4. Otherwise the last commit of a flush, or a second without writes, releases the registration.
 //
-// Before Feature::kRegisteredWriters, a write is committed before it returns, and a fill waits for
-// a PageReport.
+// Before Feature::kRegisteredWriters, a write is committed before it returns, and the fill of a
+// writable cache fails with Error::kUnsupported.
 //
 // Only `run` sends commits and updates of the registration, and it waits only for servers. The
 // FileWriter is used only on the client's event loop. See docs/file-data.md.
@@ -119,12 +118,6 @@ class FileWriter {
   void adopt_registration(const proto::WriterUpdate& update, const FileChange& creation);
   // Call after this client's truncation to zero. `error_count` is that of get_errors before it.
   void record_truncation(const FileChange& change, std::uint64_t error_count);
-  // Call around this client's rename or link of the file, which its PageReport would fail.
-  void start_publication() { ++publication_count_; }
-  void finish_publication() {
-    --publication_count_;
-    if (is_running_) wake();
-  }
 
   // Recovery, in recovery/saved_files.cpp. The writer sends no mutation from `restore` to `resume`.
 
@@ -172,7 +165,6 @@ class FileWriter {
   [[nodiscard]] Credentials get_credentials() const { return credentials_.value_or(Credentials{}); }
   [[nodiscard]] bool has_work() const;
   [[nodiscard]] bool needs_registration() const;
-  [[nodiscard]] bool needs_page_report() const;
   [[nodiscard]] bool can_release() const;
   [[nodiscard]] std::optional<Task<void>> select_step();
   Task<void> wait_for_event();
@@ -183,8 +175,7 @@ class FileWriter {
   Task<void> acquire_exclusivity();
   Task<void> end_exclusivity();
   Task<void> register_writer();
-  Task<void> send_page_report(bool is_pending);
-  Task<void> replace_page_report();
+  Task<void> write_back_before_expiry();
   void record_refusal(Error error);
   Task<void> confirm_registration();
   Task<void> release_registration();
@@ -221,12 +212,7 @@ class FileWriter {
   // therefore follow another client's truncation, which then does not supersede its loss.
   bool has_unordered_bytes_ = false;
   runtime::MonotonicTime release_time_;
-  // The latest change time that precedes the pages of a client that cannot register.
-  Timestamp page_change_time_;
   Timestamp own_truncation_time_;
-  PageReport page_report_{session_, file_};
-  bool is_page_report_replaced_ = false;
-  std::size_t publication_count_ = 0;
 
   DescriptorErrors errors_;
   std::optional<Error> unreported_loss_;
@@ -234,7 +220,6 @@ class FileWriter {
   std::optional<Error> update_error_;
   runtime::MonotonicTime retry_time_;
   runtime::TaskScope evictions_;
-  runtime::TaskScope write_backs_;
 };
 
 }  // namespace tetherfs::client

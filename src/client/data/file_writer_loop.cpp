@@ -15,6 +15,8 @@ using Update = proto::WriterUpdate;
 
 // After a refused update, and while the servers support no registrations.
 constexpr std::chrono::seconds kRetryDelay{1};
+// While polls succeed, the expiry of a registration is at least 3 s away.
+constexpr std::chrono::seconds kWriteBackMargin{2};
 
 }  // namespace
 
@@ -22,7 +24,10 @@ Task<void> FileWriter::run() {
   // A restored writer may start before any request has shown which features are active.
   if (services_.store != nullptr)
     std::ignore = co_await session_.load_cluster_map(runtime::kNoDeadline);
+  runtime::TaskScope write_backs;
   while (has_work()) {
+    if (external_caches_.needs_registration() && write_backs.get_task_count() == 0)
+      write_backs.spawn(write_back_before_expiry());
     if (update_error_ && loop_.get_monotonic_time() >= retry_time_) update_error_.reset();
     if (std::optional<Task<void>> step = select_step()) {
       co_await *step;
@@ -50,16 +55,11 @@ void FileWriter::wake() {
 
 bool FileWriter::has_work() const {
   return !buffer_.is_empty() || unreported_loss_ || !registration_.is_absent() ||
-         needs_registration() || evictions_.get_task_count() > 0 || page_report_.may_exist();
+         needs_registration() || evictions_.get_task_count() > 0;
 }
 
 bool FileWriter::needs_registration() const {
   return waiter_count_ > 0 || burst_.is_starting() || external_caches_.needs_registration();
-}
-
-bool FileWriter::needs_page_report() const {
-  return external_caches_.needs_registration() && !is_page_report_replaced_ &&
-         publication_count_ == 0;
 }
 
 bool FileWriter::can_release() const {
@@ -90,8 +90,6 @@ std::optional<Task<void>> FileWriter::select_step() {
   if (update_error_) return std::nullopt;
   if (buffer_.is_empty()) {
     if (unreported_loss_) return report_loss();
-    if (page_report_.may_exist() && !needs_page_report())
-      return send_page_report(/*is_pending=*/false);
     if (state == State::kHeld ? can_release()
                               : state != State::kAbsent && evictions_.get_task_count() == 0) {
       return release_registration();
@@ -102,8 +100,6 @@ std::optional<Task<void>> FileWriter::select_step() {
   }
   if (state == State::kAbsent && needs_registration() && can_register()) return register_writer();
   if (state == State::kHeld && registration_.is_expired()) return confirm_registration();
-  if (!can_register() && needs_page_report() && page_report_.needs_renewal())
-    return send_page_report(/*is_pending=*/true);
   return std::nullopt;
 }
 
@@ -129,9 +125,6 @@ Task<void> FileWriter::commit_batch() {
     const bool is_last = buffer_.is_last_batch() && can_release();
     update = registration_.start_update(is_last ? Update::RELEASE : Update::KEEP);
     target.writer = &*update;
-  } else if (!can_register() && session_.is_feature_active(protocol::Feature::kBufferReports)) {
-    // Nothing else keeps the old stores of a mapping out of a rerun's output.
-    target.max_truncation_time = page_change_time_;
   }
   const std::uint64_t start_sequence = services_.history.get_sequence();
   const auto change = co_await buffer_.commit_batch(target);
@@ -143,8 +136,7 @@ Task<void> FileWriter::commit_batch() {
     if (!needs_drain()) has_unordered_bytes_ = false;
   } else {
     hit_probe<"client.buffered_writes_discarded">();
-    record_loss(change.has_error(Error::kWouldBlock) ? Error::kWriterRevoked : change.error(),
-                buffer_.discard_blocks());
+    record_loss(change.error(), buffer_.discard_blocks());
   }
   if (buffer_.is_empty()) {
     services_.inputs.record_empty_buffer(file_);
@@ -187,21 +179,20 @@ Task<void> FileWriter::end_exclusivity() {
 Task<void> FileWriter::register_writer() {
   std::ignore = co_await send_update(Update::REGISTER);
   release_time_ = loop_.get_monotonic_time() + kIdleTimeout;
-  if (registration_.is_held() && page_report_.may_exist())
-    write_backs_.spawn(replace_page_report());
 }
 
-Task<void> FileWriter::send_page_report(bool is_pending) {
-  const auto status = co_await page_report_.send_report(get_credentials(), is_pending);
-  if (!status && status.error() != Error::kOutcomeUnknown) record_refusal(status.error());
-}
-
-// A barrier that began before the registration waits only for the report.
-Task<void> FileWriter::replace_page_report() {
-  co_await external_caches_.run_action(ExternalCaches::Action::kWriteBack, runtime::kNoDeadline);
-  is_page_report_replaced_ = true;
-  buffer_.seal();
-  changed_.notify_all();
+// A store to a mapping has no known time. Those that are written back before the expiry precede
+// any revocation, so a later truncation supersedes their loss.
+Task<void> FileWriter::write_back_before_expiry() {
+  while (external_caches_.needs_registration()) {
+    co_await runtime::sleep_for(loop_, kWriteBackMargin / 2);
+    const runtime::Duration remaining_time =
+        registration_.get_expiry_time() - loop_.get_monotonic_time();
+    if (registration_.is_held() && !registration_.is_expired() &&
+        remaining_time <= kWriteBackMargin)
+      co_await external_caches_.run_action(ExternalCaches::Action::kWriteBack,
+                                           runtime::kNoDeadline);
+  }
 }
 
 void FileWriter::record_refusal(Error error) {

@@ -47,27 +47,6 @@ Task<Result<std::vector<DirectoryEntry>>> find_objects(Session& session, const C
   co_return objects;
 }
 
-// Tells the writer of a file, if it has one, that this client is publishing it.
-class PublicationGuard {
- public:
-  PublicationGuard(const FileTable& files, ObjectId file) : state_(files.find(file)) {
-    if (state_) state_->writer.start_publication();
-  }
-  PublicationGuard(PublicationGuard&&) = default;
-  PublicationGuard& operator=(PublicationGuard&&) = delete;
-  ~PublicationGuard() {
-    if (state_) state_->writer.finish_publication();
-  }
-
- private:
-  std::shared_ptr<FileState> state_;
-};
-
-Task<Result<void>> prepare_directory(FileTable& files, const Call& call, ObjectId directory) {
-  if (const auto stored = co_await files.store_unregistered_writes(call); !stored) co_return stored;
-  co_return co_await files.get_lost_writes().check_directory_publication(call, directory);
-}
-
 }  // namespace
 
 Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call call,
@@ -78,14 +57,12 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
     if (mode == RenameMode::kExchange) entries.push_back(target);
     return find_objects(session, call, std::move(entries));
   };
-  std::vector<PublicationGuard> guards;
   if (files.has_running_writer() || !lost_writes.is_empty()) {
     const auto objects = co_await find_moved_objects();
     if (!objects) co_return objects.error();
     for (const DirectoryEntry& object : *objects) {
-      guards.emplace_back(files, object.id);
       const auto status = co_await (object.type == ObjectType::kDirectory
-                                        ? prepare_directory(files, call, object.id)
+                                        ? lost_writes.check_directory_publication(call, object.id)
                                         : files.prepare_publication(call, object.id));
       if (!status) co_return status;
     }
@@ -103,7 +80,6 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
 
 Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Call call,
                                          ObjectId object, EntryOperand entry) {
-  const PublicationGuard guard(files, object);
   if (const auto status = co_await files.prepare_publication(call, object); !status)
     co_return status.error();
   const auto linked = co_await publish<Attributes>(session, call, [&] {

@@ -5,7 +5,7 @@
 
 // The servers make a rename or a link wait for the registered writers of each file that it
 // publishes, including this client. These functions add what only the client knows: its own lost
-// writes, and before Feature::kRegisteredWriters its modified pages.
+// writes.
 namespace tetherfs::client {
 
 Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call call,

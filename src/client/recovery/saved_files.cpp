@@ -78,10 +78,8 @@ void FileWriter::encode(proto::SavedFile& saved) const {
   registration_.encode(saved);
   errors_.encode(saved);
   saved.set_own_truncation_time(encode_time(own_truncation_time_));
-  saved.set_page_change_time(encode_time(page_change_time_));
   saved.set_unreported_loss(encode_error(unreported_loss_));
   saved.set_has_unordered_bytes(has_unordered_bytes_);
-  saved.set_has_page_report(page_report_.may_exist());
   saved.set_has_writable_pages(restored_ ? restored_->has_writable_pages
                                          : external_caches_.needs_registration());
   saved.set_has_revoked_pages(restored_ ? restored_->has_revoked_pages
@@ -94,10 +92,8 @@ void FileWriter::restore(const proto::SavedFile& saved) {
   registration_.restore(saved);
   errors_.restore(saved);
   own_truncation_time_ = decode_time(saved.own_truncation_time());
-  page_change_time_ = decode_time(saved.page_change_time());
   unreported_loss_ = decode_error(saved.unreported_loss());
   has_unordered_bytes_ = saved.has_unordered_bytes();
-  if (saved.has_page_report()) page_report_.restore();
 }
 
 void FileWriter::apply_inherited_update(const Update& update, const Credentials& credentials) {

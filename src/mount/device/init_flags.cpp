@@ -69,4 +69,9 @@ bool negotiate_init_flags(const fuse_buf& upcall) {
   return (added_init_flags & kDirectMmapFlag) != 0;
 }
 
+void remove_direct_mmap_flag(fuse_buf& upcall) {
+  if (upcall.size >= sizeof(InitUpcall))
+    static_cast<InitUpcall*>(upcall.mem)->arguments.flags2 &= ~std::uint32_t{kDirectMmapFlag >> 32};
+}
+
 }  // namespace tetherfs::mount

@@ -15,4 +15,7 @@ namespace tetherfs::mount {
 // sends.
 [[nodiscard]] bool negotiate_init_flags(const fuse_buf& upcall);
 
+// Removes the offer of FUSE_DIRECT_IO_ALLOW_MMAP from the INIT in `upcall`.
+void remove_direct_mmap_flag(fuse_buf& upcall);
+
 }  // namespace tetherfs::mount
