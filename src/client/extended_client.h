@@ -86,6 +86,8 @@ class ExtendedClient : public Client {
   // Truncates an empty file to zero, which clears its lost and abandoned writes. From
   // Feature::kEmptyFileTruncation, fails with Error::kWouldBlock if the file is not empty.
   virtual Task<Result<Attributes>> truncate_empty_file(Context context, ObjectId file) = 0;
+  // Sends an AcceptFileRequest. Fails with Error::kUnsupported before Feature::kRegisteredWriters.
+  virtual Task<Result<void>> accept_file(Context context, ObjectId file) = 0;
 };
 
 }  // namespace tetherfs::client

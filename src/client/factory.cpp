@@ -187,6 +187,9 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<Attributes>> truncate_empty_file(Context context, ObjectId file) override {
     return files_.truncate_empty_file(start_call(context), file);
   }
+  Task<Result<void>> accept_file(Context context, ObjectId file) override {
+    return client::accept_file(session_, files_, start_call(context), file);
+  }
   Task<Result<std::string>> read_symlink(Context context, ObjectId symlink) override {
     return client::read_symlink(session_, start_call(context), symlink);
   }

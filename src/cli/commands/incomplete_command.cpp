@@ -1,7 +1,11 @@
+#include <sys/xattr.h>
+
 #include <algorithm>
+#include <cerrno>
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <system_error>
 #include <vector>
 
 #include <fmt/format.h>
@@ -13,6 +17,7 @@
 #include "cli/options.h"
 #include "cli/partition_caller.h"
 #include "client/process_credentials.h"
+#include "mount/operations/accept_xattr.h"
 #include "protocol/conversions.h"
 #include "tetherfs/blocking_client.h"
 
@@ -38,7 +43,7 @@ struct Row {
   auto operator<=>(const Row&) const = default;
 };
 
-// The next barrier turns a silent registration into an abandoned mark.
+// A silent registration fails a rename as an abandoned mark does.
 const char* get_state_name(Writer::State state) {
   return state == Writer::LOST ? "lost" : "abandoned";
 }
@@ -139,7 +144,21 @@ Task<int> accept_files(PartitionCaller& caller, const std::vector<std::string>& 
   co_return exit_status;
 }
 
+int accept_mounted_paths(const std::vector<std::string>& paths) {
+  int exit_status = kExitSuccess;
+  for (const std::string& path : paths) {
+    if (setxattr(path.c_str(), mount::kAcceptXattrName, "", /*size=*/0, /*flags=*/0) == 0) continue;
+    const std::string reason = errno == EOPNOTSUPP
+                                   ? "not on a TetherFS mount with feature version 5; use --config"
+                                   : std::generic_category().message(errno);
+    print_error(fmt::format("{}: {}", escape_name(path), reason));
+    exit_status = kExitFailure;
+  }
+  return exit_status;
+}
+
 int accept_paths(const IncompleteArguments& arguments) {
+  if (arguments.config_path.empty()) return accept_mounted_paths(arguments.paths);
   PartitionCaller caller(arguments.config_path, arguments.timeout_seconds,
                          protocol::Feature::kRegisteredWriters);
   BlockingClient client(arguments.config_path, {.credentials = client::get_process_credentials()},
@@ -158,6 +177,7 @@ void add_incomplete_command(CLI::App& fs_command) {
       "incomplete", "Find and accept the files that may lack writes, and so cannot be renamed");
   command.require_subcommand(1);
   set_examples(command, {"tetherfs fs incomplete list --config client.toml",
+                         "tetherfs fs incomplete accept /mnt/runs/42/out.tmp",
                          "tetherfs fs incomplete accept --config client.toml /runs/42/out.tmp"});
 
   CLI::App& list = *command.add_subcommand("list", "Print the state, host and path of each");
@@ -170,7 +190,11 @@ void add_incomplete_command(CLI::App& fs_command) {
       "accept", "Allow renames and links of files with their present bytes");
   add_config_option(accept, arguments->config_path);
   add_timeout_option(accept, arguments->timeout_seconds);
-  accept.add_option("PATH", arguments->paths, "Paths from the root of the file system")->required();
+  accept.get_option("--timeout-seconds")->needs(accept.get_option("--config")->required(false));
+  accept
+      .add_option("PATH", arguments->paths,
+                  "Paths on a mount or, with --config, from the root of the file system")
+      ->required();
   set_action(accept, [arguments] { return accept_paths(*arguments); });
 }
 

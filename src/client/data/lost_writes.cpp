@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/escape.h"
 #include "base/limits.h"
+#include "base/logger.h"
 #include "base/planted_bug.h"
 #include "client/data/writer_requests.h"
 #include "client/operations/handle_batches.h"
+#include "client/operations/listings.h"
 #include "client/operations/queries.h"
 
 namespace tetherfs::client {
@@ -14,6 +17,7 @@ namespace {
 
 // Beyond this the oldest record is dropped, as Linux drops the error of an evicted inode.
 constexpr std::size_t kMaxRecordCount = 4096;
+constexpr std::uint32_t kPageEntryCount = 1024;
 
 void erase_range(std::map<std::uint64_t, std::uint64_t>& ranges, std::uint64_t offset,
                  std::uint64_t end_offset) {
@@ -25,6 +29,28 @@ void erase_range(std::map<std::uint64_t, std::uint64_t>& ranges, std::uint64_t o
     if (first < offset) ranges.emplace(first, offset);
     if (end > end_offset) ranges.emplace(end_offset, end);
   }
+}
+
+// Reads the whole subtree, because the servers resolve only one link of a file.
+Task<Result<bool>> has_link_below(Session& session, const Call& call, ObjectId root,
+                                  ObjectId file) {
+  std::vector directories{root};
+  while (!directories.empty()) {
+    const ObjectId directory = directories.back();
+    directories.pop_back();
+    for (std::uint64_t cookie = 0;;) {
+      const auto page = co_await read_directory(session, call, directory, cookie, kPageEntryCount);
+      if (page.has_error(Error::kStale)) break;
+      if (!page) co_return page.error();
+      for (const DirectoryEntry& entry : page->entries) {
+        if (entry.id == file) co_return true;
+        if (entry.type == ObjectType::kDirectory) directories.push_back(entry.id);
+        cookie = entry.cookie;
+      }
+      if (page->is_last) break;
+    }
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -120,14 +146,8 @@ Task<Result<void>> LostWrites::check_publication(const Call& call, ObjectId file
 
 Task<Result<void>> LostWrites::check_directory_publication(const Call& call, ObjectId directory) {
   if (records_.empty()) co_return {};
-  if (session_.is_feature_active(protocol::Feature::kRegisteredWriters)) {
-    const auto files = co_await list_files_below(call.deadline, directory);
-    if (!files) co_return files.error();
-    for (const ObjectId file : *files) {
-      if (const auto status = co_await check_publication(call, file); !status) co_return status;
-    }
-    co_return {};
-  }
+  if (session_.is_feature_active(protocol::Feature::kRegisteredWriters))
+    co_return co_await check_files_below(call, directory);
   while (!records_.empty()) {
     const ObjectId file = records_.begin()->first;
     const Error error = records_.begin()->second.error;
@@ -139,25 +159,36 @@ Task<Result<void>> LostWrites::check_directory_publication(const Call& call, Obj
   co_return {};
 }
 
-Task<Result<std::vector<ObjectId>>> LostWrites::list_files_below(runtime::MonotonicTime deadline,
-                                                                 ObjectId directory) {
+Task<Result<void>> LostWrites::check_files_below(const Call& call, ObjectId directory) {
   const FileSystemId file_system = session_.get_file_system();
   std::vector<Handle> handles{{file_system, directory}};
   for (const auto& entry : records_) handles.push_back({file_system, entry.first});
   // The caller may lack search permission for the directories of unrelated files.
-  const Call call{.deadline = deadline};
-  const auto paths = co_await resolve_paths(session_, call, handles);
-  const auto objects = co_await open_handles(session_, call, handles);
-  std::vector<ObjectId> files;
+  const Call root_call{.deadline = call.deadline};
+  const auto paths = co_await resolve_paths(session_, root_call, handles);
+  const auto objects = co_await open_handles(session_, root_call, handles);
   for (std::size_t index = 1; index < handles.size(); ++index) {
-    if (paths[index].has_error(Error::kUnavailable)) co_return Error::kUnavailable;
-    if (paths[index].has_error(Error::kStale)) continue;
-    const bool has_only_known_name =
-        paths[index] && objects[index] && objects[index]->link_count == 1;
-    if (!has_only_known_name || !paths[0] || paths[index]->starts_with(*paths[0] + '/'))
-      files.push_back(handles[index].id);
+    const ObjectId file = handles[index].id;
+    const Result<std::string>& path = paths[index];
+    if (path.has_error(Error::kUnavailable)) co_return Error::kUnavailable;
+    if (path.has_error(Error::kStale)) continue;
+    const bool is_first_link_outside = path && paths[0] && !path->starts_with(*paths[0] + '/');
+    if (is_first_link_outside && objects[index] && objects[index]->link_count == 1) continue;
+    const auto status = co_await check_publication(call, file);
+    if (status) continue;
+    if (is_first_link_outside) {
+      const auto is_below = co_await has_link_below(session_, root_call, directory, file);
+      if (is_below && !*is_below) continue;
+    }
+    if (!status.has_error(Error::kUnavailable)) {
+      get_logger().warn(
+          "a writer of {} has failed on this host, which renames no directory above it until "
+          "\"tetherfs fs incomplete accept\" has been run on that file",
+          path ? escape_name(*path) : fmt::format("object {}", to_underlying(file)));
+    }
+    co_return status;
   }
-  co_return files;
+  co_return {};
 }
 
 bool LostWrites::is_enforced_by_servers(const Record& record) const {

@@ -76,9 +76,8 @@ class LostWrites {
   // Returns null if `file` has no record. The result may be changed until the caller suspends.
   [[nodiscard]] Record* find_record_to_change(ObjectId file);
   void erase_record(ObjectId file);
-  // Returns the recorded files below `directory`, and those whose names are not all known.
-  Task<Result<std::vector<ObjectId>>> list_files_below(runtime::MonotonicTime deadline,
-                                                       ObjectId directory);
+  // Runs check_publication for each recorded file that has a link below `directory`.
+  Task<Result<void>> check_files_below(const Call& call, ObjectId directory);
   // Erases the record of a file that is published or freed.
   Task<Result<Rerun>> find_rerun(const Call& call, ObjectId file);
 

@@ -89,4 +89,17 @@ Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Cal
   co_return linked;
 }
 
+Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, ObjectId file) {
+  if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
+    co_return loaded;
+  if (!session.is_feature_active(protocol::Feature::kRegisteredWriters))
+    co_return Error::kUnsupported;
+  if (const auto drained = co_await files.drain(call, file); !drained) co_return drained;
+  proto::Mutation mutation;
+  mutation.mutable_accept_file()->set_object(to_underlying(file));
+  const auto accepted = co_await mutate_object(session, call, file, std::move(mutation));
+  if (!accepted) co_return accepted.error();
+  co_return {};
+}
+
 }  // namespace tetherfs::client

@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "mount/kernel_types.h"
+#include "mount/operations/accept_xattr.h"
 #include "mount/operations/operations.h"
 #include "mount/upcall.h"
 
@@ -38,6 +39,11 @@ Task<Reply> set_xattr(Upcall upcall, ObjectId object, std::string name, std::str
                       int flags) {
   if (flags != 0 && flags != XATTR_CREATE && flags != XATTR_REPLACE)
     co_return Error::kInvalidArgument;
+  if (name == kAcceptXattrName) {
+    if (!value.empty()) co_return Error::kInvalidArgument;
+    co_return make_empty_reply(
+        co_await upcall.get_client().accept_file(upcall.get_context(), object));
+  }
   XattrCondition condition = XattrCondition::kNone;
   if (flags == XATTR_CREATE) condition = XattrCondition::kMustBeAbsent;
   if (flags == XATTR_REPLACE) condition = XattrCondition::kMustExist;
