@@ -51,6 +51,9 @@ class ExtendedFile : public File {
   // With `is_synchronous`, it is otherwise like write_synchronously.
   virtual Task<Result<void>> write_into_hole(Context context, std::uint64_t offset,
                                              std::string data, bool is_synchronous) = 0;
+  // Returns whether a write_into_hole of this File ends at `offset`, as the last buffered byte
+  // does, and its commit has not begun.
+  [[nodiscard]] virtual bool continues_hole_write(std::uint64_t offset) const = 0;
 
   // File::append, which is buffered if it continues a burst of appends through this File. It is
   // visible to every client when it returns, and durable after a flush.

@@ -58,13 +58,15 @@ Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& d
 }
 
 // Every sequential write of such a caller is ambiguous, so it cannot wait for a commit. The commit
-// checks for the changes that follow this query.
+// checks for the changes that follow this query, so one query covers the writes of a block.
 Task<Result<void>> buffer_at_end(Services& services, Context context, OpenFile& descriptor,
                                  WriteRequest request) {
-  const auto file = co_await services.query_attributes(descriptor.get_inode()->file);
-  if (!file) co_return file.error();
-  if (file->size != request.offset)
-    co_return co_await refuse_write(services, descriptor, file->size, request);
+  if (!descriptor.get_file().continues_hole_write(request.offset)) {
+    const auto file = co_await services.query_attributes(descriptor.get_inode()->file);
+    if (!file) co_return file.error();
+    if (file->size != request.offset)
+      co_return co_await refuse_write(services, descriptor, file->size, request);
+  }
   co_return co_await descriptor.get_file().write_into_hole(
       std::move(context), request.offset, std::move(request.data), is_synchronous(request));
 }

@@ -81,7 +81,7 @@ class BufferedFile final : public ExtendedFile {
     const auto status = co_await buffer(context, offset, std::move(data), /*baseline=*/{},
                                         /*is_synchronous=*/true);
     if (!status) co_return status;
-    co_return co_await commit_writes(std::move(context));
+    co_return co_await commit_synchronous_write(start_call(context));
   }
 
   Task<Result<void>> write_changes(Context context, std::uint64_t offset, std::string baseline,
@@ -122,7 +122,7 @@ class BufferedFile final : public ExtendedFile {
 
   Task<Result<void>> flush(Context context) override {
     const Call call = start_call(context);
-    const auto drained = co_await writer_.drain(call.deadline, Release::kAlways);
+    const auto drained = co_await writer_.drain(call.deadline, select_release_at_sync());
     if (const auto status = get_status(); !status) {
       files_.get_lost_writes().acknowledge_loss(id_);
       co_return status;
@@ -187,7 +187,11 @@ class BufferedFile final : public ExtendedFile {
     const auto status = co_await buffer(context, offset, std::move(data), /*baseline=*/{},
                                         is_synchronous, /*requires_hole=*/true);
     if (!status || !is_synchronous) co_return status;
-    co_return co_await commit_writes(std::move(context));
+    co_return co_await commit_synchronous_write(start_call(context));
+  }
+
+  [[nodiscard]] bool continues_hole_write(std::uint64_t offset) const override {
+    return writer_.get_buffer().continues_open_hole(descriptor_.id, offset);
   }
 
   Task<Result<void>> commit_writes(Context context) override {
@@ -213,6 +217,18 @@ class BufferedFile final : public ExtendedFile {
 
   [[nodiscard]] bool is_revoked() const {
     return writer_.get_errors().is_revoked(descriptor_.error_count_at_open);
+  }
+
+  // A descriptor of the mount releases the registration at its close. Another File has no close.
+  [[nodiscard]] Release select_release_at_sync() const {
+    return is_writable_descriptor_ && writer_.expects_more_writes() ? Release::kNever
+                                                                    : Release::kAlways;
+  }
+
+  Task<Result<void>> commit_synchronous_write(Call call) {
+    const auto drained = co_await writer_.drain(call.deadline, select_release_at_sync());
+    const auto status = get_status();
+    co_return status ? drained : status;
   }
 
   [[nodiscard]] WriteTarget get_write_target() const {

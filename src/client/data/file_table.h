@@ -29,6 +29,9 @@ struct FileState {
   FileWriter writer;
   std::size_t writable_descriptor_count = 0;  // Only those of the mount.
   bool is_new = false;  // This client has just created the file, and has not yet opened it.
+  std::optional<std::uint32_t> creator_uid;  // The caller, if this client has created the file.
+  // When the reply to that creation or to a later change of attributes arrived.
+  runtime::MonotonicTime attribute_change_time{};
 };
 
 // The files that one client has open or is writing, and the operations that span several of them
@@ -116,6 +119,9 @@ class FileTable {
   Task<void> handle_callback(ObjectId file, bool includes_pages) const;
   Task<void> revalidate_cache(std::shared_ptr<FileState> state);
   [[nodiscard]] bool should_register_early(const Call& call) const;
+  // Returns the attributes if `changes` would only advance a change time that has just been set.
+  [[nodiscard]] std::optional<Attributes> find_unchanged_attributes(
+      const Call& call, const FileState& state, const AttributeChanges& changes) const;
   void restore_writes(runtime::StateStore& store);
   Task<void> release_unknown_creation(EntryOperand entry, Credentials credentials,
                                       proto::WriterUpdate update);

@@ -104,6 +104,10 @@ class FileWriter {
   void record_credentials(const Credentials& credentials) {
     if (!credentials_ || !registration_.is_held()) credentials_ = credentials;
   }
+  // Returns whether a write has soon followed each of the last releases, as in a database's log.
+  [[nodiscard]] bool expects_more_writes() const {
+    return reregistration_count_ >= kMinReregistrationCount;
+  }
   // Returns whether the servers may have revoked it without this client having noticed.
   [[nodiscard]] bool is_unconfirmed() const;
   // Waits until each revocation so far has failed the open Files. Fails only at the deadline.
@@ -145,6 +149,8 @@ class FileWriter {
 
   // A registration is released this long after its last write.
   static constexpr std::chrono::seconds kIdleTimeout{1};
+  // A kept registration costs a commit at the close. A rollback journal is synced twice.
+  static constexpr std::size_t kMinReregistrationCount = 2;
 
   // In file_writer.cpp: the callers' side.
   [[nodiscard]] bool can_register() const;
@@ -212,6 +218,7 @@ class FileWriter {
   // therefore follow another client's truncation, which then does not supersede its loss.
   bool has_unordered_bytes_ = false;
   runtime::MonotonicTime release_time_;
+  std::size_t reregistration_count_ = 0;  // The consecutive ones before `release_time_`.
   Timestamp own_truncation_time_;
 
   DescriptorErrors errors_;

@@ -177,6 +177,8 @@ Task<void> FileWriter::end_exclusivity() {
 }
 
 Task<void> FileWriter::register_writer() {
+  reregistration_count_ =
+      loop_.get_monotonic_time() < release_time_ ? reregistration_count_ + 1 : 0;
   std::ignore = co_await send_update(Update::REGISTER);
   release_time_ = loop_.get_monotonic_time() + kIdleTimeout;
 }

@@ -65,6 +65,11 @@ class WriteBuffer {
   [[nodiscard]] bool has_overlap(std::uint64_t offset, std::uint64_t length) const;
   // Returns whether every buffered byte is from File::write of `descriptor`.
   [[nodiscard]] bool has_only_writes_of(std::uint64_t descriptor) const;
+  // Implements ExtendedFile::continues_hole_write.
+  [[nodiscard]] bool continues_open_hole(std::uint64_t descriptor, std::uint64_t offset) const {
+    return open_source_.descriptor == descriptor && !open_hole_.is_empty() &&
+           open_hole_.end == offset && end_offset_ == offset;
+  }
   // Returns the buffered bytes within a range, oldest first.
   [[nodiscard]] std::vector<Piece> copy_range(std::uint64_t offset, std::uint64_t length) const;
   // Changes committed attributes to what they will be after the buffered writes.
