@@ -51,6 +51,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Calls that stop at `i_size` can be neither right nor an error](limit-old-size.md)
 - [A read into a shared mapping can be neither right nor an error](limit-pinned-pages.md)
 - [`EIO` from a cached read while two mounts resize a file](limit-read-error.md)
+- [Which calls revoke a writer, and why some must](limit-revocation.md)
 - [`syncfs` can be neither right nor an error without `FUSE_HAS_SYNCFS`](limit-syncfs.md)
 - [Two limits of timestamps](limit-timestamps.md)
 - [Listings on the client and the mount](listings.md)

@@ -31,4 +31,4 @@ A holder's commit must never wait for a query of its file. So any other write fi
 
 ## Costs
 
-A reader now revokes an appender that is cut off in a burst, which loses appends that had returned, and marks the file. A dead holder delays `stat` and `ls -l` once, by up to 15 s.
+At first a reader revoked an appender that was cut off in a burst, which lost appends that had returned. It [no longer does](limit-revocation.md). A dead holder delays `stat` and `ls -l` once, by up to 15 s.

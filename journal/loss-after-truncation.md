@@ -15,7 +15,8 @@ A store that followed the truncation was lost, and after its `close` any other c
 
 The same rule covers a writer that is revoked as stalled. Its polls succeed, so it went on accepting writes. Bytes that arrive once a callback has run for 30 s now count as unordered.
 
-The price is a false mark: a mapper whose stores did precede the truncation blocks the rerun's rename when it returns. `fs incomplete list` shows that.
+The price was a false mark: a mapper whose stores did precede the truncation blocked the rerun's rename when it returned. A client therefore writes its pages back
+in the last 2 s before its registration expires. Only later stores, and those under a stopped daemon, still [mark the rerun](requeued-jobs.md).
 A rename before the mapper's return still succeeds. No `msync` or `close` has then returned for the store, so it can be ordered before the truncation.
 
 ## The 7 s outage

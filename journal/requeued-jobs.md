@@ -21,10 +21,30 @@ That is false if the daemon and its reaper are both killed, as by `pkill -9 -f t
 In both, A sends the same messages and then none, and B makes the same calls. The rename must succeed in 1 and fail in 2, so no rule of the
 servers or of B's mount is right for both. A reboot of A proves nothing either, because it can follow history 2.
 
-## What would work
+## One rule for three refusals
 
-History 2 must become impossible: a process that cannot be killed must hold the connection, so that the job stays in `close`. systemd's descriptor
-store is one, given a service unit for each mount. A registration could then say so, and the reverted rule would apply to those only. A forced abort
-of the connection, followed by a kill of the daemon, remains to be examined.
+Two more renames fail although the file may be complete. One rule would allow all three: once another client has written and closed the file, the failure of the
+earlier writer no longer counts. Each case has a second history with the same messages, in which that rule publishes a partial file.
 
-Until then only the scheduler knows that the job has not succeeded, so its requeue hook runs `declare-dead`.
+| The rename should succeed | It must fail |
+| --- | --- |
+| History 1 | History 2 |
+| A's job loses a write. B truncates, writes and closes, and is done. A later job on A renames the directory | B has only run `echo header > out`. The rename on A is the next line of the failed job |
+| A is cut off while its job stores to a mapping. B truncates and rewrites the file, and renames it after A's return | B has initialized the file for A, which has stored its part afterwards and ignored the error of `close` |
+
+In each pair the calls, their order and their results up to the rename are equal. The difference is what the programs meant, so only they can state it.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| systemd holds the connection, so that the job of history 2 stays in `close` | `umount -f`, the usual answer to a hung mount, still ends the `close`. The mount is cut off then, so the servers cannot learn of it |
+| Kill the writers when the connection ends | A process that waits in its exit already has its status |
+| Compare the scheduler's job id and restart count | Sound for one scheduler, but reads `/proc/PID/environ` at each creation. Not built |
+| Keep the failed writer's mark on the servers until the file is published | `list` would show the second case. But files that are never renamed stay in the index that directory renames scan |
+| The job accepts its file through the mount | Chosen. One call ends all three refusals. It had needed the host's key, and so an operator |
+
+A program that is run unchanged still gets `EIO`, unless the scheduler's requeue hook runs `declare-dead`.
+
+Two parts of those refusals were not needed, and are gone. A file with several links had blocked every directory of the failed mount, and now blocks those above its links.
+A store that [precedes the expiry](loss-after-truncation.md) of the registration no longer marks the rerun.

@@ -12,21 +12,18 @@ That gap lasted past the activation, until the mount had seen the new map and re
 | Refuse to mount below version 5 | Deletes the most code, but a host that reboots into the new package during the upgrade has no file system |
 | Leaders delay every rename for some seconds after the activation | Stalls all jobs, and misses a mount that is cut off for longer |
 | Write back and evict the pages every second | A store can still precede a rename by a second, and an eviction can [lose a pinned page](limit-pinned-pages.md) |
-| Send the pending report of version 4 before the first page fill | Chosen. Servers of both versions then refuse the file's rename and link |
+| Send the pending report of version 4 before the first page fill | Built first; fc6b0c90 has it. It left three races that no message of the writer can close, because the servers run 42d504e: they read nothing about the files below a renamed directory, erase all reports at a truncation, and cannot except the renamer's own report |
+| Fail the page fill | The job gets `SIGBUS`, and so do readers of the same file |
+| Fail the `mmap` | Chosen. A current mount then holds no unstored byte below version 5, and the code for the reports is deleted |
 
-The report ends with the last `O_RDWR` descriptor. After the activation it ends once the mount has registered *and* stored its pages, because a barrier that began
-before the registration waits only for the report. The mount withdraws it during its own rename, which has stored the pages itself.
+`mmap` sends no upcall. But without `FUSE_DIRECT_IO_ALLOW_MMAP`, the kernel refuses `MAP_SHARED` on a direct descriptor with `ENODEV`. A mount that starts below version 5 therefore
+does not request that flag, and opens `O_RDWR` descriptors as direct until the activation. After it, the mount works as it does before Linux 6.6.
 
-The cost, only below version 5: a commit every 3 s per such file, and another mount's rename of it gives `EIO` where 42d504e published it unchecked.
+The cost: LMDB and SQLite's WAL mode fail on a host that was upgraded before the servers, until those are upgraded too.
 
 ## What remains, and why
 
-Each case needs a file whose writer has not yet returned from `close`, `fsync` or `msync`, or code that is already released.
+A mount that still runs 42d504e keeps that release's defect. If it has modified pages, or is cut off before its first report, it sends nothing. A server sees the same
+messages whether or not the bytes exist, so it would have to refuse every rename while such a mount may run. It cannot know that either, since a cut-off mount has no connection.
 
-| Case | Why no new code can close it |
-| --- | --- |
-| A mount of 42d504e has modified pages, or is cut off before its first report | It sends nothing. A server sees the same messages whether or not the bytes exist, so it would have to refuse every rename while such a mount may run. It cannot know that either, since a cut-off mount has no connection |
-| Below version 5, another mount renames a directory above the file | The renamer and every server may run 42d504e, which reads nothing about the files below a directory. No message of the writer changes their result |
-| Below version 5, another client renames the file within 3 s of truncating it to zero, or during the mapper's own rename | 42d504e erases all reports at a truncation and tells nobody. Its rename cannot except one client's report |
-
-`make test-upgrade` runs a rolling upgrade under mounts of both releases. `UpgradingPageWriterTest` has the races.
+`make test-upgrade` runs a rolling upgrade under mounts of both releases.

@@ -10,7 +10,7 @@
 #ifndef MAX_WRITES
 #define MAX_WRITES 1
 #endif
-/* Leader changes, crashes, refused commits, and revocations of writers that are alive. */
+/* Leader changes, crashes, refused commits, and timeouts of writers that are alive. */
 #ifndef MAX_FAULTS
 #define MAX_FAULTS 2
 #endif
@@ -92,12 +92,14 @@ Round rounds[2];
 byte write_count;
 byte fault_count;
 bool has_replaced_registration;
+bool has_conflict; /* Only the properties read this: an open or a truncation has started. */
 hidden byte i, j;
 
 DECLARE_PROPERTY(only_registered_writers);
 DECLARE_PROPERTY(barrier_order);
 DECLARE_PROPERTY(complete_publication);
 DECLARE_PROPERTY(publishable_rerun);
+DECLARE_PROPERTY(loss_needs_conflict);
 DECLARE_PROPERTY(no_deadlock);
 
 #define IS_REGISTERED(m) \
@@ -209,7 +211,9 @@ inline commit_bytes(m, kind) {
      ASSERT_PROPERTY(only_registered_writers, IS_REGISTERED(m));
      writers[m].truncation_version = truncation_version;
      remove_bytes(m, BIT(kind), false)
-  :: else -> remove_bytes(m, BIT(kind), true)
+  :: else ->
+     ASSERT_PROPERTY(loss_needs_conflict, has_conflict);
+     remove_bytes(m, BIT(kind), true)
   fi
 }
 
@@ -270,6 +274,7 @@ inline start_round(kind) {
 inline start_operation(m, new_purpose) {
   operations[m].state = WAITING;
   operations[m].purpose = new_purpose;
+  has_conflict = has_conflict || new_purpose != PUBLICATION;
   for (i : 0 .. MOUNT_COUNT - 1) {
     operations[m].earlier_bytes[i] =
         writers[i].unstored_bytes & (new_purpose == TRUNCATION -> BIT(BUFFER) : COVERED_BYTES(PAGES));
@@ -314,6 +319,21 @@ inline truncate_file() {
     writers[i].is_superseded = writers[i].registration != 0 && !IS_REGISTERED(i);
     for (j : 0 .. MOUNT_COUNT - 1) { operations[j].has_earlier_loss[i] = false }
   }
+}
+
+/* WriterMonitor::is_abandoned and handle_timeouts. A timeout may expire for a live writer too. */
+#define CAN_TIME_OUT(m, other) \
+  (operations[m].state == WAITING && operations[m].has_start && !IS_FLUSHED(m) && \
+   (rounds[KIND(m)].remaining_sessions & BIT(other)) != 0 && \
+   (writers[other].has_crashed || fault_count < MAX_FAULTS))
+inline handle_timeout(m, other) {
+  fault_count = fault_count + !writers[other].has_crashed;
+  if
+#ifndef FAILED_PUBLICATION_REVOKES
+  :: operations[m].purpose == PUBLICATION && !HAS_REBOOTED(m, other) -> end_operation(m)
+#endif
+  :: else -> revoke_writer(other)
+  fi
 }
 
 /* The operation's log entry, or the return of an open. Either may follow a change of leader. */
@@ -393,13 +413,6 @@ end:
        CHANNEL.acknowledged.number == rounds[kind].number ->
        remove_session(m, kind)
      }
-  /* A timeout. It may also expire for a writer that is alive. */
-  :: d_step {
-       (rounds[kind].remaining_sessions & BIT(m)) != 0 &&
-       (writers[m].has_crashed || fault_count < MAX_FAULTS) ->
-       fault_count = fault_count + !writers[m].has_crashed;
-       revoke_writer(m)
-     }
   od
 }
 
@@ -442,6 +455,8 @@ end:
   :: d_step {
        operations[m].state == WAITING && operations[m].has_start && IS_FLUSHED(m) -> check_marks(m)
      }
+  :: d_step { CAN_TIME_OUT(m, 0) -> handle_timeout(m, 0) }
+  :: d_step { CAN_TIME_OUT(m, 1) -> handle_timeout(m, 1) }
   :: d_step { operations[m].state == FLUSHED -> commit_operation(m) }
   od
 }

@@ -90,13 +90,19 @@ def check_abandoned_file(testbed, mountpoints, name):
     assert try_rename(mountpoints[0] / name, mountpoints[0] / "results" / name)
 
 
-def check_mapped_store(mapping, reader, value):
-    """Returns whether `reader` could rename the mapped file, which must then have `value`."""
-    mapping[0] = value
-    if not try_rename(reader / "mapped", reader / "results" / "mapped"):
-        return False
-    assert (reader / "results" / "mapped").read_bytes()[0] == value, "a mapped store is missing"
-    (reader / "results" / "mapped").rename(reader / "mapped")
+def try_mapped_store(writer, reader):
+    """Returns False if `writer` refuses the mapping. Otherwise a rename must include the store."""
+    with open(writer / "mapped", "r+b") as file:
+        try:
+            mapping = mmap.mmap(file.fileno(), 0)
+        except OSError as error:
+            if error.errno != errno.ENODEV:
+                raise
+            return False
+    with mapping:
+        mapping[0] = 255
+        published = (reader / "mapped").rename(reader / "results" / "mapped")
+        assert published.read_bytes()[0] == 255, "a mapped store is missing"
     return True
 
 
@@ -109,8 +115,6 @@ def run_upgrade(testbed):
         (old / name).mkdir()
     abandon_file(testbed, "abandoned")
     (new / "mapped").write_bytes(bytes(mmap.PAGESIZE))
-    with open(new / "mapped", "r+b") as file:
-        mapping = testbed.enter_context(mmap.mmap(file.fileno(), 0))
 
     pairs = [(old, old), (old, second_old), (old, new), (new, old)]
     stop = threading.Event()
@@ -122,7 +126,8 @@ def run_upgrade(testbed):
             testbed.upgrade_server(stage)
         if stage == SERVER_COUNT:
             wait_until(lambda: testbed.get_feature_version() > old_version, "the version rises")
-        check_mapped_store(mapping, old, stage + 1)
+        else:
+            assert not try_mapped_store(new, old), "no server knows of a writable mapping"
         for pair, publisher in zip(pairs, publishers):
             check_buffered_write(*pair, stage)
             publisher.wait_for_progress()
@@ -130,7 +135,7 @@ def run_upgrade(testbed):
     for publisher in publishers:
         publisher.future.result()
 
-    wait_until(lambda: check_mapped_store(mapping, old, 255), "the mapped file can be renamed")
+    wait_until(lambda: try_mapped_store(new, old), "the mount allows a writable mapping")
     check_abandoned_file(testbed, [old, new], "abandoned")
     names = list(itertools.chain.from_iterable(publisher.names for publisher in publishers))
     verifier = testbed.start_mount(testbed.new_binary, "verifier")

@@ -50,20 +50,29 @@ class IncompleteFilesTest : public MountTest {
 };
 
 TEST_F(IncompleteFilesTest, ResumedDownloadIsPublishedAfterOneCommand) {
-  crash_writer({"download", "log", "untouched"});
+  crash_writer({"download", "log", "requeued", "untouched"});
   {
     const FileDescriptor file = open_file(b / "download", O_WRONLY);
     ASSERT_EQ(pwrite(file.get(), " second", 7, 5), 7);
   }
   EXPECT_EQ(try_rename(b / "download", b / "complete"), EIO);
   EXPECT_EQ(try_rename(b / "log", b / "log.1"), EIO);
+
+  // A job needs no key.
+  EXPECT_EQ(try_write(open_file(b / "requeued", O_WRONLY | O_APPEND), " second"), 0);
+  EXPECT_EQ(try_rename(b / "requeued", b / "resumed"), EIO);
+  EXPECT_THAT(
+      run_tetherfs({"fs", "incomplete", "accept", cluster->get_client_config(), b / "requeued"}),
+      has_failure(1, "not on a TetherFS mount"));
+  EXPECT_EQ(try_rename(b / "requeued", b / "resumed"), 0);
+
   EXPECT_THAT(run_client_command({"fs", "incomplete", "list"}),
               has_output(fmt::format(
                   "abandoned\t{0}\t/download\nabandoned\t{0}\t/log\nabandoned\t{0}\t/untouched\n",
                   get_host_name())));
   const CommandResult fsck = run_admin_command(*cluster, {"fsck"});
   EXPECT_THAT(fsck, has_exit_status(0));
-  EXPECT_THAT(fsck.output, testing::HasSubstr("incomplete files: 2"));
+  EXPECT_THAT(fsck.output, testing::HasSubstr("incomplete files: 1"));
 
   EXPECT_THAT(run_client_command({"fs", "incomplete", "accept", "/absent", "/log"}),
               has_failure(1, "/absent: "));

@@ -159,7 +159,28 @@ TEST_F(AppendBurstTest, BurstSurvivesARestartOfAllServers) {
   EXPECT_EQ(read_file(), expected_content_);
 }
 
-TEST_F(AppendBurstTest, ReaderRevokesASilentHolderWhoseLossBlocksPublication) {
+TEST_F(AppendBurstTest, SilentHolderLosesNothingToQueriesAndAFailedRename) {
+  disconnect_mount();
+  const std::string stored_content = read_file();
+  ASSERT_LT(stored_content.size(), expected_content_.size());
+  EXPECT_TRUE(publish_file().has_error(Error::kFileAbandoned));
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    cluster_.stop_server(server);
+    cluster_.restart_server(server);
+  }
+  // The new leader does not wait for the holder again.
+  EXPECT_EQ(run_task(other_->lookup({.timeout = 5s}, kRootId, "log")).value().size,
+            stored_content.size());
+  simulation_.get_network().heal_partitions();
+  for (const int line_count : {1, 20}) {
+    append_lines(line_count);
+    EXPECT_EQ(read_file(), expected_content_);
+  }
+  EXPECT_TRUE(run_task(descriptor_->commit_writes({})));
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(AppendBurstTest, AppendRevokesASilentHolderWhoseLossBlocksPublication) {
   disconnect_mount();
   const std::string stored_content = read_file();
   EXPECT_THAT(expected_content_, testing::StartsWith(stored_content));

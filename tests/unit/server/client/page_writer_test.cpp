@@ -79,6 +79,16 @@ class PageWriterTest : public testing::Test {
     return run_task(other_->rename({}, kRootId, "out", kRootId, "done", RenameMode::kReplace));
   }
 
+  void revoke_mount() {
+    ASSERT_TRUE(run_task(other_->open_file(file_, std::nullopt)->extend({}, /*size=*/0)));
+  }
+
+  std::uint64_t count_requests(const std::function<void()>& calls) {
+    const std::uint64_t request_count = mount_->get_counters().request_count;
+    calls();
+    return mount_->get_counters().request_count - request_count;
+  }
+
   void rerun_job() {
     ASSERT_TRUE(run_task(other_->set_attributes({}, file_.id, {.size = 0}, Via::kHandle)));
     ASSERT_TRUE(run_task(other_->write({}, file_.id, 0, "rerun", Via::kHandle)));
@@ -138,9 +148,20 @@ TEST_F(PageWriterTest, LockOfAnotherFileDropsTheExtentsOfASequentialReader) {
   EXPECT_EQ(run_task(descriptor_->read({}, kNextOffset, 3)).value(), "new");
 }
 
-TEST_F(PageWriterTest, SilentMountWithPagesBlocksPublication) {
+TEST_F(PageWriterTest, SilentMountWithPagesBlocksPublicationUntilItReturns) {
   modify_page();
   disconnect_mount();
+  EXPECT_TRUE(publish_file().has_error(Error::kFileAbandoned));
+  page_ = "later";
+  reconnect_mount();
+  EXPECT_TRUE(publish_file());
+  EXPECT_EQ(read_file(file_.id).data, "later");
+}
+
+TEST_F(PageWriterTest, RevokedMountWithPagesBlocksPublication) {
+  modify_page();
+  disconnect_mount();
+  revoke_mount();
   EXPECT_TRUE(publish_file().has_error(Error::kFileAbandoned));
   reconnect_mount();
   EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
@@ -150,6 +171,7 @@ TEST_F(PageWriterTest, SilentMountWithPagesBlocksPublication) {
 TEST_F(PageWriterTest, RevokedMountWithCleanPagesRemovesItsMark) {
   ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
   disconnect_mount();
+  revoke_mount();
   ASSERT_TRUE(publish_file().has_error(Error::kFileAbandoned));
   reconnect_mount();
   EXPECT_TRUE(publish_file());
@@ -188,6 +210,16 @@ TEST_F(PageWriterTest, WriteBackThatPrecedesTheRevocationDoesNotBlockTheRerun) {
   scope.spawn(write_back_page());
   rerun_job();
   reconnect_mount();
+  EXPECT_EQ(read_file(file_.id).data, "rerun");
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(PageWriterTest, StoreThatPrecedesTheExpiryDoesNotBlockTheRerun) {
+  modify_page();
+  disconnect_mount();
+  rerun_job();
+  reconnect_mount();
+  EXPECT_TRUE(run_task(descriptor_->commit_writes({})).has_error(Error::kWriterRevoked));
   EXPECT_EQ(read_file(file_.id).data, "rerun");
   EXPECT_TRUE(publish_file());
 }
@@ -263,6 +295,49 @@ TEST_F(PageWriterTest, PublicationSendsThreeRequests) {
   EXPECT_EQ(mount_->get_counters().request_count - request_count, 3);
 }
 
+TEST_F(PageWriterTest, OnlyAnImmediateNoOpOfTheCreatorSendsNoRequest) {
+  const Context owner{.credentials = {.uid = 7, .gid = 7}};
+  ASSERT_TRUE(run_task(other_->set_attributes({}, kRootId, {.mode = 0777}, Via::kHandle)));
+  const Attributes file =
+      run_task(mount_->create_file(owner, kRootId, "new", {.mode = 0600, .prepares_writes = true}))
+          .value()
+          .attributes;
+  const auto output = mount_->open_descriptor(file, {.is_writable = true});
+  const auto change_file = [&](const Context& caller, const AttributeChanges& changes) {
+    return run_task(mount_->set_attributes(caller, file.id, changes, Via::kDescriptor));
+  };
+  EXPECT_EQ(change_file(owner, {.mode = 0600, .uid = 7, .gid = 7}), file);
+  EXPECT_TRUE(
+      change_file({.credentials = {.uid = 8}}, {.mode = 0600}).has_error(Error::kNotPermitted));
+  simulation_.run_for(20ms);
+  EXPECT_GT(change_file(owner, {.mode = 0600}).value().change_time, file.change_time);
+
+  for (const std::uint32_t mode : {0640, 04640}) {
+    ASSERT_TRUE(run_task(output->write(owner, 0, "result")));
+    const Attributes written = change_file(owner, {.mode = mode}).value();
+    const Attributes changed = change_file(owner, {.uid = 7}).value();
+    EXPECT_EQ(changed.mode, 0640);
+    EXPECT_EQ(changed.change_time == written.change_time, mode == 0640);
+    EXPECT_EQ(change_file(owner, {.mode = 0604}).value().mode, 0604);
+  }
+  EXPECT_EQ(read_file(file.id).attributes.mode, 0604);
+}
+
+TEST_F(PageWriterTest, RepeatedSyncsKeepTheRegistrationUntilTheClose) {
+  const auto sync_records = [this] {
+    for (int count = 0; count < 10; ++count) {
+      ASSERT_TRUE(run_task(descriptor_->write({}, 0, "one")) && run_task(descriptor_->flush({})));
+      ASSERT_TRUE(run_task(descriptor_->write_synchronously({}, 3, "two")));
+    }
+  };
+  sync_records();
+  EXPECT_EQ(count_requests(sync_records), 20);
+  ASSERT_TRUE(run_task(descriptor_->commit_writes({})));
+  disconnect_mount();
+  EXPECT_TRUE(publish_file());
+  EXPECT_EQ(read_file(file_.id).data, "onetwo");
+}
+
 TEST_F(PageWriterTest, TruncationAtAnOpenRegistersTheWriter) {
   ASSERT_TRUE(run_task(mount_->lookup({}, kRootId, "out")));
   ASSERT_TRUE(run_task(mount_->set_attributes({}, file_.id, {.size = 0}, Via::kHandle)));
@@ -310,33 +385,17 @@ class UpgradingPageWriterTest : public PageWriterTest {
   }
 };
 
-TEST_F(UpgradingPageWriterTest, PagesFailTheRenameOfAnotherClientUntilTheLastClose) {
-  modify_page();
-  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
-  run_task(write_back_page());
-  descriptor_.reset();
-  ASSERT_TRUE(publish_file());
-  EXPECT_EQ(read_file(file_.id).data, "store");
-}
+TEST_F(UpgradingPageWriterTest, ClientHoldsNoUnstoredByteBeforeTheActivation) {
+  ASSERT_TRUE(run_task(descriptor_->write({}, 0, "first")));
+  EXPECT_EQ(read_file(file_.id).data, "first");
+  EXPECT_TRUE(run_task(descriptor_->prepare_page_fill({})).has_error(Error::kUnsupported));
 
-TEST_F(UpgradingPageWriterTest, OwnRenameStoresThePagesAndThenReportsThemAgain) {
-  modify_page();
-  ASSERT_TRUE(run_task(mount_->rename({}, kRootId, "out", kRootId, "new", RenameMode::kReplace)));
-  EXPECT_EQ(read_file(file_.id).data, "store");
-  ASSERT_TRUE(run_task(mount_->create_link({}, file_.id, kRootId, "out")));
-  simulation_.run_for(100ms);
-  EXPECT_TRUE(publish_file().has_error(Error::kWritesPending));
-}
-
-TEST_F(UpgradingPageWriterTest, FirstRenameAfterTheActivationWaitsForThePages) {
-  modify_page();
-  disconnect_mount();
   restart_servers(protocol::Feature::kRegisteredWriters);
-  runtime::Timer timer(cluster_.get_client_loop());
-  timer.start_after(6s, [this] { simulation_.get_network().heal_partitions(); });
+  ASSERT_TRUE(run_task(descriptor_->write({}, 0, "empty")));
+  simulation_.run_for(5s);
+  modify_page();
   ASSERT_TRUE(publish_file());
   EXPECT_EQ(read_file(file_.id).data, "store");
-  EXPECT_TRUE(read_file(file_.id).attributes.has_writers);
 }
 
 }  // namespace

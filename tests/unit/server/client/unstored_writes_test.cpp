@@ -186,12 +186,25 @@ TEST_F(UnstoredWritesTest, LossThatIsReportedAfterATruncationDoesNotBlockTheReru
   EXPECT_TRUE(publish_file());
 }
 
+TEST_F(UnstoredWritesTest, FailedPublicationsRevokeNoWriter) {
+  ASSERT_TRUE(publish_file());
+  ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
+  disconnect_writer();
+  EXPECT_TRUE(publish_directory().has_error(Error::kFileAbandoned));
+  EXPECT_TRUE(run_task(other_->create_link({}, attributes_.id, kRootId, "link"))
+                  .has_error(Error::kFileAbandoned));
+  EXPECT_TRUE(reconnect_and_flush());
+  EXPECT_TRUE(publish_directory());
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "result");
+}
+
 TEST_F(UnstoredWritesTest, RevokedWriterCommitsNothingAndBlocksPublication) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   disconnect_writer();
   const runtime::Duration start_time = simulation_.get_time();
   EXPECT_TRUE(publish_file().has_error(Error::kFileAbandoned));
   EXPECT_GT(simulation_.get_time() - start_time, 9s);
+  ASSERT_TRUE(run_task(other_->open_file(attributes_, std::nullopt)->extend({}, 0)));
   EXPECT_TRUE(reconnect_and_flush().has_error(Error::kWriterRevoked));
   EXPECT_EQ(read_stored_file(attributes_.id).data, "");
   EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
@@ -532,6 +545,23 @@ TEST_F(UnstoredWritesTest, FailedJobCannotPublishADirectoryWithTheOutputOfItsRer
   EXPECT_TRUE(rename_directory("result"));
   write_rerun();
   ASSERT_TRUE(run_task(other_->rename({}, nested, "out", nested, "done", RenameMode::kReplace)));
+  EXPECT_TRUE(rename_directory("results"));
+}
+
+TEST_F(UnstoredWritesTest, FailedJobIsRefusedOnlyAboveTheLinksOfItsFileAndUntilItAcceptsIt) {
+  const auto rename_directory = [this](const std::string& name) {
+    return run_task(writer_->rename({}, kRootId, name, kRootId, name + "2", RenameMode::kReplace));
+  };
+  const ObjectId nested = run_task(other_->create_directory({}, results_, "nested", {})).value().id;
+  ASSERT_TRUE(run_task(other_->create_link({}, attributes_.id, nested, "link")));
+  ASSERT_TRUE(run_task(other_->create_directory({}, kRootId, "unrelated", {})));
+  ASSERT_TRUE(run_task(file_->write({}, 0, "first")));
+  disconnect_writer();
+  ASSERT_TRUE(truncate_file());
+  ASSERT_TRUE(reconnect_and_flush().has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(rename_directory("unrelated"));
+  EXPECT_TRUE(rename_directory("results").has_error(Error::kWriterRevoked));
+  ASSERT_TRUE(run_task(writer_->accept_file({}, attributes_.id)));
   EXPECT_TRUE(rename_directory("results"));
 }
 
