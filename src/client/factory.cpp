@@ -287,8 +287,11 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<void>> drain_writes(Context context, std::optional<ObjectId> file) override {
     const Call call = start_call(context);
-    if (file) co_return co_await files_.drain(call, *file, FileWriter::Release::kAfterWrites);
-    co_return co_await files_.drain_all(call);
+    if (!file) co_return co_await files_.drain_all(call);
+    const auto state = files_.find(*file);
+    if (!state) co_return {};
+    co_return co_await state->writer.drain(
+        call.deadline, state->select_release(FileWriter::Release::kAfterWrites));
   }
 
   [[nodiscard]] MetadataCache& get_cache() override { return session_.get_cache(); }

@@ -122,7 +122,8 @@ class BufferedFile final : public ExtendedFile {
 
   Task<Result<void>> flush(Context context) override {
     const Call call = start_call(context);
-    const auto drained = co_await writer_.drain(call.deadline, select_release_at_sync());
+    const auto drained =
+        co_await writer_.drain(call.deadline, state_->select_release(Release::kAlways));
     if (const auto status = get_status(); !status) {
       files_.get_lost_writes().acknowledge_loss(id_);
       co_return status;
@@ -219,14 +220,9 @@ class BufferedFile final : public ExtendedFile {
     return writer_.get_errors().is_revoked(descriptor_.error_count_at_open);
   }
 
-  // A descriptor of the mount releases the registration at its close. Another File has no close.
-  [[nodiscard]] Release select_release_at_sync() const {
-    return is_writable_descriptor_ && writer_.expects_more_writes() ? Release::kNever
-                                                                    : Release::kAlways;
-  }
-
   Task<Result<void>> commit_synchronous_write(Call call) {
-    const auto drained = co_await writer_.drain(call.deadline, select_release_at_sync());
+    const auto drained =
+        co_await writer_.drain(call.deadline, state_->select_release(Release::kAlways));
     const auto status = get_status();
     co_return status ? drained : status;
   }

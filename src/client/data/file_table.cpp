@@ -94,10 +94,10 @@ void FileTable::merge_attributes(Attributes& attributes, std::uint64_t start_seq
   state->writer.get_buffer().apply_to(attributes);
 }
 
-Task<Result<void>> FileTable::drain(const Call& call, ObjectId file, Release release) const {
+Task<Result<void>> FileTable::drain(const Call& call, ObjectId file) const {
   const auto state = find(file);
   if (!state) co_return {};
-  co_return co_await state->writer.drain(call.deadline, release);
+  co_return co_await state->writer.drain(call.deadline);
 }
 
 Task<Result<void>> FileTable::drain_all(const Call& call) const {

@@ -32,6 +32,14 @@ struct FileState {
   std::optional<std::uint32_t> creator_uid;  // The caller, if this client has created the file.
   // When the reply to that creation or to a later change of attributes arrived.
   runtime::MonotonicTime attribute_change_time{};
+
+  // For a drain that is no close. A descriptor of the mount will release the registration at its
+  // close, so a steady writer can keep it until then.
+  [[nodiscard]] FileWriter::Release select_release(FileWriter::Release release) const {
+    return writable_descriptor_count > 0 && writer.expects_more_writes()
+               ? FileWriter::Release::kNever
+               : release;
+  }
 };
 
 // The files that one client has open or is writing, and the operations that span several of them
@@ -67,8 +75,7 @@ class FileTable {
   // deadline. A write error is kept for flush and rename.
 
   [[nodiscard]] bool has_running_writer() const { return !running_files_.empty(); }
-  Task<Result<void>> drain(const Call& call, ObjectId file,
-                           FileWriter::Release release = FileWriter::Release::kNever) const;
+  Task<Result<void>> drain(const Call& call, ObjectId file) const;
   // Includes the writes in external caches, and releases each registration that it can.
   Task<Result<void>> drain_all(const Call& call) const;
 

@@ -7,6 +7,7 @@
 
 #include "client/operations/lookups.h"
 #include "client/operations/mutations.h"
+#include "client/operations/queries.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::client {
@@ -94,6 +95,11 @@ Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, Ob
     co_return loaded;
   if (!session.is_feature_active(protocol::Feature::kRegisteredWriters))
     co_return Error::kUnsupported;
+  // The leader revokes silent writers before it checks the permissions.
+  auto attributes = co_await get_attributes(session, call, file, Via::kHandle);
+  if (attributes && (attributes->uid != call.credentials.uid || call.credentials.uid == 0))
+    attributes = co_await get_attributes(session, call, file, Via::kHandle, kAccessWrite);
+  if (!attributes) co_return attributes.error();
   if (const auto drained = co_await files.drain(call, file); !drained) co_return drained;
   proto::Mutation mutation;
   mutation.mutable_accept_file()->set_object(to_underlying(file));

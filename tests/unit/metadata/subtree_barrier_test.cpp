@@ -144,7 +144,7 @@ TEST_P(SubtreeSearchTest, RenameWaitsForAWriterAcrossAFailover) {
   expect_wait_for_callback(rename);
 }
 
-TEST_P(SubtreeSearchTest, SilentWriterIsRevokedAndFailsTheRenameUntilItsFileIsTruncated) {
+TEST_P(SubtreeSearchTest, SilentWriterFailsTheRenameUntilItsFileIsTruncated) {
   ASSERT_TRUE(send_update(Update::REGISTER));
   EXPECT_TRUE(send(make_directory_rename()).has_error(Error::kFileAbandoned));
   EXPECT_EQ(lookup(c_, "output").value(), output_);

@@ -214,10 +214,33 @@ TEST_F(WriterBarrierTest, OnlyTheSilentOneOfTwoWritersIsRevoked) {
   ASSERT_TRUE(send_update(Update::REGISTER));
   run_for(20s);
   ASSERT_TRUE(send_update(Update::REGISTER, "", kOtherSession));
-  const Call& rename = start(make_publication());
+  const Call& open = start(make_open());
   finish_callback(receive_callback(kOtherSession), kOtherSession);
-  EXPECT_TRUE(wait_for(rename).has_error(Error::kFileAbandoned));
-  EXPECT_TRUE(send_update(Update::KEEP, "data", kOtherSession));
+  ASSERT_TRUE(wait_for(open));
+  EXPECT_TRUE(send_update(Update::RELEASE, "data", kOtherSession));
+  EXPECT_TRUE(send(make_publication()).has_error(Error::kFileAbandoned));
+}
+
+TEST_F(WriterBarrierTest, OnlyARenameThatSucceedsRevokesASilentWriter) {
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  EXPECT_TRUE(send(make_publication()).has_error(Error::kFileAbandoned));
+  EXPECT_TRUE(send_update(Update::KEEP, "data"));
+  EXPECT_TRUE(send(make_publication(make_host("writer", "reboot"))));
+  EXPECT_TRUE(send_update(Update::KEEP, "more").has_error(Error::kWriterRevoked));
+}
+
+TEST_F(WriterBarrierTest, QueryDoesNotRevokeAStalledExclusiveWriter) {
+  Update acquisition = make_update(Update::REGISTER);
+  acquisition.set_exclusivity(Update::ACQUIRE);
+  ASSERT_TRUE(send(make_write(acquisition)));
+  proto::Request request = make_request(get_partition(file_));
+  request.mutable_query()->mutable_get_attributes()->add_objects(to_underlying(file_));
+  const Call& query = start(request);
+  proto::Request poll = make_poll();
+  *poll.mutable_poll_writer_callbacks()->add_running_callbacks() = receive_callback();
+  for (int poll_count = 0; poll_count < 21; ++poll_count) ASSERT_TRUE(send(poll));
+  EXPECT_FALSE(is_waiting(query));
+  EXPECT_TRUE(send_update(Update::RELEASE, "data"));
 }
 
 }  // namespace

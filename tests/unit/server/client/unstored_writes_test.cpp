@@ -186,13 +186,16 @@ TEST_F(UnstoredWritesTest, LossThatIsReportedAfterATruncationDoesNotBlockTheReru
   EXPECT_TRUE(publish_file());
 }
 
-TEST_F(UnstoredWritesTest, FailedPublicationsRevokeNoWriter) {
+TEST_F(UnstoredWritesTest, RefusedCallsRevokeNoWriter) {
   ASSERT_TRUE(publish_file());
   ASSERT_TRUE(run_task(file_->write({}, 0, "result")));
   disconnect_writer();
   EXPECT_TRUE(publish_directory().has_error(Error::kFileAbandoned));
   EXPECT_TRUE(run_task(other_->create_link({}, attributes_.id, kRootId, "link"))
                   .has_error(Error::kFileAbandoned));
+  EXPECT_TRUE(run_task(dynamic_cast<client::ExtendedClient&>(*other_).accept_file(
+                           {.credentials = {.uid = 7, .gid = 7}}, attributes_.id))
+                  .has_error(Error::kAccessDenied));
   EXPECT_TRUE(reconnect_and_flush());
   EXPECT_TRUE(publish_directory());
   EXPECT_EQ(read_stored_file(attributes_.id).data, "result");
