@@ -16,6 +16,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Buffered file I/O in the client and the mount](client-io.md)
 - [The start from idle](cold-start.md)
 - [The latency and the cost of a commit](commit-path.md)
+- [The commits of everyday tools](commits-of-tools.md)
 - [Contention for one name or one lock](contention.md)
 - [Polling in the mount daemon](daemon-polling.md)
 - [Several data disks per server](data-disks.md)

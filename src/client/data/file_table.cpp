@@ -1,7 +1,5 @@
 #include "client/data/file_table.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <functional>
 #include <tuple>
@@ -26,8 +24,6 @@ using DrainTasks = std::vector<Task<Result<void>>>;
 
 // The release of an unused registration costs a commit, which a run of empty files must not pay.
 constexpr std::size_t kMaxUnusedRegistrationCount = 2;
-// One tick of a kernel with HZ=100, within which a local file system's change time stays too.
-constexpr std::chrono::milliseconds kChangeTimeResolution{10};
 
 Task<Result<void>> store_writes(std::shared_ptr<FileState> state, Action action,
                                 runtime::MonotonicTime deadline,
@@ -251,8 +247,6 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
   if (update && result->created) {
     const auto state = open(result->attributes);
     state->is_new = true;
-    state->creator_uid = call.credentials.uid;
-    state->attribute_change_time = session_.get_loop().get_monotonic_time();
     state->writer.adopt_registration(*update, {.attributes = result->attributes});
   }
   co_return result;
@@ -266,43 +260,16 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
   }
   const auto state = find(object);
   if (state && session_.is_feature_active(protocol::Feature::kWriteWithAttributes)) {
-    if (const auto file = find_unchanged_attributes(call, *state, changes)) co_return *file;
     const auto drained = co_await state->writer.drain_with_changes(
         call, make_attribute_request(object, changes, via));
     if (!drained) co_return drained.error();
     if (std::optional<Attributes> attributes = *drained) {
-      state->attribute_change_time = session_.get_loop().get_monotonic_time();
       state->writer.get_buffer().apply_to(*attributes);
       co_return *attributes;
     }
   }
   co_return co_await mutate(call, object,
                             client::set_attributes(session_, call, object, changes, via));
-}
-
-// tar, rsync and SQLite give a new file the owner or the mode that it already has.
-std::optional<Attributes> FileTable::find_unchanged_attributes(
-    const Call& call, const FileState& state, const AttributeChanges& changes) const {
-  const LockFence& fence = session_.get_lock_fence();
-  if (state.creator_uid != call.credentials.uid || state.writable_descriptor_count == 0 ||
-      state.writer.needs_drain() ||
-      session_.get_loop().get_monotonic_time() >
-          state.attribute_change_time + kChangeTimeResolution ||
-      fence.has_unconfirmed_locks() || call.sequence <= fence.get_expired_sequence() ||
-      session_.get_operations().has_inherited_result(call.operation_id))
-    return std::nullopt;
-  const auto cached =
-      session_.view_cache(call).find_attributes(state.cache.get_attributes().id, /*access_mask=*/0);
-  if (!cached) return std::nullopt;
-  const Attributes& file = cached->value;
-  // A creator that root squash has replaced is not the owner.
-  if (file.uid != call.credentials.uid || file.is_sealed || (file.mode & (S_ISUID | S_ISGID)) != 0)
-    return std::nullopt;
-  AttributeChanges remaining_changes = changes;
-  if (changes.mode == file.mode) remaining_changes.mode.reset();
-  if (changes.uid == file.uid) remaining_changes.uid.reset();
-  if (changes.gid == file.gid) remaining_changes.gid.reset();
-  return remaining_changes == AttributeChanges{} ? std::optional(file) : std::nullopt;
 }
 
 Task<Result<Attributes>> FileTable::truncate_empty_file(Call call, ObjectId file) {

@@ -29,9 +29,6 @@ struct FileState {
   FileWriter writer;
   std::size_t writable_descriptor_count = 0;  // Only those of the mount.
   bool is_new = false;  // This client has just created the file, and has not yet opened it.
-  std::optional<std::uint32_t> creator_uid;  // The caller, if this client has created the file.
-  // When the reply to that creation or to a later change of attributes arrived.
-  runtime::MonotonicTime attribute_change_time{};
 
   // For a drain that is no close. A descriptor of the mount will release the registration at its
   // close, so a steady writer can keep it until then.
@@ -126,9 +123,6 @@ class FileTable {
   Task<void> handle_callback(ObjectId file, bool includes_pages) const;
   Task<void> revalidate_cache(std::shared_ptr<FileState> state);
   [[nodiscard]] bool should_register_early(const Call& call) const;
-  // Returns the attributes if `changes` would only advance a change time that has just been set.
-  [[nodiscard]] std::optional<Attributes> find_unchanged_attributes(
-      const Call& call, const FileState& state, const AttributeChanges& changes) const;
   void restore_writes(runtime::StateStore& store);
   Task<void> release_unknown_creation(EntryOperand entry, Credentials credentials,
                                       proto::WriterUpdate update);

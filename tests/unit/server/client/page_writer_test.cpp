@@ -295,34 +295,6 @@ TEST_F(PageWriterTest, PublicationSendsThreeRequests) {
   EXPECT_EQ(mount_->get_counters().request_count - request_count, 3);
 }
 
-TEST_F(PageWriterTest, OnlyAnImmediateNoOpOfTheCreatorSendsNoRequest) {
-  const Context owner{.credentials = {.uid = 7, .gid = 7}};
-  ASSERT_TRUE(run_task(other_->set_attributes({}, kRootId, {.mode = 0777}, Via::kHandle)));
-  const Attributes file =
-      run_task(mount_->create_file(owner, kRootId, "new", {.mode = 0600, .prepares_writes = true}))
-          .value()
-          .attributes;
-  const auto output = mount_->open_descriptor(file, {.is_writable = true});
-  const auto change_file = [&](const Context& caller, const AttributeChanges& changes) {
-    return run_task(mount_->set_attributes(caller, file.id, changes, Via::kDescriptor));
-  };
-  EXPECT_EQ(change_file(owner, {.mode = 0600, .uid = 7, .gid = 7}), file);
-  EXPECT_TRUE(
-      change_file({.credentials = {.uid = 8}}, {.mode = 0600}).has_error(Error::kNotPermitted));
-  simulation_.run_for(20ms);
-  EXPECT_GT(change_file(owner, {.mode = 0600}).value().change_time, file.change_time);
-
-  for (const std::uint32_t mode : {0640, 04640}) {
-    ASSERT_TRUE(run_task(output->write(owner, 0, "result")));
-    const Attributes written = change_file(owner, {.mode = mode}).value();
-    const Attributes changed = change_file(owner, {.uid = 7}).value();
-    EXPECT_EQ(changed.mode, 0640);
-    EXPECT_EQ(changed.change_time == written.change_time, mode == 0640);
-    EXPECT_EQ(change_file(owner, {.mode = 0604}).value().mode, 0604);
-  }
-  EXPECT_EQ(read_file(file.id).attributes.mode, 0604);
-}
-
 TEST_F(PageWriterTest, RepeatedSyncsKeepTheRegistrationUntilTheClose) {
   const auto sync_records = [this] {
     for (int count = 0; count < 10; ++count) {
