@@ -26,9 +26,6 @@
 namespace tetherfs::metrics {
 namespace {
 
-// The daemon of a mount is still exiting when umount returns.
-constexpr std::chrono::seconds kPortReleaseTimeout{4};
-
 // Returns an errno, or 0.
 int try_bind(const runtime::SocketAddress& address) {
   const runtime::FileDescriptor probe(
@@ -70,7 +67,7 @@ class Collector final : public prometheus::Collectable {
 }  // namespace
 
 // The HTTP library reports no cause, and resolves names in its own way.
-std::string validate_listen_address(const std::string& address) {
+std::string validate_listen_address(const std::string& address, std::chrono::seconds timeout) {
   const bool has_host = address.find(':') != std::string::npos && address.rfind(':') > 0;
   const auto parsed = runtime::parse_tcp_address(
       has_host ? address : (address.starts_with(':') ? "127.0.0.1" : "127.0.0.1:") + address);
@@ -87,9 +84,9 @@ std::string validate_listen_address(const std::string& address) {
       lookup.socket_addresses, {},
       [](const runtime::SocketAddress& item) { return item.get_data()->sa_family != AF_INET; });
   const int family = chosen.get_data()->sa_family;
-  const auto deadline = std::chrono::steady_clock::now() + kPortReleaseTimeout;
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (const int error = try_bind(chosen)) {
-    if (error != EADDRINUSE || std::chrono::steady_clock::now() > deadline) {
+    if (error != EADDRINUSE || std::chrono::steady_clock::now() >= deadline) {
       throw SetupError(fmt::format("cannot listen on {}: {}", address, std::strerror(error)));
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(20));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -16,7 +17,10 @@ namespace tetherfs::metrics {
 // Returns `address` in numeric form. It is HOST:PORT, [IPV6]:PORT, or :PORT or PORT for loopback.
 // Throws a SetupError with the cause unless this process can listen there within a few seconds.
 // Starts no thread.
-[[nodiscard]] std::string validate_listen_address(const std::string& address);
+// Blocks up to `timeout` while the port is in use, as by a daemon that is still exiting after
+// umount.
+[[nodiscard]] std::string validate_listen_address(
+    const std::string& address, std::chrono::seconds timeout = std::chrono::seconds(4));
 
 // Serves GET /metrics on threads of its own, which inherit the caller's signal mask.
 class Endpoint {

@@ -124,6 +124,8 @@ Task<void> serve_metrics(MountState& state, std::string address,
                          std::optional<MountMetrics>& metrics) {
   for (int attempt = 1; !metrics; ++attempt) {
     try {
+      // The thread of a killed daemon that has the port may be waiting for an upcall.
+      std::ignore = tetherfs::metrics::validate_listen_address(address, /*timeout=*/{});
       metrics.emplace(state, address);
     } catch (const SetupError& error) {
       if (attempt == kMaxMetricsAttempts)

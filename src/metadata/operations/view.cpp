@@ -77,7 +77,8 @@ Result<Object> View::read_object(const Lock& lock, Via via) {
     return Error::kAccessDenied;
   }
   if (object->is_orphan() && via == Via::kHandle) return Error::kStale;
-  if (object->has_exclusive_writer && !object->is_exclusivity_suspended && checks_exclusive_writers_) {
+  if (object->has_exclusive_writer && !object->is_exclusivity_suspended &&
+      checks_exclusive_writers_) {
     exclusive_file_ = object->id;
     return Error::kConflict;
   }

@@ -23,7 +23,8 @@ inline constexpr runtime::Duration kMaxBarrierWait = std::chrono::seconds(1);
 //      file. A reader proceeds without that session, and a rename or a link fails.
 //   4. For a publication, wait for the BufferReports from before the start, and check the marks.
 //
-// Only revocations and suspensions are logged. A new leader runs each barrier again, with new timeouts.
+// Only revocations and suspensions are logged. A new leader runs each barrier again, with new
+// timeouts.
 class WriterMonitor {
  public:
   // What happens to an exclusive writer that does not answer. After kSuspend it can still commit.
