@@ -78,7 +78,9 @@ bool FileSystem::can_create_existing(Caller caller, NodeId node) const {
 
 bool FileSystem::needs_new_inode(NodeId node, const Attributes& file) const {
   const InodePointer inode = parts_->services.inodes.find_inode(node);
-  return inode && is_overwritten_program(*inode, file);
+  // A descriptor from before the seal could store to the pages that later readers fill.
+  return inode && (is_overwritten_program(*inode, file) ||
+                   (file.is_sealed && inode->mappable_descriptor_count > 0));
 }
 
 void FileSystem::forget(NodeId node) { parts_->services.inodes.remove_inode(node); }

@@ -5,6 +5,7 @@
 
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/mount/support/reply_count.h"
+#include "cluster/mount/support/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -44,6 +45,16 @@ TEST_F(MountSealedTreeTest, ChangesFailAndReadsAndLocksWork) {
   ASSERT_EQ(get_errno(flock(holder.get(), LOCK_EX)), 0);
   EXPECT_EQ(get_errno(flock(open_file(b / "top/inner/file", O_RDONLY).get(), LOCK_SH | LOCK_NB)),
             EAGAIN);
+}
+
+TEST_F(MountSealedTreeTest, WritableDescriptorFromBeforeTheSealAffectsNoReader) {
+  const FileDescriptor earlier_descriptor = open_file(a / "top/inner/file", O_RDWR);
+  ASSERT_EQ(run_fs_command({"seal", "/top"}).exit_status, 0);
+  const SharedMapping mapping(earlier_descriptor, 1);
+  EXPECT_EQ(read_content(a / "top/inner/file"), "content");
+  const FileDescriptor zeros = open_file("/dev/zero", O_RDONLY);
+  EXPECT_EQ(get_errno(read(zeros.get(), mapping.get_address(), 1)), EFAULT);
+  EXPECT_EQ(read_content(a / "top/inner/file"), "content");
 }
 
 TEST_F(MountSealedTreeTest, WarmStatOnItsOwnMountSendsNoUpcall) {
