@@ -6,16 +6,22 @@ A path costs a `GETATTR` and a `LOOKUP` per component. Entry timeouts were [buil
 
 ## Design
 
-Only a thread of the daemon gets timeouts, of 400 ms. The `GETATTR` that precedes each use of a name waits until the client's grant confirms the child's name and permissions, or the timeout is gone.
+The reply to a caller's `LOOKUP` of a directory has a timeout of 400 ms, once callers have passed through that dentry three times. The `GETATTR` that precedes each use of a name waits
+until the client's grant confirms the child's name and permissions, or the timeout is gone.
+
+A timeout starts when its caller next runs, so it has no known end until that thread has installed the reply. The thread's next `GETATTR` or `LOOKUP` proves that, and nearly always follows at once.
+Otherwise the reply must be written, the thread must have slept or run for 1 ms since, and its kernel stack must show no lookup.
 
 | Choice | Instead of | Reason |
 | --- | --- | --- |
-| The thread cancels a timeout with another lookup | Waiting for its end, with 100 ms timeouts | Each rename of a busy directory would stall its parent's callers, and a local one would hold the rename lock meanwhile. The wait remains for a cancellation that fails |
-| It forces that lookup with `ESTALE` | `open_by_handle_at`, which also ends a timeout | Only the arrival of the `LOOKUP` proves the effect, and a refresh leaves no gap |
-| Callers wait up to 2 ms during a first refresh | Nothing | Their own replies have no timeout, and would overwrite it |
-| No timeout exists while a `DentryWalker` runs | Teaching it about timeouts | It needs a `LOOKUP` for each of its steps |
+| Callers get the timeouts | A thread of the daemon that refreshes them every 300 ms (b41adae6) | Each refresh cost three upcalls and three thread switches. It covered 128 names, each after 600 ms of use, and paused callers for up to 2 ms |
+| A thread of the daemon cancels a timeout with another lookup | Waiting for its end, with 100 ms timeouts | Each rename of a busy directory would stall its parent's callers, and a local one would hold the rename lock meanwhile. The wait remains for a cancellation that fails |
+| It forces that lookup with `ESTALE` | `open_by_handle_at`, which also ends a timeout | Only the arrival of the `LOOKUP` proves the effect |
+| A `DentryWalker` cancels only the names that it changes | All timeouts of the mount (b41adae6) | Each remote move of a directory emptied the cache |
+| A child in another partition loses its timeout before its lease | Renewing that lease | Paths through the parent would keep every child's partition in use |
 
-None of the alternatives was built.
+Attribute timeouts for the inner directories of a path were considered again, with one `GETATTR` at its start that confirms them all. A call that starts in such a directory has no
+upcall, and the daemon learns of a `chdir` or an `O_PATH` descriptor only by reading `/proc` in every call. That was not built, so a path still costs one upcall per directory.
 
 ## What a missing lookup hides
 
@@ -25,7 +31,7 @@ None of the alternatives was built.
 | `rmdir`, `rename` | The daemon takes the operand from an earlier call's lookup | A timeout that is newer than the thread's lookup names the operand |
 | `rename` | The timeout follows the dentry | It is cancelled before the commit |
 | `rename` after another client's equal rename | Source and target are one inode, so the call returns 0 | The target gets an alias, if the source was cached after the thread's last `GETATTR` |
-| `rename` onto a new file | A false `ENOTDIR` | The kernel repeats the call, if a timeout ended during it |
+| `rename` onto a new file | A false `ENOTDIR` | The kernel repeats the call, if a timeout in the source's directory ended during it, and that name has lost its grant |
 
 These rules need thread ids, so a caller without one turns the cache off. A successor daemon inherits the timeouts as unconfirmed.
 
@@ -38,7 +44,14 @@ One thread at depth 9, with three servers, at a load average near 60 on 32 cores
 | `stat`: upcalls; µs | 19.0; 480 | 11.0; 384 |
 | Create, write, close and rename: upcalls; ms | 63.0; 14.9 | 39.8; 10.0 |
 
-Caching starts after 600 ms of use, so a short burst such as one Python import gains little.
+The move of the timeouts from the daemon's thread to the callers changed these counts of `LOOKUP`s. The tree had 2,688 entries, and the load average was 50 to 90. One run each.
+
+| | b41adae6 | Callers get the timeouts |
+| --- | --- | --- |
+| `ls -lRA` | 10,490 | 2,703 to 3,236 |
+| `git status` | 8,310 to 9,008 | 3,519 |
+| `du -a` | 3,048 | 2,688 |
+| `mix` on 40 mounts, per `GETATTR` | 0.76 | 0.21 |
 
 ## Checks
 

@@ -53,3 +53,9 @@ made 10 `statx` calls per operation. Only fewer upcalls reduce the first two.
 | Huge pages for the code and the heap of daemons and servers | 77–78 against 75–82 files/s on a loaded machine |
 | Several threads that read and answer upcalls | Not built. Takeover saves each upcall on the event loop. The first table has the gain of the reply threads |
 | FUSE over io_uring | Not built. The test kernel has `enable_uring=N`, and Debian 12's lacks it |
+
+## Scans of /proc
+
+To follow remote moves of working directories, each daemon read `/proc/PID/cwd` of every process once a second. With 700 processes on a loaded host that took about 19 ms per second, and
+over 40% of the daemons' samples in `mix` on 40 mounts. A scan now reads only the recent callers, the new process ids and its earlier results. It reads everything if one of the first or last
+has exited, and every 20th time. A thread other than the main one is therefore polled only from its last upcall until the next full scan.

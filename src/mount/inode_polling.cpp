@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -10,8 +9,6 @@
 #include <absl/strings/str_split.h>
 
 #include "mount/mount_paths.h"
-#include "mount/threads/inode_opener.h"
-#include "mount/threads/mount_table.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -48,23 +45,14 @@ fuse_ino_t find_last_directory(const DentryTable& dentries, const std::string& p
 
 // Returns the nodes of working directories and of mountpoints, except the root.
 Task<std::vector<fuse_ino_t>> list_polled_directories(MountState& state) {
-  struct Usage {
-    std::set<fuse_ino_t> nodes;
-    std::vector<std::string> covered_paths;
-  };
-  const SyscallThreadPool::Handle thread = state.syscall_threads.try_acquire();
-  const auto usage = std::make_shared<Usage>();
-  const auto read_usage = [usage, device = state.syscall_threads.get_mount_device().value_or(0)] {
-    *usage = {read_working_directory_nodes(device), list_covered_paths(device)};
-    return 0;
-  };
-  if (thread) co_await thread->run(read_usage);
+  const DirectoryUsers::Usage usage = co_await state.directory_users.read_usage();
   DentryTable& dentries = state.nodes.get_directories();
-  for (const std::string& path : usage->covered_paths) {
-    usage->nodes.insert(find_last_directory(dentries, path));
-  }
-  std::erase_if(usage->nodes, [&](fuse_ino_t node) { return dentries.find(node) == nullptr; });
-  co_return std::vector(usage->nodes.begin(), usage->nodes.end());
+  std::set<fuse_ino_t> nodes;
+  for (const auto& [process, node] : usage.working_directories) nodes.insert(node);
+  for (const std::string& path : usage.covered_paths)
+    nodes.insert(find_last_directory(dentries, path));
+  std::erase_if(nodes, [&](fuse_ino_t node) { return dentries.find(node) == nullptr; });
+  co_return std::vector(nodes.begin(), nodes.end());
 }
 
 }  // namespace

@@ -35,6 +35,7 @@
 #include "mount/threads/thread_map.h"
 #include "mount/threads/thread_tracker.h"
 #include "mount/tree/call_state.h"
+#include "mount/tree/directory_users.h"
 #include "mount/tree/reconnector.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
@@ -61,11 +62,13 @@ struct MountState {
   NodeTable nodes{loop.generate_random()};
   DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};
   Reconnector reconnector{loop, client, nodes, syscall_threads};
+  DirectoryUsers directory_users{syscall_threads};
   ThreadMap<CallState> calls{};
   WorkerPool workers{loop};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   ReplyWriter replies{};
-  EntryCache entry_cache{loop, session, client, nodes, syscall_threads, permissions, reconnector};
+  EntryCache entry_cache{loop,        session,     client, nodes, syscall_threads,
+                         permissions, reconnector, saved};
   SealedInodes sealed_inodes{loop, session, client, nodes, workers};
   DescriptorTable descriptors{client};
   BackgroundBarrier background_barrier{loop, descriptors, syscall_threads};

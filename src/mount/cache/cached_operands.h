@@ -17,6 +17,10 @@ namespace tetherfs::mount {
 // rename whose source is a cached, earlier name of it. With one inode, the call would return 0.
 Task<bool> may_be_cached_source(const Upcall& upcall, const NodeEntry& entry, ObjectId directory);
 
+// For a GETATTR of `directory`. Returns whether the call may have used a cached name in it that has
+// changed since.
+[[nodiscard]] bool may_have_lost_source(const Upcall& upcall, fuse_ino_t directory);
+
 // Await this directly before the reply to a caller's GETATTR of a directory. `follows_file_lookup`
 // is CallState::follows_file_lookup at its arrival. Returns Error::kStale if the call must be
 // repeated.

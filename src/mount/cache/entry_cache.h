@@ -2,16 +2,20 @@
 
 #include <chrono>
 #include <cstdint>
+#include <deque>
 #include <list>
 #include <optional>
+#include <queue>
 #include <utility>
 #include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "client/cache/cache_view.h"
 #include "mount/cache/entry_refresher.h"
+#include "mount/takeover/saved_mount.h"
 #include "mount/tree/reconnector.h"
 
 namespace tetherfs::mount {
@@ -22,8 +26,13 @@ namespace tetherfs::mount {
 // The kernel sends GETATTR for a directory before it uses any name in it. That reply waits until
 // each name there that may have a timeout has the client's grant, or has lost its timeout. So no
 // answer depends on how long a reply or a recall takes, and a stopped daemon stops its callers.
+//
+// A timeout starts when the caller of its LOOKUP next runs. Its end is therefore unbounded, and it
+// cannot be cancelled, until that thread is known to have installed the reply.
 class EntryCache {
  public:
+  using ThreadList = absl::InlinedVector<pid_t, 4>;
+
   // Keeps an entry from getting a timeout.
   class Exclusion {
    public:
@@ -41,7 +50,7 @@ class EntryCache {
   // The references must outlive it. It caches nothing without CAP_SYS_ADMIN.
   EntryCache(runtime::EventLoop& loop, fuse_session& session, client::ExtendedClient& client,
              NodeTable& nodes, SyscallThreadPool& threads, const PermissionRefresher& permissions,
-             const Reconnector& reconnector);
+             const Reconnector& reconnector, SavedMount& saved);
 
   // Call before the first upcall.
   void disable_caching() { is_enabled_ = false; }
@@ -52,8 +61,12 @@ class EntryCache {
   }
 
   // Call for each other GETATTR of a directory, and each other LOOKUP.
-  void record_use(fuse_ino_t directory, pid_t thread);
-  void record_lookup(const NodeEntry& entry);
+  void record_upcall(pid_t thread);
+  // Call for such a GETATTR if the thread's previous upcall has found `directory`.
+  void record_traversal(fuse_ino_t directory);
+  // Call with the reply to each other LOOKUP that finds a directory. It may get an entry timeout.
+  void add_timeout(pid_t thread, std::uint64_t upcall, const NodeEntry& entry,
+                   fuse_entry_param& reply);
 
   // Before the reply to that GETATTR, await the second unless the first holds.
   [[nodiscard]] bool are_entries_confirmed(fuse_ino_t directory);
@@ -62,7 +75,7 @@ class EntryCache {
   // Await this under an Exclusion before a mutation of `entry`. A timeout follows its dentry.
   Task<Result<void>> expire_entry(const NodeEntry& entry);
   // Await this in each GETATTR of a DentryWalker.
-  Task<Result<void>> expire_all_entries() { return expire_subtrees({FUSE_ROOT_ID}); }
+  Task<Result<void>> expire_entries(const DentryWalker::Changes& changes);
 
   // A mutation can use a name without a LOOKUP. These tell which.
 
@@ -72,58 +85,90 @@ class EntryCache {
   // Returns whether `directory` has had a timeout since `start`, at another entry than `entry`.
   [[nodiscard]] bool was_cached_elsewhere(ObjectId directory, const NodeEntry& entry,
                                           ObservationId start) const;
-  [[nodiscard]] bool has_expired_since(ObservationId start) const { return last_expiry_ > start; }
+  // Returns whether a timeout in `directory` has ended since `start`, and its entry may have
+  // changed.
+  [[nodiscard]] bool has_lost_entry_since(fuse_ino_t directory, ObservationId start);
 
   void remove_node(fuse_ino_t node);
 
-  // For a takeover. The first returns 0 unless `node` may have a timeout.
-  [[nodiscard]] pid_t get_refresher_thread(fuse_ino_t node) const;
-  void restore_timeout(fuse_ino_t node, pid_t refresher_thread);
+  // For a takeover. The first returns null unless `node` may have a timeout.
+  [[nodiscard]] const ThreadList* find_installing_threads(fuse_ino_t node) const;
+  void restore_timeout(fuse_ino_t node, const NodeEntry& entry,
+                       const ThreadList& installing_threads);
 
  private:
   using Key = std::pair<fuse_ino_t, fuse_ino_t>;  // A parent and its child.
 
   // Exists while the kernel may have the timeout.
   struct Timeout {
+    [[nodiscard]] bool has_ended(runtime::Duration now) const {
+      return installing_threads.empty() && end_time < now;
+    }
+
     NodeEntry entry;
-    pid_t refresher_thread = 0;
     std::uint64_t grant_version = 0;  // No grant has the version 0.
-    // On the clock of the kernel's timeouts. Empty while the refresher may be yet to start it.
-    std::optional<runtime::Duration> end_time{};
+    ThreadList installing_threads{};
+    // Of the installed replies, on the clock of the kernel's timeouts.
+    runtime::Duration end_time{};
     bool is_expiring = false;
-    bool is_overwritten = false;  // By the reply to a caller, which has no timeout.
   };
   struct PastTimeout {
     NodeEntry entry;
     ObservationId start{};
     std::optional<ObservationId> end{};
   };
+  struct Expiry {
+    fuse_ino_t parent = 0;
+    ObjectId object{};
+    std::uint64_t grant_version = 0;
+    ObservationId time{};
+  };
+  // A reply with a timeout that its caller may be yet to install.
+  struct PendingReply {
+    Key key;
+    runtime::Duration timeout{};
+    std::uint64_t upcall = 0;  // 0 for the reply of a predecessor.
+    ObservationId time{};
+    bool is_watched = false;
+  };
+  struct Usage {
+    std::uint64_t dentry_version = 0;
+    std::uint32_t traversal_count = 0;
+    runtime::Duration traversal_time{};
+    runtime::Duration min_caching_time{};
+  };
 
-  // Returns the version of the grant that confirms the entry and the inode's permissions.
-  [[nodiscard]] std::optional<std::uint64_t> find_grant(client::CacheView& view, fuse_ino_t node,
-                                                        const NodeEntry& entry) const;
+  // Returns the grant that confirms the entry and the inode's permissions.
+  [[nodiscard]] std::optional<client::Hit<const client::DirectoryPermissions*>> find_grant(
+      client::CacheView& view, fuse_ino_t node, const NodeEntry& entry) const;
+  [[nodiscard]] bool is_cacheable(fuse_ino_t node, const NodeEntry& entry);
+  Timeout& record_timeout(fuse_ino_t node, const NodeEntry& entry, std::uint64_t grant_version);
+  void erase_last_node(const NodeEntry& entry, fuse_ino_t node);
+  void record_reply(pid_t thread, PendingReply reply);
+  void record_installation(pid_t thread);
+  // For a thread that may send no further upcall.
+  void watch_thread(pid_t thread);
+  Task<void> wait_for_installation(pid_t thread, ObservationId reply_time);
+
+  [[nodiscard]] std::vector<fuse_ino_t> list_cached_nodes(const NodeEntry& entry) const;
   [[nodiscard]] std::vector<fuse_ino_t> list_unconfirmed_nodes(fuse_ino_t directory);
   // The descendants go too, because the refresher cannot reach them below an invalidated dentry.
-  Task<Result<void>> expire_subtrees(std::vector<fuse_ino_t> nodes);
-  void add_timeout(fuse_ino_t node, const Timeout& timeout);
-  // Call once its refresher has returned.
-  void bound_timeout(Key key);
+  Task<Result<void>> expire_subtrees(const std::vector<fuse_ino_t>& nodes);
+  Task<Result<void>> expire_timeouts(std::vector<Key> keys);
   void erase_timeout(Key key);
   void erase_ended_timeouts();
 
-  Task<void> wait_for_predecessor(Key key, pid_t refresher_thread);
-  Task<void> refresh_while_used();
-  [[nodiscard]] std::vector<fuse_ino_t> take_busy_nodes();
-  [[nodiscard]] std::optional<std::uint64_t> find_cacheable_grant(fuse_ino_t node);
-  Task<void> refresh_entry(fuse_ino_t node);
+  Task<void> maintain_timeouts();
   Task<void> cancel_timeouts();
 
   runtime::EventLoop& loop_;
   client::ExtendedClient& client_;
   NodeTable& nodes_;
   DentryTable& dentries_;
+  SyscallThreadPool& threads_;
   const PermissionRefresher& permissions_;
   const Reconnector& reconnector_;
+  SavedMount& saved_;
   const Credentials root_credentials_;
   bool is_enabled_;
   EntryRefresher refresher_;
@@ -131,16 +176,16 @@ class EntryCache {
   absl::btree_map<Key, Timeout> timeouts_;
   absl::flat_hash_map<fuse_ino_t, PastTimeout> past_timeouts_;  // The last of each node.
   absl::flat_hash_map<std::pair<fuse_ino_t, std::string>, fuse_ino_t> last_nodes_;  // By entry.
-  ObservationId last_expiry_{};
-  std::vector<Key> cancellations_;  // The next is last.
+  absl::flat_hash_map<pid_t, PendingReply> pending_replies_;
+  std::size_t watched_thread_count_ = 0;
+  std::deque<Expiry> expiries_;                                     // The latest first.
+  std::priority_queue<std::pair<std::size_t, Key>> cancellations_;  // By depth.
   std::list<NodeEntry> excluded_entries_;
+  absl::flat_hash_map<fuse_ino_t, Usage> usages_;
 
-  absl::flat_hash_map<fuse_ino_t, std::uint32_t> use_counts_;            // In this period.
-  absl::flat_hash_map<fuse_ino_t, std::uint64_t> busy_dentry_versions_;  // After the last one.
-  fuse_ino_t paused_directory_ = 0;
-  bool is_refreshing_ = false;
+  bool is_maintaining_ = false;
   runtime::Notifier cancellation_added_{loop_};
-  runtime::Notifier refresher_returned_{loop_};
+  runtime::Notifier timeouts_changed_{loop_};
   runtime::TaskScope tasks_;
 };
 

@@ -12,11 +12,10 @@
 
 namespace tetherfs::mount {
 
-Task<bool> EntryRefresher::set_timeout(fuse_ino_t node, NodeEntry entry,
-                                       TimeoutChooser choose_timeout) {
+Task<bool> EntryRefresher::cancel_timeout(fuse_ino_t node, NodeEntry entry) {
   const int parent = co_await open_directory(entry.parent);
   if (parent < 0) co_return false;
-  Lookup lookup{node, std::move(entry), std::move(choose_timeout)};
+  Lookup lookup{node, std::move(entry), /*is_forced=*/true};
   const int directory = co_await open_child(parent, std::move(lookup));
   co_return directory >= 0 && lookup_.is_answered;
 }
@@ -32,7 +31,7 @@ Task<void> EntryRefresher::close_directories() {
 }
 
 Reply EntryRefresher::answer_get_attributes(fuse_ino_t node) {
-  if (lookup_.choose_timeout && !std::exchange(lookup_.is_restarted, true)) return Error::kStale;
+  if (lookup_.is_forced && !std::exchange(lookup_.is_restarted, true)) return Error::kStale;
   if (const auto attributes = make_discarded_attributes(node)) return *attributes;
   return InterruptedReply{};
 }
@@ -49,8 +48,6 @@ Reply EntryRefresher::answer_lookup(const NodeEntry& entry) {
   if (!attributes) return InterruptedReply{};
   fuse_entry_param reply = to_entry(*attributes, client_.get_handle(attributes->id).file_system);
   reply.ino = node;
-  if (lookup_.choose_timeout)
-    reply.entry_timeout = std::chrono::duration<double>(lookup_.choose_timeout()).count();
   lookup_.is_answered = true;
   nodes_.add_reference(node);
   return reply;

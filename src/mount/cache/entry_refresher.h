@@ -1,7 +1,5 @@
 #pragma once
 
-#include <chrono>
-#include <functional>
 #include <optional>
 
 #include <absl/container/flat_hash_map.h>
@@ -11,17 +9,14 @@
 
 namespace tetherfs::mount {
 
-// Sets the timeouts of the kernel's directory dentries, through lookups by a thread of the daemon.
-// A timeout starts when its caller next runs, so only this thread's return bounds its end.
+// Cancels the timeouts of the kernel's directory dentries, through lookups by a thread of the
+// daemon.
 //
 // The kernel sends no LOOKUP for a name that has a timeout, unless it repeats a call after ESTALE.
 // The thread's first upcall therefore gets that error. No answer needs a server, and the lookup of
 // a cached dentry needs no lock.
 class EntryRefresher {
  public:
-  // Called directly before the reply to the LOOKUP.
-  using TimeoutChooser = std::function<std::chrono::milliseconds()>;
-
   // The references must outlive it.
   EntryRefresher(fuse_session& session, Client& client, NodeTable& nodes,
                  SyscallThreadPool& threads, const PermissionRefresher& permissions)
@@ -31,8 +26,9 @@ class EntryRefresher {
         threads_(threads),
         permissions_(permissions) {}
 
-  // Returns whether the dentry of `node` at `entry` got the timeout. One call may run at a time.
-  Task<bool> set_timeout(fuse_ino_t node, NodeEntry entry, TimeoutChooser choose_timeout);
+  // Returns whether the dentry of `node` at `entry` has lost its timeout. One call may run at a
+  // time.
+  Task<bool> cancel_timeout(fuse_ino_t node, NodeEntry entry);
   // Await this after a series of those calls.
   Task<void> close_directories();
   // Until this call, an unmount does not end the daemon.
@@ -54,7 +50,7 @@ class EntryRefresher {
   struct Lookup {
     fuse_ino_t node = 0;
     NodeEntry entry;
-    TimeoutChooser choose_timeout{};  // Empty if the directory is only opened.
+    bool is_forced = false;  // False if the directory is only opened.
     bool is_restarted = false;
     bool is_answered = false;
   };

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <climits>
 #include <cstdlib>
 #include <utility>
@@ -76,6 +77,9 @@ constexpr auto kCallsThatCheckTheLastDirectory = std::to_array<long>({
 constexpr auto kFramesOf32BitCalls =
     std::to_array<std::string_view>({"ia32_", "int80_", "_syscall_32", "_svc_compat"});
 
+constexpr auto kLookupFrames = std::to_array<std::string_view>(
+    {" fuse_lookup", " fuse_dentry_revalidate", " fuse_atomic_open"});
+
 // Returns the native number of the i386 calls open_by_handle_at and pwritev2, and otherwise
 // `number`. x86-64 has no call with either number.
 long translate_32_bit_number(long number) {
@@ -131,6 +135,11 @@ std::string read_bytes(const runtime::FileDescriptor& file, std::size_t max_byte
   std::string bytes(max_bytes, '\0');
   bytes.resize(std::max<ssize_t>(pread(file.get(), bytes.data(), max_bytes, offset), 0));
   return bytes;
+}
+
+std::string read_stack(pid_t thread) {
+  constexpr std::size_t kMaxStackBytes = 8192;
+  return read_bytes(open_proc_file(thread, "stack"), kMaxStackBytes, /*offset=*/0);
 }
 
 // Keeps one file of /proc open for recent callers, because opening it costs more than reading it.
@@ -245,9 +254,14 @@ std::optional<KernelStack> parse_kernel_stack(std::string_view stack) {
 }
 
 std::optional<KernelStack> read_kernel_stack(pid_t thread) {
-  constexpr std::size_t kMaxStackBytes = 8192;
-  return parse_kernel_stack(
-      read_bytes(open_proc_file(thread, "stack"), kMaxStackBytes, /*offset=*/0));
+  return parse_kernel_stack(read_stack(thread));
+}
+
+bool is_in_lookup(pid_t thread) {
+  const std::string stack = read_stack(thread);
+  return absl::c_any_of(kLookupFrames, [&stack](std::string_view frame) {
+    return stack.find(frame) != std::string::npos;
+  });
 }
 
 std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address) {

@@ -66,6 +66,10 @@ struct KernelStack {
 // Has the conditions of read_permission_check.
 [[nodiscard]] std::optional<KernelStack> read_kernel_stack(pid_t thread);
 
+// Returns whether the kernel stack of `thread` shows a function that installs the reply to a
+// LOOKUP. May wait for an execve(2), so call it on a SyscallThread.
+[[nodiscard]] bool is_in_lookup(pid_t thread);
+
 // Returns the string at `address`, if absolute paths mean to `thread` what they mean to the daemon.
 // May wait for a page fault on the mount, so call it on a SyscallThread.
 [[nodiscard]] std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address);

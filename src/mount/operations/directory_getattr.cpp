@@ -21,6 +21,7 @@ bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
   if (!hit || has_saved_state(upcall) ||
       state.nodes.get_directories().has_duplicate_on_path(node) ||
       !is_path_confirmed_by_cache(state, node) || !state.entry_cache.are_entries_confirmed(node) ||
+      (upcall.get_call().follows_file_lookup() && may_have_lost_source(upcall, node)) ||
       !state.permissions.record_reply(thread, node, to_stat(hit->value))) {
     return false;
   }
@@ -57,7 +58,8 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
   if (DentryWalker* walker = upcall.find_walker()) {
-    if (!co_await state.entry_cache.expire_all_entries()) co_return InterruptedReply{};
+    if (!co_await state.entry_cache.expire_entries(walker->list_changes()))
+      co_return InterruptedReply{};
     const auto attributes = co_await walker->answer_get_attributes(state.nodes.get_object(node));
     co_return attributes ? Reply(*attributes) : attributes.error();
   }
@@ -87,7 +89,9 @@ void serve_directory_getattr(fuse_req_t request, fuse_ino_t node) {
   EntryCache& entries = upcall.get_state().entry_cache;
   if (EntryRefresher* refresher = entries.find_refresher(upcall.get_thread()))
     return upcall.send_reply(refresher->answer_get_attributes(node));
-  entries.record_use(node, upcall.get_thread());
+  upcall.get_state().directory_users.record_caller(upcall.get_thread());
+  entries.record_upcall(upcall.get_thread());
+  if (upcall.get_call().follows_lookup_of(node)) entries.record_traversal(node);
   if (try_answer_from_cache(upcall, node)) return;
   if (node == FUSE_ROOT_ID && try_answer_own_root_check(upcall)) return;
   Upcall::serve(request, get_directory_attributes, node);

@@ -252,7 +252,7 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   const bool is_repeated = upcall.get_call().find_repeated_result(entry).has_value();
-  state.entry_cache.record_lookup(entry);
+  state.entry_cache.record_upcall(upcall.get_thread());
   const bool is_valid = co_await start_lookup(upcall, entry);
   const std::optional<fuse_ino_t> cached_node = dentries.find_hashed_node(entry);
   if (!is_valid) {
@@ -273,6 +273,8 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   if (upcall.get_thread() != kUnknownThread) {
     state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
   }
+  if (is_directory && !state.sealed_inodes.is_sealed(entry.parent))
+    state.entry_cache.add_timeout(upcall.get_thread(), upcall.get_header().id, entry, *reply);
   co_return *reply;
 }
 

@@ -118,7 +118,10 @@ void SavedMount::attach_nodes() {
       saved.set_uid(permissions->uid);
       saved.set_gid(permissions->gid);
     }
-    saved.set_refresher_thread(state_.entry_cache.get_refresher_thread(node));
+    if (const auto* threads = state_.entry_cache.find_installing_threads(node)) {
+      saved.set_may_have_entry_timeout(true);
+      saved.mutable_installing_threads()->Add(threads->begin(), threads->end());
+    }
     saved.set_is_sealed(state_.sealed_inodes.is_sealed(node));
     saved.set_is_interior(state_.sealed_inodes.is_interior(node));
     saved.set_is_retained_fifo(state_.retained_fifos.contains(node));
@@ -132,8 +135,11 @@ void SavedMount::attach_nodes() {
     state_.permissions.restore(node, saved.mode() != 0 ? std::optional(permissions) : std::nullopt);
     if (saved.is_retained_fifo()) state_.client.retain(state_.retained_fifos[node] = object);
     if (saved.has_inode()) state_.files.restore_inode(node, object, saved.inode());
-    if (saved.refresher_thread() != 0)
-      state_.entry_cache.restore_timeout(node, saved.refresher_thread());
+    if (const auto& threads = saved.installing_threads(); saved.may_have_entry_timeout()) {
+      const proto::SavedEntry& entry = saved.dentry().entry();
+      state_.entry_cache.restore_timeout(node, {entry.parent(), entry.name()},
+                                         {threads.begin(), threads.end()});
+    }
     if (saved.is_sealed()) state_.sealed_inodes.restore_inode(node, saved.is_interior());
   };
   state_.nodes.get_saved_nodes().attach<proto::SavedNode>(*store_, proto::SAVED_NODE, encode,

@@ -8,7 +8,6 @@
 #include <cerrno>
 #include <cstring>
 #include <filesystem>
-#include <set>
 #include <vector>
 
 #include <fmt/core.h>
@@ -70,14 +69,8 @@ fuse_ino_t read_root_node(pid_t thread, dev_t device) {
   return read_link_node(fmt::format("/proc/{}/root", thread), device);
 }
 
-std::set<fuse_ino_t> read_working_directory_nodes(dev_t device) {
-  std::set<fuse_ino_t> nodes;
-  std::error_code error;
-  for (fs::directory_iterator process("/proc", error); process != fs::directory_iterator();
-       process.increment(error)) {
-    if (const fuse_ino_t node = read_link_node(process->path() / "cwd", device)) nodes.insert(node);
-  }
-  return nodes;
+fuse_ino_t read_working_directory_node(pid_t thread, dev_t device) {
+  return read_link_node(fmt::format("/proc/{}/cwd", thread), device);
 }
 
 int open_through_thread(pid_t thread, const InodeIdentity& inode) {

@@ -3,7 +3,6 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <set>
 
 #include "mount/fuse.h"
 
@@ -30,8 +29,7 @@ struct InodeIdentity {
 // Returns the node of the root directory of `thread`, or 0 unless /proc shows it on `device`. Sends
 // no upcall, so any thread may call it.
 [[nodiscard]] fuse_ino_t read_root_node(pid_t thread, dev_t device);
-
-// Returns the nodes on `device` that are the working directory of a process in /proc.
-[[nodiscard]] std::set<fuse_ino_t> read_working_directory_nodes(dev_t device);
+// The same for its working directory.
+[[nodiscard]] fuse_ino_t read_working_directory_node(pid_t thread, dev_t device);
 
 }  // namespace tetherfs::mount

@@ -90,6 +90,9 @@ class CallState {
   [[nodiscard]] bool follows_file_lookup() const {
     return is_after_lookup_ && !source_lookup_ && lookup_.object && lookup_.directory == 0;
   }
+  [[nodiscard]] bool follows_lookup_of(fuse_ino_t directory) const {
+    return is_after_lookup_ && lookup_.directory == directory;
+  }
   // When the EntryCache last let a GETATTR of the thread be answered.
   void record_confirmation(ObservationId time) { last_confirmation_ = time; }
   [[nodiscard]] ObservationId get_last_confirmation() const { return last_confirmation_; }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "client/notifier.h"
 #include "mount/node_table.h"
@@ -48,6 +49,13 @@ class DentryWalker {
     Attributes attributes;
   };
 
+  // What the system call in progress must look up, because it may change it.
+  struct Changes {
+    std::vector<NodeEntry> entries;
+    fuse_ino_t moved_node = 0;
+    fuse_ino_t stationary_node = 0;  // The call only passes through its entry.
+  };
+
   // Notifies `move_finished` whenever it resets a Dentry::mover.
   DentryWalker(Client& client, NodeTable& nodes, SyscallThreadPool& threads,
                SyscallThreadPool::Handle thread, client::Notifier& move_finished,
@@ -55,6 +63,7 @@ class DentryWalker {
 
   [[nodiscard]] pid_t get_thread() const { return thread_->get_id(); }
   [[nodiscard]] bool is_waiting_for_lock() const;
+  [[nodiscard]] Changes list_changes() const;
 
   // Moves a dentry with a lookup. Between two parents that fails with ESTALE unless the mount's
   // rename lock and the old parent's lock are free.

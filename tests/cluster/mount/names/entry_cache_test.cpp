@@ -1,6 +1,7 @@
 // Calls on mount a use directory names that its kernel has cached.
 #include <csignal>
 #include <cstdio>
+#include <latch>
 #include <random>
 
 #include "cluster/mount/support/mount_name_fixture.h"
@@ -58,6 +59,48 @@ TEST_F(MountEntryCacheTest, RemoteExchangeIsVisibleAtOnce) {
     exchange_remotely();
     ASSERT_EQ(resolve_current(), expected_inode) << "outdated entry";
   }
+}
+
+// The last upcall of each thread is a LOOKUP, whose reply may have a timeout.
+TEST_F(MountEntryCacheTest, ExchangeIsVisibleIfTheCallerOfALookupSendsNoFurtherUpcall) {
+  const std::array<std::function<void(const std::stop_token&)>, 3> continuations{
+      [](const std::stop_token&) {},
+      [](const std::stop_token& stop) {
+        while (!stop.stop_requested()) std::this_thread::sleep_for(50ms);
+      },
+      [](const std::stop_token& stop) {
+        while (!stop.stop_requested()) std::this_thread::yield();
+      }};
+  for (const auto& continuation : continuations) {
+    const ino_t expected_inode = get_stat(b / "other").st_ino;
+    cache_entry();
+    std::this_thread::sleep_for(500ms);
+    std::latch has_looked_up(1);
+    const std::jthread caller([&](const std::stop_token& stop) {
+      EXPECT_NE(resolve_current(), expected_inode);
+      has_looked_up.count_down();
+      continuation(stop);
+    });
+    has_looked_up.wait();
+    exchange_remotely();
+    EXPECT_EQ(resolve_current(), expected_inode);
+  }
+}
+
+TEST_F(MountEntryCacheTest, ParentOfAnOpenDirectoryFollowsItsMoveBetweenCachedNames) {
+  create_directories({"current/job"});
+  const FileDescriptor job = open_file(a / "current/job", O_PATH);
+  ASSERT_TRUE(repeat_until_cached(mount_a->get_pid(), 5, [&] {
+    for (const char* path : {"current/job", "other"}) EXPECT_EQ(try_stat(a / path), 0);
+  }));
+  fs::rename(b / "current/job", b / "other/job");
+
+  struct stat parent{};
+  ASSERT_EQ(get_errno(fstatat(job.get(), "..", &parent, /*flag=*/0)), 0);
+  EXPECT_EQ(parent.st_ino, get_stat(b / "other").st_ino);
+  fs::remove(b / "other/job");
+  for (const char* path : {"current/job", "other/job"})
+    EXPECT_EQ(try_open(a / path, O_PATH), ENOENT);
 }
 
 TEST_F(MountEntryCacheTest, ExchangeIsVisibleAfterTheDaemonWasStoppedAtARandomPoint) {
