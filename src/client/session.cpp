@@ -201,6 +201,11 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
                                 : leases_.send_mutation(std::move(request), call.deadline));
   may_be_applied = response || response.error() == Error::kOutcomeUnknown;
   if (!response) co_return response.error();
+  if (response->prefers_inline_writes()) {
+    inline_write_partitions_.insert(partition);
+  } else {
+    inline_write_partitions_.erase(partition);
+  }
   co_return std::move(*response->mutable_mutation());
 }
 

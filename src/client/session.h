@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "client/cache/cache_view.h"
 #include "client/cache/lease_client.h"
@@ -108,6 +109,10 @@ class Session {
   [[nodiscard]] TransferWindow& get_upload_window(std::size_t chunk_bytes) {
     return chunk_bytes < rpc::kMinAdmittedChunkBytes ? small_upload_window_ : large_upload_window_;
   }
+  // As of the partition's last reply to a mutation. See Response.prefers_inline_writes.
+  [[nodiscard]] bool prefers_inline_writes(GroupId partition) const {
+    return inline_write_partitions_.contains(partition);
+  }
   // Returns the epoch until a server has replied.
   [[nodiscard]] Timestamp estimate_server_time() const {
     return router_.estimate_server_time().value_or(Timestamp{});
@@ -170,6 +175,7 @@ class Session {
   LockLeases lock_leases_{loop_};
   mutable LockFence fence_{lock_leases_};  // start_call allocates a sequence number.
   std::map<GroupId, MutationWindow> mutation_windows_;
+  std::set<GroupId> inline_write_partitions_;
   runtime::Notifier window_opened_{loop_};  // That of `sequencer_`, in any partition.
   runtime::Notifier map_fetch_ended_{loop_};
   std::size_t listing_byte_count_ = 0;

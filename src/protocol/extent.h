@@ -13,6 +13,13 @@ namespace tetherfs::protocol {
   return extent.offset() + extent.length();
 }
 
+[[nodiscard]] inline std::size_t count_inline_bytes(
+    const google::protobuf::RepeatedPtrField<proto::Extent>& extents) {
+  std::size_t byte_count = 0;
+  for (const proto::Extent& extent : extents) byte_count += extent.data().size();
+  return byte_count;
+}
+
 // Reduces `extent` to its part within [begin_offset, end_offset), which it must overlap.
 inline void clip_extent(proto::Extent& extent, std::uint64_t begin_offset,
                         std::uint64_t end_offset) {

@@ -108,6 +108,8 @@ server::ServerOptions generate_server_options(Random& random) {
   options.metadata.max_resolution_delay =
       vary_option(random, options.metadata.max_resolution_delay, {100us, 300ms});
   options.metadata.compaction_delay = random.choose_value<Duration>({20ms, 200ms, 1s});
+  // Most files of the workloads are so small that they would otherwise never be uploaded as chunks.
+  options.metadata.max_inline_backlog_bytes = 2 * kMaxInlineBytes;
   options.metadata.max_scan_page_cells =
       vary_option(random, options.metadata.max_scan_page_cells, {2, 7});
   options.metadata.max_locks_per_expiry =

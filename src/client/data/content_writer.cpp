@@ -51,15 +51,24 @@ proto::Extent& add_extent(proto::Mutation& mutation, WriteBlock::Range range) {
   return extent;
 }
 
+void add_inline_extents(proto::Mutation& mutation, std::uint64_t offset, std::string_view data) {
+  for (std::size_t position = 0; position < data.size(); position += kMaxInlineBytes) {
+    const std::string_view part = data.substr(position, kMaxInlineBytes);
+    const WriteBlock::Range range{offset + position, static_cast<std::uint32_t>(part.size())};
+    *add_extent(mutation, range).mutable_data() = part;
+  }
+}
+
 void add_block(proto::Mutation& mutation, const WriteBlock& block) {
   std::uint32_t data_offset = 0;
   for (const WriteBlock::Range& range : block.ranges) {
-    proto::Extent& extent = add_extent(mutation, range);
     if (block.chunk) {
+      proto::Extent& extent = add_extent(mutation, range);
       *extent.mutable_slice()->mutable_chunk() = *block.chunk;
       extent.mutable_slice()->set_offset(data_offset);
     } else {
-      *extent.mutable_data() = block.data.get_view().substr(data_offset, range.length);
+      add_inline_extents(mutation, range.offset,
+                         block.data.get_view().substr(data_offset, range.length));
     }
     data_offset += range.length;
   }

@@ -34,11 +34,12 @@ struct WriteBlock {
     std::uint32_t length = 0;
   };
 
-  [[nodiscard]] bool is_inline() const { return data.size() <= kMaxInlineBytes; }
+  [[nodiscard]] bool is_inline() const { return data.size() <= max_inline_bytes; }
 
   std::vector<Range> ranges;
   SharedBytes data;                            // The bytes of all ranges, concatenated.
   std::optional<proto::ChunkReference> chunk;  // Set by upload_block.
+  std::size_t max_inline_bytes = kMaxInlineBytes;
 };
 
 // Does nothing if `block` is inline or has its chunk.

@@ -207,6 +207,11 @@ std::vector<WriteBlock::Range> WriteBuffer::discard_blocks() {
 
 Task<void> WriteBuffer::upload(SealedBlock& sealed) {
   if (sealed.baseline.empty()) {
+    // One commit instead of a chunk's three sequential syncs and a commit.
+    if (sealed.block.ranges.size() == 1 && end_offset_ <= kMaxInlineWriteBytes &&
+        session_.prefers_inline_writes(get_partition(file_))) {
+      sealed.block.max_inline_bytes = kMaxInlineWriteBytes;
+    }
     sealed.upload_status =
         co_await upload_block(session_, file_, sealed.block, runtime::kNoDeadline);
   } else {
@@ -231,7 +236,7 @@ std::size_t WriteBuffer::count_batch_blocks() const {
         sealed.source.lease != first.source.lease ||
         sealed.source.sequence < first.source.sequence ||
         sealed.source.credentials.uid != first.source.credentials.uid ||
-        extent_count > kMaxExtentsPerWrite || inline_bytes > kMaxInlineBytes ||
+        extent_count > kMaxExtentsPerWrite || inline_bytes > first.block.max_inline_bytes ||
         !hole.try_extend(sealed.hole)) {
       break;
     }

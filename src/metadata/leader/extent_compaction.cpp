@@ -22,6 +22,8 @@ constexpr std::size_t kMaxRepackedExtents = 1024;
 // Fewer chunks and inline extents than this are not worth merging.
 constexpr std::size_t kMinSourceCount = 8;
 constexpr int kMaxMarksPerCommand = 256;
+constexpr std::size_t kMaxConcurrentRepacks = 16;
+constexpr std::size_t kMaxConcurrentRepackBytes = kMebibyte;
 constexpr runtime::Duration kTransferTimeout = std::chrono::seconds(10);
 
 // Why an extent should be repacked, most urgent first.
@@ -162,12 +164,13 @@ proto::ReplaceExtentsCommand make_replacement(ObjectId file,
 }
 
 // After a failure the window stays marked, so the next pass tries again.
-Task<void> repack(LeaderTerm& term, const Object& file, const std::vector<Fragment>& fragments) {
+Task<Result<void>> repack(LeaderTerm& term, Object file, std::vector<Fragment> fragments) {
   ShardContext& shard = term.shard;
   const runtime::MonotonicTime deadline = shard.loop.get_monotonic_time() + kTransferTimeout;
-  if (!co_await are_chunks_owned(shard, file.id, fragments, deadline)) co_return;
+  if (!co_await are_chunks_owned(shard, file.id, fragments, deadline))
+    co_return Error::kUnavailable;
   auto data = co_await read_fragments(shard, fragments, deadline);
-  if (!data) co_return;
+  if (!data) co_return data.error();
 
   proto::PartitionCommand command;
   auto& replacement = *command.mutable_replace_extents() = make_replacement(file.id, fragments);
@@ -178,34 +181,50 @@ Task<void> repack(LeaderTerm& term, const Object& file, const std::vector<Fragme
   } else {
     const auto chunk = co_await shard.chunk_client.write_chunk(
         file.id, replacement.new_extents(0).offset(), SharedBytes(std::move(*data)), deadline);
-    if (!chunk) co_return;
+    if (!chunk) co_return chunk.error();
     for (proto::Extent& extent : *replacement.mutable_new_extents()) {
       *extent.mutable_slice()->mutable_chunk() = *chunk;
     }
   }
   const auto is_replaced = co_await term.propose(command);
-  if (is_replaced && std::any_cast<bool>(*is_replaced)) {
+  if (!is_replaced) co_return is_replaced.error();
+  if (std::any_cast<bool>(*is_replaced)) {
     hit_probe<"metadata.window_compacted">();
     ++shard.counters.windows_compacted;
   }
+  co_return {};
 }
+
+// The windows that are repacked concurrently, so that their log entries share syncs.
+struct RepackBatch {
+  [[nodiscard]] bool is_full() const {
+    return tasks.size() == kMaxConcurrentRepacks || byte_count >= kMaxConcurrentRepackBytes;
+  }
+
+  std::vector<Task<Result<void>>> tasks;
+  std::size_t byte_count = 0;
+};
 
 // Returns false if the window needs no compaction.
-Task<bool> compact_window(LeaderTerm& term, WindowMark mark) {
+bool add_repack(LeaderTerm& term, WindowMark mark, RepackBatch& batch) {
   const auto file = term.state.objects.find(mark.object);
-  if (!file) co_return false;
-  const std::vector<Fragment> fragments = select_fragments(term.state, *file, mark.window);
-  if (!is_worth_repacking(fragments)) co_return false;
-  co_await repack(term, *file, fragments);
-  co_return true;
+  if (!file || (file->is_orphan() && file->size <= kMaxInlineWriteBytes)) return false;
+  std::vector<Fragment> fragments = select_fragments(term.state, *file, mark.window);
+  if (!is_worth_repacking(fragments)) return false;
+  for (const Fragment& fragment : fragments) batch.byte_count += fragment.record.extent().length();
+  batch.tasks.push_back(repack(term, *file, std::move(fragments)));
+  return true;
 }
 
-Task<void> compact_marked_windows(LeaderTerm& term, LogIndex max_index) {
+// Returns false if a repack has failed.
+Task<bool> compact_marked_windows(LeaderTerm& term, LogIndex max_index) {
+  bool is_complete = true;
   auto mark = term.state.window_marks.find_first(ObjectId{}, 0);
   while (mark) {
     proto::PartitionCommand command;
-    for (int count = 0; mark && count < kMaxMarksPerCommand; ++count) {
-      if (mark->index <= max_index && !co_await compact_window(term, *mark)) {
+    RepackBatch batch;
+    for (int count = 0; mark && count < kMaxMarksPerCommand && !batch.is_full(); ++count) {
+      if (mark->index <= max_index && !add_repack(term, *mark, batch)) {
         auto& cleared = *command.mutable_clear_window_marks()->add_marks();
         cleared.set_object(to_underlying(mark->object));
         cleared.set_window(mark->window);
@@ -213,9 +232,12 @@ Task<void> compact_marked_windows(LeaderTerm& term, LogIndex max_index) {
       }
       mark = term.state.window_marks.find_first(mark->object, mark->window + 1);
     }
+    const auto results = co_await runtime::when_all(term.shard.loop, std::move(batch.tasks));
+    for (const Result<void>& result : results) is_complete &= result.has_value();
     if (command.has_clear_window_marks()) std::ignore = co_await term.propose(command);
     co_await runtime::sleep_for(term.shard.loop, {});
   }
+  co_return is_complete;
 }
 
 }  // namespace
@@ -223,9 +245,11 @@ Task<void> compact_marked_windows(LeaderTerm& term, LogIndex max_index) {
 Task<void> compact_extents_periodically(LeaderTerm& term) {
   while (true) {
     const LogIndex old_index = term.get_applied_index();
+    const std::size_t old_backlog_bytes = term.inline_backlog_bytes;
     co_await runtime::sleep_for(term.shard.loop, term.shard.options.compaction_delay);
     if (protocol::is_feature_active(term.shard.cluster_map, protocol::Feature::kExtentCompaction)) {
-      co_await compact_marked_windows(term, old_index);
+      const bool is_complete = co_await compact_marked_windows(term, old_index);
+      if (is_complete) term.inline_backlog_bytes -= old_backlog_bytes;
     }
   }
 }

@@ -19,6 +19,7 @@
 #include "metadata/writers/report_indexer.h"
 #include "metadata/writers/subtree_reads.h"
 #include "metadata/writers/writer_administration.h"
+#include "protocol/extent.h"
 #include "protocol/request_cost.h"
 #include "runtime/timer.h"
 
@@ -54,7 +55,8 @@ Task<Result<void>> run_lock_test(FileLockMonitor& monitor,
 
 bool needs_feature_version_5(const proto::Request& request) {
   const proto::Mutation& mutation = request.mutation();
-  return mutation.create().has_writer() || mutation.write().has_writer() ||
+  return protocol::count_inline_bytes(mutation.write().extents()) > kMaxInlineBytes ||
+         mutation.create().has_writer() || mutation.write().has_writer() ||
          mutation.set_attributes().has_writer() || mutation.rename().has_host() ||
          mutation.link().has_host() || mutation.has_accept_file() || mutation.has_cancel() ||
          mutation.has_relink_orphan() || request.has_declare_host_dead();
@@ -297,6 +299,14 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
     response.set_time(term_.state.header->session_horizon());
   }
   term_.shard.clock.observe(protocol::decode_time(record->reply().attributes().change_time()));
+  if (const std::size_t inline_bytes = protocol::count_inline_bytes(mutation.write().extents());
+      status && inline_bytes > kMaxInlineBytes) {
+    hit_probe<"metadata.large_inline_write">();
+    term_.inline_backlog_bytes += inline_bytes;
+  }
+  response.set_prefers_inline_writes(writer_monitor_.is_enabled() &&
+                                     term_.inline_backlog_bytes <
+                                         term_.shard.options.max_inline_backlog_bytes);
   *response.mutable_mutation() = std::move(*record->mutable_reply());
   co_return status;
 }

@@ -115,6 +115,8 @@ class LeaderTerm {
   IdentifierSkipPolicy skip_policy;
   // By file of which a read has started again: until when its replaced chunks are not deleted.
   std::map<ObjectId, runtime::MonotonicTime> chunk_retention_times;
+  // The bytes of this term's inline writes above kMaxInlineBytes that await a pass of compaction.
+  std::size_t inline_backlog_bytes = 0;
   // The sessions that the next pass of expire_sessions_periodically may erase.
   absl::flat_hash_set<std::uint64_t> idle_clients;
 

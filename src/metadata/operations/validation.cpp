@@ -149,7 +149,10 @@ class Validator {
 
   void check_extent(const proto::Extent& extent) {
     require(extent.offset() <= kMaxFileBytes - extent.length(), Error::kFileTooLarge);
-    if (extent.has_data()) require(extent.length() > 0 && extent.length() == extent.data().size());
+    if (extent.has_data()) {
+      require(extent.length() > 0 && extent.length() == extent.data().size() &&
+              extent.length() <= kMaxInlineBytes);
+    }
     if (!extent.has_slice()) return;
     const proto::Extent::ChunkSlice& slice = extent.slice();
     require(extent.length() > 0 && slice.chunk().length() <= kMaxChunkBytes &&
@@ -169,7 +172,7 @@ class Validator {
       require(!request.keeps_size() || extent.source_case() == proto::Extent::SOURCE_NOT_SET);
     }
     require(std::cmp_less_equal(request.extents_size(), kMaxExtentsPerWrite) &&
-            inline_bytes <= kMaxInlineBytes && total_bytes <= kMaxWriteBytes);
+            inline_bytes <= kMaxInlineWriteBytes && total_bytes <= kMaxWriteBytes);
     if (!request.has_attribute_changes()) return;
     const proto::SetAttributesRequest& changes = request.attribute_changes();
     require(changes.object() == request.object() && !changes.has_size() && !changes.has_writer() &&
