@@ -53,6 +53,7 @@ struct Channel::PendingCall {
   std::uint64_t end_byte_count = 0;       // `request_byte_count_` after the first transmission.
   runtime::Duration monitored_latency{};  // Sum of the check intervals since `send_time`.
   MonotonicTime expiry_time = MonotonicTime::min();
+  RequestSender sender{};
 };
 
 Channel::~Channel() {
@@ -141,7 +142,7 @@ void Channel::transmit(PendingCall& call, MonotonicTime now) {
     }
     call.request.set_expiry_milliseconds(server_clock_.encode_deadline(call.expiry_time));
   }
-  const bool is_sent = send_request(*connection_, call.request);
+  const bool is_sent = call.sender.send_request(*connection_, call.request);
   // The next call with this request may go to a server with another clock.
   call.request.set_expiry_milliseconds(local_expiry);
   if (!is_sent) return finish_call(call, Error::kInvalidArgument);

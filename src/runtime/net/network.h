@@ -10,6 +10,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/ids.h"
+#include "runtime/net/borrowed_bytes.h"
 #include "runtime/tls/key_identity.h"
 
 namespace tetherfs::runtime {
@@ -45,6 +46,11 @@ class Connection {
   }
   // Like send, for a frame of `size` bytes that `write_frame` produces at once, without a copy.
   virtual void send_in_place(std::size_t size, FrameWriter write_frame) = 0;
+  // Like send, for the concatenation of the arguments. It may keep `body` instead of copying it.
+  virtual void send_parts(std::string_view prefix, const std::shared_ptr<BorrowedBytes>& body,
+                          std::string_view suffix) {
+    send(std::string(prefix).append(body->get_view()).append(suffix));
+  }
   // Returns the size of the frames that the kernel has not accepted yet.
   [[nodiscard]] virtual std::size_t get_queued_bytes() const = 0;
   // Returns the memory that holds frames which have arrived in part or are not delivered yet.

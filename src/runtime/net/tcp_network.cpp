@@ -61,6 +61,10 @@ class TcpNetwork::TcpConnection final : public Connection {
   }
 
   void start(ConnectionHandler& handler) override { stream_->start(handler); }
+  void send_parts(std::string_view prefix, const std::shared_ptr<BorrowedBytes>& body,
+                  std::string_view suffix) override {
+    stream_->send_parts(prefix, body, suffix);
+  }
   void send_in_place(std::size_t size, FrameWriter write_frame) override {
     stream_->send_in_place(size, write_frame);
   }

@@ -194,14 +194,26 @@ void TcpStream::measure_read_rate() {
   session_->set_record_buffers_retained(sample_length < kMaxBusySampleLength);
 }
 
-void TcpStream::send_in_place(std::size_t size, FrameWriter write_frame) {
+bool TcpStream::begin_frame(std::size_t size) {
   check(size <= kMaxFrameBytes, "frame size is at most kMaxFrameBytes");
-  if (state_ == State::kClosed) return;
+  if (state_ == State::kClosed) return false;
   const WireInteger prefix(static_cast<std::uint32_t>(size));
   get_bytes(prefix).copy(output_.append(sizeof prefix).data(), sizeof prefix);
-  write_frame(output_.append(size));
-  if (state_ != State::kOpen || std::exchange(is_flush_pending_, true)) return;
-  loop_.defer_until_idle([self = shared_from_this()] { self->flush_or_postpone(); });
+  if (state_ == State::kOpen && !std::exchange(is_flush_pending_, true))
+    loop_.defer_until_idle([self = shared_from_this()] { self->flush_or_postpone(); });
+  return true;
+}
+
+void TcpStream::send_in_place(std::size_t size, FrameWriter write_frame) {
+  if (begin_frame(size)) write_frame(output_.append(size));
+}
+
+void TcpStream::send_parts(std::string_view prefix, const std::shared_ptr<BorrowedBytes>& body,
+                           std::string_view suffix) {
+  if (!begin_frame(prefix.size() + body->get_view().size() + suffix.size())) return;
+  std::ranges::copy(prefix, output_.append(prefix.size()).begin());
+  output_.append_borrowed(body);
+  std::ranges::copy(suffix, output_.append(suffix.size()).begin());
 }
 
 std::size_t TcpStream::get_queued_bytes() const {

@@ -32,6 +32,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   // As in Connection.
   void start(ConnectionHandler& handler);
   void send_in_place(std::size_t size, FrameWriter write_frame);
+  void send_parts(std::string_view prefix, const std::shared_ptr<BorrowedBytes>& body,
+                  std::string_view suffix);
   [[nodiscard]] std::size_t get_queued_bytes() const;
   [[nodiscard]] std::size_t get_input_buffer_bytes() const { return input_.get_capacity(); }
   void set_receive_paused(bool is_paused);
@@ -66,6 +68,8 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   [[nodiscard]] bool deliver_frames();
   [[nodiscard]] bool read_input();
   void measure_read_rate();
+  // Returns false if the stream is closed.
+  [[nodiscard]] bool begin_frame(std::size_t size);
   void encrypt_slice();
   void flush_or_postpone();
   void flush();
