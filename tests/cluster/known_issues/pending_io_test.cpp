@@ -20,7 +20,7 @@
 namespace tetherfs::cluster_test {
 namespace {
 
-constexpr std::size_t kChunkBytes = 2 * kMaxInlineBytes;
+constexpr std::size_t kChunkBytes = kMaxInlineWriteBytes + kMaxInlineBytes;
 
 // Reads the first kChunkBytes of `file` into each half of `mapping`, with one io_submit(2).
 void read_twice_in_one_batch(const FileDescriptor& file, const SharedMapping& mapping,

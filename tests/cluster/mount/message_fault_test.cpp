@@ -159,7 +159,7 @@ class MountDuplicateRequestTest : public MountTest, public testing::WithParamInt
 
 TEST_P(MountDuplicateRequestTest, CrossPartitionRenamesKeepOneLinkAndTheData) {
   constexpr int kRoundCount = 5;
-  constexpr std::size_t kFileBytes = 2 * kMaxInlineBytes;
+  constexpr std::size_t kFileBytes = kMaxInlineWriteBytes + 1;
   const std::string content = make_random_bytes(kFileBytes, 0);
   fs::create_directory(a / "x/d");
   write_text_file(a / "x/f", content);

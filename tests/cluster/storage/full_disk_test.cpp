@@ -602,7 +602,7 @@ TEST_F(KnownIssueFullDiskTest, WriterDuringEachStartTakesTheBallast) {
 
 class FewInodesTest : public FullDiskTest {
  protected:
-  static constexpr std::size_t kFileBytes = 40'000;  // Stored as a chunk.
+  static constexpr std::size_t kFileBytes = kMaxInlineWriteBytes + 1;  // Stored as a chunk.
 
   FewInodesTest() { mount_options_ = "size=512m,nr_inodes=800"; }
 
