@@ -19,6 +19,7 @@ install_generated_document(bash-completion tetherfs
 
 set(document_directory ${CMAKE_INSTALL_DATADIR}/doc/tetherfs)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION ${document_directory} COMPONENT program)
+install(TARGETS tetherfs_preload LIBRARY DESTINATION lib COMPONENT program)
 install(DIRECTORY monitoring DESTINATION share/tetherfs COMPONENT program)
 install(DIRECTORY ../docs DESTINATION ${document_directory} COMPONENT program)
 

@@ -35,7 +35,7 @@ build_archive() {
   name=tetherfs-$version-linux-$(uname -m)
   root=$work_directory/$name
   cmake --install "$build_directory" --prefix "$root" --component program --strip > /dev/null
-  mkdir "$root/lib" "$root/libexec" "$root/sbin"
+  mkdir -p "$root/lib" "$root/libexec" "$root/sbin"
   mv "$root/bin/tetherfs" "$root/libexec"
   install "$packaging_directory/archive/launcher.sh" "$root/bin/tetherfs"
   ln -s ../bin/tetherfs "$root/sbin/mount.tetherfs"

@@ -2,6 +2,7 @@
 # Measures workloads through the mounts of a new local cluster, and prints one line for each.
 # Usage: bench_mounts.sh TETHERFS_BINARY [CASE...]
 #   publish:CLIENTS[:BYTES]  `publish` on 4 mounts
+#   preload:CLIENTS[:BYTES]  The same with libtetherfs_preload.so from the binary's directory
 #   mix:CLIENTS              `mix` on 4 mounts
 #   stream                   `stream` on 4 mounts
 #   sparse                   `mix` on 40 mounts, at 75 operations/s each
@@ -15,6 +16,8 @@ shift
 work_directory=$(mktemp -d)
 daemon_pids=()
 busy_pids=()
+mount_options=(--foreground --config cluster/client.toml)
+[[ $* != *preload:* ]] || mount_options+=(--allow-preload)
 
 clean_up() {
   ((${#busy_pids[@]} == 0)) || kill "${busy_pids[@]}"
@@ -28,7 +31,7 @@ clean_up() {
 start_mounts() {
   for ((index = ${#daemon_pids[@]}; index < $1; ++index)); do
     mkdir "m$index"
-    "$tetherfs" mount --foreground --config cluster/client.toml "m$index" >/dev/null &
+    "$tetherfs" mount "${mount_options[@]}" "m$index" >/dev/null &
     daemon_pids+=($!)
     until mountpoint --quiet "m$index"; do
       kill -0 $!
@@ -51,7 +54,8 @@ run_case() {
   for ((index = 0; index < $2; ++index)); do
     options+=("--mount=m$index" "--daemon-pid=${daemon_pids[index]}")
   done
-  "$tetherfs" bench "${@:3}" "${options[@]}" >report.json 2>errors || { cat errors >&2 && false; }
+  LD_PRELOAD=$preload_path "$tetherfs" bench "${@:3}" "${options[@]}" >report.json 2>errors ||
+    { cat errors >&2 && false; }
   python3 - "$1" <<'PYTHON'
 import json, sys
 
@@ -69,8 +73,12 @@ cd "$work_directory"
 trap clean_up EXIT
 for name; do
   IFS=: read -r kind client_count byte_count <<<"$name"
+  preload_path=
+  [[ $kind != preload ]] || preload_path=${tetherfs%/*}/libtetherfs_preload.so
   case $kind in
-    publish) run_case "$name" 4 publish --clients "$client_count" --content-bytes "${byte_count:-4096}" ;;
+    publish | preload)
+      run_case "$name" 4 publish --clients "$client_count" --content-bytes "${byte_count:-4096}"
+      ;;
     mix) run_case "$name" 4 mix --clients "$client_count" --files 5000 ;;
     stream) run_case "$name" 4 stream --content-bytes 268435456 ;;
     sparse) run_case "$name" 40 mix --clients 80 --files 2000 --rate 3000 ;;

@@ -6,7 +6,7 @@ cd "$1"
 
 # "tetherfs" is include/tetherfs. Every other layer is a directory of src/.
 layers=(tetherfs base protocol runtime metrics rpc raft storage replication metadata chunk control
-  server client c_api vfs mount verify bench cli)
+  server client c_api preload vfs mount verify bench cli)
 declare -A layer_indexes
 for index in "${!layers[@]}"; do layer_indexes[${layers[index]}]=$index; done
 

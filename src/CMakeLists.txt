@@ -39,8 +39,17 @@ set_target_properties(tetherfs_c_api PROPERTIES OUTPUT_NAME tetherfs SOVERSION 0
 set_target_properties(tetherfs_base tetherfs_protocol tetherfs_runtime tetherfs_rpc tetherfs_client
                       PROPERTIES POSITION_INDEPENDENT_CODE ON)
 
+# It needs only glibc, because a program may bring its own libstdc++.
+add_library(tetherfs_preload MODULE preload/preload.cpp)
+target_include_directories(tetherfs_preload PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_compile_options(tetherfs_preload PRIVATE -fno-exceptions -fno-delete-null-pointer-checks
+                       -fno-sanitize=all)
+target_link_options(tetherfs_preload PRIVATE -nostdlib++ -fno-sanitize=all LINKER:--as-needed)
+set_target_properties(tetherfs_preload PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(tetherfs ${cli_sources})
+add_dependencies(tetherfs tetherfs_preload)
 precompile_headers(tetherfs <CLI/CLI.hpp> <nlohmann/json.hpp>)
 # These archives precede the shared libraries, and so replace them. That saves an indirect call for
 # each field and allocation: see journal/request-path.md.

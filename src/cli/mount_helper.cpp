@@ -89,6 +89,10 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& option, HelperArguments& arguments) {
        arguments.mount.options.metrics_address = option.value;
      }},
+    {"allow_preload", "Serve libtetherfs_preload.so, which bypasses read-only bind mounts.",
+     [](const ParsedOption& /*option*/, HelperArguments& arguments) {
+       arguments.mount.options.allows_preload = true;
+     }},
     {"timeout_seconds=N", "How long to wait for the cluster before mounting. The default is 10.",
      apply_timeout},
     {"suid, nosuid, dev, nodev, exec, noexec, sync, async, atime, noatime",

@@ -15,6 +15,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "client/data/threaded_chunk_client.h"
 #include "client/factory.h"
 #include "mount/device/device_reader.h"
@@ -46,6 +47,7 @@ constexpr std::chrono::seconds kShutdownTimeout{30};
 constexpr std::chrono::seconds kFirstDrainTimeout{25};
 constexpr std::chrono::seconds kUnlockTimeout{10};
 constexpr std::chrono::seconds kUnmountPollInterval{1};  // While no upcall is read.
+constexpr std::size_t kPreloadKeyBytes = 32;
 constexpr int kMaxMetricsAttempts = 20;
 constexpr std::chrono::milliseconds kMetricsRetryDelay{250};
 
@@ -72,6 +74,7 @@ fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
   add_lock_operations(operations);
   add_xattr_operations(operations);
   add_listing_operations(operations);
+  add_preload_operations(operations);
   if (!mount_options.uses_readdirplus) operations.readdirplus = nullptr;
   return operations;
 }
@@ -102,6 +105,11 @@ void encode_options(const MountOptions& options, proto::MountDescription& descri
   description.set_is_foreground(options.is_foreground);
   if (!options.metrics_address.empty()) description.set_metrics_address(options.metrics_address);
   if (options.uses_readdirplus) description.set_uses_readdirplus(true);
+  if (options.allows_preload && description.preload_key().empty()) {
+    std::array<char, kPreloadKeyBytes> key{};
+    check(getentropy(key.data(), key.size()) == 0, "getentropy succeeds");
+    description.set_preload_key(key.data(), key.size());
+  }
 }
 
 // Blocks or unblocks the signals of TerminationWatcher in the calling thread.
@@ -310,6 +318,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
       });
   MountState state{loop, *client, *session_, path_};
   state_ = &state;
+  state.preload_key = description.preload_key();
   if (key->get_principal().squashes_root) {
     // Root passes the kernel's permission checks, so only an upcall can refuse it.
     state.entry_cache.disable_caching();

@@ -26,6 +26,10 @@ struct MountOptions {
   // request per upcall. Turn it on only to measure a workload that calls stat(2) on every listed
   // entry, and keep it on if that is faster. None in journal/listings.md was.
   bool uses_readdirplus = false;
+  // Serves libtetherfs_preload.so, whose renames and unlinks in one directory then run
+  // concurrently. It is off because any process can then bypass read-only bind mounts and security
+  // modules. Turn it on where nothing relies on those. See journal/preload-library.md.
+  bool allows_preload = false;
   // False before Feature::kRegisteredWriters. The mount then works as before Linux 6.6, which lets
   // it refuse the shared mappings of a descriptor.
   bool allows_direct_mmap = true;

@@ -15,6 +15,7 @@ struct ReplySender {
 
   void operator()(EmptyReply /*reply*/) const { fuse_reply_err(request, 0); }
   void operator()(InterruptedReply /*reply*/) const { fuse_reply_err(request, EINTR); }
+  void operator()(UnknownIoctlReply /*reply*/) const { fuse_reply_err(request, ENOTTY); }
   void operator()(Error error) const { fuse_reply_err(request, to_errno(error)); }
   void operator()(const fuse_entry_param& entry) const { fuse_reply_entry(request, &entry); }
   void operator()(const Attributes& attributes) const {

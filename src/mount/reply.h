@@ -18,6 +18,7 @@ namespace tetherfs::mount {
 
 struct EmptyReply {};
 struct InterruptedReply {};
+struct UnknownIoctlReply {};
 // ENOENT for a LOOKUP, which the kernel may cache.
 struct AbsenceReply {
   double timeout_seconds = 0;
@@ -49,10 +50,10 @@ struct XattrReply {
 };
 
 // The answer to an upcall.
-using Reply =
-    std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info, CreateReply,
-                 DataReply, SeekReply, SymlinkReply, WriteReply, XattrReply, struct flock,
-                 struct statvfs, InterruptedReply, AbsenceReply, CachedAttributesReply>;
+using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse_file_info,
+                           CreateReply, DataReply, SeekReply, SymlinkReply, WriteReply, XattrReply,
+                           struct flock, struct statvfs, InterruptedReply, AbsenceReply,
+                           CachedAttributesReply, UnknownIoctlReply>;
 
 [[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
   if (!status) return status.error();

@@ -89,6 +89,7 @@ struct MountState {
   LargeWriteQueue large_writes{loop};
   LinkCountGuard link_counts{loop, client, nodes, syscall_threads, permissions};
   BusyPoller poller{loop};
+  std::string preload_key{};                  // As in MountDescription.
   UpcallRecorder* upcall_recorder = nullptr;  // Null unless metrics are served.
   UpcallHeader current_header{};              // Of the upcall that libfuse is dispatching.
   std::string_view current_upcall{};          // Its bytes. Empty between dispatches.

@@ -203,6 +203,8 @@ int run_takeover(const MountArguments& arguments) {
   while (std::optional<mount::Handover> handover = mount::request_handover(mountpoint)) {
     const proto::MountDescription& predecessor = handover->connection.description;
     require_key_restrictions(config, predecessor);
+    if (options.allows_preload && predecessor.preload_key().empty())
+      throw SetupError("--allow-preload: only a new mount can turn it on");
     if (options.uses_readdirplus && !predecessor.uses_readdirplus())
       throw SetupError("--readdirplus: only a new mount can turn it on");
     if (!options.metrics_address.empty() &&
@@ -259,6 +261,8 @@ int run_mount(const MountArguments& arguments) {
   const bool is_read_only =
       arguments.is_read_only || client::load_key(config)->get_principal().is_read_only;
   if (is_read_only) options.kernel_options.emplace_back("ro");
+  if (arguments.is_read_only && options.allows_preload)
+    throw SetupError("--allow-preload: a read-only mount cannot serve the preload library");
   const auto is_done = [&] {
     return arguments.is_idempotent &&
            is_already_mounted(mountpoint, {options.source, is_read_only});
@@ -310,6 +314,8 @@ void add_mount_command(CLI::App& app) {
       ->type_name("HOST:PORT");
   command.add_flag("--foreground", arguments->options.is_foreground,
                    "Run until unmounted, and log to standard error instead of syslog");
+  command.add_flag("--allow-preload", arguments->options.allows_preload,
+                   "Serve libtetherfs_preload.so, which bypasses read-only bind mounts");
   command.add_flag("--readdirplus", arguments->options.uses_readdirplus,
                    "Give the kernel the attributes of listed entries");
   command

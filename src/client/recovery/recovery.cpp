@@ -70,6 +70,10 @@ void Recovery::finish_operation(std::uint64_t operation_id) {
   session_.finish_operation(operation_id);
 }
 
+bool Recovery::has_inherited_result(std::uint64_t operation_id) const {
+  return session_.get_operations().has_inherited_result(operation_id);
+}
+
 std::uint64_t Recovery::get_written_byte_count(std::uint64_t operation_id) const {
   return session_.get_operations().get_written_byte_count(operation_id);
 }

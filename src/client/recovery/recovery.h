@@ -39,6 +39,8 @@ class Recovery {
 
   // Call once no successor can repeat the operation.
   void finish_operation(std::uint64_t operation_id);
+  // Returns whether a predecessor may have applied a mutation of the operation.
+  [[nodiscard]] bool has_inherited_result(std::uint64_t operation_id) const;
   // Returns how many bytes at the start of a repeated write must be skipped.
   [[nodiscard]] std::uint64_t get_written_byte_count(std::uint64_t operation_id) const;
   [[nodiscard]] bool has_locks(ObjectId file) const;

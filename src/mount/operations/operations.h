@@ -14,6 +14,7 @@ void add_open_operations(fuse_lowlevel_ops& operations);
 void add_data_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 void add_xattr_operations(fuse_lowlevel_ops& operations);
+void add_preload_operations(fuse_lowlevel_ops& operations);
 void add_listing_operations(fuse_lowlevel_ops& operations);
 
 }  // namespace tetherfs::mount

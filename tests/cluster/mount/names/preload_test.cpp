@@ -1,0 +1,137 @@
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/inotify.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <cstdio>
+#include <thread>
+
+#include <absl/cleanup/cleanup.h>
+#include <gmock/gmock.h>
+
+#include "cluster/mount/support/mount_calls.h"
+#include "cluster/mount/support/mount_fixture.h"
+#include "cluster/support/build_paths.h"
+#include "preload/ioctls.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Only the mount `a` serves the library.
+class MountPreloadTest : public MountTest {
+ protected:
+  void SetUp() override {
+    MountTest::SetUp();
+    if (IsSkipped()) return;
+    a = mount_a.emplace(*cluster, "a", Arguments{"--allow-preload"}).get_path();
+    const fs::path path = fs::path(kTetherfsBinary).replace_filename("libtetherfs_preload.so");
+    library_ = dlopen(path.c_str(), RTLD_NOW);
+    ASSERT_NE(library_, nullptr) << path;
+    fs::create_directory(a / "output");
+    write_text_file(a / "file", "result");
+  }
+
+  [[nodiscard]] int rename_with_library(const fs::path& source, const fs::path& target,
+                                        unsigned flags = 0) const {
+    const auto function = reinterpret_cast<decltype(&renameat2)>(dlsym(library_, "renameat2"));
+    return get_errno(function(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), flags));
+  }
+
+  [[nodiscard]] int unlink_with_library(const fs::path& path) const {
+    return get_errno(reinterpret_cast<decltype(&unlink)>(dlsym(library_, "unlink"))(path.c_str()));
+  }
+
+  void* library_ = nullptr;
+};
+
+TEST_F(MountPreloadTest, FilesBypassTheKernelAndDirectoriesDoNot) {
+  const FileDescriptor events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(events.get(), a.c_str(), IN_MOVE | IN_DELETE), 0);
+  const auto has_event = [&] {
+    int byte_count = 0;
+    return ioctl(events.get(), FIONREAD, &byte_count) != 0 || byte_count > 0;
+  };
+  const FileDescriptor file = open_file(a / "file", O_WRONLY | O_APPEND);
+  ASSERT_EQ(try_write(file, "s"), 0);
+  ASSERT_EQ(rename_with_library(a / "file", a / "output/file"), 0);
+  for (const fs::path& mount : {a, b}) {
+    EXPECT_EQ(try_stat(mount / "file"), ENOENT);
+    EXPECT_EQ(read_content(mount / "output/file"), "results");
+  }
+  ASSERT_EQ(rename_with_library(a / "output/file", a / "old"), 0);
+  ASSERT_EQ(rename_with_library(a / "old", a / "older"), 0);
+  const FileDescriptor reader = open_file(a / "older", O_RDONLY);
+  ASSERT_EQ(unlink_with_library(a / "older"), 0);
+  EXPECT_EQ(read_content(reader), "results");
+  EXPECT_FALSE(has_event());
+
+  ASSERT_EQ(rename_with_library(a / "output", a / "done"), 0);
+  EXPECT_TRUE(has_event());
+  for (const fs::path& mount : {a, b}) EXPECT_THAT(list_names(mount), ElementsAre("done"));
+}
+
+TEST_F(MountPreloadTest, ErrorsAreThoseOfTheSystemCalls) {
+  write_text_file(a / "other", "");
+  EXPECT_EQ(rename_with_library(a / "file", a / "other", RENAME_NOREPLACE), EEXIST);
+  EXPECT_EQ(rename_with_library(a / "absent", a / "other"), ENOENT);
+  EXPECT_EQ(rename_with_library(a / "file", a / "output"), EISDIR);
+  EXPECT_EQ(rename_with_library(a / "file", a / "new/"), ENOTDIR);
+  EXPECT_EQ(rename_with_library(a / "file", a / "output/.."), EBUSY);
+  EXPECT_EQ(rename_with_library(a / "file", a / std::string(256, 'x')), ENAMETOOLONG);
+  EXPECT_EQ(rename_with_library(a / "file", b / "new"), EXDEV);
+  for (const char* name : {"output", "output/", "output/.", "output/.."})
+    EXPECT_EQ(unlink_with_library(a / name), EISDIR) << name;
+  EXPECT_THAT(list_names(b), ElementsAre("file", "other", "output"));
+}
+
+TEST_F(MountPreloadTest, LibraryRespectsBindMounts) {
+  if (geteuid() != 0) GTEST_SKIP() << "requires root";
+  const fs::path bound = a.parent_path() / "bound";
+  fs::create_directory(bound);
+  ASSERT_EQ(get_errno(::mount(a.c_str(), bound.c_str(), nullptr, MS_BIND, nullptr)), 0);
+  const absl::Cleanup unmount = [&] { umount2(bound.c_str(), MNT_DETACH); };
+  EXPECT_EQ(rename_with_library(a / "file", bound / "new"), EXDEV);
+  ASSERT_EQ(::mount(nullptr, bound.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr), 0);
+  EXPECT_EQ(unlink_with_library(bound / "file"), EROFS);
+}
+
+TEST_F(MountPreloadTest, IoctlsNeedTheOptionAndAValidToken) {
+  preload::RenameRequest request{.source_name = {"file"}, .target_name = {"new"}};
+  const auto send_request = [&](const fs::path& directory) {
+    return get_errno(ioctl(open_file(directory, O_RDONLY).get(), preload::kRenameIoctl, &request));
+  };
+  EXPECT_EQ(send_request(b), ENOTTY);
+  request.target.directory = get_stat(a / "output").st_ino;
+  EXPECT_EQ(send_request(a), EACCES);
+  EXPECT_THAT(list_names(b / "output"), IsEmpty());
+
+  EXPECT_EQ(unlink_with_library(b / "file"), 0);
+  EXPECT_THAT(list_names(a), ElementsAre("output"));
+}
+
+TEST_F(MountPreloadTest, RenamesApplyOnceAcrossDaemonRestarts) {
+  std::atomic<int> round_count = 0;
+  std::jthread mover([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++round_count) {
+      ASSERT_EQ(rename_with_library(a / "file", a / "output/file"), 0);
+      ASSERT_EQ(rename_with_library(a / "output/file", a / "file"), 0);
+    }
+  });
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    const int initial_count = round_count;
+    ASSERT_TRUE(wait_until([&] { return round_count > initial_count || HasFailure(); }));
+    mount_a->restart_daemon();
+  }
+  mover = {};
+  EXPECT_EQ(read_content(b / "file"), "result");
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
