@@ -14,6 +14,7 @@ The model was right in all of them.
 | 27012385 | An `fsync` never returned | A `GETATTR` of a daemon thread confirmed its previous reply without waking the waiters | It wakes them |
 | A later one | Zeros after a write through the page cache | The reader kept a refilled, padded page while it slept on the next one, which the writer had locked | A `READ` of the last page waits up to 80 ms for the upcall that follows a `GETXATTR`. With 200 ms, a `GETATTR` timed out first, and a page fault failed |
 | Another | Zeros for a reader in another PID namespace | Its read began before a truncation, so it sent no `GETATTR` | Its `open` counts |
+| 27020300 | `SIGBUS` for a store to bytes that the thread had just written through the page cache | The daemon's `statx` had lowered `i_size`, and was preempted until after the write. Its `truncate_pagecache` then waited for the page of a `READ`, which waited for that `statx` | A lowering and such a write exclude each other: the write's `GETXATTR` waits for the `statx` to return, and no lowering starts between that upcall and the reply to the `WRITE` |
 
 ## Options for the cached write
 

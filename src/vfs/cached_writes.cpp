@@ -22,6 +22,17 @@ constexpr std::chrono::seconds kLockedPageTimeout{1};
 // No upcall follows the GETXATTR of a getxattr(2), or of a write from an unreadable buffer.
 // The writer may also wait for the READ, so this must end before a GETATTR's wait for the lock.
 constexpr std::chrono::milliseconds kAnnouncedWriteTimeout{80};
+// The lowering may wait for a READ, and that for the inode's lock, which the writer holds.
+constexpr std::chrono::milliseconds kLoweringTimeout{200};
+
+bool can_write_through_pages(const Services& services, const Inode& inode) {
+  return !services.has_direct_mmap() && inode.mappable_descriptor_count > 0;
+}
+
+bool has_announced_write(const Services& services, const Inode& inode) {
+  return can_write_through_pages(services, inode) && inode.has_capability_read &&
+         services.get_time() < inode.capability_read_time + kAnnouncedWriteTimeout;
+}
 
 Task<void> detach_and_notify(Services& services, InodePointer inode, std::uint64_t index,
                              runtime::Notifier& finished) {
@@ -108,7 +119,7 @@ Task<void> evict_stale_pages(Services& services, InodePointer inode, std::uint64
 }  // namespace
 
 void record_refill(const Services& services, Inode& inode, PageRange pages, ThreadId thread) {
-  if (services.has_direct_mmap() || inode.mappable_descriptor_count == 0) return;
+  if (!can_write_through_pages(services, inode)) return;
   Refill refill{.fill_count = inode.fill_count};
   // The kernel unlocks the pages of a read-ahead during the reply.
   if (pages.end == pages.begin + 1 && !services.kernel.can_observe(thread))
@@ -117,9 +128,19 @@ void record_refill(const Services& services, Inode& inode, PageRange pages, Thre
 }
 
 Task<void> wait_for_announced_write(Services& services, InodePointer inode) {
-  if (services.has_direct_mmap() || inode->mappable_descriptor_count == 0) co_return;
   const runtime::MonotonicTime deadline = inode->capability_read_time + kAnnouncedWriteTimeout;
-  while (inode->has_capability_read && services.get_time() < deadline)
+  while (has_announced_write(services, *inode) && services.get_time() < deadline)
+    co_await inode->changed.wait(deadline);
+}
+
+bool may_have_cached_write(const Services& services, const Inode& inode) {
+  return inode.is_writing_through_pages || has_announced_write(services, inode);
+}
+
+Task<void> wait_for_lowering(Services& services, InodePointer inode) {
+  if (!can_write_through_pages(services, *inode)) co_return;
+  const runtime::MonotonicTime deadline = services.get_time() + kLoweringTimeout;
+  while (inode->unfinished_lowering_count > 0 && services.get_time() < deadline)
     co_await inode->changed.wait(deadline);
 }
 

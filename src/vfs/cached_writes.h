@@ -17,6 +17,14 @@ void record_refill(const Services& services, Inode& inode, PageRange pages, Thre
 // the next page, which a writer has locked. Waits for the upcall that follows a GETXATTR.
 Task<void> wait_for_announced_write(Services& services, InodePointer inode);
 
+// A lowering of i_size and a write exclude each other. Otherwise the truncation of the pages could
+// follow the write and wait for a READ of its bytes, which cannot be answered before that ends.
+
+// Returns whether a write may be between its GETXATTR and its last reply.
+[[nodiscard]] bool may_have_cached_write(const Services& services, const Inode& inode);
+// Await this last before the reply to a GETXATTR.
+Task<void> wait_for_lowering(Services& services, InodePointer inode);
+
 // The writer may keep its last page locked, so this waits for no resize.
 Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,
                                        WriteRequest request, WritePosition position);

@@ -90,6 +90,7 @@ struct Inode {
   std::uint64_t applied_query_number = 0;
   std::uint64_t cached_write_end_offset = 0;  // Of such writes since the last query began.
   bool is_lowering = false;
+  std::uint32_t unfinished_lowering_count = 0;  // Each may be yet to truncate the pages.
   bool is_synchronizing_in_background = false;
 
   // attributes
@@ -115,6 +116,7 @@ struct Inode {
   std::map<std::uint64_t, Refill> refills;
 
   // writes
+  bool is_writing_through_pages = false;
   bool is_appending_beyond_end = false;  // No cached read(2) of the last page may start.
 
   // reads

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/planted_bug.h"
+#include "vfs/cached_writes.h"
 #include "vfs/padding.h"
 #include "vfs/reply_barrier.h"
 
@@ -15,12 +16,15 @@ using Guard = runtime::FifoMutex::Guard;
 constexpr std::chrono::milliseconds kWatchInterval{100};
 
 Task<ResizeStatus> lower_size(Services& services, InodePointer inode, ThreadId caller) {
-  if (inode->is_truncating) co_return ResizeStatus::kBlocked;
+  if (inode->is_truncating || may_have_cached_write(services, *inode))
+    co_return ResizeStatus::kBlocked;
   const std::uint64_t size = inode->size.get_recorded();
   const std::uint64_t max_size = inode->size.get_max_after_lowering();
   const std::uint64_t sequence =
       inode->size.add_reply({.type = PendingReply::Type::kGetAttributes, .size = size});
+  ++inode->unfinished_lowering_count;
   runtime::Callback on_finished = [inode, sequence] {
+    --inode->unfinished_lowering_count;
     inode->size.confirm_reply(sequence);
     inode->changed.notify_all();
   };

@@ -30,7 +30,6 @@ void KernelSize::restore(const proto::SavedInode& saved) {
   max_size_ = saved.max_size();
   // Any page may have been zeroed or refilled under a write(2), so the next WRITE evicts its pages.
   truncation_offset_ = 0;
-  truncation_offset_ = 0;  // A repeated write through the page cache then trusts no page.
   // A saved reply may never have been written, so its confirmation must not narrow the bounds.
   for (const auto& reply : saved.pending_replies()) {
     add_reply({.type = static_cast<PendingReply::Type>(reply.type()),

@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/planted_bug.h"
+#include "vfs/cached_writes.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
@@ -138,6 +139,7 @@ Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadI
     const bool is_retired = co_await retire_replaced_sizes(services, inode, thread, deadline);
     inode->is_size_refreshed = is_refreshed && is_retired && can_query;
   }
+  co_await wait_for_lowering(services, inode);
   inode->has_capability_read = true;
   inode->capability_read_time = services.get_time();
 }

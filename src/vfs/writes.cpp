@@ -186,6 +186,8 @@ Task<Result<void>> serve_write(Services& services, Context context, OpenFile& de
   inode->size.confirm_descriptor(descriptor, PendingReply::Type::kCreate);
   record_return(*inode, thread);
   inode->has_capability_read = false;
+  inode->is_writing_through_pages = request.fills_pages;
+  const absl::Cleanup finish_write = [&] { inode->is_writing_through_pages = false; };
   // The pages may then have bytes that the file lacks, or the reverse.
   absl::Cleanup record_failure = [&] {
     reset_page_version(*inode);
