@@ -50,6 +50,9 @@ class ExtendedClient : public Client {
   // Await this in a read-only open of a file that has writers. Returns the attributes after each
   // reachable mount has stored the pages that were unmapped before the call.
   virtual Task<Result<Attributes>> wait_for_unmapped_pages(Context context, ObjectId file) = 0;
+
+  // Each grant of a lock waits for a Task of `listener`, unless that is empty.
+  virtual void set_lock_listener(std::function<Task<void>()> listener) = 0;
   // Client::open_file for the mount. Sends no request.
   [[nodiscard]] virtual std::unique_ptr<ExtendedFile> open_descriptor(
       const Attributes& file, DescriptorOptions options) = 0;

@@ -58,6 +58,8 @@ class ExtendedFile : public File {
   // File::append, which is buffered if it continues a burst of appends through this File. It is
   // visible to every client when it returns, and durable after a flush.
   virtual Task<Result<void>> append_in_burst(Context context, std::string data) = 0;
+  // Returns where this File's last append has ended, unless an earlier call has returned that.
+  virtual std::optional<std::uint64_t> take_append_end_offset() = 0;
 
   // File::flush for close(2). It reports only a loss that happened while this File was open, and
   // leaves it to be reported by the first File::flush too. If no unstored byte can be from this

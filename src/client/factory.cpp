@@ -299,6 +299,9 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<Attributes>> wait_for_writers(Context context, Attributes file) override {
     return files_.wait_for_writers(start_call(context), file);
   }
+  void set_lock_listener(std::function<Task<void>()> listener) override {
+    files_.set_lock_listener(std::move(listener));
+  }
   Task<Result<Attributes>> wait_for_unmapped_pages(Context context, ObjectId file) override {
     return files_.wait_for_unmapped_pages(start_call(context), file);
   }

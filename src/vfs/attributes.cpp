@@ -100,7 +100,7 @@ Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer i
   if (descriptor != nullptr && !descriptor->uses_direct_io()) {
     co_await wait_for_append_beyond_end(services, inode, caller.thread);
     inode->is_read = true;  // A read(2) at the end sends no READ.
-    record_reader(services, *inode, caller.thread, /*reaches_end=*/true);
+    record_reader(services, *descriptor, caller.thread, /*reaches_end=*/true);
   }
   // tar(1) takes a file without blocks for a hole, but a mapping may have stores.
   if (file.allocated_bytes == 0 && may_be_modified(*inode))

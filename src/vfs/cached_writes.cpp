@@ -94,6 +94,7 @@ Task<void> evict_stale_pages(Services& services, InodePointer inode, std::uint64
   for (PendingRead& read : inode->page_reads)
     read.is_outdated |= read.pages.overlaps(services.get_pages(offset, data.size()));
   std::set<std::uint64_t> stale_pages = update_baselines(services, *inode, offset, data);
+  if (is_planted(PlantedBug::kCachedWriteKeepsStalePages)) stale_pages.clear();
   const runtime::MonotonicTime unlock_time = inode->refills[last_index].unlock_time;
   // Another client may have written to the range that this write skips.
   for (const std::uint64_t index : inode->padded_pages) {
@@ -128,17 +129,21 @@ void record_refill(const Services& services, Inode& inode, PageRange pages, Thre
 }
 
 Task<void> wait_for_announced_write(Services& services, InodePointer inode) {
+  if (is_planted(PlantedBug::kReadIgnoresAnnouncedWrite)) co_return;
   const runtime::MonotonicTime deadline = inode->capability_read_time + kAnnouncedWriteTimeout;
   while (has_announced_write(services, *inode) && services.get_time() < deadline)
     co_await inode->changed.wait(deadline);
 }
 
 bool may_have_cached_write(const Services& services, const Inode& inode) {
+  if (is_planted(PlantedBug::kLoweringOverlapsCachedWrite)) return false;
   return inode.is_writing_through_pages || has_announced_write(services, inode);
 }
 
 Task<void> wait_for_lowering(Services& services, InodePointer inode) {
-  if (!can_write_through_pages(services, *inode)) co_return;
+  if (!can_write_through_pages(services, *inode) ||
+      is_planted(PlantedBug::kLoweringOverlapsCachedWrite))
+    co_return;
   const runtime::MonotonicTime deadline = services.get_time() + kLoweringTimeout;
   while (inode->unfinished_lowering_count > 0 && services.get_time() < deadline)
     co_await inode->changed.wait(deadline);

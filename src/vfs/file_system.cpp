@@ -16,6 +16,7 @@
 #include "vfs/reads.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
+#include "vfs/revalidation.h"
 #include "vfs/running_programs.h"
 #include "vfs/saved_inodes.h"
 #include "vfs/size_poller.h"
@@ -31,8 +32,10 @@ struct FileSystem::Parts {
 };
 
 FileSystem::FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel,
-                       const CachePolicy& cache_policy)
-    : parts_(new Parts{{loop, client, kernel, cache_policy}}) {}
+                       std::uint64_t min_cached_file_bytes)
+    : parts_(new Parts{{loop, client, kernel, min_cached_file_bytes}}) {
+  client.set_lock_listener([this] { return revalidate_open_files(parts_->services); });
+}
 
 FileSystem::~FileSystem() { stop(); }
 
@@ -238,7 +241,10 @@ std::string_view FileSystem::take_failure_reason(NodeId node) {
   return inode ? std::exchange(inode->failure_reason, {}) : std::string_view();
 }
 
-void FileSystem::stop() { parts_->services.background.cancel_all(); }
+void FileSystem::stop() {
+  parts_->services.client.set_lock_listener(nullptr);
+  parts_->services.background.cancel_all();
+}
 
 void FileSystem::attach_store(runtime::StateStore& store,
                               std::function<void(NodeId)> commit_inode) {

@@ -7,9 +7,9 @@
 #include <string>
 #include <string_view>
 
+#include "base/limits.h"
 #include "client/extended_client.h"
 #include "runtime/state/state_store.h"
-#include "vfs/cache_policy.h"
 #include "vfs/kernel.h"
 #include "vfs/requests.h"
 
@@ -36,8 +36,10 @@ class OpenFile;
 class FileSystem {
  public:
   // The references must outlive it.
+  // A file below `min_cached_file_bytes` is read without the page cache, if the kernel leaves a
+  // choice. The client caches inline data, so such a read needs no request.
   FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel,
-             const CachePolicy& cache_policy = {});
+             std::uint64_t min_cached_file_bytes = kMaxInlineBytes + 1);
   FileSystem(const FileSystem&) = delete;
   FileSystem& operator=(const FileSystem&) = delete;
   ~FileSystem();
@@ -96,7 +98,7 @@ class FileSystem {
   Task<void> wait_for_resize(NodeId node);
 
   // Lock upcalls need no entry point: Client::set_lock evicts the pages and refreshes the size
-  // through each descriptor's ExternalCache.
+  // through each descriptor's ExternalCache and the client's lock listener.
 
   // Makes the kernel write back and drop the pages of each open inode of `file`.
   Task<void> evict_pages(ObjectId file);

@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <string_view>
+#include <utility>
 
 #include "runtime/fifo_mutex.h"
 #include "runtime/threads/notifier.h"
@@ -72,6 +73,7 @@ struct Inode {
   std::uint32_t descriptor_count = 0;
   std::uint32_t writable_descriptor_count = 0;
   std::uint32_t mappable_descriptor_count = 0;  // Those that can modify pages.
+  std::uint32_t cached_descriptor_count = 0;    // Without direct I/O, unless the file was sealed.
   runtime::MonotonicTime open_time{};           // Of the latest descriptor.
   bool is_forgotten = false;                    // A CREATE holds the only descriptor.
 
@@ -104,8 +106,9 @@ struct Inode {
   std::uint64_t held_page_count = 0;     // The READs of that many first pages get no padding.
   std::uint64_t drain_count = 0;
   bool is_extending_through_pages = false;  // No READ then gets padding.
-  // Each may have a reference to a padded page. The value is `reader_count` at its last reply.
-  std::map<ThreadId, std::uint64_t> readers;
+  // Each thread may take a reference to a padded page until its descriptor is released. That is
+  // only compared, and null after a takeover. The value is `reader_count` at its last reply.
+  std::map<std::pair<ThreadId, const OpenFile*>, std::uint64_t> readers;
   std::uint64_t reader_count = 0;
   bool has_unobservable_reader = false;
   std::list<PageRange> forced_evictions;  // Those in progress.
@@ -122,6 +125,9 @@ struct Inode {
   // reads
   std::list<PendingRead> page_reads;
   bool is_read = false;  // Through any descriptor, since there was none.
+
+  // revalidation. The value of `fill_count` before the last eviction during an outage.
+  std::optional<std::uint64_t> evicted_fill_count;
 
   // page_cache
   bool may_have_pages = false;

@@ -107,8 +107,8 @@ class Kernel {
   // False for thread 0, and if /proc is that of another PID namespace.
   [[nodiscard]] virtual bool can_observe(ThreadId thread) const = 0;
   // Waits until each of `threads` has received its replies and has then slept, exited, or used far
-  // more CPU time than a section of kernel code without a sleep takes. Returns those that slept.
-  virtual Task<std::vector<ThreadId>> wait_for_threads(std::vector<ThreadId> threads) = 0;
+  // more CPU time than a section of kernel code without a sleep takes.
+  virtual Task<void> wait_for_threads(std::vector<ThreadId> threads) = 0;
   // Like wait_for_threads. Returns false if `thread` may be waiting for a page in a system call.
   virtual Task<bool> wait_for_return(ThreadId thread) = 0;
 

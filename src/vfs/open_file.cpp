@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "base/planted_bug.h"
+#include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
@@ -21,9 +23,8 @@ bool can_cache_reads(const Services& services, const Attributes& file, const Ope
   if (!services.kernel.can_observe(request.thread)) return false;
   // O_DIRECT copies no page, and with direct I/O its asynchronous reads would not refresh the size.
   if ((request.flags & O_DIRECT) != 0) return true;
-  return file.size >= services.cache_policy.min_file_bytes &&
-         file.modification_time <=
-             services.loop.get_wall_time() - services.cache_policy.min_file_age;
+  // Each growth of an unfinished file would drop its pages, and wait for their readers.
+  return file.size >= services.min_cached_file_bytes && !file.has_writers;
 }
 
 // Writing is better off without the page cache: the kernel would split writes at page boundaries,
@@ -61,14 +62,17 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
       uses_direct_io_(request.restored ? request.restored->uses_direct_io
                                        : should_use_direct_io(services, file, request)),
       can_modify_pages_((request.flags & O_ACCMODE) == O_RDWR &&
-                        (services.has_direct_mmap() || !uses_direct_io_)) {
+                        (services.has_direct_mmap() || !uses_direct_io_)),
+      needs_revalidation_(!uses_direct_io_ && !file.is_sealed) {
   ++inode_->descriptor_count;
+  if (needs_revalidation_) ++inode_->cached_descriptor_count;
   record_program_open(services, *inode_, file, open_flags_);
   if (is_writable_) ++inode_->writable_descriptor_count;
   inode_->open_time = services.get_time();
-  // A read(2) that starts before a truncation reaches the new end without a GETATTR.
-  if (!uses_direct_io_ && !request.restored && !services.kernel.can_observe(request.thread))
-    inode_->has_unobservable_reader = true;
+  // sendfile(2), and a read(2) that starts before a truncation, reach the end without a GETATTR.
+  if ((open_flags_ & O_ACCMODE) != O_WRONLY && !request.restored &&
+      !is_planted(PlantedBug::kOpenerIsNoReader))
+    record_reader(services, *this, request.thread, /*reaches_end=*/!uses_direct_io_);
   services.inodes.update_open_state(inode_);
   if (can_modify_pages_) {
     // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
@@ -94,10 +98,12 @@ OpenFile::~OpenFile() {
   inode_->size.confirm_descriptor(*this, PendingReply::Type::kWrite);
   inode_->size.confirm_descriptor(*this, PendingReply::Type::kSetAttributes);
   inode_->changed.notify_all();
+  if (needs_revalidation_) --inode_->cached_descriptor_count;
   record_program_release(*inode_, open_flags_);
   if (can_modify_pages_ && --inode_->mappable_descriptor_count == 0)
     drop_baselines(services_, *inode_);
   if (is_writable_ && --inode_->writable_descriptor_count == 0) inode_->size.clear_replaced_sizes();
+  std::erase_if(inode_->readers, [this](const auto& entry) { return entry.first.second == this; });
   if (--inode_->descriptor_count == 0) {
     inode_->readers.clear();
     inode_->has_unobservable_reader = inode_->is_read = false;

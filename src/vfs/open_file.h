@@ -52,6 +52,7 @@ class OpenFile {
   const bool is_writable_;
   const bool uses_direct_io_;
   const bool can_modify_pages_;
+  const bool needs_revalidation_;
   std::uint64_t open_sequence_ = 0;
   std::uint64_t write_back_count_ = 0;   // Of those in progress.
   std::uint64_t single_page_count_ = 0;  // Of consecutive write-backs, each alone and of one page.

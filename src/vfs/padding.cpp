@@ -7,6 +7,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/planted_bug.h"
+#include "vfs/open_file.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -17,13 +18,6 @@ constexpr std::chrono::milliseconds kReferenceTimeout{2};
 constexpr std::chrono::milliseconds kUnobservableReferenceTimeout{20};
 // The least recent thread is forgotten.
 constexpr std::size_t kMaxReaderCount = 256;
-
-void add_reader(Inode& inode, ThreadId thread) {
-  inode.readers[thread] = ++inode.reader_count;
-  if (inode.readers.size() <= kMaxReaderCount) return;
-  inode.readers.erase(
-      std::ranges::min_element(inode.readers, {}, [](const auto& entry) { return entry.second; }));
-}
 
 bool is_eviction_blocked(const Services& services, const Inode& inode, std::uint64_t index) {
   return inode.is_truncating && inode.baselines.contains(index * services.get_page_bytes());
@@ -53,6 +47,10 @@ Task<void> wait_for_unobservable_readers(Services& services, InodePointer inode)
 
 }  // namespace
 
+void record_forced_eviction(const Services& services, Inode& inode, PageRange pages) {
+  if (has_padding(inode, pages)) inode.padding_detach_time = services.get_time();
+}
+
 Task<void> force_eviction(Services& services, InodePointer inode, std::uint64_t offset,
                           std::uint64_t length) {
   PageRange pages = services.get_pages(offset, length);
@@ -60,7 +58,7 @@ Task<void> force_eviction(Services& services, InodePointer inode, std::uint64_t 
   const auto position = inode->forced_evictions.insert(inode->forced_evictions.end(), pages);
   const absl::Cleanup finish_eviction = [&] {
     inode->forced_evictions.erase(position);
-    if (has_padding(*inode, pages)) inode->padding_detach_time = services.get_time();
+    record_forced_eviction(services, *inode, pages);
   };
   co_await services.kernel.evict_pages(inode->node, offset, length);
 }
@@ -73,7 +71,8 @@ Task<bool> evict_unreferenced_page(Services& services, InodePointer inode, std::
   while (!is_likely_mapped || inode->has_unobservable_reader) {
     if (inode->has_page_read(index) || is_eviction_blocked(services, *inode, index)) break;
     const PagePresence presence = co_await services.kernel.try_evict_page(inode->node, offset);
-    if (presence == PagePresence::kAbsent) co_return true;
+    if (presence == PagePresence::kAbsent || is_planted(PlantedBug::kReferencedPageStays))
+      co_return true;
     const runtime::Duration elapsed = services.get_time() - start_time;
     if (inode->has_unobservable_reader
             ? elapsed >= kUnobservableReferenceTimeout
@@ -85,28 +84,32 @@ Task<bool> evict_unreferenced_page(Services& services, InodePointer inode, std::
   co_return false;
 }
 
-// A reader that slept may be yet to reach the last page.
 Task<void> wait_for_readers(Services& services, InodePointer inode) {
-  if (is_planted(PlantedBug::kNoReaderWait)) co_return;
-  co_await wait_for_unobservable_readers(services, inode);
-  if (inode->readers.empty()) co_return;
-  const std::uint64_t reader_count = inode->reader_count;
-  std::vector<ThreadId> readers;
-  readers.reserve(inode->readers.size());
-  for (const auto& [thread, count] : inode->readers) readers.push_back(thread);
-  const std::vector<ThreadId> sleeping_readers =
-      co_await services.kernel.wait_for_threads(std::move(readers));
-  std::erase_if(inode->readers, [&](const auto& entry) {
-    return entry.second <= reader_count && std::ranges::count(sleeping_readers, entry.first) == 0;
-  });
+  if (!is_planted(PlantedBug::kNoUnobservableReaderWait))
+    co_await wait_for_unobservable_readers(services, inode);
+  if (!inode->readers.empty() && !is_planted(PlantedBug::kNoReaderWait))
+    co_await services.kernel.wait_for_threads(list_readers(*inode));
 }
 
-void record_reader(Services& services, Inode& inode, ThreadId thread, bool reaches_end) {
-  if (services.kernel.can_observe(thread)) {
-    add_reader(inode, thread);
-  } else if (reaches_end) {
-    inode.has_unobservable_reader = true;
+void record_reader(Services& services, const OpenFile& descriptor, ThreadId thread,
+                   bool reaches_end) {
+  Inode& inode = *descriptor.get_inode();
+  if (!services.kernel.can_observe(thread)) {
+    if (reaches_end) inode.has_unobservable_reader = true;
+    return;
   }
+  inode.readers[{thread, &descriptor}] = ++inode.reader_count;
+  if (inode.readers.size() <= kMaxReaderCount) return;
+  inode.readers.erase(
+      std::ranges::min_element(inode.readers, {}, [](const auto& entry) { return entry.second; }));
+}
+
+std::vector<ThreadId> list_readers(const Inode& inode) {
+  std::vector<ThreadId> threads;
+  for (const auto& [reader, count] : inode.readers) {
+    if (threads.empty() || threads.back() != reader.first) threads.push_back(reader.first);
+  }
+  return threads;
 }
 
 // A reader may keep a padded page while it waits for a later one. So the pages are drained in

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <vector>
 
 #include "vfs/services.h"
 
@@ -18,16 +19,21 @@ namespace tetherfs::vfs {
 // How long a reader that /proc does not show may be preempted with a reference to a page.
 inline constexpr std::chrono::milliseconds kMaxReaderPreemption{200};
 
-// Call when a reply lets `thread` take references to pages. `reaches_end` is true if it is known to
-// be a read(2) of the last page.
-void record_reader(Services& services, Inode& inode, ThreadId thread, bool reaches_end);
+// Call when a reply shows that `thread` uses `descriptor`. It counts as a reader until that is
+// released, because it needs no further upcall to take a reference to a page. `reaches_end` is true
+// if it may read the last page with read(2).
+void record_reader(Services& services, const OpenFile& descriptor, ThreadId thread,
+                   bool reaches_end);
+[[nodiscard]] std::vector<ThreadId> list_readers(const Inode& inode);
 
 // Waits until the recorded readers have dropped their references. The kernel also evicts referenced
 // pages, as before a direct write, so the absence of a page does not prove that.
 Task<void> wait_for_readers(Services& services, InodePointer inode);
 
-// Kernel::evict_pages, which removes a page although it is referenced. If that page has padding,
+// Call when `pages` have been removed although they may be referenced. If one has padding,
 // wait_for_readers then allows for a reader that /proc does not show.
+void record_forced_eviction(const Services& services, Inode& inode, PageRange pages);
+// Kernel::evict_pages and record_forced_eviction.
 Task<void> force_eviction(Services& services, InodePointer inode, std::uint64_t offset,
                           std::uint64_t length);
 // Returns true if the page `index` has been evicted at a moment without a reference to it.

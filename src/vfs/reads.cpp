@@ -168,7 +168,7 @@ Task<Result<std::string>> fill_pages(Services& services, OpenFile& descriptor,
   while (data && std::exchange(position->is_outdated, false)) data = co_await read.read_content();
   if (!data) co_return data;
   record_refill(services, *inode, position->pages, request.thread);
-  record_reader(services, *inode, request.thread, /*reaches_end=*/false);
+  record_reader(services, descriptor, request.thread, /*reaches_end=*/false);
   record_page_content(services, *inode, request.offset, request.length, *data);
   co_return data;
 }

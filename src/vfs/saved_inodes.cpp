@@ -6,6 +6,7 @@
 #include "protocol/conversions.h"
 #include "protocol/saved_state.pb.h"
 #include "vfs/open_file.h"
+#include "vfs/padding.h"
 
 namespace tetherfs::vfs {
 
@@ -72,7 +73,7 @@ void PageBaselines::restore_page(runtime::StateStore::Record record) {
 void encode_inode(const Inode& inode, proto::SavedInode& saved) {
   inode.size.encode(saved);
   saved.mutable_padded_pages()->Add(inode.padded_pages.begin(), inode.padded_pages.end());
-  for (const auto& [thread, count] : inode.readers) saved.add_readers(thread);
+  for (const ThreadId thread : list_readers(inode)) saved.add_readers(thread);
   saved.set_has_unobservable_reader(inode.has_unobservable_reader);
   saved.set_may_have_pages(inode.may_have_pages);
   saved.set_has_grown(inode.has_grown);
@@ -85,7 +86,8 @@ void encode_inode(const Inode& inode, proto::SavedInode& saved) {
 void restore_inode(Inode& inode, const proto::SavedInode& saved, runtime::MonotonicTime now) {
   inode.size.restore(saved);
   inode.padded_pages.insert(saved.padded_pages().begin(), saved.padded_pages().end());
-  for (const ThreadId thread : saved.readers()) inode.readers[thread] = ++inode.reader_count;
+  for (const ThreadId thread : saved.readers())
+    inode.readers[{thread, nullptr}] = ++inode.reader_count;
   inode.has_unobservable_reader = saved.has_unobservable_reader();
   inode.may_have_pages = saved.may_have_pages();
   inode.has_grown = saved.has_grown();

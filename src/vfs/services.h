@@ -7,7 +7,6 @@
 
 #include "client/extended_client.h"
 #include "runtime/task_scope.h"
-#include "vfs/cache_policy.h"
 #include "vfs/inode_table.h"
 #include "vfs/kernel.h"
 
@@ -32,7 +31,7 @@ struct Services {
   runtime::EventLoop& loop;
   client::ExtendedClient& client;
   Kernel& kernel;
-  CachePolicy cache_policy;
+  std::uint64_t min_cached_file_bytes;  // As in the constructor of FileSystem.
   // As in FileSystem::attach_store.
   runtime::StateStore* store = nullptr;
   std::function<void(NodeId)> commit_inode{};

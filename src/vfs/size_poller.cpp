@@ -7,6 +7,7 @@
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
+#include "vfs/revalidation.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -84,16 +85,16 @@ void SizePoller::compare_size(const InodePointer& inode, const Result<Attributes
   // The caller of a pending reply may have restored an old size.
   const KernelSize& sizes = inode->size;
   const bool is_current = file->size == sizes.get_recorded() && !sizes.has_conflict(file->size) &&
-                          !sizes.has_replaced_sizes();
+                          !sizes.has_replaced_sizes() && !has_outdated_pages(*inode, *file);
   if (!is_current && refreshing_nodes_.insert(inode->node).second)
-    refreshes.spawn(refresh_size(inode, file->size));
+    refreshes.spawn(refresh_inode(inode, *file));
 }
 
-Task<void> SizePoller::refresh_size(InodePointer inode, std::uint64_t file_size) {
-  std::ignore = co_await synchronize_size(services_, inode, file_size, /*caller=*/0);
+Task<void> SizePoller::refresh_inode(InodePointer inode, Attributes file) {
+  std::ignore = co_await synchronize_size(services_, inode, file.size, /*caller=*/0);
   co_await prepare_later_writes(services_, inode, /*caller=*/0);
-  // An eviction would discard the bytes of an unidentified read that has pinned mapped pages.
-  if (inode->has_grown && !may_be_modified(*inode)) co_await evict_all_pages(services_, inode);
+  if (has_outdated_pages(*inode, file))
+    co_await refresh_pages(services_, inode, file.content_version);
   refreshing_nodes_.erase(inode->node);
 }
 

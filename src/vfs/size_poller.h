@@ -9,7 +9,8 @@
 namespace tetherfs::vfs {
 
 // Updates the i_size of each open file that another client has resized. copy_file_range(2),
-// FIONREAD and asynchronous reads stop at that size without an upcall.
+// FIONREAD and asynchronous reads stop at that size without an upcall. Also evicts the pages of a
+// file that another client has changed, since a cached read sends no upcall either.
 class SizePoller {
  public:
   explicit SizePoller(Services& services) : services_(services) {}
@@ -23,7 +24,7 @@ class SizePoller {
   Task<void> poll_orphans(std::vector<InodePointer> inodes, runtime::TaskScope& refreshes);
   void compare_size(const InodePointer& inode, const Result<Attributes>& file,
                     runtime::TaskScope& refreshes);
-  Task<void> refresh_size(InodePointer inode, std::uint64_t file_size);
+  Task<void> refresh_inode(InodePointer inode, Attributes file);
 
   Services& services_;
   bool is_polling_ = false;

@@ -121,15 +121,22 @@ Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadI
   const bool is_too_large = inode->size.get_max() > inode->size.get_recorded();
   // Without direct mmap, this upcall precedes each write(2), to which a query would add latency.
   const bool can_query = services.has_direct_mmap();
-  bool is_identified = false;
-  if (can_query || inode->size.has_replaced_sizes()) {
-    const CallType call = co_await services.kernel.identify_call(thread);
-    is_identified = call != CallType::kUnknown && call != CallType::kAsyncIo;
-  }
-  bool is_refreshed = false;
   // An extension cannot evict a modified page whose padding hides another client's append.
-  if (is_too_large || (can_query && (!is_identified || may_be_modified(*inode)))) {
-    const auto file = co_await services.query_attributes(inode->file);
+  const bool has_modifiable_padding =
+      std::ranges::any_of(inode->padded_pages, [&](std::uint64_t index) {
+        return inode->baselines.contains(index * services.get_page_bytes());
+      });
+  CallType call = CallType::kUnknown;
+  if (can_query || has_modifiable_padding || inode->size.has_replaced_sizes())
+    call = co_await services.kernel.identify_call(thread);
+  const bool is_identified = call != CallType::kUnknown && call != CallType::kAsyncIo;
+  bool is_refreshed = false;
+  if (is_too_large || (can_query && (!is_identified || may_be_modified(*inode))) ||
+      (has_modifiable_padding && call != CallType::kPageFault)) {
+    auto file = co_await services.query_attributes(inode->file);
+    // The truncation's own barrier would reveal a buffered append too late.
+    if (file && file->has_writers && may_be_modified(*inode) && call == CallType::kTruncation)
+      file = co_await services.client.wait_for_writers({.timeout = std::nullopt}, *file);
     if (file) {
       const auto status = co_await synchronize_size(services, inode, file->size, thread, deadline);
       is_refreshed = status && inode->size.get_max() == inode->size.get_recorded();

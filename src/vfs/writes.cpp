@@ -77,6 +77,7 @@ Task<void> extend_directly(Services& services, InodePointer inode, std::uint64_t
 // their GETATTR, and the others finish first.
 Task<void> prepare_append_beyond_end(Services& services, InodePointer inode,
                                      std::uint64_t file_size, ThreadId thread) {
+  if (is_planted(PlantedBug::kAppendBeyondEndSkipsReaders)) co_return;
   inode->is_appending_beyond_end = true;
   const absl::Cleanup finish_append = [&] {
     inode->is_appending_beyond_end = false;
@@ -101,6 +102,9 @@ Task<Result<void>> write_directly(Services& services, Context context, OpenFile&
   const std::uint64_t offset = request.offset;
   const std::uint64_t length = request.data.size();
   const ThreadId thread = request.thread;
+  // The kernel has evicted the range before this upcall.
+  if (services.has_direct_mmap() || !descriptor.uses_direct_io())
+    record_forced_eviction(services, *inode, services.get_pages(offset, length));
   // Such a kernel does not first write back earlier stores to the same bytes.
   if (!services.has_direct_mmap() && may_be_modified(*inode)) {
     // The eviction is cheaper, but would hide such a reader of the padded page.
@@ -115,14 +119,18 @@ Task<Result<void>> write_directly(Services& services, Context context, OpenFile&
     co_await evict_range(services, inode->file, offset, length);
     co_return status;
   }
+  std::optional<std::uint64_t> file_size = descriptor.get_file().take_append_end_offset();
   if (position == WritePosition::kEnd &&
       (inode->may_have_pages || !inode->readers.empty() || inode->has_unobservable_reader)) {
-    const auto file = co_await services.query_attributes(inode->file);
+    if (!file_size) {  // A predecessor has stored the append.
+      const auto file = co_await services.query_attributes(inode->file);
+      if (file) file_size = file->size;
+    }
     // The data may lie below `offset`.
-    if (!file || file->size != offset + length) co_await evict_file(services, inode->file);
-    if (file && file->size < offset + length) {
+    if (file_size != offset + length) co_await evict_file(services, inode->file);
+    if (file_size && *file_size < offset + length) {
       co_await evict_range(services, inode->file, offset, length);
-      co_await prepare_append_beyond_end(services, inode, file->size, thread);
+      co_await prepare_append_beyond_end(services, inode, *file_size, thread);
       co_return {};
     }
   }

@@ -110,7 +110,10 @@ class BufferedFile final : public ExtendedFile {
       descriptor.appends = true;
       const auto status =
           co_await writer_.write(call, descriptor, /*offset=*/0, data, /*baseline=*/{});
-      if (status) hit_probe<"client.append_buffered">();
+      if (status) {
+        hit_probe<"client.append_buffered">();
+        append_end_offset_ = writer_.get_buffer().get_end_offset();
+      }
       if (!status.has_error(Error::kWouldBlock)) co_return status;
     }
     const auto change = co_await commit_append(call, std::move(data));
@@ -118,6 +121,10 @@ class BufferedFile final : public ExtendedFile {
     if (session_.is_feature_active(protocol::Feature::kRegisteredWriters))
       writer_.record_append(descriptor_, *change);
     co_return {};
+  }
+
+  std::optional<std::uint64_t> take_append_end_offset() override {
+    return std::exchange(append_end_offset_, std::nullopt);
   }
 
   Task<Result<void>> flush(Context context) override {
@@ -239,7 +246,8 @@ class BufferedFile final : public ExtendedFile {
     if (!buffer.is_empty() && buffer.has_only_writes_of(descriptor_.id)) {
       const std::uint64_t extent_epoch = get_read_epoch();
       const std::vector<WriteBuffer::Piece> pieces = buffer.copy_range(offset, length);
-      auto data = co_await reader_.read(call, offset, length, extent_epoch);
+      auto data = co_await reader_.read_while_writing(call, offset, length, extent_epoch,
+                                                      buffer.get_end_offset());
       if (!data || (pieces.empty() && offset + data->size() >= buffered_end_offset)) co_return data;
       // After a commit or a truncation, `data` may be newer than `pieces`.
       if (get_read_epoch() == extent_epoch) {
@@ -317,6 +325,7 @@ class BufferedFile final : public ExtendedFile {
       co_await writer_.handle_failed_write(call, descriptor_, change.error());
     }
     if (!change) co_return change.error();
+    append_end_offset_ = change->attributes.size;
     files_.get_lost_writes().record_append(id_, change->attributes.size - length, length);
     co_return change;
   }
@@ -350,6 +359,7 @@ class BufferedFile final : public ExtendedFile {
   bool follows_other_writers_;
   bool is_writer_;
   bool has_written_ = false;
+  std::optional<std::uint64_t> append_end_offset_;
   std::optional<ExternalCaches::Position> cache_position_;
   FileReader reader_{content_, id_};
 };

@@ -22,12 +22,15 @@ constexpr std::size_t kMaxRegionCount = 64;
 // The extents may be too many to cache, or the server may give no grant.
 constexpr std::uint64_t kWholeFileRequestInterval = 128;
 constexpr std::uint64_t kMinPageRequestCount = 4;
+constexpr std::uint64_t kSegmentBytes = 64 * kKibibyte;
+constexpr std::size_t kMaxSegmentCount = 64;
 
 }  // namespace
 
 Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offset,
                                            std::uint32_t length, std::uint64_t cache_epoch) {
   const std::uint64_t window_bytes = advance_window(offset, length);
+  if (segment_epoch_ != cache_epoch) segments_.clear();
   std::shared_ptr<CachedPage> page = page_;
   // A read that passes the end of the file asks for the size again.
   if (!page || page->cache_epoch != cache_epoch || offset < page->begin_offset ||
@@ -57,6 +60,36 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
   auto range =
       co_await content_.read_from_page(call, page->reply, offset, length, Via::kDescriptor);
   if (!range || range->is_page_outdated) page_.reset();
+  if (!range) co_return range.error();
+  co_return std::move(range->content.data);
+}
+
+Task<Result<std::string>> FileReader::read_while_writing(const Call& call, std::uint64_t offset,
+                                                         std::uint32_t length,
+                                                         std::uint64_t cache_epoch,
+                                                         std::uint64_t buffered_end_offset) {
+  const std::uint64_t segment_offset = offset - offset % kSegmentBytes;
+  const bool is_sequential = offset == next_offset_;
+  if (is_sequential || offset + length > segment_offset + kSegmentBytes)
+    co_return co_await read(call, offset, length, cache_epoch);
+  advance_window(offset, length);
+  if (std::exchange(segment_epoch_, cache_epoch) != cache_epoch ||
+      segments_.size() > kMaxSegmentCount)
+    segments_.clear();
+  std::shared_ptr<const Segment> segment = segments_[segment_offset];
+  // A read that passes the end of the file asks for the size again.
+  if (!segment || offset + length > segment->file_size) {
+    auto reply = co_await content_.read_page(call, file_, segment_offset, kSegmentBytes);
+    if (!reply) co_return reply.error();
+    const std::uint64_t file_size = std::max(reply->attributes().size(), buffered_end_offset);
+    segment = std::make_shared<Segment>(Segment{std::move(*reply), file_size});
+    if (segment_epoch_ == cache_epoch) segments_[segment_offset] = segment;
+  }
+  if (record_region_read(offset, length))
+    content_.prefetch(segment->reply.content(), offset, offset + length);
+  auto range =
+      co_await content_.read_from_page(call, segment->reply, offset, length, Via::kDescriptor);
+  if (!range || range->is_page_outdated) segments_.clear();
   if (!range) co_return range.error();
   co_return std::move(range->content.data);
 }

@@ -22,12 +22,23 @@ class FileReader {
   Task<Result<std::string>> read(const Call& call, std::uint64_t offset, std::uint32_t length,
                                  std::uint64_t cache_epoch);
 
+  // Like `read`, for a File whose buffered writes end at `buffered_end_offset`. Its commits recall
+  // the client's cached extents, so it keeps those near its reads until `cache_epoch` changes.
+  Task<Result<std::string>> read_while_writing(const Call& call, std::uint64_t offset,
+                                               std::uint32_t length, std::uint64_t cache_epoch,
+                                               std::uint64_t buffered_end_offset);
+
  private:
   struct CachedPage {
     proto::ReadReply reply;
     std::uint64_t begin_offset = 0;
     std::uint64_t cache_epoch = 0;
     std::uint64_t prefetched_offset = 0;
+  };
+
+  struct Segment {
+    proto::ReadReply reply;
+    std::uint64_t file_size = 0;  // Includes the writes that were buffered before the request.
   };
 
   // Records a read, and returns how many bytes to prefetch after it.
@@ -44,7 +55,9 @@ class FileReader {
   std::uint64_t sequential_bytes_ = 0;
   absl::flat_hash_map<std::uint64_t, std::uint64_t> region_read_counts_;  // By region index.
   std::uint64_t request_epoch_ = 0;
-  std::uint64_t page_request_count_ = 0;  // In that epoch.
+  std::uint64_t page_request_count_ = 0;                                         // In that epoch.
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<const Segment>> segments_;  // By offset.
+  std::uint64_t segment_epoch_ = 0;
 };
 
 }  // namespace tetherfs::client

@@ -124,6 +124,7 @@ Task<void> FileTable::revalidate_caches() {
     if (state->cache.get_external_caches().may_be_modified())
       revalidations.push_back(revalidate_cache(std::move(state)));
   }
+  if (lock_listener_) revalidations.push_back(lock_listener_());
   co_await runtime::when_all(session_.get_loop(), std::move(revalidations));
 }
 

@@ -78,6 +78,10 @@ class FileTable {
 
   // File locks
 
+  // Implements ExtendedClient::set_lock_listener.
+  void set_lock_listener(std::function<Task<void>()> listener) {
+    lock_listener_ = std::move(listener);
+  }
   // Call after a lock on `file` is granted and before one is released. Stores the bytes that are
   // modified in external caches or buffered, and drops what is cached.
   Task<Result<void>> synchronize(const Call& call, ObjectId file) const;
@@ -139,6 +143,7 @@ class FileTable {
   std::uint64_t revalidation_count_ = 0;
   CommitHistory history_;
   InputTracker inputs_;
+  std::function<Task<void>()> lock_listener_;
   CallbackPoller poller_;
   LostWrites lost_writes_{session_, poller_};
   WriteServices services_;

@@ -48,8 +48,11 @@ void WriteBuffer::visit_range(
       data.remove_prefix(range.length);
     }
   }
-  for (const auto& [range_offset, data] : open_block_.get_ranges())
-    visit_overlap(range_offset, data);
+  const auto& ranges = open_block_.get_ranges();
+  auto range = ranges.upper_bound(offset);
+  if (range != ranges.begin()) --range;
+  for (; range != ranges.end() && range->first < offset + length; ++range)
+    visit_overlap(range->first, range->second);
 }
 
 bool WriteBuffer::has_overlap(std::uint64_t offset, std::uint64_t length) const {

@@ -57,8 +57,8 @@ class FuseKernel final : public vfs::Kernel {
   [[nodiscard]] bool can_observe(vfs::ThreadId thread) const override {
     return callers_.can_observe(thread);
   }
-  Task<std::vector<vfs::ThreadId>> wait_for_threads(std::vector<vfs::ThreadId> threads) override {
-    return callers_.wait_for_threads(std::move(threads));
+  Task<void> wait_for_threads(std::vector<vfs::ThreadId> threads) override {
+    co_await callers_.wait_for_threads(std::move(threads));
   }
   Task<bool> wait_for_return(vfs::ThreadId thread) override {
     return callers_.wait_for_return(thread);

@@ -51,6 +51,22 @@ TEST_F(MountRootOutageTest, CallsOnADescriptorOfAnotherPartitionFinish) {
   cluster->resume_server(root_server);
 }
 
+TEST_F(MountRootOutageTest, CachedReaderOfADownPartitionBlocksNoLock) {
+  const std::string content(100'000, 'x');
+  write_text_file(b / "input", content);
+  const FileDescriptor reader = open_file(a / "input", O_RDONLY);
+  ASSERT_EQ(read_content(reader), content);
+  const FileDescriptor file = open_file(a / "directory/file", O_RDONLY);
+  cluster->pause_server(root_server);
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // Longer than a cache lease.
+
+  auto lock = std::async(std::launch::async, [&] { return get_errno(flock(file.get(), LOCK_EX)); });
+  EXPECT_EQ(lock.wait_for(std::chrono::seconds(30)), std::future_status::ready);
+  cluster->resume_server(root_server);
+  EXPECT_EQ(lock.get(), 0);
+  EXPECT_EQ(read_content(reader), content);
+}
+
 using KnownIssueRootOutageTest = MountRootOutageTest;
 
 TEST_F(KnownIssueRootOutageTest, DaemonWithoutCapDacReadSearchBlocksACallOnAnotherPartition) {

@@ -79,7 +79,6 @@ Task<void> invalidate_pages(Thread& thread, Inode& inode, std::uint64_t first_in
       co_await wait_for_page_write_back(thread, *page);
       unmap_page(*page);
       co_await launder_page(thread, inode, page);
-      if (!thread.is_daemon()) page->size_at_eviction = inode.size;
       inode.remove_page(*page);
     }
     unlock_page(*page);

@@ -38,7 +38,6 @@ struct Page {
 
   // The remaining fields are not kernel state. They explain the zeros that a reader gets.
   std::optional<std::uint64_t> size_at_truncation;  // At which a truncation removed the page.
-  std::optional<std::uint64_t> size_at_eviction;    // At which an application's call removed it.
   bool is_zeroed_by_application = false;  // Through a truncation, with an O_RDWR descriptor open.
 };
 using PagePointer = std::shared_ptr<Page>;

@@ -115,8 +115,6 @@ Task<Result<ReadResult>> read_pages(Thread& thread, File& file, std::uint64_t of
     for (const PagePointer& page : *batch) {
       if (size > page->size_at_truncation.value_or(size))
         result.has_crossed_truncation_and_growth = true;
-      if (size > page->size_at_eviction.value_or(size))
-        result.has_crossed_eviction_and_growth = true;
     }
     co_await thread.allow_preemption(PreemptionPoint::kCopy);
     for (const PagePointer& page : *batch) {
@@ -173,6 +171,11 @@ Task<Result<ReadResult>> read_file(Thread& thread, File& file, std::uint64_t off
   if ((file.flags & O_DIRECT) != 0)
     co_return co_await read_around_pages(thread, file, offset, length);
   co_return co_await read_pages(thread, file, offset, length);
+}
+
+Task<Result<ReadResult>> splice_file(Thread& thread, File& file, std::uint64_t offset,
+                                     std::uint64_t length) {
+  return read_pages(thread, file, offset, length);
 }
 
 Task<void> start_readahead(Thread& thread, File& file, std::uint64_t first_index,

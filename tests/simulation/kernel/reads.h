@@ -10,13 +10,16 @@ struct ReadResult {
   // The remaining fields are not visible to the caller. Each tells what happened to a page while
   // the reader had a reference to it.
   bool has_crossed_truncation_and_growth = false;  // It was dropped, and the size then rose.
-  bool has_crossed_eviction_and_growth = false;    // The same for an eviction by an application.
   bool has_crossed_local_truncation = false;       // See Page::is_zeroed_by_application.
 };
 
 // fuse_file_read_iter.
 Task<Result<ReadResult>> read_file(Thread& thread, File& file, std::uint64_t offset,
                                    std::uint64_t length);
+
+// filemap_splice_read, with the copy out of the pipe. It stops at i_size without a GETATTR.
+Task<Result<ReadResult>> splice_file(Thread& thread, File& file, std::uint64_t offset,
+                                     std::uint64_t length);
 
 // do_page_cache_ra and fuse_readahead. Sends READs for absent pages, and does not wait for them.
 Task<void> start_readahead(Thread& thread, File& file, std::uint64_t first_index,

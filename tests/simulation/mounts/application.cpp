@@ -58,6 +58,11 @@ Task<Result<kernel::ReadResult>> Application::read_file(kernel::File& file, std:
   return run_call(kernel::read_file(thread_, file, offset, length), {CallKind::kRead});
 }
 
+Task<Result<kernel::ReadResult>> Application::splice_file(kernel::File& file, std::uint64_t offset,
+                                                          std::uint64_t length) {
+  return run_call(kernel::splice_file(thread_, file, offset, length));
+}
+
 Task<Result<void>> Application::write_file(kernel::File& file, std::uint64_t offset,
                                            std::string data, kernel::WriteOptions options) {
   return run_call(kernel::write_file(thread_, file, offset, std::move(data), options),

@@ -42,6 +42,8 @@ class Application {
 
   Task<Result<kernel::ReadResult>> read_file(kernel::File& file, std::uint64_t offset,
                                              std::uint64_t length);
+  Task<Result<kernel::ReadResult>> splice_file(kernel::File& file, std::uint64_t offset,
+                                               std::uint64_t length);
   Task<Result<void>> write_file(kernel::File& file, std::uint64_t offset, std::string data,
                                 kernel::WriteOptions options = {});
   Task<Result<void>> truncate_file(kernel::File& file, std::uint64_t size);

@@ -15,11 +15,11 @@ class Daemon {
  public:
   // The references must outlive the daemon.
   Daemon(runtime::EventLoop& loop, client::ExtendedClient& client, vfs::Kernel& kernel,
-         ObjectId directory, const vfs::CachePolicy& cache_policy)
+         ObjectId directory, std::uint64_t min_cached_file_bytes)
       : loop_(loop),
         client_(client),
         directory_(directory),
-        file_system_(loop, client, kernel, cache_policy) {}
+        file_system_(loop, client, kernel, min_cached_file_bytes) {}
   Daemon(const Daemon&) = delete;
   Daemon& operator=(const Daemon&) = delete;
   ~Daemon();

@@ -13,9 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The default policy would cache no file of the scenarios, which are small and new.
-constexpr vfs::CachePolicy kEagerCachePolicy{.min_file_bytes = 0, .min_file_age = -1h};
-
 std::unique_ptr<client::ExtendedClient> create_client(Process& process, Random& random,
                                                       const proto::ClusterMap& map,
                                                       std::uint64_t boot_number) {
@@ -43,7 +40,8 @@ struct Host::Mount {
                connection),
         client(create_client(daemon_process, host.simulation_.get_random(),
                              host.configuration_.cluster_map, host.boot_number_)),
-        daemon(daemon_process.get_loop(), *client, kernel, host.directory_, host.cache_policy_) {}
+        daemon(daemon_process.get_loop(), *client, kernel, host.directory_,
+               host.min_cached_file_bytes_) {}
   Mount(const Mount&) = delete;
   Mount& operator=(const Mount&) = delete;
   ~Mount() {
@@ -79,8 +77,9 @@ Host::Host(Simulation& simulation, const Configuration& configuration, ObjectId 
       directory_(directory),
       index_(index),
       options_(options),
-      cache_policy_(simulation.get_random().generate_bool(0.6) ? kEagerCachePolicy
-                                                               : vfs::CachePolicy()),
+      // The default would cache no file of the scenarios, which are small.
+      min_cached_file_bytes_(simulation.get_random().generate_bool(0.7) ? 0
+                                                                        : 2 * options.page_size),
       mount_(std::make_unique<Mount>(*this)) {}
 
 Host::~Host() = default;

@@ -5,7 +5,6 @@
 
 #include "simulation/configuration.h"
 #include "simulation/mounts/application.h"
-#include "vfs/cache_policy.h"
 
 namespace tetherfs::simulation::mounts {
 
@@ -40,7 +39,7 @@ class Host {
   const ObjectId directory_;
   const std::size_t index_;
   const kernel::KernelOptions options_;
-  const vfs::CachePolicy cache_policy_;
+  const std::uint64_t min_cached_file_bytes_;
   std::uint64_t boot_number_ = 1;
   std::unique_ptr<Mount> mount_;
 };

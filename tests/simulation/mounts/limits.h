@@ -9,8 +9,8 @@ namespace tetherfs::simulation::mounts {
 // preempted while it has a reference to the last page, and no upcall can detect or stop it.
 [[nodiscard]] inline bool may_have_padding(const Application& reader,
                                            const kernel::ReadResult& result) {
-  return result.has_crossed_truncation_and_growth || result.has_crossed_local_truncation ||
-         (result.has_crossed_eviction_and_growth && !reader.is_identified());
+  return result.has_crossed_local_truncation ||
+         (result.has_crossed_truncation_and_growth && !reader.is_identified());
 }
 
 }  // namespace tetherfs::simulation::mounts

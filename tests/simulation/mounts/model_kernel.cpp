@@ -253,9 +253,7 @@ Task<void> ModelKernel::wait_for_write_backs(vfs::NodeId node) {
 }
 
 // The end of a call stands for the CPU time that proves it.
-Task<std::vector<vfs::ThreadId>> ModelKernel::wait_for_threads(std::vector<vfs::ThreadId> threads) {
-  std::vector<vfs::ThreadId> sleeping_threads;
-  if (threads.empty()) co_return sleeping_threads;
+Task<void> ModelKernel::wait_for_threads(std::vector<vfs::ThreadId> threads) {
   co_await runtime::sleep_for(daemon_loop_, random_.generate_duration({1us, kPollInterval}));
   for (const vfs::ThreadId id : threads) {
     if (!can_observe(id)) continue;
@@ -264,15 +262,13 @@ Task<std::vector<vfs::ThreadId>> ModelKernel::wait_for_threads(std::vector<vfs::
     while (thread.is_running_in_kernel() && thread.get_finished_call_count() == call_count) {
       co_await runtime::sleep_for(daemon_loop_, kPollInterval);
     }
-    if (!thread.is_running_in_kernel()) sleeping_threads.push_back(id);
   }
   spdlog::debug("{} has waited for {} threads", connection_.get_host_name(), threads.size());
-  co_return sleeping_threads;
 }
 
 Task<bool> ModelKernel::wait_for_return(vfs::ThreadId thread) {
   if (!can_observe(thread)) co_return true;
-  std::ignore = co_await wait_for_threads(std::vector<vfs::ThreadId>(1, thread));
+  co_await wait_for_threads(std::vector<vfs::ThreadId>(1, thread));
   co_return !get_thread(thread).is_waiting_for_page() ||
       get_thread(thread).get_call().kind == kernel::SystemCall::Kind::kPageFault;
 }

@@ -41,7 +41,7 @@ class ModelKernel final : public vfs::Kernel {
   Task<bool> send_pages(vfs::NodeId node) override;
   Task<void> wait_for_write_backs(vfs::NodeId node) override;
   [[nodiscard]] bool can_observe(vfs::ThreadId thread) const override { return thread != 0; }
-  Task<std::vector<vfs::ThreadId>> wait_for_threads(std::vector<vfs::ThreadId> threads) override;
+  Task<void> wait_for_threads(std::vector<vfs::ThreadId> threads) override;
   Task<bool> wait_for_return(vfs::ThreadId thread) override;
   Task<vfs::CallType> identify_call(vfs::ThreadId thread) override;
   Task<std::optional<int>> read_write_flags(vfs::ThreadId thread, ObjectId file,

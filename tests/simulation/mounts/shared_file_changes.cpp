@@ -33,6 +33,13 @@ Task<void> SharedFileScenario::append_bytes(Descriptor& descriptor) {
                       descriptor.application.write_file(*descriptor.file, size, data));
 }
 
+// The fsync lets any host make the next change.
+Task<void> SharedFileScenario::append_and_store(Descriptor& descriptor) {
+  co_await append_bytes(descriptor);
+  if (get_random().generate_bool(0.5)) co_await store_random_range(descriptor);
+  co_await sync_file(descriptor);
+}
+
 // The thread stores only to bytes whose value it has been promised, as a program that coordinates
 // through open or locks does.
 Task<void> SharedFileScenario::store_random_range(Descriptor& descriptor) {

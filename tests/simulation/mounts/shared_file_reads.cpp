@@ -19,27 +19,49 @@ View refresh_view(View view) {
 }  // namespace
 
 Task<void> SharedFileScenario::read_random_range(Descriptor& descriptor) {
-  return read_range(descriptor, generate_range(get_random().choose_value(
-                                    {get_page_size() / 4, get_page_size(), 3 * get_page_size()})));
+  const ByteRange range = generate_range(
+      get_random().choose_value({get_page_size() / 4, get_page_size(), 3 * get_page_size()}));
+  const bool is_splice = !descriptor.file->uses_direct_io &&
+                         (descriptor.file->flags & O_DIRECT) == 0 &&
+                         get_random().generate_bool(0.25);
+  return read_range(descriptor, range, is_splice);
 }
 
-Task<void> SharedFileScenario::read_range(Descriptor& descriptor, ByteRange range) {
+// A lock on another file shows a read(2) what an open would.
+Task<void> SharedFileScenario::read_under_other_lock(Descriptor& descriptor) {
+  Application& application = descriptor.application;
+  const auto lock_file = co_await application.open_file(get_name() + ".lock", O_RDONLY | O_CREAT);
+  if (!check_status(application, "open", lock_file)) co_return;
+  const View view = refresh_view(start_view(descriptor));
+  auto status = co_await application.lock_file(**lock_file);
+  if (!check_status(application, "lock", status)) co_return;
+  const View earlier_view = std::exchange(descriptor.view, view);
+  co_await read_range(descriptor, generate_range(get_page_size()));
+  descriptor.view = earlier_view;
+  status = co_await application.unlock_file(**lock_file);
+  check_status(application, "unlock", status);
+}
+
+Task<void> SharedFileScenario::read_range(Descriptor& descriptor, ByteRange range, bool is_splice) {
   if ((descriptor.file->flags & O_ACCMODE) == O_WRONLY) co_return;
   Application& application = descriptor.application;
-  const std::string call = fmt::format("read of {}+{}", range.begin, range.end - range.begin);
+  const std::string call = fmt::format("{} of {}+{}", is_splice ? "splice" : "read", range.begin,
+                                       range.end - range.begin);
   spdlog::debug("{}: {}", application.format_name(), call);
   const View view = start_view(descriptor);
   // A cached read asks for the size only if it ends beyond the kernel's.
   const bool queries_size =
-      descriptor.file->uses_direct_io || range.end > descriptor.file->inode->size;
+      descriptor.file->uses_direct_io || (!is_splice && range.end > descriptor.file->inode->size);
   const View size_view = queries_size ? refresh_view(view) : view;
+  const auto read = is_splice ? &Application::splice_file : &Application::read_file;
   const auto result =
-      co_await application.read_file(*descriptor.file, range.begin, range.end - range.begin);
+      co_await (application.*read)(*descriptor.file, range.begin, range.end - range.begin);
   if (!check_read_status(application,
                          descriptor.file->uses_direct_io ? "direct_read" : "cached_read", result)) {
     co_return;
   }
-  descriptor.has_read = true;
+  // A splice at i_size sends no upcall.
+  descriptor.has_read |= !is_splice;
   std::uint64_t offset = range.begin;
   for (const char byte : result->data) {
     if (!history_.may_have_byte(view, offset, byte) &&

@@ -25,9 +25,9 @@ SharedFileScenario::SharedFileScenario(Environment& environment, std::string nam
       remaining_change_count_(get_random().choose_value({10, 25})) {
   using Self = SharedFileScenario;
   read_operations_ = generate_mix<Operation>(
-      get_random(),
-      {&Self::read_random_range, &Self::load_random_range, &Self::query_size, &Self::query_size,
-       &Self::change_mode, &Self::link_and_unlink, &Self::run_locked_operations, &Self::sync_file});
+      get_random(), {&Self::read_random_range, &Self::load_random_range, &Self::query_size,
+                     &Self::query_size, &Self::change_mode, &Self::link_and_unlink,
+                     &Self::run_locked_operations, &Self::read_under_other_lock, &Self::sync_file});
   if (get_random().generate_bool(0.3)) {
     read_operations_.insert(
         read_operations_.end(),
@@ -40,6 +40,19 @@ SharedFileScenario::SharedFileScenario(Environment& environment, std::string nam
   change_operations_.push_back(&Self::append_bytes);
   open_flags_ = generate_mix(get_random(), {O_RDONLY, O_WRONLY, O_RDWR, O_RDWR | O_DIRECT});
   open_flags_.insert(open_flags_.end(), {O_RDONLY, O_RDONLY, O_RDWR, O_WRONLY | O_APPEND});
+  if (!are_faults_active() && get_random().generate_bool(0.3)) focus_on_resizes();
+}
+
+void SharedFileScenario::focus_on_resizes() {
+  using Self = SharedFileScenario;
+  max_size_ = 3 * get_page_size();
+  remaining_operation_count_ = 1500;
+  remaining_change_count_ = 60;
+  read_operations_ = generate_mix<Operation>(
+      get_random(), {&Self::read_random_range, &Self::load_random_range, &Self::query_size});
+  read_operations_.insert(read_operations_.end(), 8, &Self::read_random_range);
+  change_operations_ = {&Self::truncate_file, &Self::append_and_store, &Self::append_and_store};
+  open_flags_ = {O_RDONLY, O_RDONLY, O_RDWR, O_RDWR, O_WRONLY | O_APPEND};
 }
 
 Task<void> SharedFileScenario::run_thread(Application application) {

@@ -32,6 +32,8 @@ class SharedFileScenario final : public Scenario {
     return history_.find_first_unstored_change();
   }
   Task<std::optional<Descriptor>> open_descriptor(Application application, int flags);
+  // Reads then race appends and truncations far more often than in a random mix.
+  void focus_on_resizes();
   Task<void> run_operation(Descriptor& descriptor);
   // Call after an fsync, an unlock or a close. Each reports a loss only once.
   void record_storage(Descriptor& descriptor, bool has_succeeded);
@@ -41,7 +43,8 @@ class SharedFileScenario final : public Scenario {
 
   // In shared_file_reads.cpp.
   Task<void> read_random_range(Descriptor& descriptor);
-  Task<void> read_range(Descriptor& descriptor, ByteRange range);
+  Task<void> read_range(Descriptor& descriptor, ByteRange range, bool is_splice = false);
+  Task<void> read_under_other_lock(Descriptor& descriptor);
   Task<void> load_random_range(Descriptor& descriptor);
   Task<bool> ensure_mapping(Descriptor& descriptor);
   Task<void> query_size(Descriptor& descriptor);
@@ -55,6 +58,7 @@ class SharedFileScenario final : public Scenario {
 
   // In shared_file_changes.cpp.
   Task<void> write_random_range(Descriptor& descriptor);
+  Task<void> append_and_store(Descriptor& descriptor);
   Task<void> append_bytes(Descriptor& descriptor);
   Task<void> store_random_range(Descriptor& descriptor);
   Task<void> truncate_file(Descriptor& descriptor);
@@ -71,7 +75,7 @@ class SharedFileScenario final : public Scenario {
   std::vector<Operation> read_operations_;
   std::vector<Operation> change_operations_;
   std::vector<int> open_flags_;
-  const std::uint64_t max_size_;
+  std::uint64_t max_size_;
   int remaining_operation_count_;
   int remaining_change_count_;
   // Stays set after a change that failed or whose daemon was killed.

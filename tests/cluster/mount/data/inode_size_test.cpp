@@ -194,7 +194,8 @@ TEST_F(MountUnnamedCallerSizeTest, TruncationToTheOldSizeRemovesARemoteAppend) {
 
 TEST_F(MountUnnamedCallerSizeTest, TruncationToTheCurrentSizeSetsTheModificationTime) {
   write_text_file(a / "f", "a");
-  set_old_modification_time(a / "f");
+  std::filesystem::last_write_time(
+      a / "f", std::filesystem::last_write_time(a / "f") - std::chrono::hours(1));
   const auto old_time = std::filesystem::last_write_time(a / "f");
   ASSERT_EQ(get_errno(ftruncate(open_file(b / "f", O_WRONLY).get(), 1)), 0);
   EXPECT_GT(std::filesystem::last_write_time(a / "f"), old_time);
@@ -343,7 +344,6 @@ TEST_F(MountInodeSizeTest, CachedReaderSeesALocalAppendAfterARemoteTruncation) {
 
 // If the eviction takes its timeout of 2 s, the padding is visible below the new size.
 TEST_F(MountInodeSizeTest, ExtensionEvictsAModifiedPageThatHidesARemoteAppend) {
-  if (!has_direct_mmap()) GTEST_SKIP() << "the refresh before a truncation requires Linux 6.6";
   bool has_finished_early = false;
   for (int round = 0; round < 5 && !has_finished_early; ++round) {
     const std::string name = std::to_string(round);
@@ -425,7 +425,7 @@ TEST_F(KnownIssuePaddingTest, SpliceGetsZerosDuringAppendsAndRemoteTruncations) 
 }
 
 // The servers and the daemons inherit the test's processor affinity.
-class KnownIssueCachedReadTest : public MountTest {
+class MountSingleProcessorTest : public MountTest {
  protected:
   void SetUp() override {
     ASSERT_EQ(get_errno(sched_getaffinity(0, sizeof initial_affinity_, &initial_affinity_)), 0);
@@ -442,7 +442,7 @@ class KnownIssueCachedReadTest : public MountTest {
   cpu_set_t initial_affinity_{};
 };
 
-TEST_F(KnownIssueCachedReadTest, TwoReadersGetZerosAfterRemoteTruncations) {
+TEST_F(MountSingleProcessorTest, TwoReadersGetNoZerosAfterRemoteTruncations) {
   constexpr off_t kMinSize = 400'000;
   write_text_file(a / "f", std::string(kMinSize, 'x'));
   const FileDescriptor file = open_cached_reader(a / "f");
@@ -465,7 +465,7 @@ TEST_F(KnownIssueCachedReadTest, TwoReadersGetZerosAfterRemoteTruncations) {
     ASSERT_EQ(get_file_size(remote_file), kMinSize + (off_t{150} * append_count));
     ASSERT_EQ(get_errno(ftruncate(remote_file.get(), kMinSize)), 0);
   }
-  expect_known_race(has_zeros, "pread returns zeros that no caller has written");
+  EXPECT_FALSE(has_zeros);
 }
 
 }  // namespace

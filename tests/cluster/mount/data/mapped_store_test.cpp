@@ -119,7 +119,7 @@ TEST_F(MountMappedStoreTest, UnmappingStoresWhileAnotherDescriptorIsMapped) {
 TEST_F(MountMappedStoreTest, WriteBackKeepsALaterModificationTime) {
   const SharedMapping mapping(create_sparse_file(1), 1);
   mapping.store("x");
-  set_old_modification_time(a / "f");
+  fs::last_write_time(a / "f", fs::last_write_time(a / "f") - std::chrono::hours(1));
   const auto expected = fs::last_write_time(a / "f");
   ASSERT_EQ(mapping.sync(), 0);
   EXPECT_EQ(fs::last_write_time(b / "f"), expected);

@@ -60,7 +60,9 @@ class MountPageCacheTest : public MountTest {
     for (int index = 0; index < 500; ++index) {
       expected += lines.emplace_back(fmt::format("{:x>{}}\n", index, index * 37 % 300));
     }
-    const FileDescriptor writer = open_file(a / "log", O_CREAT | write_flags);
+    // A writable descriptor that creates the file would register as its writer at once.
+    ASSERT_EQ(try_open(a / "log", O_CREAT | O_RDONLY), 0);
+    const FileDescriptor writer = open_file(a / "log", write_flags);
     const std::array readers{
         open_file(reader_mount / "log", O_RDONLY), open_file(reader_mount / "log", O_RDONLY),
         open_cached_reader(reader_mount / "log"), open_cached_reader(reader_mount / "log"),
@@ -194,20 +196,19 @@ TEST_F(MountOtherPidNamespaceTest, FollowersReadExactlyTheAppendedBytes) {
   check_followers(b, O_WRONLY | O_APPEND);
 }
 
-TEST_F(MountOtherPidNamespaceTest, ReadsOfALargeOldFileBypassThePageCache) {
+TEST_F(MountOtherPidNamespaceTest, ReadsOfALargeFileBypassThePageCache) {
   write_text_file(a / "f", std::string(kMebibyte + 1, 'a'));
-  set_old_modification_time(a / "f");
   check_read_bypasses_page_cache();
 }
 
 TEST_F(MountPageCacheTest, ReadsOfASmallFileBypassThePageCache) {
   write_text_file(a / "f", "a");
-  set_old_modification_time(a / "f");
   check_read_bypasses_page_cache();
 }
 
-TEST_F(MountPageCacheTest, ReadsOfARecentlyModifiedFileBypassThePageCache) {
+TEST_F(MountPageCacheTest, ReadsOfAFileWithAWriterBypassThePageCache) {
   write_text_file(a / "f", std::string(kMebibyte + 1, 'a'));
+  const FileDescriptor writer = open_registered_writer(a / "f");
   check_read_bypasses_page_cache();
 }
 
@@ -309,7 +310,6 @@ TEST_F(MountPageCacheTest, LockGivesSendfileAndAppendFlagTheCurrentSize) {
 TEST_F(MountPageCacheTest, PagesSurviveChangesOfMetadataButNotOfData) {
   std::string content = make_random_bytes(5 * kMebibyte, 1);
   write_text_file(a / "f", content);
-  set_old_modification_time(a / "f");
   ASSERT_TRUE(compare_bytes(read_content(b / "f"), content));
   ASSERT_EQ(try_open(b / "f", O_RDWR), 0);
   EXPECT_TRUE(has_cached_page(b / "f"));
@@ -340,6 +340,31 @@ TEST_F(MountPageCacheTest, ReaderSeesARemoteOverwriteAfterItsOwnFsync) {
     EXPECT_TRUE(
         compare_bytes(follow_file(reader, 4096, kMebibyte / 2), content.substr(kMebibyte / 2)));
   }
+}
+
+TEST_F(MountPageCacheTest, ReaderSeesARemoteOverwriteUnderALockOfAnotherFile) {
+  write_text_file(a / "f", std::string(kMebibyte, 'a'));
+  const FileDescriptor reader = open_file(b / "f", O_RDONLY);
+  for (char byte = 'b'; byte < 'f'; ++byte) {
+    const std::string content(kMebibyte, byte);
+    ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY), content), 0);
+    const FileDescriptor lock = open_file(b / "lock", O_RDONLY | O_CREAT);
+    ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+    EXPECT_TRUE(compare_bytes(read_content(reader), content));
+  }
+}
+
+TEST_F(MountPageCacheTest, ReaderWithoutUpcallsSeesARemoteOverwriteAfterAPoll) {
+  write_text_file(a / "f", std::string(kMebibyte, 'a'));
+  const FileDescriptor reader = open_file(b / "f", O_RDONLY);
+  const auto read_first_byte = [&] {
+    char byte = 0;
+    EXPECT_EQ(pread(reader.get(), &byte, 1, 0), 1);
+    return byte;
+  };
+  ASSERT_EQ(read_first_byte(), 'a');
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY), "b"), 0);
+  EXPECT_TRUE(wait_until([&] { return read_first_byte() == 'b'; }));
 }
 
 // Each link(2) holds the inode's lock on its mount while the other mount writes its pages back.

@@ -1,0 +1,74 @@
+#include "vfs/revalidation.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/planted_bug.h"
+#include "runtime/when_all.h"
+#include "vfs/padding.h"
+#include "vfs/page_cache.h"
+#include "vfs/resize.h"
+
+namespace tetherfs::vfs {
+namespace {
+
+// Outlasts a failover.
+constexpr std::chrono::seconds kQueryTimeout{2};
+
+// An eviction would discard the bytes of an unidentified read that has pinned mapped pages, and the
+// only copy of an overwritten program.
+bool has_evictable_pages(const Inode& inode) {
+  return inode.may_have_pages && !may_be_modified(inode) && !inode.program_version;
+}
+
+// Skips the pages of unanswered READs, which may wait for a down partition. Those are read again.
+Task<void> evict_filled_pages(Services& services, InodePointer inode) {
+  const std::uint64_t fill_count = inode->fill_count;
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  std::vector<PageRange> locked_ranges;
+  for (PendingRead& read : inode->page_reads) {
+    read.is_outdated = true;
+    locked_ranges.push_back(read.pages);
+  }
+  std::ranges::sort(locked_ranges, {}, &PageRange::begin);
+  std::uint64_t index = 0;
+  for (const PageRange pages : locked_ranges) {
+    if (index < pages.begin)
+      co_await force_eviction(services, inode, index * page_bytes,
+                              (pages.begin - index) * page_bytes);
+    index = std::max(index, pages.end);
+  }
+  co_await force_eviction(services, inode, index * page_bytes, /*length=*/0);
+  inode->evicted_fill_count = fill_count;
+}
+
+Task<void> revalidate_inode(Services& services, InodePointer inode) {
+  const auto file = co_await services.client.get_attributes({.timeout = kQueryTimeout}, inode->file,
+                                                            Via::kDescriptor);
+  if (!file) co_return co_await evict_filled_pages(services, inode);
+  if (!has_outdated_pages(*inode, *file)) co_return;
+  std::ignore = co_await synchronize_size(services, inode, file->size, /*caller=*/0);
+  co_await refresh_pages(services, inode, file->content_version);
+}
+
+}  // namespace
+
+bool has_outdated_pages(const Inode& inode, const Attributes& file) {
+  return has_evictable_pages(inode) && inode.page_version < file.content_version;
+}
+
+Task<void> revalidate_open_files(Services& services) {
+  if (is_planted(PlantedBug::kLockKeepsPagesOfOtherFiles)) co_return;
+  std::vector<Task<void>> revalidations;
+  for (const auto& [node, inode] : services.inodes.get_open_inodes()) {
+    if (inode->cached_descriptor_count > 0 && has_evictable_pages(*inode) &&
+        inode->evicted_fill_count != inode->fill_count) {
+      revalidations.push_back(revalidate_inode(services, inode));
+    }
+  }
+  co_await runtime::when_all(services.loop, std::move(revalidations));
+}
+
+}  // namespace tetherfs::vfs
