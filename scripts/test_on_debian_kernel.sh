@@ -17,6 +17,11 @@ build_directory=$(realpath "$1")
 filter=${2:-$(grep -v '^#' "$(dirname "$0")/../tests/cluster/main_mount_tests.txt" | paste -sd:)}
 cache_directory=$build_directory/debian-kernel
 timeout_seconds=7200
+# With norandmaps, QEMU translates the code of a program once instead of once per process. Without
+# tsc=reliable, each clock_gettime(2) reads an emulated device.
+kernel_parameters="console=ttyS0 panic=-1 mitigations=off norandmaps tsc=reliable no_timer_check"
+# The guest's own calibration fails on a loaded machine.
+kernel_parameters+=" tsc_early_khz=$(awk '/^bogomips/ { print int($3 * 500); exit }' /proc/cpuinfo)"
 cpu_count=${CPU_COUNT:-4}
 guest_count=${GUEST_COUNT:-$((($(nproc) + cpu_count - 1) / cpu_count))}
 
@@ -64,7 +69,7 @@ exec /busybox switch_root /host /bin/bash /run/run_tests.sh
 EOF
   cat >"$root/run_tests.sh" <<EOF
 export PATH=/usr/sbin:/usr/bin:/sbin:/bin TMPDIR=/run/tmp GTEST_COLOR=no
-export GTEST_TOTAL_SHARDS=$guest_count
+export GTEST_TOTAL_SHARDS=$guest_count TETHERFS_TEST_EMULATED=1
 mkdir -m 1777 /run/tmp
 ulimit -n 65536
 uname -a
@@ -83,7 +88,7 @@ run_guest() {
   timeout --foreground "$timeout_seconds" qemu-system-x86_64 -accel tcg,thread=multi -cpu max \
     -smp "$cpu_count" -m 4G -nic none -display none -monitor none -serial stdio -no-reboot \
     -kernel "$kernel_directory"/boot/vmlinuz-* -initrd "$work_directory/initramfs" \
-    -append "console=ttyS0 quiet panic=-1 mitigations=off preempt=$1 GTEST_SHARD_INDEX=$2" \
+    -append "$kernel_parameters preempt=$1 GTEST_SHARD_INDEX=$2" \
     -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
     </dev/null | tee "$cache_directory/preempt-$1-$2.log" |
     grep --line-buffered -E '^\[ +(OK|FAILED|SKIPPED) +\] .* ms\)'

@@ -191,6 +191,8 @@ void MountTest::SetUp() {
   if (pid_namespace == PidNamespace::kOwn && geteuid() != 0) {
     GTEST_SKIP() << "a new PID namespace requires root";
   }
+  if (options_.empty() && secure_getenv("TETHERFS_TEST_EMULATED") != nullptr)
+    options_ = {"--cores", "1", "--partitions", "1", "--timeout-seconds", "600"};
   cluster.emplace(server_count, options_);
   // A new cluster raises its feature version shortly after it has started to serve.
   ASSERT_TRUE(wait_until([&] {

@@ -82,7 +82,8 @@ class TestMount {
 // Three servers and the mounts `a` and `b`. Skips the test where FUSE is unavailable.
 class MountTest : public testing::Test {
  protected:
-  // Passes `options` to `tetherfs cluster start`.
+  // Passes `options` to `tetherfs cluster start`. If there are none, the environment variable
+  // TETHERFS_TEST_EMULATED selects the smallest servers, for a slow emulated processor.
   explicit MountTest(Arguments options = {}) : options_(std::move(options)) {}
 
   void SetUp() override;
