@@ -25,7 +25,7 @@ For the first six, each commit is a call that must be durable and visible when i
 
 | Option | Result |
 | --- | --- |
-| Skip a `chmod` or `chown` to the present values within 10 ms of the creator's last change | `tar x` fell to 3.3 and `rsync` to 5.3. Removed, because another mount that calls `stat` before and after sees the same change time, which `ChmodAndChownToTheCurrentValuesAdvanceTheChangeTime` forbids. The commit "Save the commits of no-op attribute changes and of repeated registrations" has it |
+| Skip a `chmod` or `chown` to the present values within 10 ms of the creator's last change | `tar x` fell to 3.3 and `rsync` to 5.3. Removed, because another mount that calls `stat` before and after sees the same change time, which `ChmodAndChownToTheCurrentValuesAdvanceTheChangeTime` forbids. 51c139b0 had removed an earlier version for the same reason. bbcc5177 has this one |
 | Buffer `fchmod`, `fchown` and `futimens` until `close`, under an exclusive registration | Would give `tar x` and `cp -a` two commits. Not built: a host's crash would undo calls that have returned |
 | Release the registration in the background after `close` | A crash would then mark a closed, complete file as abandoned |
 | Keep the registration at every `fsync` | Adds a commit to `write`, `fsync`, `close` |
@@ -33,5 +33,14 @@ For the first six, each commit is a call that must be durable and visible when i
 
 ## Unidentified writes
 
-Such a write at the end of a file may be an `RWF_APPEND`, so it compared the file's size first. That query was usually a cache hit: 20,000 writes of 4 KiB from another PID namespace sent 4.
-Without a grant each is a round trip. The commit of a block repeats the check for all of its writes, so now only the first write of a block queries.
+Such a write at the end of a file may be an `RWF_APPEND`, so it compared the file's size first. Without a grant, that query is a round trip.
+The commit of a block repeats the check for all of its writes, so now only the first write of a block queries. A write that runs into bytes which another client has stored during that second
+then fails its block at the commit, as it already did if the other client came second.
+
+20,000 writes of 4 KiB, with the daemon in its own PID namespace. Two alternating runs on a loaded machine.
+
+| Condition | Queries before | After | Seconds before | After |
+| --- | --- | --- | --- | --- |
+| Alone | 145, 473 | 8, 8 | 1.0, 1.1 | 1.7, 1.1 |
+| Another mount keeps reading the attributes, and its queries count | 17,796, 16,881 | 216, 403 | 4.9, 4.5 | 1.1, 1.4 |
+| Leases off | 20,040, 20,031 | 43, 44 | 6.1, 3.7 | 1.4, 1.8 |

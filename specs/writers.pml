@@ -326,11 +326,16 @@ inline truncate_file() {
   (operations[m].state == WAITING && operations[m].has_start && !IS_FLUSHED(m) && \
    (rounds[KIND(m)].remaining_sessions & BIT(other)) != 0 && \
    (writers[other].has_crashed || fault_count < MAX_FAULTS))
-inline handle_timeout(m, other) {
+/* With `is_round_shared`, the writable open of a third client waits for the same round. */
+inline handle_timeout(m, other, is_round_shared) {
   fault_count = fault_count + !writers[other].has_crashed;
   if
 #ifndef FAILED_PUBLICATION_REVOKES
-  :: operations[m].purpose == PUBLICATION && !HAS_REBOOTED(m, other) -> end_operation(m)
+  :: operations[m].purpose == PUBLICATION && !HAS_REBOOTED(m, other) ->
+     if
+     :: is_round_shared -> has_conflict = true; revoke_writer(other)
+     :: else -> end_operation(m)
+     fi
 #endif
   :: else -> revoke_writer(other)
   fi
@@ -455,8 +460,10 @@ end:
   :: d_step {
        operations[m].state == WAITING && operations[m].has_start && IS_FLUSHED(m) -> check_marks(m)
      }
-  :: d_step { CAN_TIME_OUT(m, 0) -> handle_timeout(m, 0) }
-  :: d_step { CAN_TIME_OUT(m, 1) -> handle_timeout(m, 1) }
+  :: d_step { CAN_TIME_OUT(m, 0) -> handle_timeout(m, 0, false) }
+  :: d_step { CAN_TIME_OUT(m, 0) -> handle_timeout(m, 0, true) }
+  :: d_step { CAN_TIME_OUT(m, 1) -> handle_timeout(m, 1, false) }
+  :: d_step { CAN_TIME_OUT(m, 1) -> handle_timeout(m, 1, true) }
   :: d_step { operations[m].state == FLUSHED -> commit_operation(m) }
   od
 }

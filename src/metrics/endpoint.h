@@ -15,10 +15,8 @@ class Exposer;
 namespace tetherfs::metrics {
 
 // Returns `address` in numeric form. It is HOST:PORT, [IPV6]:PORT, or :PORT or PORT for loopback.
-// Throws a SetupError with the cause unless this process can listen there within a few seconds.
-// Starts no thread.
-// Blocks up to `timeout` while the port is in use, as by a daemon that is still exiting after
-// umount.
+// Throws a SetupError with the cause unless this process can listen there within `timeout`.
+// The default covers a daemon that is still exiting when umount returns. Starts no thread.
 [[nodiscard]] std::string validate_listen_address(
     const std::string& address, std::chrono::seconds timeout = std::chrono::seconds(4));
 

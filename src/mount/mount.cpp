@@ -48,7 +48,7 @@ constexpr std::chrono::seconds kFirstDrainTimeout{25};
 constexpr std::chrono::seconds kUnlockTimeout{10};
 constexpr std::chrono::seconds kUnmountPollInterval{1};  // While no upcall is read.
 constexpr std::size_t kPreloadKeyBytes = 32;
-constexpr int kMaxMetricsAttempts = 20;
+constexpr int kMaxMetricsAttempts = 340;
 constexpr std::chrono::milliseconds kMetricsRetryDelay{250};
 
 fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
