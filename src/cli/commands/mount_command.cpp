@@ -64,18 +64,22 @@ struct MountRoot {
   bool has_registered_writers = false;  // Whether that Feature is active.
 };
 
+// Returns MountRoot::has_registered_writers, once the root's partition has answered.
+Task<Result<bool>> read_writer_feature(Client& client, Context context) {
+  const auto root =
+      co_await client.get_attributes(std::move(context), client.get_root(), Via::kHandle);
+  if (!root) co_return root.error();
+  co_return dynamic_cast<client::ExtendedClient&>(client).is_feature_active(
+      protocol::Feature::kRegisteredWriters);
+}
+
 // The client's thread has ended on return, so the process may fork.
 Result<MountRoot> read_root(const MountArguments& arguments, const std::string& subdirectory) {
   ClientThread thread(arguments.config_path, {.cache_bytes = 0});
   const Context context{.credentials = client::get_process_credentials(),
                         .timeout = std::chrono::seconds(arguments.timeout_seconds)};
-  const auto read_feature = [&](Client& client) -> Task<Result<bool>> {
-    const auto root = co_await client.get_attributes(context, client.get_root(), Via::kHandle);
-    if (!root) co_return root.error();
-    co_return dynamic_cast<client::ExtendedClient&>(client).is_feature_active(
-        protocol::Feature::kRegisteredWriters);
-  };
-  const Result<bool> has_registered_writers = thread.submit(read_feature).get();
+  const Result<bool> has_registered_writers =
+      thread.submit([&](Client& client) { return read_writer_feature(client, context); }).get();
   if (!has_registered_writers) return has_registered_writers.error();
   const Result<Attributes> directory =
       thread.submit([&](Client& client) { return client.lookup_path(context, subdirectory); })
