@@ -194,11 +194,10 @@ Task<Result<std::vector<ChunkKey>>> FragmentReconciler::list_files(DiskAddress a
 
 Task<Result<void>> FragmentReconciler::handle_unindexed_file(DiskAddress address, ChunkKey key) {
   if (const std::optional<ChunkKey> stripe = group_.stripes.find_fragment(address.server, key)) {
-    // `disk add` gives a failed disk a new id, and keeps its files.
+    // `disk add` gives a failed disk a new id, and keeps its files, including the damaged ones.
     auto replacement = make_replacement(group_, {key, *stripe});
     if (!replacement || replacement->fragment().disk() == address.disk) co_return {};
     replacement->mutable_fragment()->set_disk(address.disk);
-    replacement->mutable_fragment()->set_is_damaged(false);
     proto::ChunkCommand command;
     *command.add_replaced_fragments() = std::move(*replacement);
     co_return co_await group_.leader.log_command(std::move(command));

@@ -82,6 +82,43 @@ TEST_F(CodedClusterTest, FailedDiskThatIsAddedAgainRestoresLostStripes) {
   expect_intact_files();
 }
 
+TEST_F(CodedClusterTest, DamagedFragmentIsRepairedAfterItsDiskIsAddedAgain) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  const LoopDisk& disk = disks_.front();
+  // A drained server takes no fragments, so the repair has no target.
+  ASSERT_TRUE(
+      wait_until([&] { return run_admin_command(*cluster_, {"drain", "1"}).exit_status == 0; }));
+  for (const auto& entry : fs::recursive_directory_iterator(disk.get_path() / "chunks")) {
+    if (entry.is_regular_file()) fs::resize_file(entry.path(), 1);
+  }
+  {
+    // The command must end here, because it would repeat the scrub after the restart.
+    const Process scrub(make_tetherfs_command({"scrub", "--config", cluster_->get_admin_config()}));
+    ASSERT_TRUE(wait_until([&] {
+      nlohmann::json coding = get_status(*cluster_)["coding"];
+      return coding["missing_fragment_count"] == disk.count_chunk_files();
+    }));
+  }
+
+  ASSERT_THAT(run_command({"sync", "--file-system", disk.get_path()}), has_exit_status(0));
+  disk.fail();
+  ASSERT_TRUE(wait_for_state(disk, "failed"));
+  disk.unmount();
+  disk.mount();
+  ASSERT_THAT(run_disk_add(*cluster_, 1, {disk.get_path()}), has_exit_status(0));
+  // A damaged fragment counts twice until its record names the new disk.
+  ASSERT_TRUE(wait_until([&] {
+    return get_status(*cluster_)["coding"]["missing_fragment_count"] <= disk.count_chunk_files();
+  }));
+  cluster_->kill_server(1);  // The restart ends the drain.
+  cluster_->start();
+  ASSERT_TRUE(wait_for_only_listed_files());
+  for (const auto& entry : fs::recursive_directory_iterator(disk.get_path() / "chunks")) {
+    EXPECT_FALSE(entry.is_regular_file() && entry.file_size() == 1) << entry.path();
+  }
+  expect_intact_files();
+}
+
 TEST_F(CodedClusterTest, ForcedRecoveryRetainsUnlistedFragmentsUntilCollectionResumes) {
   ASSERT_NO_FATAL_FAILURE(start_cluster());
   const auto copy_directories = [&](const char* source, const char* target) {
