@@ -110,6 +110,19 @@ void expect_usage_of_new_project(const TestCluster& cluster, const TestMount& mo
   EXPECT_LT(rounded_bytes - usage["bytes"].get<std::uint64_t>(), block_counts.size() * S_BLKSIZE);
 }
 
+// The narrowest code needs a fourth server.
+void convert_to_stripes(const RestorableCluster& cluster, const SavedFiles& new_files) {
+  cluster.start({"--servers=4"});
+  cluster.expect_success({"configure", "--erasure-code=2+2", "--encode-after-seconds=0"});
+  EXPECT_TRUE(wait_until([&] {
+    new_files.expect_intact();
+    nlohmann::json status = get_status(cluster);
+    return status["state"] == "healthy" && status["coding"]["replicated_bytes"] == 0;
+  }));
+  cluster.wait_until_settled();
+  EXPECT_GT(get_status(cluster)["coding"]["stripe_count"], 0);
+}
+
 // The parameter is the name of an archive in fixtures/.
 class ReleasedDataTest : public testing::TestWithParam<const char*> {};
 
@@ -151,6 +164,9 @@ TEST_P(ReleasedDataTest, KilledClusterOpensWholeAndSurvivesAForcedRecovery) {
   cluster.wait_until_settled();
   expect_saved_state(cluster, mount);
   new_files.expect_intact();
+
+  convert_to_stripes(cluster, new_files);
+  expect_saved_state(cluster, TestMount(cluster, "uncached-mount"));
   fs::remove_all(mount.get_path() / "files");
   EXPECT_THAT(run_admin_command(cluster, {"fsck"}), has_exit_status(0));
 }
