@@ -19,6 +19,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/history.h"
 #include "protocol/map_consistency.h"
+#include "protocol/space.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::cli {
@@ -217,7 +218,11 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
       problems.push_back(fmt::format("a disk operation of server {} is stalled", server.info.id()));
     }
     const bool has_data_disks = !server.info.disks().empty();
-    if (control::is_full(server.get_chunk_space())) {
+    if (protocol::lacks_writable_disk(server.get_chunk_space())) {
+      problems.push_back(
+          fmt::format("server {} has no active data disk, so it stores no copies of new chunks",
+                      server.info.id()));
+    } else if (control::is_full(server.get_chunk_space())) {
       problems.push_back(fmt::format("the {} of server {} {} no {} for file data",
                                      has_data_disks ? "data disks" : "disk", server.info.id(),
                                      has_data_disks ? "have" : "has",

@@ -1,14 +1,17 @@
 #include "cli/disk_report.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <cstdint>
 #include <optional>
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "base/config_file.h"
 #include "base/limits.h"
+#include "protocol/space.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -51,6 +54,12 @@ std::optional<std::uint64_t> estimate_remaining_seconds(const proto::TransferPro
                                    static_cast<double>(progress.finished_count());
   return static_cast<std::uint64_t>(
       std::ceil(seconds_per_chunk * static_cast<double>(progress.remaining_count())));
+}
+
+bool has_directory_error(const ServerHealth& server, const std::string& path) {
+  return std::ranges::any_of(server.status.disk_errors(), [&](const std::string& error) {
+    return absl::StrContains(error, path + ":") || absl::StrContains(error, path + "/");
+  });
 }
 
 void print_transfers(const ServerHealth& server) {
@@ -102,7 +111,10 @@ std::vector<std::string> describe_disk_problems(const ServerHealth& server) {
       problems.push_back(fmt::format("{} has failed ({}); replace it, and run disk remove", name,
                                      record.failure_cause()));
     } else if (disk.condition() == DiskStatus::DETACHED) {
-      problems.push_back(fmt::format("{} is missing; mount it, or run disk fail", name));
+      problems.push_back(fmt::format("{} is missing; {}, or run disk fail", name,
+                                     has_directory_error(server, record.path())
+                                         ? "correct the error of its path"
+                                         : "mount it at a path of chunk_directories"));
     } else if (disk.condition() != DiskStatus::ONLINE) {
       problems.push_back(fmt::format("{} is stalled", name));
     }
@@ -150,6 +162,12 @@ void print_disks(const control::ClusterHealth& health) {
     }
   }
   for (const ServerHealth& server : health.servers) print_transfers(server);
+}
+
+bool is_server_full(const ServerHealth& server) {
+  return protocol::lacks_writable_disk(server.get_chunk_space())
+             ? server.status.disk_space().is_full()
+             : server.is_disk_full();
 }
 
 }  // namespace tetherfs::cli

@@ -33,4 +33,7 @@ namespace tetherfs::cli {
 // Prints a table of the disks, and a line for each repair and evacuation.
 void print_disks(const control::ClusterHealth& health);
 
+// True if `server` makes writes fail for lack of space.
+[[nodiscard]] bool is_server_full(const control::ServerHealth& server);
+
 }  // namespace tetherfs::cli

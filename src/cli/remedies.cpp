@@ -8,6 +8,7 @@
 #include <fmt/core.h>
 
 #include "cli/cluster_health.h"
+#include "cli/disk_report.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -77,7 +78,7 @@ std::vector<Remedy> list_remedies(const ClusterHealth& health, const fs::path& c
       has_group([](const GroupHealth& group) { return group.digests.has_conflict; })) {
     add_command("Find the affected files", "fsck");
   }
-  if (has_server(&ServerHealth::is_disk_full) || !describe_space_shortage(health).empty() ||
+  if (has_server(is_server_full) || !describe_space_shortage(health).empty() ||
       has_group([](const GroupHealth& group) {
         return !group.placement.has_move() &&
                group.placement.servers_size() < group.required_replica_count;

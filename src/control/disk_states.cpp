@@ -65,7 +65,7 @@ Refusal refuse_unknown_disk(const proto::ClusterMap& map, std::uint64_t disk_id)
   if (!protocol::is_feature_active(map, protocol::Feature::kDataDisks)) {
     return {"data disks are unused until every server supports feature version 5"};
   }
-  return {fmt::format("there is no disk {}", format_config_id(disk_id))};
+  return {fmt::format("there is no disk {}", format_config_id(disk_id)), true};
 }
 
 // Such a server still reports the chunks of that disk as present.
@@ -98,7 +98,8 @@ std::optional<Refusal> check_other_replicas(const proto::ClusterMap& map,
   return std::nullopt;
 }
 
-// The files of every disk that is being removed must fit on the active disks.
+// The files of every disk that is being removed must fit on the active disks. A refusal is
+// transient, because a server reports a new disk only once its registry is synced.
 std::optional<Refusal> check_remaining_space(proto::ServerInfo& server,
                                              const ServerObservation& observed,
                                              std::uint64_t removed_id) {
@@ -114,7 +115,8 @@ std::optional<Refusal> check_remaining_space(proto::ServerInfo& server,
     }
   }
   if (available_bytes_by_volume.empty()) {
-    return Refusal{fmt::format("it is the last disk of server {}; add a disk first", server.id())};
+    return Refusal{fmt::format("it is the last disk of server {}; add a disk first", server.id()),
+                   true};
   }
   std::uint64_t used_bytes = 0;
   std::uint64_t available_bytes = 0;
@@ -123,10 +125,10 @@ std::optional<Refusal> check_remaining_space(proto::ServerInfo& server,
   }
   for (const auto& [volume, byte_count] : available_bytes_by_volume) available_bytes += byte_count;
   if (used_bytes <= available_bytes) return std::nullopt;
-  return Refusal{
-      fmt::format("{} MiB must move, but the other disks of server {} have {} MiB "
-                  "available; add a disk first",
-                  used_bytes / kMebibyte, server.id(), available_bytes / kMebibyte)};
+  return Refusal{fmt::format("{} MiB must move, but the other disks of server {} have {} MiB "
+                             "available; add a disk first",
+                             used_bytes / kMebibyte, server.id(), available_bytes / kMebibyte),
+                 true};
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
+#include "protocol/space.h"
 #include "protocol/stripe.h"
 
 namespace tetherfs::control {
@@ -37,7 +38,7 @@ proto::Space sum_file_system_space(const proto::ClusterMap& map,
   protocol::DomainBytes available_bytes;
   for (const proto::ServerInfo& server : map.servers()) {
     const proto::Space space = get_space(ServerId{server.id()});
-    if (space.total_bytes() == 0) continue;  // The server has not answered yet.
+    if (space.total_bytes() == 0 || protocol::lacks_writable_disk(space)) continue;
     const protocol::FailureDomain domain = protocol::get_failure_domain(map, server.id());
     const std::uint64_t server_count = server_counts_by_volume[space.volume_id()];
     total_bytes[domain] += space.total_bytes() / server_count;

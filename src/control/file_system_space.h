@@ -7,7 +7,7 @@
 namespace tetherfs::control {
 
 // Returns how many bytes of files fit into the disks that `get_space` describes. A server whose
-// total is 0 is left out.
+// total is 0 because it has not answered, or that has no writable disk, is left out.
 [[nodiscard]] proto::Space sum_file_system_space(
     const proto::ClusterMap& map, absl::FunctionRef<proto::Space(ServerId)> get_space);
 

@@ -17,6 +17,7 @@
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
+#include "protocol/space.h"
 #include "protocol/transfer_progress.h"
 #include "runtime/disk/pinned_directory.h"
 
@@ -277,8 +278,7 @@ proto::Space DiskSet::get_space() const {
     has_inodes |= !space.lacks_inodes();
   }
   sum.set_lacks_inodes(!volumes.empty() && !has_inodes);
-  // A `total_bytes` of 0 would mean that the space is unknown.
-  if (volumes.empty()) sum.set_total_bytes(1);
+  if (volumes.empty()) sum.set_total_bytes(protocol::kNoDiskTotalBytes);
   return sum;
 }
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <charconv>
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -18,6 +19,8 @@ namespace tetherfs::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr std::chrono::seconds kAttachmentTimeout(60);
 
 struct DiskArguments {
   std::filesystem::path config_path;
@@ -78,11 +81,18 @@ std::string describe_removal(const ClusterHealth& health, std::uint64_t id,
 
 int add_disks(const DiskArguments& arguments) {
   using enum server::SharedFileSystem;
-  for (const server::AddedDisk& disk :
-       server::add_data_disks(arguments.config_path, arguments.directories,
-                              arguments.allows_shared_file_system ? kAllow : kRefuse)) {
+  const std::vector<server::AddedDisk> disks =
+      server::add_data_disks(arguments.config_path, arguments.directories,
+                             arguments.allows_shared_file_system ? kAllow : kRefuse);
+  for (const server::AddedDisk& disk : disks) {
     fmt::print("Added disk {} at {}{}.\n", format_config_id(disk.id), disk.path.string(),
                disk.keeps_files ? ", with the chunks that it has" : "");
+  }
+  if (!server::wait_for_attachment(arguments.config_path, disks, kAttachmentTimeout)) {
+    throw UnavailableError(
+        fmt::format("the disks are in chunk_directories, but the running server has not attached "
+                    "all of them within {} s; see disk list and the server's log",
+                    kAttachmentTimeout.count()));
   }
   return kExitSuccess;
 }

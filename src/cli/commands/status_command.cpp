@@ -42,7 +42,7 @@ const char* get_health_name(const ServerHealth& server) {
 }
 
 bool lacks_disk_space(const ClusterHealth& health) {
-  return std::ranges::any_of(health.servers, &ServerHealth::is_disk_full) ||
+  return std::ranges::any_of(health.servers, is_server_full) ||
          !describe_space_shortage(health).empty();
 }
 

@@ -5,9 +5,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <optional>
 #include <stdexcept>
 #include <string>
+#include <thread>
 
 #include <fmt/format.h>
 
@@ -22,6 +24,8 @@ namespace tetherfs::server {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::chrono::milliseconds kRegistryPollInterval(50);
 
 [[noreturn]] void throw_error(const fs::path& path, std::string_view cause) {
   throw SetupError(fmt::format("{}: {}", path.string(), cause));
@@ -38,7 +42,15 @@ class AdditionPlan {
 
   // The result has no id if the directory needs a new one.
   AddedDisk add_directory(const fs::path& directory) {
-    const std::optional<chunk::DiskId> id = read_disk_id(config_, directory);
+    std::optional<chunk::DiskId> id;
+    bool keeps_files = true;
+    try {
+      id = read_disk_id(config_, directory);
+      keeps_files = id.has_value();
+    } catch (const DamagedDiskIdentityError&) {
+      // Only the path then tells whose disk it is. The files of a foreign disk would be deleted.
+      if (!is_path_of_retired_disk(directory)) throw;
+    }
     const bool is_listed = std::erase(directories_, directory) > 0;
     if (std::ranges::count(added_directories_, directory) > 0) {
       throw_error(directory, "the path is given twice");
@@ -49,7 +61,7 @@ class AdditionPlan {
     }
     if (id) check_unique_id(directory, *id);
     check_location(directory);
-    if (!id) check_empty(directory);
+    if (!keeps_files) check_empty(directory);
     if (::access(directory.c_str(), W_OK) != 0)
       throw_error(directory, "the directory is not writable");
     directories_.push_back(directory);
@@ -58,13 +70,23 @@ class AdditionPlan {
       throw_error(directory, fmt::format("a server can have at most {} chunk_directories",
                                          chunk::kMaxDataDiskCount));
     }
-    return {directory, keeps_id ? *id : chunk::kBuiltinDisk, id.has_value()};
+    return {directory, keeps_id ? *id : chunk::kBuiltinDisk, keeps_files};
   }
 
  private:
   [[nodiscard]] bool is_retired(chunk::DiskId id) const {
     const auto record = std::ranges::find(registry_.disks(), id, &proto::DiskRecord::id);
     return record != registry_.disks().end() && record->state() >= proto::DiskRecord::FAILED;
+  }
+
+  [[nodiscard]] bool is_path_of_retired_disk(const fs::path& directory) const {
+    bool has_record = false;
+    for (const proto::DiskRecord& record : registry_.disks()) {
+      if (record.path() != directory.string()) continue;
+      if (!is_retired(record.id())) return false;
+      has_record = true;
+    }
+    return has_record;
   }
 
   void check_unique_id(const fs::path& directory, chunk::DiskId id) const {
@@ -152,6 +174,23 @@ std::vector<AddedDisk> add_data_disks(const fs::path& config_path,
     }
   }
   return disks;
+}
+
+bool wait_for_attachment(const fs::path& config_path, const std::vector<AddedDisk>& disks,
+                         std::chrono::seconds timeout) {
+  const fs::path data_directory = load_server_config(config_path).data_directory;
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (find_data_directory_owner(data_directory)) {
+    const proto::DiskRegistry registry =
+        read_disk_registry(*runtime::open_posix_disk(data_directory));
+    const auto is_registered = [&](const AddedDisk& disk) {
+      return std::ranges::count(registry.disks(), disk.id, &proto::DiskRecord::id) > 0;
+    };
+    if (std::ranges::all_of(disks, is_registered)) break;
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(kRegistryPollInterval);
+  }
+  return true;
 }
 
 }  // namespace tetherfs::server

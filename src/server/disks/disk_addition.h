@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <vector>
@@ -24,5 +25,11 @@ struct AddedDisk {
 std::vector<AddedDisk> add_data_disks(const std::filesystem::path& config_path,
                                       const std::vector<std::filesystem::path>& directories,
                                       SharedFileSystem shared_file_system);
+
+// Waits until the server of `config_path` has stored `disks` in its registry, or is not running.
+// Returns false after `timeout`.
+[[nodiscard]] bool wait_for_attachment(const std::filesystem::path& config_path,
+                                       const std::vector<AddedDisk>& disks,
+                                       std::chrono::seconds timeout);
 
 }  // namespace tetherfs::server

@@ -126,7 +126,13 @@ std::optional<chunk::DiskId> read_disk_id(const ServerConfig& config, const fs::
   if (!is_present(directory / ".")) throw_error(directory, "the directory is missing");
   if (!is_present(directory / kDiskIdentityFileName)) return std::nullopt;
   proto::DiskIdentity identity;
-  read_message_file(*runtime::open_posix_disk(directory), kDiskIdentityFileName, identity);
+  if (!try_read_message_file(*runtime::open_posix_disk(directory), kDiskIdentityFileName,
+                             identity)) {
+    throw DamagedDiskIdentityError(fmt::format(
+        "{}: the file is damaged: checksum mismatch; if this is the disk that disk list shows at "
+        "this path, run disk fail and then disk add, which keeps its chunks",
+        (directory / kDiskIdentityFileName).string()));
+  }
   if (identity.format_version() != kDiskFormatVersion) {
     throw_error(directory, fmt::format("the disk has format version {}, but this release supports "
                                        "only version {}",

@@ -6,6 +6,7 @@
 #include "chunk/disks/data_disk.h"
 #include "server/config.h"
 #include "server/space/disk_reserve.h"
+#include "tetherfs/result.h"
 
 // The directory of a data disk. docs/formats.md describes it. Every function blocks, and throws
 // SetupError or std::system_error with the path and the cause.
@@ -13,8 +14,14 @@ namespace tetherfs::server {
 
 inline constexpr const char* kDiskIdentityFileName = "disk-identity";
 
+class DamagedDiskIdentityError : public SetupError {
+ public:
+  using SetupError::SetupError;
+};
+
 // Returns nothing if `directory` has no identity file. Throws if `directory` is missing, or the
-// file is damaged or belongs to another server than that of `config`.
+// file belongs to another server than that of `config`, and DamagedDiskIdentityError if the file
+// has a wrong checksum.
 [[nodiscard]] std::optional<chunk::DiskId> read_disk_id(const ServerConfig& config,
                                                         const std::filesystem::path& directory);
 

@@ -179,6 +179,60 @@ TEST_F(DataDiskTest, OnlyCopiesSurviveARemovalAndAFailureThatEnds) {
   expect_intact_files();
 }
 
+TEST_F(DataDiskTest, ServerWithoutAnActiveDiskIsNotFull) {
+  cluster_.emplace();
+  const LoopDisk& disk = add_disk(1);
+  ASSERT_TRUE(write_files(5));
+  disk.fail();
+  ASSERT_TRUE(wait_for_problem("server 1 has no active data disk"));
+  ASSERT_TRUE(write_files(5));
+
+  const nlohmann::json status = get_status(*cluster_);
+  EXPECT_EQ(status["state"], "degraded");
+  EXPECT_THAT(status["problems"].dump(), testing::Not(HasSubstr("no space")));
+  // The failed disk no longer limits the size, once each server's cached report has expired.
+  const auto client = create_client(*cluster_);
+  EXPECT_TRUE(wait_until(
+      [&] { return get_value(client->get_space_usage()).total_bytes > 256 * kMebibyte; }));
+  expect_intact_files();
+}
+
+TEST_F(DataDiskTest, RemovalDirectlyAfterAnAdditionUsesTheNewDisk) {
+  cluster_.emplace();
+  const std::string old_id = get_id(add_disk(1));
+  ASSERT_TRUE(write_files(5));
+  const LoopDisk& new_disk = create_disk();
+  ASSERT_THAT(run_disk_add(*cluster_, 1, {new_disk.get_path()}), has_exit_status(0));
+  EXPECT_TRUE(fs::exists(new_disk.get_path() / "chunks"));  // The server creates it.
+  EXPECT_THAT(run_disk_command(*cluster_, {"remove", old_id}), has_exit_status(0));
+  EXPECT_TRUE(wait_for_all_chunks({&new_disk}));
+  expect_intact_files();
+}
+
+TEST_F(DataDiskTest, DiskWithADamagedIdentityIsAddedAgainWithItsChunks) {
+  cluster_.emplace(1, Arguments{"--replicas=1"});
+  const LoopDisk& disk = add_disk(1);
+  ASSERT_TRUE(write_files(5));
+  const std::string old_id = get_id(disk);
+  cluster_->stop();
+  write_text_file(disk.get_path() / "disk-identity", "damaged identity");
+  cluster_->start();
+  ASSERT_TRUE(wait_for_problem("run disk fail and then disk add"));
+  EXPECT_TRUE(wait_for_problem("is missing; correct the error of its path"));
+  EXPECT_THAT(run_disk_add(*cluster_, 1, {disk.get_path()}), has_failure(1, "run disk fail"));
+  ASSERT_THAT(run_disk_command(*cluster_, {"fail", old_id}), has_exit_status(0));
+
+  const fs::path unknown_path = create_disk().get_path();
+  write_text_file(unknown_path / "disk-identity", "damaged identity");
+  EXPECT_THAT(run_disk_add(*cluster_, 1, {unknown_path}), has_failure(1, "is damaged"));
+
+  EXPECT_THAT(run_disk_add(*cluster_, 1, {disk.get_path()}).output, HasSubstr("with the chunks"));
+  EXPECT_THAT(run_disk_command(*cluster_, {"remove", old_id}), has_exit_status(0));
+  EXPECT_TRUE(wait_for_all_chunks({&disk}));
+  EXPECT_THAT(run_disk_command(*cluster_, {"list"}), has_exit_status(0));
+  expect_intact_files();
+}
+
 TEST_F(DataDiskTest, WritesKeepThreeCopiesUntilOneServerIsFull) {
   cluster_.emplace(3, Arguments{"--orphan-grace-seconds=1"});
   const LoopDisk& small_disk = add_disk(1, 64);

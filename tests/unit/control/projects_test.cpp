@@ -8,6 +8,7 @@
 #include "control/file_system_space.h"
 #include "control/projects/project_table.h"
 #include "control/projects/usage_aggregator.h"
+#include "protocol/space.h"
 
 namespace tetherfs::control {
 namespace {
@@ -173,6 +174,13 @@ TEST(FillPercentTest, FullestKindOfDiskOfAServerThatEveryGroupNeedsCounts) {
   EXPECT_EQ(compute_fill_percent(health), 75);
   health.servers[1].error = Error::kUnavailable;
   EXPECT_EQ(compute_fill_percent(health), 50);
+
+  // The failure of a server's last data disk must not evict the trash.
+  health.servers[1].error.reset();
+  health.servers[1].status.mutable_disk_space()->set_available_bytes(768);
+  health.servers[0].status.clear_chunk_space();
+  health.servers[0].status.mutable_chunk_space()->set_total_bytes(protocol::kNoDiskTotalBytes);
+  EXPECT_EQ(compute_fill_percent(health), 25);
 }
 
 }  // namespace
