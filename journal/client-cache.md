@@ -67,3 +67,8 @@ the entry. With the planted bug `lease-counted-from-reply`, 3 of the first 46 se
 
 The first end-to-end tests failed by one request. A client's first request to a server may be forwarded, and then gets no
 grant. It corrects itself with the second, so only the tests changed.
+
+## Prefetching for several threads
+
+The policy counted the misses of one directory, so the 20 threads of `git status` kept resetting it. It now counts those of the last 32 directories.
+`git status` of 2,500 files on a new mount fell from 2,895 requests to 696. `mix` on 4 mounts sent about 0.8 requests per operation before and after (one run each, loaded machine).

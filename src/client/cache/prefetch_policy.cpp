@@ -1,5 +1,6 @@
 #include "client/cache/prefetch_policy.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/limits.h"
@@ -7,6 +8,8 @@
 namespace tetherfs::client {
 namespace {
 
+// Each of the 20 threads of `git status` visits a directory of its own.
+constexpr std::size_t kMaxDirectoryCount = 32;
 constexpr std::uint64_t kMinMissCount = 3;
 // A prefetch waits until the misses have cost a server about as much as it will.
 constexpr std::uint64_t kEntriesPerMiss = 16;
@@ -31,27 +34,37 @@ void PrefetchPolicy::MissSequence::add_miss(ObjectId missed_directory) {
   ++miss_count;
 }
 
+PrefetchPolicy::MissSequence& PrefetchPolicy::get_lookups(ObjectId directory) {
+  auto sequence = std::ranges::find(lookups_, directory, &MissSequence::directory);
+  if (sequence == lookups_.end()) {
+    if (lookups_.size() == kMaxDirectoryCount) lookups_.pop_back();
+    sequence = lookups_.insert(lookups_.end(), {.directory = directory});
+  }
+  std::rotate(lookups_.begin(), sequence, sequence + 1);
+  return lookups_.front();
+}
+
 PrefetchPolicy::Prefetch PrefetchPolicy::record_lookup_miss(CacheView& view, ObjectId directory,
                                                             std::string_view name) {
-  lookups_.add_miss(directory);
+  MissSequence& lookups = get_lookups(directory);
+  ++lookups.miss_count;
   const auto attributes = view.find_attributes(directory, kAccessRead | kAccessExecute);
   if (!attributes || attributes->value.type != ObjectType::kDirectory) return std::nullopt;
   const std::uint64_t entry_count = attributes->value.size;
   if (entry_count > kMaxPageEntries) {
     // More misses than windows mean that the program does not follow the order of the listing.
-    if (!lookups_.is_listed || lookups_.miss_count > 2 * entry_count / kAttributeWindowEntries) {
+    if (!lookups.is_listed || lookups.miss_count > 2 * entry_count / kAttributeWindowEntries) {
       return std::nullopt;
     }
     return make_prefetch({directory, view.compute_cookie(name)}, kAttributeWindowEntries);
   }
-  const std::uint64_t threshold = lookups_.is_listed
-                                      ? 1 + entry_count / kEntriesPerMissAfterListing
-                                      : kMinMissCount + entry_count / kEntriesPerMiss;
+  const std::uint64_t threshold = lookups.is_listed ? 1 + entry_count / kEntriesPerMissAfterListing
+                                                    : kMinMissCount + entry_count / kEntriesPerMiss;
   // A prefetch that overlaps a change of the directory gets no grant of the listing.
-  if (lookups_.miss_count < threshold || (lookups_.is_prefetched && view.find_listing(directory))) {
+  if (lookups.miss_count < threshold || (lookups.is_prefetched && view.find_listing(directory))) {
     return std::nullopt;
   }
-  lookups_ = {.directory = directory, .is_prefetched = true};
+  lookups = {.directory = directory, .is_prefetched = true};
   return make_prefetch({directory, protocol::kMinCookie}, kMaxPageEntries);
 }
 

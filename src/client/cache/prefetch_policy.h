@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "client/cache/cache_view.h"
 #include "protocol/namespace.pb.h"
@@ -18,7 +19,7 @@ class PrefetchPolicy {
 
   // Call when the application lists `directory`.
   void record_listing(ObjectId directory) {
-    lookups_ = {.directory = directory, .is_listed = true};
+    get_lookups(directory) = {.directory = directory, .is_listed = true};
   }
 
   // Each returns the request to send before the cache is asked again, if any.
@@ -27,7 +28,7 @@ class PrefetchPolicy {
   [[nodiscard]] Prefetch record_content_miss(CacheView& view, ObjectId file);
 
  private:
-  // Consecutive misses in one directory.
+  // Recent misses in one directory.
   struct MissSequence {
     ObjectId directory{};
     std::uint64_t miss_count = 0;
@@ -37,7 +38,10 @@ class PrefetchPolicy {
     void add_miss(ObjectId missed_directory);
   };
 
-  MissSequence lookups_;
+  // The result is valid until the next call.
+  MissSequence& get_lookups(ObjectId directory);
+
+  std::vector<MissSequence> lookups_;  // The most recently used first.
   MissSequence reads_;
 };
 

@@ -359,6 +359,22 @@ TEST_F(ClientCacheTest, VisitOfEachListedFileIsPrefetched) {
   EXPECT_LE(reader_.take_request_count(), 6);
 }
 
+TEST_F(ClientCacheTest, InterleavedVisitsOfTwoDirectoriesArePrefetched) {
+  const ObjectId other = run(reader_->create_directory({}, leaf_, "other", {})).value().id;
+  for (int index = 0; index < 50; ++index) {
+    for (const ObjectId directory : {leaf_, other})
+      ASSERT_TRUE(run(reader_->create_file({}, directory, std::to_string(index), {})));
+  }
+  ClientHost visitor(cluster_, "visitor:1", {});
+  for (const ObjectId directory : {leaf_, other})
+    ASSERT_TRUE(run(visitor->get_attributes({}, directory, Via::kHandle)));
+  for (int index = 0; index < 50; ++index) {
+    for (const ObjectId directory : {leaf_, other})
+      ASSERT_TRUE(run(visitor->lookup({}, directory, std::to_string(index))));
+  }
+  EXPECT_LE(visitor.take_request_count(), 20);
+}
+
 TEST_F(ClientCacheTest, MemoryStaysWithinTheBudgetAndRecentItemsStay) {
   constexpr std::size_t kBudget = 16 * kKibibyte;
   ClientHost small(cluster_, "small:1", {.cache_bytes = kBudget});
