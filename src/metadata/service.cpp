@@ -63,8 +63,10 @@ Result<void> check_key_scope(const PartitionState& state, const proto::Request& 
 
 class PartitionReplica final : public Partition {
  public:
-  PartitionReplica(ShardContext& shard, replication::Replica& replica)
+  PartitionReplica(ShardContext& shard, ReadScheduler& forwarded_requests,
+                   replication::Replica& replica)
       : shard_(shard),
+        forwarded_requests_(forwarded_requests),
         replica_(replica),
         state_(replica.get_group(), replica.get_store(), shard.cluster_map.parameters(),
                shard.entry_history) {}
@@ -159,6 +161,10 @@ class PartitionReplica final : public Partition {
   }
 
   Task<proto::Response> handle_request(const proto::Request& request) override {
+    // The connections of servers have no time slice, and may carry a request of every client at
+    // once. Together those would delay the shard's liveness messages.
+    if (request.forwarding_server() != 0)
+      co_await forwarded_requests_.wait_for_turn(ReadClass::kSmall);
     shard_.clock.observe(protocol::decode_time(request.observed_time()));
     const std::shared_ptr<Leader> leader = leader_;
     proto::Response response;
@@ -233,6 +239,7 @@ class PartitionReplica final : public Partition {
   }
 
   ShardContext& shard_;
+  ReadScheduler& forwarded_requests_;
   replication::Replica& replica_;
   PartitionState state_;
   CommandWindow commands_;
@@ -259,7 +266,7 @@ class ShardService final : public Service {
                {}} {}
 
   std::unique_ptr<Partition> create_partition(replication::Replica& replica) override {
-    return std::make_unique<PartitionReplica>(shard_, replica);
+    return std::make_unique<PartitionReplica>(shard_, forwarded_requests_, replica);
   }
 
   Task<proto::Response> resolve_paths(const proto::Request& request) override {
@@ -319,6 +326,7 @@ class ShardService final : public Service {
 
  private:
   ShardContext shard_;
+  ReadScheduler forwarded_requests_{shard_.loop};
 };
 
 }  // namespace
