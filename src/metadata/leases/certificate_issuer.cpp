@@ -54,7 +54,8 @@ void CertificateIssuer::renew_active_sessions(runtime::MonotonicTime now) {
   auto& runs = *certificate_.mutable_session_runs();
   runs.Clear();
   std::uint64_t run_end = 0;
-  for (auto& [number, session] : sessions_.get_sessions()) {
+  for (const auto& entry : sessions_.get_sessions()) {
+    LeaseSession& session = *entry.second;
     if (session.is_closed || now >= session.cache_use_time + kActivityTimeout) continue;
     if (!session.recalls.empty() && !is_planted(PlantedBug::kCertificatePassesRecall)) {
       hit_probe<"lease.certificate_withheld_for_recall">();

@@ -38,10 +38,10 @@ void start_lease_handover(ShardContext& shard, GroupId partition, LeaseSessions&
   handover.set_term(sessions.get_term());
   std::vector<rpc::ClientAddress> addresses;
   for (const auto& [number, session] : sessions.get_sessions()) {
-    if (session.deadline <= now) continue;
-    handover.add_clients(session.client);
+    if (session->deadline <= now) continue;
+    handover.add_clients(session->client);
     handover.add_session_numbers(number);
-    addresses.push_back(session.address);
+    addresses.push_back(session->address);
   }
   shard.lease_handovers.spawn(send_handover(shard, std::move(request), std::move(addresses)));
 }

@@ -35,8 +35,8 @@ LeaseSessions::LeaseSessions(ShardContext& shard, GroupId partition, Term term)
       last_number_(protocol::encode_time(shard.clock.get_time())) {}
 
 LeaseSession* LeaseSessions::find_session(std::uint64_t number) {
-  const auto session = session_index_.find(number);
-  return session == session_index_.end() ? nullptr : session->second;
+  const auto session = sessions_.find(number);
+  return session == sessions_.end() ? nullptr : &session->second;
 }
 
 LeaseSession* LeaseSessions::find_session(const proto::LeaseRequest& request) {
@@ -57,7 +57,7 @@ LeaseSession* LeaseSessions::open_session(std::uint64_t client) {
   LeaseSession& session = sessions_[++last_number_];
   session.number = last_number_;
   session.client = client;
-  session_index_.emplace(session.number, &session);
+  ordered_sessions_.emplace(session.number, &session);
   open_sessions_.emplace(client, &session);
   return &session;
 }
@@ -128,9 +128,9 @@ void LeaseSessions::close_session(LeaseSession& session) {
 
 void LeaseSessions::close_all_sessions() {
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
-  for (auto& [number, session] : sessions_) {
-    close_session(session);
-    if (session.deadline > now) notify_client(session);
+  for (const auto& [number, session] : ordered_sessions_) {
+    close_session(*session);
+    if (session->deadline > now) notify_client(*session);
   }
 }
 
@@ -144,22 +144,22 @@ runtime::MonotonicTime LeaseSessions::find_latest_deadline() const {
 
 void LeaseSessions::erase_session(LeaseSession& session) {
   close_session(session);
-  session_index_.erase(session.number);
+  ordered_sessions_.erase(session.number);
   sessions_.erase(sessions_.find(session.number));
 }
 
 void LeaseSessions::erase_unused_sessions() {
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
-  for (auto position = sessions_.begin(); position != sessions_.end();) {
-    LeaseSession& session = (position++)->second;
-    if (now >= (session.is_closed ? session.deadline : session.last_request_time + kMaxIdleTime)) {
-      erase_session(session);
-    }
+  std::vector<LeaseSession*> unused_sessions;
+  for (const auto& [number, session] : ordered_sessions_) {
+    if (now >= (session->is_closed ? session->deadline : session->last_request_time + kMaxIdleTime))
+      unused_sessions.push_back(session);
   }
+  for (LeaseSession* session : unused_sessions) erase_session(*session);
 }
 
 void LeaseSessions::clear() {
-  while (!sessions_.empty()) erase_session(sessions_.begin()->second);
+  while (!sessions_.empty()) erase_session(*ordered_sessions_.begin()->second);
 }
 
 }  // namespace tetherfs::metadata

@@ -2,10 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "metadata/shard_context.h"
 #include "protocol/lease.h"
@@ -49,7 +50,9 @@ class LeaseSessions {
   [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
   [[nodiscard]] Term get_term() const { return term_; }
   // In the order of their numbers.
-  [[nodiscard]] std::map<std::uint64_t, LeaseSession>& get_sessions() { return sessions_; }
+  [[nodiscard]] const absl::btree_map<std::uint64_t, LeaseSession*>& get_sessions() {
+    return ordered_sessions_;
+  }
   // Each returns null if there is no such session.
   [[nodiscard]] LeaseSession* find_session(std::uint64_t number);
   [[nodiscard]] LeaseSession* find_session(const proto::LeaseRequest& request);
@@ -84,8 +87,10 @@ class LeaseSessions {
   const GroupId partition_;
   const Term term_;
   std::uint64_t last_number_;
-  std::map<std::uint64_t, LeaseSession> sessions_;                   // By number.
-  absl::flat_hash_map<std::uint64_t, LeaseSession*> session_index_;  // By number.
+  absl::node_hash_map<std::uint64_t, LeaseSession> sessions_;  // By number.
+  // Each certificate visits all sessions. Unlike the nodes of a std::map, the processor can fetch
+  // these in parallel.
+  absl::btree_map<std::uint64_t, LeaseSession*> ordered_sessions_;
   absl::flat_hash_map<std::uint64_t, LeaseSession*> open_sessions_;  // By client.
 };
 

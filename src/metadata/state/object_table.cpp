@@ -103,6 +103,10 @@ void ObjectTable::count_objects(std::size_t max_cell_count) {
 
 void ObjectTable::put(const Object& object) {
   replace_charge(object.id, get_usage_scope(object), get_charge(object));
+  put_with_same_charge(object);
+}
+
+void ObjectTable::put_with_same_charge(const Object& object) {
   encode_record(object, number_bits_, [&](std::string_view bytes) {
     store_.put(get_row(object.id), kRecordColumn, bytes);
   });

@@ -30,6 +30,8 @@ class ObjectTable {
   Result<Object> find_including_deleted(ObjectId id) const;
   // This and `erase` also update the usage counters.
   void put(const Object& object);
+  // Saves the read of the stored record, whose charge and usage scope must be those of `object`.
+  void put_with_same_charge(const Object& object);
   // As mark_changed, for a change that leaves the size and the bytes. Stores nothing.
   void mark_metadata_changed(Attributes& attributes, Timestamp time) const;
 

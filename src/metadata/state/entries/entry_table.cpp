@@ -60,7 +60,7 @@ void EntryTable::set(Object& directory, std::string_view name, std::optional<Ent
     store_.erase(row, column);
   }
   count_entry_change(directory, previous, target, time);
-  objects_.put(directory);
+  objects_.put_with_same_charge(directory);
 }
 
 proto::ReadDirectoryReply EntryTable::list(const Object& directory, std::uint64_t version,
