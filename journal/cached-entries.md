@@ -6,7 +6,7 @@ A path costs a `GETATTR` and a `LOOKUP` per component. Entry timeouts were [buil
 
 ## Design
 
-The reply to a caller's `LOOKUP` of a directory has a timeout of 400 ms, once callers have passed through that dentry three times. The `GETATTR` that precedes each use of a name waits
+The reply to a caller's `LOOKUP` of a directory has a timeout of 400 ms, once callers have passed through that dentry four times. With three, as in the figures below, `rm -r` had to cancel the timeout of every directory. The `GETATTR` that precedes each use of a name waits
 until the client's grant confirms the child's name and permissions, or the timeout is gone.
 
 A timeout starts when its caller next runs, so it has no known end until that thread has installed the reply. The thread's next `GETATTR` or `LOOKUP` proves that, and nearly always follows at once.

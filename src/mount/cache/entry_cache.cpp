@@ -21,7 +21,7 @@ using std::chrono::milliseconds;
 constexpr milliseconds kEntryTimeout{400};
 constexpr milliseconds kRoundingMargin{30};  // Three ticks at the lowest CONFIG_HZ.
 // rm -r traverses a directory less often, and would only pay for the cancellation.
-constexpr std::uint32_t kMinTraversalCount = 3;
+constexpr std::uint32_t kMinTraversalCount = 4;
 constexpr std::chrono::seconds kMaxTraversalInterval{5};
 // A name that has changed gets no timeout for this long.
 constexpr std::chrono::seconds kBackoffDuration{1};

@@ -310,6 +310,7 @@ std::uint64_t DentryWalker::get_version(fuse_ino_t node) {
 
 void DentryWalker::start_move(const DentryMove& move) {
   if (Dentry* dentry = dentries_.find(move.node)) dentry->mover = thread_.get();
+  nodes_.get_saved_nodes().mark_changed(move.node);  // A successor must verify its dentry.
   replace_entry(move.target);
   dentries_.record_past_entry(move.node, move.target);
   script_.started_move = move;
