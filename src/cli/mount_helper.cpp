@@ -27,7 +27,8 @@ constexpr int kExitBadInvocation = 1;
 constexpr int kExitMountFailure = 32;
 
 struct HelperArguments {
-  MountArguments mount{.is_idempotent = true};
+  // At boot the servers may still be starting. systemd kills a mount command after 90 s.
+  MountArguments mount{.is_idempotent = true, .timeout_seconds = 60};
   unsigned long flags = MS_NOSUID | MS_NODEV;  // Of mount(2).
 };
 
@@ -93,7 +94,7 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& /*option*/, HelperArguments& arguments) {
        arguments.mount.options.allows_preload = true;
      }},
-    {"timeout_seconds=N", "How long to wait for the cluster before mounting. The default is 10.",
+    {"timeout_seconds=N", "How long to wait for the cluster before mounting. The default is 60.",
      apply_timeout},
     {"suid, nosuid, dev, nodev, exec, noexec, sync, async, atime, noatime",
      "As in mount(8), except that the defaults include nosuid and nodev. mount(8) does not pass "

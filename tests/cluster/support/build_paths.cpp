@@ -1,8 +1,12 @@
 #include "cluster/support/build_paths.h"
 
+#include <cstdlib>
+
 namespace tetherfs::cluster_test {
 
-const char* const kTetherfsBinary = TETHERFS_BINARY;
+const char* const kTetherfsBinary = std::getenv("TETHERFS_TEST_BINARY") != nullptr
+                                        ? std::getenv("TETHERFS_TEST_BINARY")
+                                        : TETHERFS_BINARY;
 const char* const kExamplesDirectory = EXAMPLES_DIRECTORY;
 const char* const kFixturesDirectory = FIXTURES_DIRECTORY;
 
