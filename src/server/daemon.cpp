@@ -113,10 +113,8 @@ void restart_with_allocator_options(const ServerConfig& config) {
   constexpr const char* kVariable = "MALLOC_CONF";
   if (std::getenv(kVariable) != nullptr) return;
   // A small budget cannot afford them, nor free pages that are kept for the default 10 s.
-  // cache_oblivious:false aligns large allocations to pages, so O_DIRECT needs no copy of a chunk.
-  const char* page_option = config.memory_budget_bytes >= 512 * kMebibyte
-                                ? "thp:always,cache_oblivious:false"
-                                : "dirty_decay_ms:500";
+  const char* page_option =
+      config.memory_budget_bytes >= 512 * kMebibyte ? "thp:always" : "dirty_decay_ms:500";
   setenv(kVariable, fmt::format("{},narenas:{}", page_option, 2 * config.shard_count + 4).c_str(),
          1);
   execute_server(config);

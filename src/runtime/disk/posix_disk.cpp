@@ -3,12 +3,10 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cerrno>
 #include <mutex>
 #include <system_error>
@@ -117,21 +115,22 @@ class PosixFile final : public File {
   std::size_t read_uncached_at(std::uint64_t offset, std::span<char> buffer) override {
     const TransferBuffer transfer(buffer.size());
     const std::span<char> blocks = transfer.get_blocks();
-    const std::size_t byte_count = std::min(
-        try_direct_transfer(::preadv, offset, {{blocks.data(), blocks.size()}}), buffer.size());
+    const std::size_t byte_count =
+        std::min(try_direct_transfer(::pread, offset, blocks), buffer.size());
     std::ranges::copy(blocks.first(byte_count), buffer.begin());
     return byte_count + read_at(offset + byte_count, buffer.subspan(byte_count));
   }
 
   void write_uncached(std::string_view header, std::string_view body) override {
     const std::size_t size = header.size() + body.size();
-    if (size < kMinUncachedBytes) return File::write_uncached(header, body);
-    const bool is_aligned = header.size() == kDirectBlockBytes &&
-                            std::bit_cast<std::uintptr_t>(body.data()) % kDirectBlockBytes == 0;
-    const std::size_t byte_count =
-        is_aligned ? try_write_in_place(header, body) : try_write_copy(header, body);
-    if (byte_count < size) File::write_uncached(header, body);
-    if (size % kDirectBlockBytes != 0) truncate(size);
+    const TransferBuffer transfer(size);
+    const std::span<char> blocks = transfer.get_blocks();
+    if (blocks.empty()) return File::write_uncached(header, body);
+    header.copy(blocks.data(), header.size());
+    body.copy(blocks.data() + header.size(), body.size());
+    std::ranges::fill(blocks.subspan(size), '\0');
+    if (try_direct_transfer(::pwrite, 0, blocks) < size) File::write_uncached(header, body);
+    if (size < blocks.size()) truncate(size);
   }
 
   void sync() override {
@@ -150,40 +149,17 @@ class PosixFile final : public File {
   }
 
  private:
-  // Each try_ function returns the number of bytes that it has transferred with O_DIRECT. The
-  // caller repeats the rest through the page cache, which reports any error.
+  // Returns the number of bytes that `system_call` has transferred with O_DIRECT. The caller
+  // repeats the rest through the page cache, which reports any error.
   template <typename SystemCall>
   std::size_t try_direct_transfer(SystemCall system_call, std::uint64_t offset,
-                                  std::initializer_list<iovec> parts) {
+                                  std::span<char> blocks) {
     const int descriptor = descriptor_.get();
-    if (parts.begin()->iov_len == 0 || ::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) return 0;
-    const ssize_t byte_count = system_call(
-        descriptor, parts.begin(), static_cast<int>(parts.size()), static_cast<off_t>(offset));
+    if (blocks.empty() || ::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) return 0;
+    const ssize_t byte_count =
+        system_call(descriptor, blocks.data(), blocks.size(), static_cast<off_t>(offset));
     ::fcntl(descriptor, F_SETFL, 0);
     return std::max<ssize_t>(byte_count, 0);
-  }
-
-  // Copies only `header`, which is one block, and the last partial block of `body`.
-  std::size_t try_write_in_place(std::string_view header, std::string_view body) {
-    alignas(kDirectBlockBytes) std::array<char, kDirectBlockBytes> first_block{};
-    alignas(kDirectBlockBytes) std::array<char, kDirectBlockBytes> last_block{};
-    header.copy(first_block.data(), first_block.size());
-    const std::size_t whole_bytes = body.size() - body.size() % kDirectBlockBytes;
-    const std::size_t last_bytes = body.copy(last_block.data(), last_block.size(), whole_bytes);
-    return try_direct_transfer(::pwritev, 0,
-                               {{first_block.data(), first_block.size()},
-                                {const_cast<char*>(body.data()), whole_bytes},
-                                {last_block.data(), last_bytes == 0 ? 0 : last_block.size()}});
-  }
-
-  std::size_t try_write_copy(std::string_view header, std::string_view body) {
-    const TransferBuffer transfer(header.size() + body.size());
-    const std::span<char> blocks = transfer.get_blocks();
-    if (blocks.empty()) return 0;
-    header.copy(blocks.data(), header.size());
-    body.copy(blocks.data() + header.size(), body.size());
-    std::ranges::fill(blocks.subspan(header.size() + body.size()), '\0');
-    return try_direct_transfer(::pwritev, 0, {{blocks.data(), blocks.size()}});
   }
 
   fs::path path_;

@@ -56,22 +56,6 @@ TEST_F(PosixDiskTest, UncachedTransfersAcceptAnySizeAndOffset) {
   }
 }
 
-TEST_F(PosixDiskTest, UncachedWriteOfAnAlignedBodyKeepsItsLastPartialBlock) {
-  struct alignas(4096) Memory : std::array<char, 1 << 20> {};
-  const auto memory = std::make_unique<Memory>();
-  for (std::size_t index = 0; index < memory->size(); ++index)
-    memory->at(index) = static_cast<char>(index % 251);
-  const std::string header(4096, 'h');
-  for (const std::size_t size : {300'001, 1 << 20}) {
-    const std::string_view body(memory->data(), size);
-    const std::unique_ptr<File> file = disk->open_file(std::to_string(size));
-    file->write_uncached(header, body);
-    std::string content(2 * size, '?');
-    content.resize(file->read_at(0, content));
-    EXPECT_TRUE(content == header + std::string(body)) << size << " bytes";
-  }
-}
-
 TEST_F(PosixDiskTest, ListsRegularFilesInOrderAfterRenamesAndRemovals) {
   for (const char* name : {"d", "c", "b", "a"}) disk->open_file(name)->write_at(0, name);
   std::filesystem::create_directory(directory / "subdirectory");
