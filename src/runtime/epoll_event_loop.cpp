@@ -84,9 +84,7 @@ void EpollEventLoop::join() {
 }
 
 void EpollEventLoop::run_iteration(MonotonicTime deadline) {
-  // A request to poll shows that a few clients wait for each commit, whatever the rate of requests.
-  const bool is_paced =
-      last_poll_time_ < pacing_end_time_ && last_poll_time_ >= polling_end_time_.load();
+  const bool is_paced = last_poll_time_ < pacing_end_time_;
   if (is_paced) wait_for_pacing_interval();
   poll_descriptors(!is_paced && prepare_to_sleep(deadline));
   // A timer that starts from now on fires after the next poll, even if it has no delay.

@@ -152,16 +152,6 @@ TEST_F(EventLoopTest, PostInterruptsThePacingOfAClient) {
   EXPECT_EQ(values, std::vector{1});
 }
 
-TEST_F(EventLoopTest, PollingLoopIsNotPaced) {
-  loop.pace_iterations(std::chrono::hours(1), kNoDeadline);
-  loop.poll_until(kNoDeadline);
-  for (const int value : {1, 2}) {
-    loop.post([this, value] { values.push_back(value); });
-    loop.run_iteration();
-  }
-  EXPECT_EQ(values, (std::vector{1, 2}));
-}
-
 TEST(TimerQueueTest, RandomOperationsMatchAnOrderedMap) {
   std::mt19937 random(1);
   TimerQueue queue;
