@@ -17,13 +17,19 @@ PRESET_TESTS = test-release test-planted test-asan test-tsan
 
 # Each step uses JOBS cores by itself.
 .NOTPARALLEL:
-.PHONY: black-box build check demo package test test-debian-kernel test-large-models test-upgrade lint format clean test-packages $(PRESET_TESTS)
+.PHONY: black-box build build-optimized check demo package test test-debian-kernel test-large-models test-upgrade lint format clean test-packages $(PRESET_TESTS)
 
 build:
 	@scripts/install_packages.sh build
 	@test -f build/release/build.ninja || \
 	  cmake --preset release -DTETHERFS_BUILD_TESTS=OFF --log-level=WARNING
 	@cmake --build build/release -j $(JOBS) --target tetherfs tetherfs_c_api
+
+# Profile-guided, in build/optimized. It is not the default, because it compiles twice and mounts.
+# See journal/request-path.md.
+build-optimized:
+	@scripts/install_packages.sh profile
+	@scripts/build_with_profile.sh $(JOBS)
 
 demo: build
 	@scripts/demo.sh build/release/tetherfs

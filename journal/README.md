@@ -84,6 +84,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Identifiers after a rollback that nobody detects](rollback-identifiers.md)
 - [Congestion at the root's server](root-congestion.md)
 - [RPC and failure detection](rpc-and-failure-detection.md)
+- [Keys limited to a project or to reading](scoped-keys.md)
 - [Sealed trees](sealed-trees.md)
 - [Authentication and encryption](security.md)
 - [Object ids that do not repeat after a loss, without a clock](serial-ranges.md)

@@ -49,3 +49,19 @@ The first phase, which follows the preload and a shorter pause, had a call of 68
 
 No stall of all hosts occurred, there or in 60 s of `mix` and `publish` through 400 mounts. The cause of the 2 s stall thus remains unknown. The run had a quarter of
 the load that collapsed, so only the full size can show that the collapse is gone.
+
+## Work that still grew with the clients
+
+On 12 servers with 4,000 library clients, a start from idle recovered in 0.25 s. The first contact stalled calls for up to 680 ms, and all 3,193 logged
+calls were lookups in the root. Its server attributed 95 of their 255 ms to its read queue, and other servers found its loop silent.
+The other 160 ms are not traced. A slow call now also reports the two waits that had no label: the queue between two shards, and a wide recall.
+
+We profiled the root's loop with 4,000 clients and 10 servers on one overloaded machine.
+
+| Work | Before | Change | After |
+| --- | --- | --- | --- |
+| Forwarded requests had no time slice | The longest iteration took 57 and 15 ms of CPU time in two runs | They start in slices of 2 ms. Parsing is still not sliced | 16 and 24 ms. The runs do not separate the versions |
+| Each certificate walks all sessions, 40 times a second | 4 to 5 times the cost of the relays' reports, and up to 4% of the loop | A B-tree of pointers replaces the `std::map`, so the misses overlap | 1.1 times, from few samples |
+
+Each client's first lookup still reaches the root's leader. Resuming a lapsed lease through a relay instead was not built. It does not help a first
+contact, and a relay's timeout of 50 ms would double the handshakes of a start from idle.

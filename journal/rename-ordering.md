@@ -132,3 +132,7 @@ a loaded machine, in a flat profile, and the closed loop collects its clients in
 
 The higher limit halves the p99, doubles the median and still misses the goal. It was not adopted, because on 4 cores the longest move
 already grew at 256.
+
+On 5 servers of 2 event loops, the p99 was the queue's timeout of a second plus one move. The limit now grows with the queue: a shard runs at
+least a third of its moves, so a move queues for about twice the duration of one. With 2,000 moves on three shards that admits about 220 each,
+between the two best rows of the table for 4 cores.

@@ -122,3 +122,24 @@ While one of five servers was cut off, some call took 220 ms in every second. Th
 when it reconnects. It does not: with 200 busy clients and a stopped server, only the first second had a slow call. The remaining explanation,
 which was not reproduced, is that each pool of each quiet client finds out for itself. Responses now name the servers that their sender finds
 silent, and a client pings those before it uses them. It ignores the report for a server that has just answered.
+
+## After writers, projects and metrics
+
+On an idle machine, `mix --no-cache` with 1,200 clients took 55.6 µs at `bc7a32f`, against 50.2 at `42d504e`. The target was 35. Profiles of both at
+the same time, on a loaded machine, showed no single cause:
+
+| New cost | Share | Change |
+| --- | --- | --- |
+| `ERR_clear_error` before each TLS call | 0.7% | It now runs only if the queue has an error |
+| Each store of an object decodes the old record, for its project's usage | 0.5% | A change of a directory's entries skips that |
+| Wait profiles, metrics, larger records and messages | 0.1 to 0.2% each | None |
+
+The kernel had 40% of the time, TLS 11%, Protocol Buffers 8%, the row cache 6% and the allocator 4%. Half of TLS's share is in a dozen places,
+probably the first accesses to a connection's OpenSSL objects. We prefetched a connection's buffers, its session and its `SSL` object before
+each `recv`. Neither the totals nor the shares changed beyond the noise, so that was dropped. OpenSSL has no accessor for the cipher contexts.
+
+## Profile-guided optimization
+
+`scripts/build_with_profile.sh` adds an instrumented profile and ThinLTO, which were measured only together. `mix` fell from 55.6 to 50.7 µs.
+The build takes about three times as long and must mount, so it is not the default. A profile in the repository would avoid that, but is a generated
+binary file that goes stale with each change.

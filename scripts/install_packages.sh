@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: install_packages.sh build|package|test|emulation
+# Usage: install_packages.sh build|profile|package|test|emulation
 # Installs those Debian 12 packages for building, and for packaging or testing, that are missing.
 # "emulation" adds those that test_on_debian_kernel.sh needs.
 set -euo pipefail
@@ -13,6 +13,7 @@ packages=(
 packaging_packages=(debhelper dpkg-dev python3-pip python3-setuptools python3-wheel)
 case "${1:-}" in
   build) ;;
+  profile) packages+=(libclang-rt-19-dev llvm-19) ;;
   package) packages+=("${packaging_packages[@]}") ;;
   emulation)
     packages+=(busybox-static cpio qemu-system-x86)
@@ -27,7 +28,7 @@ case "${1:-}" in
     )
     ;;
   *)
-    echo "usage: $0 build|package|test|emulation" >&2
+    echo "usage: $0 build|profile|package|test|emulation" >&2
     exit 2
     ;;
 esac
