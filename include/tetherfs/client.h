@@ -179,8 +179,8 @@ class Client {
   // Erases what list_trash returns, for ever. Returns the number of entries.
   virtual Task<Result<std::uint64_t>> purge_trash(Context context, TrashSelection selection) = 0;
 
-  // Extended attributes. A name outside "user." gives Error::kUnsupported without a request.
-  // Permissions are checked with either Via.
+  // Extended attributes. A name outside "user." gives Error::kUnsupported without a request,
+  // except those of tetherfs/acl.h. Permissions are checked with either Via.
 
   virtual Task<Result<std::string>> get_xattr(Context context, ObjectId object, std::string name,
                                               Via via) = 0;

@@ -105,6 +105,7 @@ bool is_permitted_by_acl(std::uint32_t uid,
 }
 
 std::uint32_t get_acl_mode(std::string_view acl) {
+  if (count_entries(acl) < kRequiredEntryCount) return 0;  // Only in a corrupt record.
   // The entry before that of others is the mask or, without one, that of the owning group.
   const std::size_t last_index = count_entries(acl) - 1;
   return read_entry(acl, 0).permissions << kOwnerShift |
@@ -116,12 +117,22 @@ bool is_extended_acl(std::string_view acl) { return count_entries(acl) > kRequir
 
 std::string apply_mode_to_acl(std::string_view access_acl, std::uint32_t mode) {
   Acl acl = read_entries(access_acl);
+  const AclTag group_class_tag = is_extended_acl(access_acl) ? AclTag::kMask : AclTag::kOwningGroup;
   for (AclEntry& entry : acl) {
     if (entry.tag == AclTag::kOwner) entry.permissions = mode >> kOwnerShift & S_IRWXO;
-    if (entry.tag == AclTag::kMask) entry.permissions = mode >> kGroupShift & S_IRWXO;
+    if (entry.tag == group_class_tag) entry.permissions = mode >> kGroupShift & S_IRWXO;
     if (entry.tag == AclTag::kOther) entry.permissions = mode & S_IRWXO;
   }
   return encode_acl(acl);
+}
+
+Result<std::string> get_acl_value(std::string_view name, const Attributes& object,
+                                  std::string_view access_acl, std::string_view default_acl) {
+  if (object.type == ObjectType::kSymlink) return Error::kUnsupported;
+  if (name == kAccessAclName && !access_acl.empty())
+    return apply_mode_to_acl(access_acl, object.mode);
+  if (name == kDefaultAclName && !default_acl.empty()) return std::string(default_acl);
+  return Error::kNoAttribute;
 }
 
 }  // namespace tetherfs

@@ -41,7 +41,12 @@ enum class Membership : std::uint8_t { kNonMember, kMember, kUnknown };
 // Returns whether `acl` says more than its mode.
 [[nodiscard]] bool is_extended_acl(std::string_view acl);
 
-// Returns the extended `access_acl` with the permissions of `mode`.
+// Returns `access_acl` with the permissions of `mode`.
 [[nodiscard]] std::string apply_mode_to_acl(std::string_view access_acl, std::uint32_t mode);
+
+// Returns the value of the extended attribute `name`, Error::kNoAttribute, or Error::kUnsupported
+// for a symbolic link.
+Result<std::string> get_acl_value(std::string_view name, const Attributes& object,
+                                  std::string_view access_acl, std::string_view default_acl);
 
 }  // namespace tetherfs

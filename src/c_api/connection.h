@@ -24,7 +24,7 @@ class Connection {
 
   [[nodiscard]] Client& get_client() const { return thread_.get_client(); }
   [[nodiscard]] const Context& get_context() const { return context_; }
-  [[nodiscard]] std::uint32_t apply_umask(std::uint32_t mode) const { return mode & ~umask_; }
+  [[nodiscard]] std::uint32_t get_umask() const { return umask_; }
   [[nodiscard]] TetherfsAttributes convert_attributes(const Attributes& attributes) const;
 
   // A forked child lacks the client's thread, so it can neither use nor destroy this object.

@@ -103,7 +103,7 @@ int tetherfs_set_modification_time(TetherfsClient* client, const char* path,
 int tetherfs_create_directory(TetherfsClient* client, const char* path, std::uint32_t mode) {
   return client->connection->run_path_operation(
       mutate_name<&Client::create_directory, DirectoryOptions>, path,
-      DirectoryOptions{.mode = client->connection->apply_umask(mode)});
+      DirectoryOptions{.mode = mode, .umask = client->connection->get_umask()});
 }
 
 int tetherfs_remove_directory(TetherfsClient* client, const char* path) {

@@ -56,9 +56,10 @@ Task<Status> open_path(Connection& connection, const char* path, int flags, std:
     const bool buffers_writes = (flags & O_ACCMODE) != O_RDONLY && (flags & O_APPEND) == 0;
     const auto creation = co_await connection.get_client().create_file(
         connection.get_context(), resolved->directory, resolved->name,
-        {.mode = connection.apply_umask(mode),
+        {.mode = mode,
          .exclusive = is_exclusive,
-         .prepares_writes = buffers_writes});
+         .prepares_writes = buffers_writes,
+         .umask = connection.get_umask()});
     if (!creation) co_return creation.error();
     if (creation->created) {
       file.state = open_content(connection, creation->attributes, flags);

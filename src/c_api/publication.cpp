@@ -37,7 +37,7 @@ Task<Status> create_temporary_file(Connection& connection, const char* path, std
   publication.temporary_name = generate_temporary_name();
   const auto creation = co_await connection.get_client().create_file(
       connection.get_context(), publication.target.directory, publication.temporary_name,
-      {.mode = connection.apply_umask(mode), .prepares_writes = true});
+      {.mode = mode, .prepares_writes = true, .umask = connection.get_umask()});
   if (creation) publication.file = open_content(connection, creation->attributes, O_RDWR);
   co_return to_status(creation);
 }

@@ -15,9 +15,8 @@ constexpr runtime::Duration kAnswerLifetime = std::chrono::seconds(90);
 
 }  // namespace
 
-Task<Result<proto::Attributes>> OwnerQueries::fetch_attributes(ObjectId file,
-                                                               const proto::KeyScope& scope,
-                                                               bool may_be_isolated) {
+Task<Result<proto::GetAttributesReply::Item>> OwnerQueries::fetch_attributes(
+    ObjectId file, const proto::KeyScope& scope, bool may_be_isolated) {
   PartitionStatus& partition = partitions_[get_partition(file)];
   if (!partition.has_failed &&
       (!may_be_isolated || loop_.get_monotonic_time() < partition.answer_expiry)) {
@@ -27,9 +26,9 @@ Task<Result<proto::Attributes>> OwnerQueries::fetch_attributes(ObjectId file,
   co_return Error::kUnavailable;
 }
 
-Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file,
-                                                         const proto::KeyScope& scope,
-                                                         bool is_probe) {
+Task<Result<proto::GetAttributesReply::Item>> OwnerQueries::send_query(ObjectId file,
+                                                                       const proto::KeyScope& scope,
+                                                                       bool is_probe) {
   proto::Request request;
   request.set_group(to_underlying(get_partition(file)));
   *request.mutable_query()->mutable_credentials()->mutable_projects() = scope.projects();
@@ -37,6 +36,7 @@ Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file,
   proto::GetAttributesRequest& query = *request.mutable_query()->mutable_get_attributes();
   query.add_objects(to_underlying(file));
   query.set_via_descriptor(true);
+  query.set_includes_access_acl(true);
   // An undecided intent on one file must not make its partition count as unreachable.
   query.set_skips_blocked_objects(is_probe);
   // That writer may be waiting for the upload that this query checks.
@@ -48,7 +48,7 @@ Task<Result<proto::Attributes>> OwnerQueries::send_query(ObjectId file,
   const auto& items = response->query().get_attributes().items();
   if (items.size() != 1) co_return Error::kUnavailable;
   if (items[0].error() != 0) co_return decode_error(items[0].error());
-  co_return items[0].attributes();
+  co_return items[0];
 }
 
 Task<void> OwnerQueries::probe_partition(ObjectId file) {

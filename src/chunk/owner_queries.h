@@ -21,8 +21,9 @@ class OwnerQueries {
   // Fails at once if the partition did not answer its last query. If `may_be_isolated`, it
   // also fails unless a probe has finished recently. A file outside `scope` gives
   // Error::kAccessDenied.
-  Task<Result<proto::Attributes>> fetch_attributes(ObjectId file, const proto::KeyScope& scope,
-                                                   bool may_be_isolated);
+  Task<Result<proto::GetAttributesReply::Item>> fetch_attributes(ObjectId file,
+                                                                 const proto::KeyScope& scope,
+                                                                 bool may_be_isolated);
 
  private:
   struct PartitionStatus {
@@ -31,8 +32,9 @@ class OwnerQueries {
     bool is_probing = false;
   };
 
-  Task<Result<proto::Attributes>> send_query(ObjectId file, const proto::KeyScope& scope,
-                                             bool is_probe);
+  Task<Result<proto::GetAttributesReply::Item>> send_query(ObjectId file,
+                                                           const proto::KeyScope& scope,
+                                                           bool is_probe);
   Task<void> probe_partition(ObjectId file);
 
   runtime::EventLoop& loop_;

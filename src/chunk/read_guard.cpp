@@ -6,6 +6,8 @@
 #include <optional>
 #include <utility>
 
+#include "tetherfs/acl.h"
+
 namespace tetherfs::chunk {
 namespace {
 
@@ -13,9 +15,16 @@ constexpr std::size_t kMaxAuthorizationCount = 1024;
 constexpr runtime::Duration kAuthorizationLifetime = std::chrono::seconds(10);
 
 // Execute permission suffices, because a host must read a program to run it.
-bool is_readable_without_root(const proto::Attributes& file) {
-  const std::uint32_t group_bits = file.gid() == 0 ? 0 : S_IRGRP | S_IXGRP;
-  return file.uid() != 0 || (file.mode() & (group_bits | S_IROTH | S_IXOTH)) != 0;
+bool is_readable_without_root(const proto::GetAttributesReply::Item& item) {
+  const proto::Attributes& file = item.attributes();
+  Acl acl = decode_acl(item.access_acl()).value_or(Acl());
+  if (acl.empty()) acl.push_back({.tag = AclTag::kOwningGroup, .permissions = S_IRWXO});
+  std::uint32_t granted = file.mode();
+  for (const auto& [tag, id, permissions] : acl) {
+    if ((tag == AclTag::kOwningGroup ? file.gid() : id) != 0)
+      granted |= permissions & file.mode() >> 3;
+  }
+  return file.uid() != 0 || (granted & (S_IROTH | S_IXOTH)) != 0;
 }
 
 }  // namespace
@@ -38,7 +47,7 @@ Task<Result<void>> ReadGuard::authorize_read(const proto::ReadChunkRequest& rang
     const bool is_absent = co_await replica_.wait_for_read_barrier() && !catalog_.is_listed(key);
     co_return is_absent ? Error::kChunkExpired : Error::kOverloaded;
   }
-  const Result<proto::Attributes> file = co_await shard_.owner_queries.fetch_attributes(
+  const auto file = co_await shard_.owner_queries.fetch_attributes(
       ObjectId{record->owner()}, scope, /*may_be_isolated=*/!replica_.get_leader());
   if (file.has_error(Error::kStale) || file.has_error(Error::kAccessDenied)) {
     co_return Error::kChunkExpired;

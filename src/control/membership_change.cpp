@@ -293,6 +293,11 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
       return change_coding_policy(map, request.coding());
     case proto::MembershipRequest::kReplicaCount:
       return raise_replica_count(*map.mutable_policy(), request.replica_count());
+    case proto::MembershipRequest::kAreAclsEnabled:
+      if (!protocol::is_feature_active(map, protocol::Feature::kAcls))
+        return Refusal{"ACLs need feature version 5"};
+      map.set_are_acls_enabled(request.are_acls_enabled());
+      return std::nullopt;
     case proto::MembershipRequest::kAreLeasesDisabled:
       set_leases_disabled(map, request.are_leases_disabled());
       return std::nullopt;

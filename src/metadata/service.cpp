@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/acl.h"
 #include "base/error_table.h"
 #include "metadata/apply.h"
 #include "metadata/command_window.h"
@@ -13,6 +14,7 @@
 #include "metadata/row_preloader.h"
 #include "metadata/sealing/sealed_reads.h"
 #include "metadata/state/cell_validation.h"
+#include "protocol/acl_setting.h"
 #include "protocol/features.h"
 #include "protocol/history.h"
 #include "protocol/key_scope.h"
@@ -59,6 +61,13 @@ Result<void> check_key_scope(const PartitionState& state, const proto::Request& 
     }
   }
   return {};
+}
+
+// An ACL can be removed while they are off.
+bool is_refused_acl_change(const proto::SetXattrRequest& request, const proto::ClusterMap& map) {
+  return is_acl_name(request.name()) &&
+         (!protocol::is_feature_active(map, protocol::Feature::kAcls) ||
+          (!protocol::are_acls_enabled(map) && !request.value().empty()));
 }
 
 class PartitionReplica final : public Partition {
@@ -192,6 +201,9 @@ class PartitionReplica final : public Partition {
          request.mutation().has_purge_trash()) &&
         !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kSealedTrees)) {
       status = Error::kOverloaded;  // The sender has a later cluster map than this server.
+    }
+    if (status && is_refused_acl_change(request.mutation().set_xattr(), shard_.cluster_map)) {
+      status = Error::kUnsupported;
     }
     const proto::Request& effective_request = downgraded ? *downgraded : request;
     for (int round = 0;

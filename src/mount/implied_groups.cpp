@@ -2,7 +2,10 @@
 
 #include <linux/fuse.h>
 
+#include <ranges>
+
 #include "base/access.h"
+#include "base/acl.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -13,6 +16,27 @@ std::optional<PermissionRefresher::Permissions> find_checked_permissions(const U
   // Root passes each check without a group, and a key that squashes root must gain none.
   if (fuse_req_ctx(upcall.get_request())->uid == 0) return std::nullopt;
   return upcall.get_state().permissions.find_permissions(node);
+}
+
+// If several groups have the permissions, the caller may be in any. A named one is preferred,
+// because a member of the owning group may also keep a setgid bit.
+void add_acl_group(const Attributes& object, std::string_view acl, std::uint32_t access_mask,
+                   Credentials& caller) {
+  const auto is_permitted_with = [&](std::uint32_t added_gid) {
+    const auto get_membership = [&](std::uint32_t gid) {
+      return gid == caller.gid || gid == added_gid ? Membership::kMember : Membership::kNonMember;
+    };
+    return is_permitted_by_acl(caller.uid, get_membership, object, acl, access_mask);
+  };
+  if (is_permitted_with(caller.gid)) return;
+  const Acl entries = decode_acl(acl).value_or(Acl());
+  for (const AclEntry& entry : std::views::reverse(entries)) {
+    const std::uint32_t gid = entry.tag == AclTag::kGroup ? entry.id : object.gid;
+    if ((entry.tag == AclTag::kGroup || entry.tag == AclTag::kOwningGroup) &&
+        is_permitted_with(gid)) {
+      return caller.supplementary_groups.push_back(gid);
+    }
+  }
 }
 
 }  // namespace
@@ -47,9 +71,13 @@ void add_implied_group(const Upcall& upcall, fuse_ino_t node, std::uint32_t acce
                        Context& context) {
   const auto inode = find_checked_permissions(upcall, node);
   if (!inode) return;
+  const Attributes object{.mode = inode->mode, .uid = inode->uid, .gid = inode->gid};
+  const std::string_view acl = upcall.get_state().acls.get_acl(node);
+  if (is_acl_consulted(context.credentials.uid, object, acl, access_mask)) {
+    return add_acl_group(object, acl, access_mask, context.credentials);
+  }
   const auto is_permitted = [&](bool is_in_group) {
-    return is_access_permitted(context.credentials.uid, is_in_group,
-                               {.mode = inode->mode, .uid = inode->uid}, access_mask);
+    return is_access_permitted(context.credentials.uid, is_in_group, object, access_mask);
   };
   if (is_permitted(true) && !is_permitted(false)) {
     context.credentials.supplementary_groups.push_back(inode->gid);

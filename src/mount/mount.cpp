@@ -56,6 +56,7 @@ fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
   // The writeback cache stays off, because the kernel would trust its own copy of each file's size.
   operations.init = [](void* /*user_data*/, fuse_conn_info* connection) {
     connection->want |= FUSE_CAP_EXPORT_SUPPORT;
+    connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK);
     // The kernel would set its size to 0 at an unknown time after the OPEN.
     connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
     // The parts of one append would overtake each other, and a WRITE that waits for an eviction
@@ -269,6 +270,7 @@ void Mount::connect_session(const MountOptions& options) {
   connection_.device =
       runtime::FileDescriptor(fcntl(fuse_session_fd(session_.get()), F_DUPFD_CLOEXEC, 0));
   if (!options.allows_direct_mmap) remove_direct_mmap_flag(init);
+  if (!options.has_acls) remove_acl_flag(init);
   connection_.description.set_init_upcall(init.mem, init.size);
   process_init_upcall();
 }
@@ -323,6 +325,10 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
     // Root passes the kernel's permission checks, so only an upcall can refuse it.
     state.entry_cache.disable_caching();
     state.sealed_inodes.disable_caching();
+  }
+  if (has_acl_flag(description.init_upcall())) {
+    state.acls.enable_acls();
+    state.sealed_inodes.enable_acls();
   }
   state.nodes.set_root(ObjectId{description.root_object()}, description.root_node());
   state.syscall_threads.set_mount_device(description.device_number());

@@ -165,6 +165,7 @@ void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
   if (!state.nodes.contains(node)) {
     state.orphan_opens.remove_node(node);
     state.permissions.remove_node(node);
+    state.acls.record_acl(node, {});
     state.sealed_inodes.remove_node(node);
     state.entry_cache.remove_node(node);
     state.files.forget(node);
@@ -211,9 +212,15 @@ Context Upcall::get_permitted_context(ObjectId object, std::uint32_t access_mask
     }
     return context;
   };
-  client::CacheView view(get_client().get_cache(), context.credentials);
-  if (const auto directory = view.find_permissions(object)) return add_group(*directory->value);
-  if (const auto file = view.find_attributes(object)) return add_group(file->value);
+  client::CacheView view(get_client().get_cache(), context.credentials,
+                         client::GroupList::kUnknown);
+  if (const auto directory = view.find_permissions(object)) {
+    if (directory->value->access_acl.empty()) return add_group(*directory->value);
+    if (view.find_permissions(object, access_mask)) return context;
+  } else if (const auto file = view.find_attributes(object)) {
+    if (!file->value.has_access_acl) return add_group(file->value);
+    if (view.find_attributes(object, access_mask)) return context;
+  }
   context = get_context();
   if (state_->nodes.get_object(header_.node) == object) {
     add_implied_group(*this, header_.node, access_mask, context);
@@ -240,6 +247,10 @@ Reply Upcall::make_mutation_reply(const Result<Attributes>& attributes,
 
 void Upcall::send_reply(Reply reply) const {
   MountState& state = get_state();
+  if (const auto* object = std::get_if<Attributes>(&reply);
+      object != nullptr && header_.opcode == FUSE_GETATTR) {
+    state.acls.record_mode(get_thread(), header_.node, object->has_access_acl);
+  }
   state.sealed_inodes.add_timeout(header_.node, reply);
   if (state.upcall_recorder != nullptr) {
     const Error* error = std::get_if<Error>(&reply);

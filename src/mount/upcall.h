@@ -11,6 +11,7 @@
 #include "mount/bind_sources.h"
 #include "mount/cache/directory_attributes.h"
 #include "mount/cache/entry_cache.h"
+#include "mount/cache/kernel_acls.h"
 #include "mount/cache/sealed_inodes.h"
 #include "mount/data/descriptor_table.h"
 #include "mount/data/fuse_kernel.h"
@@ -69,6 +70,7 @@ struct MountState {
   ReplyWriter replies{};
   EntryCache entry_cache{loop,        session,     client, nodes, syscall_threads,
                          permissions, reconnector, saved};
+  KernelAcls acls{};
   SealedInodes sealed_inodes{loop, session, client, nodes, workers};
   DescriptorTable descriptors{client};
   BackgroundBarrier background_barrier{loop, descriptors, syscall_threads};
@@ -129,6 +131,7 @@ class Upcall {
   void spawn(Task<Reply> handler, CancelOn cancel_on) const;
 
   [[nodiscard]] fuse_req_t get_request() const { return request_; }
+  [[nodiscard]] mode_t get_umask() const { return fuse_req_ctx(request_)->umask; }
   [[nodiscard]] MountState& get_state() const { return *state_; }
   [[nodiscard]] const UpcallHeader& get_header() const { return header_; }
   [[nodiscard]] client::ExtendedClient& get_client() const { return get_state().client; }

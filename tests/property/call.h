@@ -39,6 +39,7 @@ struct Call {
   std::string data;        // To write, or an attribute's value.
   std::uint32_t mode = 0;  // Or the flags of renameat2(2) or setxattr(2).
   std::uint64_t offset = 0;
+  std::uint32_t umask = 0;
   std::uint32_t uid = kUnchangedId;
   std::uint32_t gid = kUnchangedId;
 

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/limits.h"
+#include "tetherfs/acl.h"
 
 namespace tetherfs::property_test {
 namespace {
@@ -80,6 +81,21 @@ std::string pick_xattr_name() {
                                                "user." + std::string(250, 'n')));
 }
 
+// Rarely invalid, for lack of a mask.
+std::string pick_acl() {
+  using enum AclTag;
+  const Acl candidates{{kOwner},       {kUser, 1001},          {kUser, 1002}, {kOwningGroup},
+                       {kGroup, 2001}, {kGroup, kSharedGroup}, {kMask},       {kOther}};
+  Acl acl;
+  for (AclEntry entry : candidates) {
+    if (entry.id != 0 && *generate_below(2) == 0) continue;
+    if (entry.tag == kMask && *generate_below(acl.size() > 2 ? 12 : 2) == 1) continue;
+    entry.permissions = pick_mostly(1, gen::just(7U), generate_below(8U));
+    acl.push_back(entry);
+  }
+  return encode_acl(acl);
+}
+
 void pick_arguments(CallTemplate& result) {
   Call& call = result.call;
   switch (call.kind) {
@@ -87,6 +103,7 @@ void pick_arguments(CallTemplate& result) {
     case CallKind::kCreate:
       result.path = pick_new_path();
       call.mode = pick_mode();
+      call.umask = pick_mostly(2, gen::just(0U), gen::element(022U, 077U));
       return;
     case CallKind::kSymlink:
       result.path = pick_new_path();
@@ -131,7 +148,12 @@ void pick_arguments(CallTemplate& result) {
     case CallKind::kGetXattr:
     case CallKind::kRemoveXattr:
       call.target = pick_xattr_name();
-      break;
+      if (*generate_below(3) == 0) break;
+      call.target = *gen::element(std::string(kAccessAclName), std::string(kDefaultAclName));
+      if (call.kind == CallKind::kSetXattr) call.data = pick_acl();
+      result.path =
+          pick_existing_path(call.target == kAccessAclName ? Base::kObject : Base::kDirectory);
+      return;
     default:
       result.path = pick_existing_path(Base::kObject);
       return;
@@ -142,9 +164,11 @@ void pick_arguments(CallTemplate& result) {
 CallTemplate pick_call() {
   using enum CallKind;
   CallTemplate result;
-  result.call.kind = pick_mostly(
-      1, gen::element(kMkdir, kCreate, kRename, kMkdir, kCreate, kRename, kLink, kSetXattr, kWrite),
-      gen::cast<CallKind>(generate_below(static_cast<int>(kRemoveXattr) + 1)));
+  result.call.kind =
+      pick_mostly(1,
+                  gen::element(kMkdir, kCreate, kRename, kMkdir, kCreate, kRename, kLink, kSetXattr,
+                               kSetXattr, kWrite),
+                  gen::cast<CallKind>(generate_below(static_cast<int>(kRemoveXattr) + 1)));
   result.call.user = pick_user();
   pick_arguments(result);
   return result;

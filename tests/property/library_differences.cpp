@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/acl.h"
 #include "base/limits.h"
 
 namespace tetherfs::property_test {
@@ -78,7 +79,8 @@ bool is_alternative_error(const Call& call, const Listing& tree, int error) {
     return call.kind == CallKind::kRmdir && tree.contains(call.path) &&
            !is_directory(tree, call.path);
   if (error == EOPNOTSUPP)
-    return has_xattr_name(call.kind) && !call.target.starts_with(kXattrNamespace);
+    return has_xattr_name(call.kind) && !call.target.starts_with(kXattrNamespace) &&
+           !is_acl_name(call.target);
   return error == EINVAL && call.target == kXattrNamespace;
 }
 

@@ -21,10 +21,11 @@ class LibraryCall {
     switch (call_.kind) {
       case CallKind::kMkdir:
         invoke(&Client::create_directory, name.directory, name.name,
-               DirectoryOptions{.mode = call_.mode});
+               DirectoryOptions{.mode = call_.mode, .umask = call_.umask});
         return {};
       case CallKind::kCreate:
-        invoke(&Client::create_file, name.directory, name.name, CreateOptions{.mode = call_.mode});
+        invoke(&Client::create_file, name.directory, name.name,
+               CreateOptions{.mode = call_.mode, .umask = call_.umask});
         return {};
       case CallKind::kSymlink:
         invoke(&Client::create_symlink, name.directory, name.name, call_.target);

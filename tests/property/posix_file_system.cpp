@@ -85,7 +85,7 @@ Outcome list_xattrs(const char* path) {
     XattrNames names =
         absl::StrSplit(std::get<std::string>(buffer), absl::ByChar('\0'), absl::SkipEmpty());
     // A security module of the host may label local files.
-    std::erase_if(names, [](const std::string& name) { return !name.starts_with("user."); });
+    std::erase_if(names, [](const std::string& name) { return name.starts_with("security."); });
     return Value(names);
   });
 }
@@ -156,6 +156,7 @@ class PosixFileSystem final : public FileSystem {
 
   Outcome execute(const Call& call) override {
     fs::current_path(root_);
+    umask(call.umask);
     set_credentials(call.user);
     Outcome outcome = make_system_call(call);
     set_credentials({});

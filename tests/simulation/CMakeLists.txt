@@ -83,7 +83,8 @@ if(TETHERFS_PLANTED_BUGS)
   endforeach()
   foreach(bug rename-keeps-project promoted-link-keeps-project owner-change-keeps-charge
               remote-usage-ignored write-ignores-quota trashed-object-is-reachable
-              trashed-object-is-freed trash-ignores-owner replaced-file-skips-trash)
+              trashed-object-is-freed trash-ignores-owner replaced-file-skips-trash
+              acl-mask-ignored acl-change-not-recalled default-acl-ignored)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload projects --planted-bug ${bug}
                         --seeds 400 --expect-violations 1)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)

@@ -185,6 +185,16 @@ proto::ErasureCode generate_code(Random& random) {
   return code;
 }
 
+Configuration generate_project_configuration(Random& random) {
+  Configuration configuration = generate_configuration(random);
+  if (random.generate_bool(0.5)) return configuration;
+  configuration.cluster_map.set_feature_version(protocol::kMaxFeatureVersion);
+  configuration.cluster_map.set_are_acls_enabled(true);
+  configuration.workload.uses_acls = true;
+  configuration.workload.unprivileged_probability = 0.5;
+  return configuration;
+}
+
 Configuration generate_coding_configuration(Random& random) {
   Configuration configuration = generate_configuration(random);
   configuration.cluster_map = generate_cluster_map(random, /*min_server_count=*/5);

@@ -19,6 +19,7 @@ struct WorkloadOptions {
   double unprivileged_probability = 0;
   double short_timeout_probability = 0;
   double large_content_probability = 0;
+  bool uses_acls = false;
   // The workload stays within this directory. The path has no trailing slash.
   ObjectId root_id = kRootId;
   std::string root_path;
@@ -47,6 +48,8 @@ struct Configuration {
 [[nodiscard]] Configuration generate_configuration(Random& random);
 // The result has at least 5 servers, and converts its chunks at once.
 [[nodiscard]] Configuration generate_coding_configuration(Random& random);
+// Half of the results use ACLs.
+[[nodiscard]] Configuration generate_project_configuration(Random& random);
 // Returns a code that fits 5 servers.
 [[nodiscard]] proto::ErasureCode generate_code(Random& random);
 

@@ -88,7 +88,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
 SeedResult run_workloads(const Arguments& arguments, std::uint64_t seed) {
   if (arguments.workload == "writers") return writers::run_writers(seed, arguments.is_verbose);
   if (arguments.workload == "projects") {
-    return run_seed(seed, arguments.is_verbose, generate_configuration, /*has_projects=*/true);
+    return run_seed(seed, arguments.is_verbose, generate_project_configuration,
+                    /*has_projects=*/true);
   }
   if (arguments.workload == "restores") return run_restore_seed(seed, arguments.is_verbose);
   if (arguments.workload == "mounts") return mounts::run_mounts(seed, arguments.is_verbose);

@@ -68,6 +68,7 @@ Workload::Workload(Random& random, const Configuration& configuration)
     scenarios_.insert(scenarios_.end(), weight * random.choose_value({1UL, 4UL, 4UL, 16UL}),
                       scenario);
   }
+  if (options_.uses_acls) scenarios_.resize(scenarios_.size() * 9 / 8, &Workload::use_random_acl);
 }
 
 Task<void> Workload::run_scenario(Session session) {
@@ -85,6 +86,10 @@ Task<void> Workload::poll_entry(Session session, EntryHint entry) {
 }
 
 Task<void> Workload::change_entry(Session session, EntryHint entry) {
+  if (options_.uses_acls && random_.generate_bool(0.3)) {
+    co_return co_await set_random_acl(
+        session, random_.choose_value({entry.id, entry.key.directory}), kAccessAclName);
+  }
   if (random_.generate_bool(0.5)) {
     co_return co_await rename_entry(session, entry.key, hints_.choose_any_key(),
                                     RenameMode::kReplace);
@@ -92,6 +97,37 @@ Task<void> Workload::change_entry(Session session, EntryHint entry) {
   const AttributeChanges changes{.mode = choose_mode()};
   co_await discard_result(
       session.client.set_attributes(generate_context(), entry.id, changes, Via::kHandle));
+}
+
+Task<void> Workload::use_random_acl(Session session) {
+  const ObjectId object = hints_.choose_object();
+  const std::string name(random_.choose_value({kAccessAclName, kDefaultAclName}));
+  switch (random_.generate_below(4)) {
+    case 0:
+      return discard_result(
+          session.client.get_xattr(generate_context(), object, name, choose_via()));
+    case 1:
+      return discard_result(
+          session.client.remove_xattr(generate_context(), object, name, choose_via()));
+    default:
+      return set_random_acl(session, object, name);
+  }
+}
+
+Task<void> Workload::set_random_acl(Session session, ObjectId object, std::string_view name) {
+  Acl acl{{AclTag::kOwner}, {AclTag::kOwningGroup}, {AclTag::kOther}};
+  for (const std::uint32_t index : {0U, 1U}) {
+    if (random_.generate_bool(0.4)) acl.push_back({AclTag::kUser, kFirstUserId + index});
+    if (random_.generate_bool(0.4)) acl.push_back({AclTag::kGroup, kFirstGroupId + index});
+  }
+  // Named entries without a mask are invalid.
+  if (random_.generate_bool(acl.size() > 3 ? 0.95 : 0.3)) acl.push_back({AclTag::kMask});
+  for (AclEntry& entry : acl)
+    entry.permissions = random_.choose_value({7U, random_.generate_below(8U)});
+  std::ranges::sort(acl);
+  return discard_result(session.client.set_xattr(generate_context(), object, std::string(name),
+                                                 encode_acl(acl), XattrCondition::kNone,
+                                                 choose_via()));
 }
 
 Task<void> Workload::create_random_file(Session session) {

@@ -7,6 +7,7 @@
 
 #include "simulation/configuration.h"
 #include "simulation/tree_hints.h"
+#include "tetherfs/acl.h"
 #include "tetherfs/client.h"
 
 namespace tetherfs::simulation {
@@ -77,6 +78,8 @@ class Workload {
   Task<void> write_fragments(Session session);
   Task<void> use_open_file(Session session);
   Task<void> use_random_xattr(Session session);
+  Task<void> use_random_acl(Session session);
+  Task<void> set_random_acl(Session session, ObjectId object, std::string_view name);
   Task<void> use_random_locks(Session session);
 
   Task<void> write_data(Session session, ObjectId file, std::optional<std::uint64_t> offset,

@@ -26,7 +26,8 @@ add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                metadata/partition_fixture.cpp metadata/writer_barrier_test.cpp
                metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp
                server/simulated_cluster.cpp server/client/page_writer_test.cpp
-               server/client/append_burst_test.cpp server/client/unstored_writes_test.cpp)
+               server/client/append_burst_test.cpp server/client/unstored_writes_test.cpp
+               server/client/trash_test.cpp)
 reduce_test_compile_time(writer_detection_test)
 target_link_libraries(writer_detection_test PRIVATE tetherfs_server tetherfs_client
                       tetherfs_simulated_runtime GTest::gmock)
@@ -40,6 +41,7 @@ function(add_writer_detection_test bug test)
 endfunction()
 
 if(TETHERFS_PLANTED_BUGS)
+  add_writer_detection_test(trash-hold-ignored HoldSuspendsExpiryAlsoAcrossAFailover)
   add_writer_detection_test(no-local-writer-barrier ReleaseEndsTheWait)
   add_writer_detection_test(no-remote-writer-barrier BarrierOfAnotherPartitionHoldsNoIntent)
   add_writer_detection_test(no-open-barrier OpenCallsBackOnlyIfAnotherSessionIsRegistered)

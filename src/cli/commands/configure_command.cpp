@@ -2,6 +2,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
 
 #include <fmt/format.h>
 
@@ -22,6 +23,7 @@ struct ConfigureArguments {
   std::optional<std::uint32_t> lost_server_seconds;
   std::optional<std::uint32_t> replica_count;
   std::string leases;
+  std::string acls;
   std::string erasure_code;
   std::optional<std::uint32_t> encode_after_seconds;
   std::string fragment_collection;
@@ -55,6 +57,17 @@ void set_leases(const client::ClientConfig& config, const std::string& setting) 
   const proto::ClusterMap map =
       change_membership(config, request, "turn leases " + setting, kMaxTimeoutSeconds);
   fmt::print("Leases are {}.\n", map.are_leases_disabled() ? "off" : "on");
+}
+
+void set_acls(const client::ClientConfig& config, const std::string& setting) {
+  proto::MembershipRequest request;
+  request.set_are_acls_enabled(setting == "on");
+  const proto::ClusterMap map =
+      change_membership(config, request, "turn ACLs " + setting, kMaxTimeoutSeconds);
+  wait_for_cluster(config, kMaxTimeoutSeconds, [&](const ClusterHealth& health) {
+    return describe_map_distribution(health, map.version());
+  });
+  fmt::print("ACLs are {}. A mount follows this setting when it is mounted again.\n", setting);
 }
 
 // A CLI::Validator.
@@ -100,6 +113,7 @@ int configure_cluster(const ConfigureArguments& arguments) {
     set_lost_server_seconds(config, *arguments.lost_server_seconds);
   if (arguments.replica_count) raise_replica_count(config, *arguments.replica_count);
   if (!arguments.leases.empty()) set_leases(config, arguments.leases);
+  if (!arguments.acls.empty()) set_acls(config, arguments.acls);
   if (arguments.trash_purge_percent)
     set_trash_purge_percent(arguments.config_path, *arguments.trash_purge_percent);
   return kExitSuccess;
@@ -145,6 +159,10 @@ void add_configure_command(CLI::App& app) {
                   "How full the file system may be before the oldest trash is purged; 90 at first")
       ->check(CLI::Range(1, 100).description(""))
       ->type_name("N");
+  settings
+      .add_option("--acls", arguments->acls,
+                  "Whether POSIX ACLs can be set, and new mounts check them in the kernel")
+      ->check(CLI::IsMember({"on", "off"}));
   set_examples(command, {"tetherfs configure --config admin.toml --lost-server-seconds 600",
                          "tetherfs configure --config admin.toml --replicas 3",
                          "tetherfs configure --config admin.toml --erasure-code 11+4",

@@ -62,15 +62,18 @@ std::string resolve_subdirectory(const MountArguments& arguments) {
 struct MountRoot {
   Handle handle;
   bool has_registered_writers = false;  // Whether that Feature is active.
+  bool has_acls = false;
 };
 
-// Returns MountRoot::has_registered_writers, once the root's partition has answered.
-Task<Result<bool>> read_writer_feature(Client& client, Context context) {
+// Returns all but the handle, once the root's partition has answered.
+Task<Result<MountRoot>> read_features(Client& client, Context context) {
   const auto root =
       co_await client.get_attributes(std::move(context), client.get_root(), Via::kHandle);
   if (!root) co_return root.error();
-  co_return dynamic_cast<client::ExtendedClient&>(client).is_feature_active(
-      protocol::Feature::kRegisteredWriters);
+  const auto& extended_client = dynamic_cast<client::ExtendedClient&>(client);
+  co_return MountRoot{{},
+                      extended_client.is_feature_active(protocol::Feature::kRegisteredWriters),
+                      extended_client.are_acls_enabled()};
 }
 
 // The client's thread has ended on return, so the process may fork.
@@ -78,14 +81,15 @@ Result<MountRoot> read_root(const MountArguments& arguments, const std::string& 
   ClientThread thread(arguments.config_path, {.cache_bytes = 0});
   const Context context{.credentials = client::get_process_credentials(),
                         .timeout = std::chrono::seconds(arguments.timeout_seconds)};
-  const Result<bool> has_registered_writers =
-      thread.submit([&](Client& client) { return read_writer_feature(client, context); }).get();
-  if (!has_registered_writers) return has_registered_writers.error();
+  const Result<MountRoot> features =
+      thread.submit([&](Client& client) { return read_features(client, context); }).get();
+  if (!features) return features;
   const Result<Attributes> directory =
       thread.submit([&](Client& client) { return client.lookup_path(context, subdirectory); })
           .get();
   if (directory && directory->type == ObjectType::kDirectory)
-    return MountRoot{thread.get_client().get_handle(directory->id), *has_registered_writers};
+    return MountRoot{thread.get_client().get_handle(directory->id),
+                     features->has_registered_writers, features->has_acls};
   const Error error = directory ? Error::kNotDirectory : directory.error();
   if (error == Error::kUnavailable) return error;
   throw SetupError(fmt::format("subdir {}: {}", subdirectory, get_message(error)));
@@ -275,6 +279,7 @@ int run_mount(const MountArguments& arguments) {
   if (!options.metrics_address.empty()) validate_metrics_address(options.metrics_address);
   const auto root = read_root(arguments, subdirectory);
   if (!root) return report_unusable_cluster(arguments, root.error());
+  options.has_acls = root->has_acls;
   options.key_restrictions = describe_key_restrictions(config);
   options.allows_direct_mmap = root->has_registered_writers;
   if (!options.allows_direct_mmap && !arguments.is_read_only) {

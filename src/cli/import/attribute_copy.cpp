@@ -2,8 +2,11 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include <fmt/core.h>
 
+#include "base/acl.h"
 #include "base/escape.h"
 
 namespace tetherfs::cli {
@@ -14,6 +17,7 @@ Attributes copy_xattrs(const ImportState& state, BlockingClient& client,
                        const std::map<std::string, std::string>& xattrs, Attributes target,
                        bool is_new) {
   for (const auto& [name, value] : xattrs) {
+    if (is_acl_name(name)) continue;
     const auto is_stored = [&] {
       const Result<std::string> stored = client.get_xattr(target.id, name);
       if (stored.has_error(Error::kNoAttribute) || stored.has_error(Error::kAccessDenied))
@@ -27,6 +31,31 @@ Attributes copy_xattrs(const ImportState& state, BlockingClient& client,
     if (!is_stored()) throw std::runtime_error(fmt::format("cannot {}: it differs", action));
   }
   return target;
+}
+
+// Also removes an ACL that only the target has. Leaves the mode, and with it the mask.
+void copy_acl(const ImportState& state, BlockingClient& client,
+              const std::map<std::string, std::string>& xattrs, const Attributes& target,
+              const std::string& name) {
+  const bool is_access_acl = name == kAccessAclName;
+  const bool has_acl = is_access_acl ? target.has_access_acl : target.has_default_acl;
+  const auto source = xattrs.find(name);
+  if (source == xattrs.end()) {
+    if (has_acl && std::ranges::count(state.options.ignored_xattr_names, name) == 0) {
+      require_success("remove an inherited ACL", client.remove_xattr(target.id, name));
+    }
+    return;
+  }
+  const std::string value =
+      is_access_acl ? apply_mode_to_acl(source->second, target.mode) : source->second;
+  if (has_acl && require_success("read an ACL", client.get_xattr(target.id, name)) == value) return;
+  const Result<void> status = client.set_xattr(target.id, name, value);
+  if (status.has_error(Error::kUnsupported)) {
+    throw std::runtime_error(fmt::format(
+        "cannot keep the ACL {0} without tetherfs configure --acls on; --ignore-xattr {0} drops it",
+        name));
+  }
+  require_success("keep the ACL " + name, status);
 }
 
 AttributeChanges list_changes(const ImportOptions& options, const Attributes& source,
@@ -66,6 +95,9 @@ void copy_attributes(const ImportState& state, BlockingClient& client, const Att
   // A change of the owner clears the setuid and setgid bits, which a second request then sets.
   constexpr int kMaxRequestCount = 2;
   target = copy_xattrs(state, client, xattrs, target, is_new);
+  for (const std::string_view name : {kAccessAclName, kDefaultAclName}) {
+    copy_acl(state, client, xattrs, target, std::string(name));
+  }
   for (int request_count = 0;; ++request_count) {
     const AttributeChanges changes = list_changes(state.options, source, target);
     if (changes == AttributeChanges{}) return;

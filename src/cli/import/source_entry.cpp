@@ -16,6 +16,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "base/acl.h"
 #include "base/escape.h"
 #include "base/limits.h"
 
@@ -93,7 +94,7 @@ std::map<std::string, std::string> SourceEntry::read_xattrs(
   std::map<std::string, std::string> xattrs;
   for (const std::string& name : names) {
     if (std::ranges::count(ignored_names, name) > 0) continue;
-    if (!name.starts_with(kXattrNamespace)) {
+    if (!name.starts_with(kXattrNamespace) && !is_acl_name(name)) {
       throw std::runtime_error(
           fmt::format("cannot keep the extended attribute {0}, which is outside the user "
                       "namespace; --ignore-xattr {0} drops it",

@@ -32,7 +32,7 @@ struct TrashArguments {
 std::string_view describe_error(Error error) {
   switch (error) {
     case Error::kUnsupported:
-      return "the trash needs feature version 5";
+      return "the trash needs feature version 5, and an ACL needs tetherfs configure --acls on";
     case Error::kNotEmpty:
       return "the servers are still moving this sealed tree to the trash";
     case Error::kStale:

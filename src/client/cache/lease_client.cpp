@@ -77,6 +77,7 @@ void LeaseClient::request_grants(proto::Request& request) {
   proto::LeaseRequest& lease = add_session(request, GroupId{request.group()});
   cache_.release_unused_items(lease);
   lease.set_accepts_grants(true);
+  request.set_accepts_acl_grants(true);
   lease.set_renews_lease(true);
 }
 

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "protocol/extent.h"
+#include "tetherfs/acl.h"
 
 namespace tetherfs::client {
 
@@ -85,6 +86,9 @@ void OwnMutation::release_items(const proto::Mutation& mutation) {
     case proto::Mutation::kWrite:
       return release_item({ObjectId{mutation.write().object()}});
     case proto::Mutation::kSetXattr:
+      if (mutation.set_xattr().name() == kAccessAclName) {
+        release_item({ObjectId{mutation.set_xattr().object()}, LeaseItem::kPermissions});
+      }
       return release_item({ObjectId{mutation.set_xattr().object()}});
     default:
       return;

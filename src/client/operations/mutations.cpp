@@ -1,5 +1,7 @@
 #include "client/operations/mutations.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -14,13 +16,14 @@ namespace {
 constexpr std::uint32_t kSymlinkMode = 0777;
 
 proto::Mutation make_create(ObjectId directory, std::string name, ObjectType type,
-                            std::uint32_t mode, std::string content) {
+                            std::uint32_t mode, std::uint32_t umask, std::string content) {
   proto::Mutation mutation;
   proto::CreateRequest& request = *mutation.mutable_create();
   request.set_directory(to_underlying(directory));
   request.set_name(std::move(name));
   request.set_type(to_underlying(type));
-  request.set_mode(mode);
+  request.set_umasked_bits(mode & umask & ACCESSPERMS);
+  request.set_mode(mode & ~request.umasked_bits());
   request.set_content(std::move(content));
   return mutation;
 }
@@ -81,7 +84,7 @@ Task<Result<CreateResult>> create_file(Session& session, Call call, ObjectId dir
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
   if (options.content.size() > kMaxInlineBytes) co_return Error::kFileTooLarge;
   proto::Mutation mutation = make_create(directory, std::move(name), ObjectType::kFile,
-                                         options.mode, std::move(options.content));
+                                         options.mode, options.umask, std::move(options.content));
   if (writer != nullptr) *mutation.mutable_create()->mutable_writer() = *writer;
   if (options.exclusive) {
     const auto attributes = co_await mutate_object(session, call, directory, std::move(mutation));
@@ -109,8 +112,8 @@ Task<Result<CreateResult>> create_file(Session& session, Call call, ObjectId dir
 Task<Result<Attributes>> create_directory(Session& session, Call call, ObjectId directory,
                                           std::string name, DirectoryOptions options) {
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
-  proto::Mutation mutation =
-      make_create(directory, std::move(name), ObjectType::kDirectory, options.mode, {});
+  proto::Mutation mutation = make_create(directory, std::move(name), ObjectType::kDirectory,
+                                         options.mode, options.umask, {});
   if (options.partition) mutation.mutable_create()->set_partition(*options.partition);
   co_return co_await mutate_object(session, call, directory, std::move(mutation));
 }
@@ -122,7 +125,7 @@ Task<Result<Attributes>> create_symlink(Session& session, Call call, ObjectId di
   }
   co_return co_await mutate_object(session, call, directory,
                                    make_create(directory, std::move(name), ObjectType::kSymlink,
-                                               kSymlinkMode, std::move(target)));
+                                               kSymlinkMode, /*umask=*/0, std::move(target)));
 }
 
 Task<Result<Attributes>> create_special_file(Session& session, Call call, ObjectId directory,
@@ -133,7 +136,7 @@ Task<Result<Attributes>> create_special_file(Session& session, Call call, Object
     co_return Error::kInvalidArgument;
   }
   proto::Mutation mutation =
-      make_create(directory, std::move(name), options.type, options.mode, {});
+      make_create(directory, std::move(name), options.type, options.mode, options.umask, {});
   mutation.mutable_create()->set_device(options.device);
   co_return co_await mutate_object(session, call, directory, std::move(mutation));
 }

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/acl.h"
 #include "base/limits.h"
 
 namespace tetherfs::client {
@@ -9,7 +10,7 @@ namespace {
 
 Result<void> check_name(const std::string& name) {
   if (name.size() > kMaxNameBytes) return Error::kNameTooLong;
-  if (!name.starts_with(kXattrNamespace)) return Error::kUnsupported;
+  if (!name.starts_with(kXattrNamespace) && !is_acl_name(name)) return Error::kUnsupported;
   return {};
 }
 
@@ -25,11 +26,39 @@ Task<Result<proto::GetXattrReply>> query_xattrs(Session& session, const Call& ca
   co_return std::move(*reply->mutable_get_xattr());
 }
 
+std::optional<Result<std::string>> find_cached_acl(CacheView view, ObjectId object,
+                                                   const std::string& name) {
+  const auto attributes = view.find_attributes(object);
+  if (!attributes) return std::nullopt;
+  const proto::Acls& acls = view.get_acls(object);
+  return get_acl_value(name, attributes->value, acls.access_acl(), acls.default_acl());
+}
+
+Task<Result<std::string>> get_acl(Session& session, const Call& call, ObjectId object,
+                                  std::string name, Via via) {
+  if (const auto cached = find_cached_acl(session.view_cache(call), object, name)) {
+    co_await session.record_hit();
+    co_return *cached;
+  }
+  const auto reply = co_await query_xattrs(session, call, object, std::move(name), via);
+  if (!reply) co_return reply.error();
+  co_return reply->value();
+}
+
+std::optional<std::vector<std::string>> find_cached_names(CacheView view, ObjectId object) {
+  if (!view.has_no_xattrs(object, /*access_mask=*/0)) return std::nullopt;
+  std::vector<std::string> names;
+  if (!view.get_acls(object).access_acl().empty()) names.emplace_back(kAccessAclName);
+  if (!view.get_acls(object).default_acl().empty()) names.emplace_back(kDefaultAclName);
+  return names;
+}
+
 }  // namespace
 
 Task<Result<std::string>> get_xattr(Session& session, Call call, ObjectId object, std::string name,
                                     Via via) {
   if (const auto status = check_name(name); !status) co_return status.error();
+  if (is_acl_name(name)) co_return co_await get_acl(session, call, object, std::move(name), via);
   if (name != kXattrNamespace && name.find('\0') == std::string::npos &&
       session.view_cache(call).has_no_xattrs(object, kAccessRead)) {
     co_await session.record_hit();
@@ -42,9 +71,9 @@ Task<Result<std::string>> get_xattr(Session& session, Call call, ObjectId object
 
 Task<Result<std::vector<std::string>>> list_xattrs(Session& session, Call call, ObjectId object,
                                                    Via via) {
-  if (session.view_cache(call).has_no_xattrs(object, /*access_mask=*/0)) {
+  if (const auto names = find_cached_names(session.view_cache(call), object)) {
     co_await session.record_hit();
-    co_return std::vector<std::string>();
+    co_return *names;
   }
   const auto reply = co_await query_xattrs(session, call, object, std::nullopt, via);
   if (!reply) co_return reply.error();

@@ -176,8 +176,9 @@ Task<Result<bool>> ObjectCopier::copy_attributes(const TrashItem& source, const 
   if (const auto status = co_await copy_xattrs(source, copy.id); !status) co_return status.error();
   if (copy.has_access_acl || !source.access_acl.empty()) {
     // Its mask stays empty until the copy has its group.
-    const auto status = co_await store_xattr(copy.id, kAccessAclName,
-                                             apply_mode_to_acl(source.access_acl, copy.mode));
+    const auto status = co_await store_xattr(
+        copy.id, kAccessAclName,
+        source.access_acl.empty() ? "" : apply_mode_to_acl(source.access_acl, copy.mode));
     if (!status) co_return status.error();
   }
   AttributeChanges changes{.gid = original.gid,

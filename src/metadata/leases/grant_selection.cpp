@@ -132,7 +132,14 @@ class GrantSelector {
     }
   }
 
+  // Such a client would give the owning group the permissions of the mask.
+  [[nodiscard]] bool is_acl_unknown_to_client(const Object& object) const {
+    return object.has_access_acl && !request_.accepts_acl_grants() &&
+           !request_.accepts_sealed_grants();
+  }
+
   void grant_permissions(const Object& directory) {
+    if (is_acl_unknown_to_client(directory)) return;
     auto* grant =
         add_grant({directory.id, LeaseItem::kPermissions}, {directory.id, Lock::Scope::kLinks, {}});
     if (grant == nullptr) return;
@@ -142,6 +149,7 @@ class GrantSelector {
     attributes.set_mode(directory.mode);
     attributes.set_uid(directory.uid);
     attributes.set_gid(directory.gid);
+    if (directory.has_access_acl) grant->mutable_acls()->set_access_acl(directory.access_acl);
     if (directory.id == ObjectId{request_.key_scope().root()}) {
       grant->mutable_link()->set_directory(to_underlying(directory.id));
     } else if (directory.id != kRootId) {
@@ -152,6 +160,7 @@ class GrantSelector {
   // Returns the grant on the attributes, or null.
   proto::Grant* grant_object(const Object& object) {
     if (object.is_directory()) grant_permissions(object);
+    if (is_acl_unknown_to_client(object)) return nullptr;
     // Trimming lowers allocated_bytes in the background, without a recall.
     if (object.has_dead_extents) return nullptr;
     // Its holder appends without a commit.
@@ -164,6 +173,8 @@ class GrantSelector {
     proto::Grant* grant = add_grant({object.id, LeaseItem::kAttributes}, {.object = object.id});
     if (grant == nullptr) return nullptr;
     protocol::encode(object, *grant->mutable_attributes());
+    if (object.has_access_acl) grant->mutable_acls()->set_access_acl(object.access_acl);
+    if (object.has_default_acl) grant->mutable_acls()->set_default_acl(object.default_acl);
     if (!object.is_directory() || object.size <= kMaxEntriesForXattrScan) {
       grant->set_has_no_xattrs(true);
       state_.xattrs.visit(object.id,

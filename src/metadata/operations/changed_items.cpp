@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "base/acl.h"
 #include "base/probe.h"
 
 namespace tetherfs::metadata {
@@ -57,7 +58,9 @@ LeaseItems list_changed_items(const View& view, const proto::Mutation& mutation,
     case proto::Mutation::kWrite:
       return list_object_items(mutation.write().object(), false);
     case proto::Mutation::kSetXattr:
-      return list_object_items(mutation.set_xattr().object(), false);
+      return list_object_items(mutation.set_xattr().object(),
+                               mutation.set_xattr().name() == kAccessAclName &&
+                                   !is_planted(PlantedBug::kAclChangeNotRecalled));
     case proto::Mutation::kRelinkOrphan:
       return list_object_items(mutation.relink_orphan().object(), true);
     case proto::Mutation::kCancel:

@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "metadata/operations/acls.h"
 #include "metadata/operations/changed_items.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
@@ -46,9 +47,11 @@ Object make_object(const proto::CreateRequest& request, const proto::Credentials
     // As with mkdir(2) on Linux, only the parent decides whether a directory is setgid.
     object.mode &= ACCESSPERMS | S_ISVTX;
     if (entry.inherited_gid) object.mode |= S_ISGID;
-  } else if ((object.mode & S_IXGRP) != 0 && !is_in_group_or_root(caller, object.gid)) {
+  } else if (((object.mode | request.umasked_bits()) & S_IXGRP) != 0 &&
+             !is_in_group_or_root(caller, object.gid)) {
     object.mode &= ~std::uint32_t{S_ISGID};
   }
+  if (!entry.default_acl.empty()) inherit_acl(entry.default_acl, request.umasked_bits(), object);
   return object;
 }
 
@@ -93,7 +96,8 @@ MutationResult plan_remote_create(const proto::CreateRequest& request, Execution
   const auto created = execution.run_prepared_step(
       {make_object_id(partition, 0),
        Step::CreateDirectory{directory.first_link, static_cast<const Attributes&>(directory),
-                             directory.depth, directory.project}});
+                             directory.depth, directory.project, directory.access_acl,
+                             directory.default_acl}});
   if (!created) return created.error();
 
   directory.id = created->attributes.id;

@@ -24,6 +24,7 @@ Result<void> get_attributes(const proto::GetAttributesRequest& request, View& vi
     auto& item = *reply.add_items();
     item.set_error(encode_status(object));
     if (object) protocol::encode(*object, *item.mutable_attributes());
+    if (object && request.includes_access_acl()) item.set_access_acl(object->access_acl);
   }
   return {};
 }

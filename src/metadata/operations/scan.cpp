@@ -1,6 +1,7 @@
 #include <limits>
 
 #include "base/limits.h"
+#include "metadata/operations/acls.h"
 #include "metadata/operations/queries.h"
 #include "metadata/projects/retag_steps.h"
 #include "metadata/trash/trash_check.h"
@@ -72,6 +73,7 @@ class PageBuilder {
 
   void add_object() {
     trash_check_.add_object(owner_);
+    if (!are_acls_valid(owner_)) page_.add_invalid_acls(to_underlying(owner_.id));
     if (owner_.has_writer_state() || state_.writers.get_indexed_files().contains(owner_.id)) {
       add_writer_file();
     }

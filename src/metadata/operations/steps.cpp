@@ -26,6 +26,7 @@ Result<StepResult> check_entry(View& view, ObjectId directory_id, const std::str
   if ((directory->mode & S_ISGID) != 0) entry.inherited_gid = directory->gid;
   entry.directory_depth = directory->depth;
   entry.project = directory->project;
+  if (directory->has_default_acl) entry.default_acl = directory->default_acl;
   return result;
 }
 
@@ -112,6 +113,7 @@ Object make_directory(ObjectId id, const Step::CreateDirectory& creation, Timest
   directory.id = id;
   directory.depth = creation.depth;
   directory.project = creation.project;
+  directory.set_acls(creation.access_acl, creation.default_acl);
   mark_created(directory, time);
   return directory;
 }

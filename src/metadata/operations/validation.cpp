@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/access.h"
+#include "base/acl.h"
 #include "base/limits.h"
 #include "metadata/scan/sum_sketch.h"
 #include "protocol/lease.h"
@@ -188,7 +189,7 @@ class Validator {
 
   void check_xattr_name(std::string_view name) {
     require(name.size() <= kMaxNameBytes, Error::kNameTooLong);
-    require(name.starts_with(kXattrNamespace), Error::kUnsupported);
+    require(name.starts_with(kXattrNamespace) || is_acl_name(name), Error::kUnsupported);
     require(name != kXattrNamespace && name.find('\0') == std::string_view::npos);
   }
 

@@ -1,6 +1,8 @@
 #include <sys/stat.h>
 
+#include "base/acl.h"
 #include "base/limits.h"
+#include "metadata/operations/acls.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/operations/queries.h"
@@ -33,6 +35,14 @@ MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
   auto object = mutation.execution.read_object(ObjectId{request.object()}, get_via(request));
   if (!object) return object.error();
   if (object->is_sealed) return Error::kSealed;
+  if (is_acl_name(request.name())) {
+    if (const auto status = change_acl(request, mutation.execution, *object); !status)
+      return status.error();
+    // RecentLinkChanges keeps no ACL, so it must not describe the object before this change.
+    mutation.state.objects.mark_metadata_changed(*object, mutation.point.time);
+    mutation.state.objects.put(*object);
+    return {};
+  }
   const bool is_sticky_directory = object->is_directory() && (object->mode & S_ISVTX) != 0;
   if (!supports_xattrs(*object) || (is_sticky_directory && !is_owner_or_root(caller, *object))) {
     return Error::kNotPermitted;
@@ -67,9 +77,18 @@ Result<void> get_xattr(const proto::GetXattrRequest& request, View& view,
   const auto object = view.read_object(ObjectId{request.object()}, get_via(request));
   if (!object) return object.error();
   if (!request.has_name()) {
+    if (object->has_access_acl) reply.add_names()->assign(kAccessAclName);
+    if (object->has_default_acl) reply.add_names()->assign(kDefaultAclName);
     xattrs.visit(object->id, [&](std::string_view name, std::string_view /*value*/) {
       reply.add_names()->assign(name);
     });
+    return {};
+  }
+  if (is_acl_name(request.name())) {
+    const auto value =
+        get_acl_value(request.name(), *object, object->access_acl, object->default_acl);
+    if (!value) return value.error();
+    reply.set_value(*value);
     return {};
   }
   if (!supports_xattrs(*object)) return Error::kNoAttribute;

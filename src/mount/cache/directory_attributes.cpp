@@ -61,6 +61,7 @@ std::optional<Attributes> DirectoryAttributes::find_permissions(ObjectId directo
   attributes.mode = permissions->value->mode;
   attributes.uid = permissions->value->uid;
   attributes.gid = permissions->value->gid;
+  attributes.has_access_acl = !permissions->value->access_acl.empty();
   if (const auto now = loop_.get_monotonic_time(); now - sample->second.time > kMaxSampleAge) {
     sample->second.time = now;
     std::ignore = fetch_attributes(directory);

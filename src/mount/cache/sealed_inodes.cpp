@@ -57,6 +57,11 @@ void SealedInodes::remove_node(fuse_ino_t node) {
 void SealedInodes::add_inode(fuse_ino_t node, const Attributes& object, bool is_interior) {
   if (watcher_.get_task_count() == 0) watcher_.spawn(watch_for_recovery());
   Inode& inode = inodes_[node];
+  // The timeout would also keep an ACL that the kernel has read before the seal.
+  if (has_acls_ && is_interior && !inode.is_interior) {
+    fuse_lowlevel_notify_inval_inode(&session_, nodes_.get_kernel_node(node), /*off=*/-1,
+                                     /*len=*/0);
+  }
   if (is_interior || !inode.is_interior) inode = {is_interior, object.size, object.link_count};
 }
 

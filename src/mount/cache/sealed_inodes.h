@@ -27,6 +27,7 @@ class SealedInodes {
 
   // Call before the first upcall.
   void disable_caching() { is_enabled_ = false; }
+  void enable_acls() { has_acls_ = true; }
 
   [[nodiscard]] bool is_sealed(fuse_ino_t node) const { return inodes_.contains(node); }
   [[nodiscard]] bool is_interior(fuse_ino_t node) const {
@@ -67,6 +68,7 @@ class SealedInodes {
   const NodeTable& nodes_;
   WorkerPool& workers_;
   bool is_enabled_ = true;
+  bool has_acls_ = false;
   absl::flat_hash_map<fuse_ino_t, Inode> inodes_;
   // The names with a timeout in the top directory of each tree.
   absl::btree_set<std::pair<fuse_ino_t, std::string>> top_entries_;

@@ -16,20 +16,24 @@ namespace {
 Task<Reply> create_node(Upcall upcall, ObjectId directory, std::string name, mode_t mode,
                         dev_t device) {
   if (!S_ISREG(mode)) {
-    const SpecialFileOptions options{
-        .type = to_object_type(mode), .mode = mode & ALLPERMS, .device = device};
+    const SpecialFileOptions options{.type = to_object_type(mode),
+                                     .mode = mode & ALLPERMS,
+                                     .device = device,
+                                     .umask = upcall.get_umask()};
     co_return upcall.make_mutation_reply(co_await upcall.get_client().create_special_file(
         upcall.get_context(), directory, std::move(name), options));
   }
   const auto file = co_await upcall.get_client().create_file(
-      upcall.get_context(), directory, std::move(name), {.mode = mode & ALLPERMS});
+      upcall.get_context(), directory, std::move(name),
+      {.mode = mode & ALLPERMS, .umask = upcall.get_umask()});
   if (!file) co_return to_entry_error(file.error());
   co_return upcall.make_entry(file->attributes);
 }
 
 Task<Reply> create_directory(Upcall upcall, NodeEntry entry, mode_t mode) {
   const auto directory = co_await upcall.get_client().create_directory(
-      upcall.get_context(), get_directory(upcall, entry), entry.name, {.mode = mode & ALLPERMS});
+      upcall.get_context(), get_directory(upcall, entry), entry.name,
+      {.mode = mode & ALLPERMS, .umask = upcall.get_umask()});
   if (!directory) co_return to_entry_error(directory.error());
   // Another client may already have moved the directory to an entry that the kernel has looked up.
   NodeTable& nodes = upcall.get_state().nodes;

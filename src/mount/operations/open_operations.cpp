@@ -139,7 +139,8 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
       context, directory, name.name,
       {.mode = mode & ALLPERMS,
        .exclusive = (flags & O_EXCL) != 0,
-       .prepares_writes = (flags & O_ACCMODE) != O_RDONLY && (flags & O_APPEND) == 0});
+       .prepares_writes = (flags & O_ACCMODE) != O_RDONLY && (flags & O_APPEND) == 0,
+       .umask = upcall.get_umask()});
   if (!result) co_return to_entry_error(result.error());
   Result<Attributes> file = result->attributes;
   if (!result->created) file = co_await open_existing(upcall, *file, flags);

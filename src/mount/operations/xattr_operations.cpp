@@ -4,15 +4,32 @@
 #include <string>
 #include <string_view>
 
+#include "base/acl.h"
 #include "base/limits.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/accept_xattr.h"
+#include "mount/operations/acl_operations.h"
 #include "mount/operations/operations.h"
 #include "mount/upcall.h"
 
 // The kernel does not say whether a call came through a descriptor, so all of them reach orphans.
 namespace tetherfs::mount {
 namespace {
+
+// Returns true if it has answered. This saves reading the caller's groups.
+bool refuse_unsupported_name(fuse_req_t request, std::string_view name) {
+  if (name.starts_with(kXattrNamespace) ||
+      (is_acl_name(name) && Upcall(request).get_state().acls.is_enabled()))
+    return false;
+  fuse_reply_err(request, EOPNOTSUPP);
+  return true;
+}
+
+// The caller's next getxattr(2) does not complete its last permission check.
+void forget_masked_mode(const Upcall& upcall) {
+  upcall.get_state().acls.record_mode(upcall.get_thread(), upcall.get_header().node,
+                                      /*has_acl=*/false);
+}
 
 Task<Reply> get_capability(Upcall upcall, fuse_ino_t node) {
   co_await upcall.get_state().files.read_capability(upcall.get_caller(), node);
@@ -31,7 +48,10 @@ Task<Reply> list_xattrs(Upcall upcall, ObjectId object, std::size_t max_bytes) {
                                                               object, Via::kDescriptor);
   if (!names) co_return names.error();
   XattrReply reply{.max_bytes = max_bytes};
-  for (const std::string& name : *names) reply.data.append(name).push_back('\0');
+  for (const std::string& name : *names) {
+    if (!is_acl_name(name) || upcall.get_state().acls.is_enabled())
+      reply.data.append(name).push_back('\0');
+  }
   co_return reply;
 }
 
@@ -44,6 +64,7 @@ Task<Reply> set_xattr(Upcall upcall, ObjectId object, std::string name, std::str
     co_return make_empty_reply(
         co_await upcall.get_client().accept_file(upcall.get_context(), object));
   }
+  forget_masked_mode(upcall);
   XattrCondition condition = XattrCondition::kNone;
   if (flags == XATTR_CREATE) condition = XattrCondition::kMustBeAbsent;
   if (flags == XATTR_REPLACE) condition = XattrCondition::kMustExist;
@@ -53,6 +74,7 @@ Task<Reply> set_xattr(Upcall upcall, ObjectId object, std::string name, std::str
 }
 
 Task<Reply> remove_xattr(Upcall upcall, ObjectId object, std::string name) {
+  forget_masked_mode(upcall);
   co_return make_empty_reply(co_await upcall.get_client().remove_xattr(
       upcall.get_context(), object, std::move(name), Via::kDescriptor));
 }
@@ -65,11 +87,8 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
     if (std::string_view(name) == "security.capability") {
       return Upcall::serve(request, get_capability, node);
     }
-    // This saves reading the caller's groups.
-    if (!std::string_view(name).starts_with(kXattrNamespace)) {
-      fuse_reply_err(request, EOPNOTSUPP);
-      return;
-    }
+    if (refuse_unsupported_name(request, name)) return;
+    if (name == kAccessAclName) return serve_access_acl(request, node, size);
     Upcall::serve(request, get_xattr, get_object(request, node), name, size);
   };
   operations.listxattr = [](fuse_req_t request, fuse_ino_t node, std::size_t size) {
@@ -77,10 +96,12 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
   };
   operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
                            std::size_t size, int flags) {
+    if (name != kAcceptXattrName && refuse_unsupported_name(request, name)) return;
     Upcall::serve(request, set_xattr, get_object(request, node), name, std::string(value, size),
                   flags);
   };
   operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
+    if (refuse_unsupported_name(request, name)) return;
     Upcall::serve(request, remove_xattr, get_object(request, node), name);
   };
 }

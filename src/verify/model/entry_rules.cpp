@@ -19,7 +19,8 @@ const Object* require_free_name(Step& step, ObjectId directory, const std::strin
 }
 
 // Assigns the owner and group of `inode`.
-StepReply create_object(Step& step, ObjectId directory, const std::string& name, Inode inode) {
+StepReply create_object(Step& step, ObjectId directory, const std::string& name, Inode inode,
+                        std::uint32_t umask = 0) {
   const Object* parent = require_free_name(step, directory, name);
   if (step.errors.must_fail()) return std::nullopt;
   const bool inherits_group = (parent->inode.mode & S_ISGID) != 0;
@@ -30,6 +31,7 @@ StepReply create_object(Step& step, ObjectId directory, const std::string& name,
   } else if (is_setgid_executable(inode.mode) && !acts_as_group_member(step.user, inode.gid)) {
     inode.mode &= ~S_ISGID;
   }
+  apply_default_acl_or_umask(parent->inode, umask, inode);
   const Object& object = step.tree.add_object(step.new_id, std::move(inode));
   step.tree.add_entry(*parent, name, object);
   return object.get_attributes();
@@ -123,7 +125,8 @@ StepReply execute(Step& step, const calls::CreateFile& call) {
   const StepReply created = create_object(step, call.directory, call.name,
                                           {.type = ObjectType::kFile,
                                            .mode = call.options.mode & ALLPERMS,
-                                           .content = Content(call.options.content)});
+                                           .content = Content(call.options.content)},
+                                          call.options.umask);
   if (!created) return std::nullopt;
   return CreateResult{std::get<Attributes>(*created), true};
 }
@@ -132,7 +135,8 @@ StepReply execute(Step& step, const calls::CreateDirectory& call) {
   // Like mkdir(2) on Linux, ignores the setuid and setgid bits of the mode.
   return create_object(
       step, call.directory, call.name,
-      {.type = ObjectType::kDirectory, .mode = call.options.mode & (ACCESSPERMS | S_ISVTX)});
+      {.type = ObjectType::kDirectory, .mode = call.options.mode & (ACCESSPERMS | S_ISVTX)},
+      call.options.umask);
 }
 
 StepReply execute(Step& step, const calls::CreateSymlink& call) {
@@ -154,7 +158,8 @@ StepReply execute(Step& step, const calls::CreateSpecialFile& call) {
   return create_object(step, call.directory, call.name,
                        {.type = type,
                         .mode = call.options.mode & ALLPERMS,
-                        .device = is_device ? call.options.device : 0});
+                        .device = is_device ? call.options.device : 0},
+                       call.options.umask);
 }
 
 StepReply execute(Step& step, const calls::CreateLink& call) {

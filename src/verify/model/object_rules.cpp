@@ -41,6 +41,7 @@ Inode apply_changes(const Credentials& user, Inode inode, const AttributeChanges
   inode.gid = changes.gid.value_or(inode.gid);
   if (changes.mode) {
     inode.mode = *changes.mode & ALLPERMS;
+    copy_mode_to_acl(inode);
     if (!acts_as_group_member(user, inode.gid)) inode.mode &= ~S_ISGID;
   }
   return inode;

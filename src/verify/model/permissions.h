@@ -4,8 +4,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 
-#include "verify/model/tree.h"
+#include "verify/model/acl.h"
 
 namespace tetherfs::verify {
 
@@ -23,6 +24,30 @@ namespace tetherfs::verify {
   return is_superuser(user) || is_group_member(user, gid);
 }
 
+// For a user other than the owner.
+[[nodiscard]] inline bool has_acl_access(const Credentials& user, const Inode& inode,
+                                         const Acl& acl, std::uint32_t access_mask) {
+  const auto grants_access = [&](const AclEntry& entry) {
+    return (entry.permissions & access_mask) == access_mask;
+  };
+  const auto select_entries = [&](const auto& predicate) {
+    Acl selected = acl;
+    std::erase_if(selected, std::not_fn(predicate));
+    return selected;
+  };
+  Acl matches = select_entries(
+      [&](const AclEntry& entry) { return entry.tag == AclTag::kUser && entry.id == user.uid; });
+  if (matches.empty()) {
+    matches = select_entries([&](const AclEntry& entry) {
+      return (entry.tag == AclTag::kGroup && is_group_member(user, entry.id)) ||
+             (entry.tag == AclTag::kOwningGroup && is_group_member(user, inode.gid));
+    });
+  }
+  if (matches.empty()) return grants_access(acl.back());
+  return std::ranges::any_of(matches, grants_access) &&
+         grants_access(*std::ranges::find(acl, AclTag::kMask, &AclEntry::tag));
+}
+
 // Exactly one class of permission bits applies: the owner's, else the group's, else the others'.
 [[nodiscard]] inline bool has_access(const Credentials& user, const Inode& inode,
                                      std::uint32_t access_mask) {
@@ -30,6 +55,10 @@ namespace tetherfs::verify {
     return (access_mask & kAccessExecute) == 0 || inode.type == ObjectType::kDirectory ||
            (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   }
+  // Unlike acl(5), Linux ignores an ACL whose mask is empty.
+  const Acl acl = read_acl(inode, kAccessAclName);
+  if (!acl.empty() && user.uid != inode.uid && (inode.mode & S_IRWXG) != 0)
+    return has_acl_access(user, inode, acl, access_mask);
   const unsigned shift = user.uid == inode.uid ? 6 : is_group_member(user, inode.gid) ? 3 : 0;
   return (inode.mode >> shift & access_mask) == access_mask;
 }

@@ -1,4 +1,4 @@
-// Extended attributes in the "user." namespace, as xattr(7) describes them.
+// Extended attributes in the "user." namespace, as xattr(7) describes them, and those of ACLs.
 
 #include <string_view>
 #include <utility>
@@ -31,6 +31,31 @@ const Object* require_xattr_access(Step& step, ObjectId id, Via via, const std::
   return object;
 }
 
+bool is_acl_key(const std::string& key) { return key == kAccessAclName || key == kDefaultAclName; }
+
+StepReply set_acl(Step& step, const calls::SetXattr& call) {
+  const Result<Acl> acl = decode_acl(call.value.value_or(""));
+  if (!acl) step.errors.require_if(true, acl.error());
+  const Object* object = require_object(step, call.object, call.via);
+  if (!object) return std::nullopt;
+  Inode inode = object->inode;
+  const bool is_applicable = call.key == kAccessAclName || object->is_directory();
+  step.errors.require_if(inode.type == ObjectType::kSymlink, Error::kUnsupported);
+  step.errors.require_if(!is_applicable && (!acl || !acl->empty()), Error::kAccessDenied);
+  step.errors.require_if(is_applicable && !acts_as_owner(step.user, inode), Error::kNotPermitted);
+  if (step.errors.must_fail()) return std::nullopt;
+  if (acl->empty()) {
+    inode.xattrs.erase(call.key);
+  } else if (call.key == kDefaultAclName) {
+    inode.xattrs[call.key] = encode_acl(*acl);
+  } else {
+    set_access_acl(inode, *acl);
+    if (!acts_as_group_member(step.user, inode.gid)) inode.mode &= ~S_ISGID;
+  }
+  step.tree.set_inode(*object, std::move(inode));
+  return Reply();
+}
+
 bool exceeds_limits(const Xattrs& xattrs) {
   std::size_t byte_count = 0;
   for (const auto& [name, value] : xattrs) byte_count += name.size() + value.size();
@@ -40,7 +65,12 @@ bool exceeds_limits(const Xattrs& xattrs) {
 }  // namespace
 
 StepReply execute(Step& step, const calls::GetXattr& call) {
-  const Object* object = require_xattr_access(step, call.object, call.via, call.key, kAccessRead);
+  const Object* object = is_acl_key(call.key) ? require_object(step, call.object, call.via)
+                                              : require_xattr_access(step, call.object, call.via,
+                                                                     call.key, kAccessRead);
+  step.errors.require_if(
+      object && is_acl_key(call.key) && object->inode.type == ObjectType::kSymlink,
+      Error::kUnsupported);
   step.errors.require_if(object && !object->inode.xattrs.contains(call.key), Error::kNoAttribute);
   if (step.errors.must_fail()) return std::nullopt;
   return object->inode.xattrs.at(call.key);
@@ -55,6 +85,7 @@ StepReply execute(Step& step, const calls::ListXattrs& call) {
 }
 
 StepReply execute(Step& step, const calls::SetXattr& call) {
+  if (is_acl_key(call.key)) return set_acl(step, call);
   step.errors.require_if(call.value && call.value->size() > kMaxXattrValueBytes,
                          Error::kInvalidArgument);
   const Object* object = require_xattr_access(step, call.object, call.via, call.key, kAccessWrite);

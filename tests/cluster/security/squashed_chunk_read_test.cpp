@@ -10,6 +10,7 @@
 #include "cluster/security/key_commands.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/raw_connection.h"
+#include "tetherfs/acl.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -65,6 +66,19 @@ TEST_F(SquashedChunkReadTest, ChunkOfAFileThatAnotherUserMayReadIsServed) {
   for (const ObjectId file :
        {create_file(0644), create_file(0711), create_file(0640, 0, 7), create_file(0, 7)}) {
     EXPECT_TRUE(read_chunk(get_first_extent(file)).read_chunk().data() == content_);
+  }
+}
+
+TEST_F(SquashedChunkReadTest, ChunkIsServedOnlyIfTheAclLetsAnotherUserReadIt) {
+  using enum AclTag;
+  ASSERT_EQ(run_tetherfs({"configure", "--config", cluster_.get_admin_config(), "--acls", "on"})
+                .exit_status,
+            0);
+  for (const std::uint32_t permissions : {kAccessWrite, kAccessRead}) {
+    const ObjectId file = create_file(0600, 0, 7);
+    const Acl acl{{kOwner}, {kUser, 9, permissions}, {kOwningGroup}, {kMask, 0, 7}, {kOther}};
+    get_value(root_->set_xattr(file, std::string(kAccessAclName), encode_acl(acl)));
+    EXPECT_EQ(read_chunk(get_first_extent(file)).has_read_chunk(), permissions == kAccessRead);
   }
 }
 

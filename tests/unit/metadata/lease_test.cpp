@@ -3,7 +3,9 @@
 #include "base/limits.h"
 #include "metadata/state/content/extent_table.h"
 #include "metadata/state/tables.h"
+#include "protocol/features.h"
 #include "protocol/partition.pb.h"
+#include "tetherfs/acl.h"
 #include "unit/metadata/lease_fixture.h"
 
 namespace tetherfs::metadata {
@@ -18,6 +20,27 @@ TEST_F(LeaseTest, CreationRecallsAnAbsentNameAndKeepsThePermissions) {
   EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, "f")));
   EXPECT_TRUE(reader_.has_grant({kRootId, LeaseItem::kPermissions}));
   EXPECT_EQ(get_counter("recall_acknowledgements"), 1);
+}
+
+TEST_F(LeaseTest, AclRecallsThePermissionsAndAClientOfAnEarlierReleaseGetsThemNoMore) {
+  using enum AclTag;
+  cluster_map_.set_feature_version(protocol::kMaxFeatureVersion);
+  cluster_map_.set_are_acls_enabled(true);
+  ASSERT_TRUE(send_as(reader_, make_stat(kRootId)));
+  proto::Request change = make_mutation(kRootId);
+  proto::SetXattrRequest& xattr = *change.mutable_mutation()->mutable_set_xattr();
+  xattr.set_object(to_underlying(kRootId));
+  xattr.set_name(std::string(kAccessAclName));
+  xattr.set_value(encode_acl({{kOwner}, {kOwningGroup}, {kMask, 0, 7}, {kOther}}));
+  ASSERT_TRUE(send(change));
+  for (const bool accepts_acls : {false, true}) {
+    run_for(10s);
+    proto::Request request = make_stat(kRootId);
+    request.set_accepts_acl_grants(accepts_acls);
+    ASSERT_TRUE(send_as(reader_, request));
+    EXPECT_EQ(reader_.has_grant({kRootId, LeaseItem::kPermissions}), accepts_acls);
+    EXPECT_EQ(reader_.has_grant({kRootId, LeaseItem::kAttributes}), accepts_acls);
+  }
 }
 
 TEST_F(LeaseTest, FrozenHolderIsWaitedOutOnceBeforeTheProposal) {

@@ -58,6 +58,9 @@ struct StepEncoder {
     protocol::encode(creation.attributes, *body.mutable_attributes());
     body.set_depth(creation.depth);
     body.set_project(creation.project);
+    if (creation.default_acl.empty()) return;
+    body.mutable_acls()->set_access_acl(creation.access_acl);
+    body.mutable_acls()->set_default_acl(creation.default_acl);
   }
   void operator()(const Step::InheritProject& inheritance) const {
     proto::Step::InheritProject& body = *message.mutable_inherit_project();
@@ -131,9 +134,9 @@ Step decode(const proto::Step& message) {
       return {object, decode_move(message.move_link())};
     case proto::Step::kCreateDirectory: {
       const proto::Step::CreateDirectory& body = message.create_directory();
-      return {object,
-              Step::CreateDirectory{decode(body.link()), protocol::decode(body.attributes()),
-                                    body.depth(), body.project()}};
+      return {object, Step::CreateDirectory{
+                          decode(body.link()), protocol::decode(body.attributes()), body.depth(),
+                          body.project(), body.acls().access_acl(), body.acls().default_acl()}};
     }
     case proto::Step::kInheritProject: {
       const proto::Step::InheritProject& body = message.inherit_project();
@@ -167,6 +170,8 @@ void encode(const Step& step, const Result<StepResult>& result, proto::StepResul
     if (result->entry.inherited_gid) entry.set_inherited_gid(*result->entry.inherited_gid);
     entry.set_directory_depth(result->entry.directory_depth);
     entry.set_project(result->entry.project);
+    if (step.get_if<Step::InspectEntry>() != nullptr)
+      entry.set_default_acl(result->entry.default_acl);
   }
 }
 
@@ -176,7 +181,7 @@ Result<StepResult> decode(const proto::StepResult& message) {
   return StepResult{
       {decode_target(entry), entry.is_writable(), entry.requires_owner(),
        entry.has_inherited_gid() ? std::optional(entry.inherited_gid()) : std::nullopt,
-       entry.directory_depth(), entry.project(), entry.is_sealed()},
+       entry.directory_depth(), entry.project(), entry.is_sealed(), entry.default_acl()},
       protocol::decode(message.attributes()),
       message.project()};
 }

@@ -68,7 +68,7 @@ TEST_F(MountXattrTest, StoresTheLargestValueUntilTheObjectIsFull) {
 TEST_F(MountXattrTest, RefusesOtherNamespacesWithoutAServer) {
   const FileDescriptor file = open_file(a / "f", O_RDWR | O_CREAT);
   cluster->stop();
-  for (const char* name : {"security.capability", "security.selinux", "system.posix_acl_access"}) {
+  for (const char* name : {"security.capability", "security.selinux", "system.nfs4_acl"}) {
     EXPECT_EQ(get_errno(fgetxattr(file.get(), name, nullptr, 0)), EOPNOTSUPP) << name;
   }
   cluster->start();
