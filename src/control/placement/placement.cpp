@@ -97,6 +97,11 @@ proto::GroupPlacement place_group(GroupId group, const std::vector<Member>& ring
       servers.push_back(member.server);
     }
   }
+  // The first follower succeeds a failed leader. Without this, one shard would get all groups of
+  // the failed one, and so twice its load.
+  if (servers.size() > 2 && count % (2 * (members.size() - 1)) == 0 && index >= count / 2) {
+    std::swap(servers[1], servers[2]);
+  }
   return protocol::make_placement(group, servers);
 }
 

@@ -81,6 +81,21 @@ void expect_distinct_domains(const proto::ClusterMap& map, std::size_t replica_c
   }
 }
 
+TEST(PlacementTest, PartitionsOfOneShardHaveDifferentSuccessors) {
+  constexpr std::uint32_t kShardCount = 4;
+  for (const std::uint32_t server_count : {3, 60}) {
+    const proto::ClusterMap map =
+        make_initial_map(make_servers_without_domains(server_count), 3,
+                         get_default_partition_count(server_count, kShardCount), {});
+    std::set<std::tuple<std::uint32_t, ShardIndex, std::uint32_t>> successions;
+    for (const proto::GroupPlacement& group : map.partitions()) {
+      successions.emplace(group.servers(0), get_shard(GroupId{group.group()}, kShardCount),
+                          group.servers(1));
+    }
+    EXPECT_EQ(successions.size(), map.partitions_size());
+  }
+}
+
 // Parameters: server count, replica count, shard count.
 class DefaultPlacementTest
     : public testing::TestWithParam<std::tuple<std::uint32_t, std::uint32_t, std::uint32_t>> {};
