@@ -340,9 +340,9 @@ bool GroupReplica::can_hand_over() const {
 }
 
 bool GroupReplica::needs_tick() const {
-  return node_.needs_tick() || is_collecting_batch() || effect_channel_.needs_tick() ||
-         compactor_.needs_tick() || snapshot_receiver_.needs_tick() ||
-         (is_leading() && move_executor_.needs_tick()) ||
+  return node_.needs_tick() || is_collecting_batch() || is_yielding_ ||
+         effect_channel_.needs_tick() || compactor_.needs_tick() ||
+         snapshot_receiver_.needs_tick() || (is_leading() && move_executor_.needs_tick()) ||
          (can_hand_over() && leadership_policy_.needs_tick());
 }
 
@@ -393,7 +393,13 @@ void GroupReplica::record_election() {
 bool GroupReplica::apply_committed_entries(std::uint64_t max_count) {
   if (snapshot_receiver_.is_installing()) return true;
   const LogIndex last_index = std::min(node_.get_commit_index(), get_applied_index() + max_count);
-  bool is_waiting = preloader_.is_waiting() || is_collecting_batch();
+  if (node_.is_leader() && !leader_term_ && has_apply_backlog() && !preloader_.is_waiting()) {
+    shard_.leader_replay_end_time =
+        shard_.loop.get_monotonic_time() +
+        shard_.options.peer_timeout_ticks * shard_.options.tick_interval;
+  }
+  is_yielding_ = yields_to_leader_replay();
+  bool is_waiting = preloader_.is_waiting() || is_collecting_batch() || is_yielding_;
   while (!is_waiting && get_applied_index() < last_index && !shard_.store.is_backlogged()) {
     is_waiting = !try_apply_entry(get_applied_index() + 1);
     is_batch_due_ = get_applied_index() < node_.get_commit_index();
@@ -426,6 +432,16 @@ bool GroupReplica::is_collecting_batch() const {
   return entry_count > 0 && entry_count < shard_.options.follower_apply_batch && !is_batch_due_ &&
          is_partition(group_) && !leader_term_ &&
          get_leader().value_or(shard_.server) != shard_.server && !is_backlogged();
+}
+
+bool GroupReplica::has_apply_backlog() const {
+  return node_.get_commit_index() > get_applied_index() + shard_.options.max_apply_batch;
+}
+
+// Clients wait for the replay of a new leader, and not for that of a follower.
+bool GroupReplica::yields_to_leader_replay() const {
+  return has_apply_backlog() && is_partition(group_) && !node_.is_leader() && !is_backlogged() &&
+         shard_.loop.get_monotonic_time() < shard_.leader_replay_end_time;
 }
 
 // Unlike leader_term_, this ends as soon as the node steps down.

@@ -124,6 +124,8 @@ class GroupReplica final : public Replica {
   [[nodiscard]] bool can_hand_over() const;
   [[nodiscard]] bool is_backlogged() const;
   [[nodiscard]] bool is_collecting_batch() const;
+  [[nodiscard]] bool has_apply_backlog() const;
+  [[nodiscard]] bool yields_to_leader_replay() const;
   void track_peers();
   void update_term_floor();
   void report_committed_membership();
@@ -149,6 +151,7 @@ class GroupReplica final : public Replica {
   raft::Node node_;
   raft::ServerList tracked_peers_;
 
+  bool is_yielding_ = false;   // The next tick applies the committed entries.
   bool is_batch_due_ = false;  // Until every committed entry is applied.
   Term won_term_ = 0;
   // The proposals and barriers belong to this term and are in order.

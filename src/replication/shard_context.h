@@ -30,6 +30,8 @@ struct ShardContext {
   bool is_suspended = false;  // See ReplicaHost::suspend_replicas.
   // Until then, a replica counts as far behind its leader.
   runtime::MonotonicTime replay_end_time;
+  // Until then, the winner of an election on this shard counts as replaying its log.
+  runtime::MonotonicTime leader_replay_end_time{};
   DiskMonitor disk_monitor{options, store};
   LoopMonitor loop_monitor{};
   // The host writes and sends what these two have collected when it processes a replica's output.
