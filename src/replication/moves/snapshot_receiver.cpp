@@ -29,9 +29,10 @@ void SnapshotReceiver::handle_chunk(ServerId sender, Term term, proto::SnapshotC
     return respond(sender, transfer_id, /*is_deferred=*/true);
   }
 
-  if (!is_current() || chunk.sequence() != transfer_->next_sequence) {
+  if (!is_current() || chunk.sequence() != transfer_->next_sequence ||
+      chunk_write_.get_task_count() > 0) {
     respond(sender, transfer_id);
-  } else if (chunk_write_.get_task_count() == 0) {
+  } else {
     chunk_write_.spawn(store_chunk(sender, std::move(chunk), std::move(is_cell_valid)));
   }
 }

@@ -12,6 +12,9 @@ namespace {
 
 // In multiples of raft::Options::election_timeout_ticks.
 constexpr std::uint64_t kMaxRetransmitTimeouts = 8;
+// Extends ReplicationOptions::snapshot_timeout for a receiver that answers retransmissions. Its
+// first table waits for a sync of its whole store.
+constexpr std::int64_t kMaxTimeoutsPerChunk = 30;
 
 }  // namespace
 
@@ -34,6 +37,7 @@ void SnapshotSender::try_start() {
 void SnapshotSender::handle_response(const proto::SnapshotResponse& response) {
   const proto::SnapshotChunk& chunk = message_.snapshot_chunk();
   if (!slot_ || response.transfer_id() != chunk.transfer_id()) return;
+  silent_ticks_ = 0;
   if (response.is_ended()) {
     replica_.node.on_snapshot_ended(receiver_);
   } else if (!is_chunk_in_flight_) {
@@ -54,11 +58,14 @@ void SnapshotSender::handle_response(const proto::SnapshotResponse& response) {
 }
 
 void SnapshotSender::tick() {
-  if ((slot_ && !is_chunk_in_flight_) || ++waited_ticks_ < retry_ticks_) return;
+  if (slot_ && !is_chunk_in_flight_) return;
+  ++silent_ticks_;
+  if (++waited_ticks_ < retry_ticks_) return;
   if (!slot_) return try_start();
   const ReplicationOptions& options = replica_.shard.options;
-  if (options.tick_interval * static_cast<std::int64_t>(waited_ticks_) >=
-      options.snapshot_timeout) {
+  const std::int64_t timeout_ticks = options.snapshot_timeout / options.tick_interval;
+  if (std::cmp_greater_equal(silent_ticks_, timeout_ticks) ||
+      std::cmp_greater_equal(waited_ticks_, kMaxTimeoutsPerChunk * timeout_ticks)) {
     return replica_.node.on_snapshot_ended(receiver_);
   }
   hit_probe<"replication.snapshot_chunk_retransmitted">();
@@ -105,6 +112,7 @@ Task<void> SnapshotSender::send_chunks(bool compresses) {
 
 void SnapshotSender::send_new_chunk() {
   is_chunk_in_flight_ = true;
+  silent_ticks_ = 0;
   waited_ticks_ = 0;
   retry_ticks_ = replica_.shard.options.raft.election_timeout_ticks;
   // A chunk claims leadership of the node's current term.

@@ -47,6 +47,7 @@ class SnapshotSender {
   // Both count from the chunk's first transmission, or from the receiver's deferral.
   std::uint64_t waited_ticks_ = 0;
   std::uint64_t retry_ticks_ = 0;
+  std::uint64_t silent_ticks_ = 0;  // Since then, or since the last response.
   runtime::TaskScope transfer_;
 };
 

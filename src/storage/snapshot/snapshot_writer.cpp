@@ -37,6 +37,11 @@ SnapshotWriter::SnapshotWriter(runtime::EventLoop& loop, StoreWriter& writer, Ke
       table_bytes_(table_bytes),
       progress_(std::make_shared<Progress>(keys)) {}
 
+// Closing an unfinished table writes its buffer, which waits for space on a full disk.
+SnapshotWriter::~SnapshotWriter() {
+  writer_.get_snapshot_executor().post([progress = std::move(progress_)] {});
+}
+
 KeySpace SnapshotWriter::get_keys() const { return progress_->keys; }
 
 std::uint64_t SnapshotWriter::get_cell_bytes() const { return progress_->cell_bytes; }

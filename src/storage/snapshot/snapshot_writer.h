@@ -24,6 +24,9 @@ class SnapshotWriter {
   // its keys and values reach `table_bytes`.
   SnapshotWriter(runtime::EventLoop& loop, StoreWriter& writer, KeySpace keys,
                  std::size_t table_bytes);
+  SnapshotWriter(const SnapshotWriter&) = delete;
+  SnapshotWriter& operator=(const SnapshotWriter&) = delete;
+  ~SnapshotWriter();
 
   [[nodiscard]] KeySpace get_keys() const;
   // Returns the size of all keys and values. No write may be running.

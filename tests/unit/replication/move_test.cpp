@@ -220,6 +220,18 @@ TEST_F(MoveTest, SnapshotThatOutlastsTheCompactionDelayIsSentOnceUnderLoad) {
   EXPECT_EQ(cluster->get_host(kServer4).get_counters().snapshots_installed, 1);
 }
 
+TEST_F(MoveTest, SnapshotOutlastsAWriteThatExceedsItsTimeout) {
+  const ClusterOptions options = make_slow_snapshot_options();
+  start_with_spares(options);
+  start_move(kServer4, kServer3);
+  run_for(1s);
+  cluster->get_store_executor(kServer4).set_paused(true);
+  run_for(2 * options.replication.snapshot_timeout);
+  cluster->get_store_executor(kServer4).set_paused(false);
+  finish_move();
+  EXPECT_EQ(cluster->sum_counter(&Counters::snapshots_sent), 1);
+}
+
 TEST_F(MoveTest, AbandonedSnapshotLeavesNoCellsAndFreesItsSlots) {
   ClusterOptions options = make_slow_snapshot_options();
   options.replication.max_concurrent_snapshots = 1;
