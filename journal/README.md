@@ -28,6 +28,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [File data](file-data.md)
 - [File locks: the client and the mount](file-locks.md)
 - [Followers that run each command, or apply its effects](follower-effects.md)
+- [fsck on the servers](fsck-on-servers.md)
 - [Full disks](full-disks.md)
 - [Handles: persistent identity, and reconnection on the server](handles.md)
 - [Recovery by history ids instead of clocks](histories.md)
@@ -81,6 +82,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Fewer messages between servers](replication-messages.md)
 - [The request path](request-path.md)
 - [Resuming the file of a crashed host](requeued-jobs.md)
+- [The stall after a restart of all servers](restart-replay.md)
 - [Identifiers after a rollback that nobody detects](rollback-identifiers.md)
 - [Congestion at the root's server](root-congestion.md)
 - [RPC and failure detection](rpc-and-failure-detection.md)
@@ -92,6 +94,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The deterministic simulator](simulator.md)
 - [What grows with the cluster](sixty-servers.md)
 - [A slow server is a failed one](slow-servers.md)
+- [Refilling a server with table files](snapshot-tables.md)
 - [Stalls under load, and a server's return](stalls.md)
 - [The write-ahead log and the store](storage.md)
 - [A damaged table file that looked like a shorter store](store-damage.md)

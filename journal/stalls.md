@@ -51,3 +51,10 @@ The log's 256 MiB hold well under a minute of peak load, and compaction did not 
 On a loaded machine at 50,000 operations/s, a server that had been down for 25 s caught up on 490,000 entries in 1.7 s, without a
 snapshot, and no operation meanwhile took over 120 ms. In one run with an outage of 32 s, operations took up to 824 ms after the
 return. That run had no trace, and other work on the machine may explain it.
+
+## Successors
+
+A later run at 115,000 operations/s again had backlogs that lasted for seconds: 941 ms after a kill, 159 ms in a drain, and 380 to 628 ms after the returns.
+The placement explains some imbalance. Both partitions of a shard had the same followers in the same order, so one surviving loop led four partitions and
+its counterpart two. At 70% of the mean capacity, the first then runs at 93%. A new cluster now gives the two partitions different first followers. The sets
+of followers are the same as before, so they still share batches.
