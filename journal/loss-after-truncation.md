@@ -17,6 +17,7 @@ The same rule covers a writer that is revoked as stalled. Its polls succeed, so 
 
 The price was a false mark: a mapper whose stores did precede the truncation blocked the rerun's rename when it returned. A client therefore writes its pages back
 in the last 2 s before its registration expires. Only later stores, and those under a stopped daemon, still [mark the rerun](requeued-jobs.md).
+The first version passed its unit test and did nothing on a real mount: the daemon opens the file for a write-back, and that open's GETATTR waited for the servers. It now has a timeout.
 A rename before the mapper's return still succeeds. No `msync` or `close` has then returned for the store, so it can be ordered before the truncation.
 
 ## The 7 s outage

@@ -59,6 +59,7 @@ class InodeCalls::Call {
   ~Call() { owner_.calls_.erase(thread_); }
 
   const fuse_ino_t node;
+  bool opens_node = false;
   bool has_reached_node = false;
   runtime::Notifier node_reached;
   std::optional<LockRequest> lock_request;
@@ -74,7 +75,8 @@ Task<int> InodeCalls::call_with_descriptor(fuse_ino_t node, FileFunction functio
   if (!thread) co_return -1;
   const int inode = co_await refresher_.open_node(*thread, node);
   if (inode < 0) co_return -1;
-  const Call call(*this, *thread, node);
+  Call call(*this, *thread, node);
+  call.opens_node = true;
   const auto open_and_call = [inode, function = std::move(function)] {
     const std::string path = fmt::format("/proc/thread-self/fd/{}", inode);
     const int file = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
@@ -99,6 +101,11 @@ Task<std::unique_ptr<vfs::InodeLock>> InodeCalls::lock_inode(fuse_ino_t node, pi
   scope_.spawn(run_lock(node, caller, request));
   if (!co_await request.locked.get_future()) co_return nullptr;
   co_return lock;
+}
+
+bool InodeCalls::is_opening(fuse_ino_t node, pid_t thread) const {
+  const auto entry = calls_.find(thread);
+  return entry != calls_.end() && entry->second->node == node && entry->second->opens_node;
 }
 
 void InodeCalls::record_own_get_attributes(fuse_ino_t node, pid_t thread) {

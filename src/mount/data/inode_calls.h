@@ -34,6 +34,8 @@ class InodeCalls {
                                 runtime::Callback on_finished);
   Task<std::unique_ptr<vfs::InodeLock>> lock_inode(fuse_ino_t node, pid_t caller);
 
+  // Returns whether `thread` is in call_with_descriptor for `node`.
+  [[nodiscard]] bool is_opening(fuse_ino_t node, pid_t thread) const;
   // Call for each GETATTR of a SyscallThread.
   void record_own_get_attributes(fuse_ino_t node, pid_t thread);
   // Await for each SETATTR of a SyscallThread, and then reply with an error.

@@ -15,6 +15,10 @@
 namespace tetherfs::mount {
 namespace {
 
+// The daemon opens a file to write back its pages, which must also work in an outage. After this
+// timeout, the kernel checks that open against the attributes that it already has.
+constexpr std::chrono::milliseconds kOwnOpenTimeout{200};
+
 // link(2) sends a GETATTR after it has looked up its source, and fails with ENOENT if the inode
 // then has no links, although a rename may only have replaced that name. stat(2) takes its values
 // from the reply even if the kernel discards that, so the inode can keep its link count.
@@ -58,12 +62,20 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node,
   upcall.get_state().threads.record_get_attributes(upcall.get_thread());
   auto created = upcall.get_state().descriptors.take_creation(upcall.get_thread(), object);
   Client& client = upcall.get_client();
-  const Context context = upcall.get_context_without_groups();
+  Context context = upcall.get_context_without_groups();
+  InodeCalls& calls = upcall.get_state().kernel.get_calls();
+  const bool is_own_open = calls.is_opening(node, upcall.get_thread());
+  if (is_own_open) context.timeout = kOwnOpenTimeout;
   if (!has_descriptor && !upcall.get_state().syscall_threads.contains(upcall.get_thread())) {
     const auto drained = co_await client.drain_writes(context, object);
     if (!drained) co_return drained.error();
   }
   auto attributes = co_await client.get_attributes(context, object, Via::kDescriptor);
+  if (is_own_open && attributes.has_error(Error::kUnavailable)) {
+    calls.record_own_get_attributes(node, upcall.get_thread());
+    upcall.get_state().kernel.discard_replies(node);
+    co_return Attributes{.id = object, .type = ObjectType::kFile};
+  }
   if (created && attributes.has_error(Error::kStale)) {
     created->link_count = 0;
     upcall.get_state().kernel.discard_replies(node);

@@ -199,6 +199,12 @@ Task<void> WriterWorkload::publish_output(WriterNode& node, Output& output) {
   }
   if (status.has_error(Error::kFileAbandoned)) hit_probe<"writers.abandoned_file_refused">();
   if (status.has_error(Error::kWriteLost)) hit_probe<"writers.incomplete_file_refused">();
+  // A writable open revokes the silent writer, although no rerun supersedes it.
+  if (status.has_error(Error::kFileAbandoned) && random_.generate_bool(0.7)) {
+    const auto file =
+        co_await node.get_client().get_attributes(context_, output.file->id, Via::kHandle);
+    if (file) std::ignore = co_await node.get_client().wait_for_writers(context_, *file);
+  }
   // Another publisher may have taken the name.
   if (status.has_error(Error::kNotFound) || !check_status(output, kind, status)) co_return;
   const auto content = co_await read_output(node, output);
