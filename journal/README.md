@@ -59,6 +59,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Listings on the client and the mount](listings.md)
 - [What a lock fences and stores](lock-scope.md)
 - [Which losses a truncation supersedes](loss-after-truncation.md)
+- [Files of 32 to 128 KiB](medium-files.md)
 - [Membership: how replicas follow the cluster map](membership.md)
 - [Metrics and `top`](metrics.md)
 - [Model checking and fuzzing within the time of CI](model-checking.md)
@@ -71,6 +72,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The parallel commit against the commit at the home partition](parallel-commit.md)
 - [Scrubs, partial failures and overload](partial-failures.md)
 - [Partitioning the namespace](partitioning.md)
+- [A preload library for renames and unlinks](preload-library.md)
 - [Projects and quotas](projects.md)
 - [The latency of a publication through a mount](publication-latency.md)
 - [The C API and the Python package](python-client.md)

@@ -38,6 +38,19 @@ A fixed cap of 5% of a processor was not built: 40 mounts at 75 operations/s wou
 | Polling after replies at any load | 196–217; 470–500 | | |
 | Reply threads at any load | | 1,300–1,470; 950–1,010 | |
 
+## The servers' polling, and the reply threads, at 47e9321
+
+| Variant | `publish`, 1 client: files/s; server CPU | 64 clients | 64 clients with every processor busy | `mix`: operations/s; server CPU |
+| --- | --- | --- | --- | --- |
+| Servers poll for 10 ms (kept) | 174–204; 7,700–8,600 | 1,420–1,530; 1,950–2,070 | 261–289; 1,090–1,210 | 13,700–14,200; 251–268 |
+| They never poll | 138–148; 1,240–1,350 | 1,170–1,200; 755–770 | 266–288; 1,140–1,160 | 12,900–13,700; 178–210 |
+| For 2 ms | 139–160; 3,500–3,700 | 1,460–1,560; 1,220–1,280 | | |
+| Without their log threads | 181–195; 5,200–5,500 | 1,460–1,480; 1,940–1,990 | | |
+
+On a busy host that polling stops, and so neither costs nor gains. On an idle one it gains a quarter, takes about 6.5 processors for one publisher, and no longer slows `mix`.
+
+Without reply threads, `mix` falls to 8,400–8,900 operations/s, and the daemons' CPU from 592–617 to 458–488. So they stay. They gain nothing for `publish`.
+
 ## What remains
 
 At f5c4af6, `mix` with 64 clients was [12% slower](../docs/performance.md#mounts-beside-other-file-systems) than at 42d504e. The servers' polling explains about 7%. The

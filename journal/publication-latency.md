@@ -50,13 +50,50 @@ Each `UNLINK` ended with a query, under the directory's lock, for whether the fi
 Servers poll only on a machine with idle processors, and from 16 clients on they batch instead, so a cluster with thousands of active mounts gains nothing from that.
 The loss in `mix` is probably that the servers took the idle processors of daemons on the same machine. [The daemon's polling](daemon-polling.md) has its own entry.
 
+## What bounds it at 003fda0
+
+One measurement had given 139 files/s with one client, against 179 at 42d504e, and cached directory entries were suspected. That did not repeat. Six alternating runs gave 195 to 241
+against 179 to 205. Three without cached entries gave 192 to 204, and two after `publish` with 64 clients and `mix` gave 201 and 214. The cause of the low figure is unknown.
+
+`scripts/trace_upcalls.py` divides the 4.85 ms of one client's file:
+
+| Part | ms | Floor |
+| --- | --- | --- |
+| `CREATE`; `FSYNC`; `RENAME`; `UNLINK` | 0.75; 0.65; 0.80; 0.80 | 0.34 each, so they take 1.9 to 2.4 times that |
+| 24 `GETATTR`, with the caller's time | 0.84 | |
+| 5 `LOOKUP`, which include the reader's 1.5 queries | 0.47 | 0.14 |
+| The rest | 0.54 | |
+
+A local commit spends about 55 µs in the daemon before its request, 70 to 100 in the leader before its append, 220 to 270 in the syncs, 80 until the reply is sent, and 100 until the upcall is answered.
+A commit across partitions can wait for two syncs in a row, because one of three servers has to store an entry of each partition.
+
+| Experiment, one run unless it has a range | 1 client, files/s | 64 clients |
+| --- | --- | --- |
+| None; traced | 195–241; 206 | 1,510–1,560 |
+| The servers on tmpfs, traced with one client | 247 | 1,710 |
+| The caller and the daemons on one processor, traced | 206 | |
+| The daemon polls for 80 µs after every reply; for 3 ms | 194–221; 175–190 | 1,560–1,600 with 3 ms |
+| The daemon at `SCHED_IDLE` and polling, traced | 202 | |
+| A server's event loop is paced while it polls. That is the case except in 003fda0 | | 1,510–1,560 |
+| A `SCHED_IDLE` loop keeps every processor from halting, traced with one client | 43: each sync took 2.6 ms | 373 |
+
+**The guess that syncs are the limit was wrong.** Without them a commit still takes 0.44 to 0.50 ms. In profiles on a loaded machine, switching and waking threads had 27% of the daemon's samples and 20% of the servers'.
+No function of TetherFS reached 0.5%. The target of 1.3 times the floor therefore needs a shorter path throughout, which no single change gives.
+The test disk has ext4 without a journal, where a third of the syncs also write the log's inode, at 60 µs or more.
+
+[Inline commits](medium-files.md) and [a preload library](preload-library.md) have their own entries.
+
+## Streams
+
+Server seconds per GB written in `stream`, six runs each at 47e9321:
+
+| Change, by itself | With | Without | Kept |
+| --- | --- | --- | --- |
+| A request's chunk is encrypted from its own memory, without a copy per follower | 9.4–10.5, median 9.5 | 9.7–11.7, median 10.1 | Yes |
+| A direct write from the parsed chunk, which `cache_oblivious:false` was to align | The same | 9.3–10.8 | No: Debian's jemalloc rejects that option. It is in 97c29ae |
+
+In a profile on a loaded machine, the kernel then had 43%, OpenSSL 26%, `memmove` 15% and xxHash 5%. Each server still copies a chunk when it parses it and before the direct write, and hashes it twice.
+
 ## Not built
 
-- **Outputs above 32 KiB.** One client publishes 80 to 86 files/s of 33,000 bytes, as on GlusterFS, and 37 to 41 of 1 MB. In a trace on a loaded machine, the `FSYNC` of
-  33,000 bytes took 5.8 ms: 0.7 to reach the replicas, 2.2 for the chunk's file and directory, 1.3 for its log entry and 1.6 for the extent. Committing such data in the log
-  and compacting it later would leave one commit, but it only defers the other syncs, and needs back-pressure from the compaction.
-- **A preload library** that sends `rename` and `unlink` around the directory's lock. It would leave 0.5 of 2.5 commits under that lock. It also passes by
-  read-only bind mounts, security modules and `inotify`.
-- **Overlapping syncs of the log.** A frame proves that its predecessor was synced, so this needs a new format.
-- **Fewer copies of a stream.** The leader still serializes a chunk once per follower, and each server copies it when parsing and before the direct write. In a profile,
-  clearing new pages had 27%, OpenSSL 21%, `memmove` 10% and xxHash 2%.
+- **Overlapping syncs of the log.** A frame proves that its predecessor was synced, so this needs a new format. The tmpfs row bounds its gain.
