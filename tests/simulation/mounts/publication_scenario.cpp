@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
@@ -182,6 +183,13 @@ Task<void> PublicationScenario::publish_output(Application application, Output& 
     report_violation(application, fmt::format("{} of the complete output {} fails: {}", call_name,
                                               source, get_message(status.error())));
   }
+  // A writable open revokes the silent writer, although no rerun supersedes it.
+  if (get_random().generate_bool(0.3)) co_return;
+  for (const OutputFile& file : output.files) {
+    const auto descriptor = co_await application.open_file(source + file.suffix, O_WRONLY);
+    if (descriptor) std::ignore = co_await application.close_file(**descriptor);
+  }
+  if (status.has_error(Error::kFileAbandoned)) co_await publish_output(application, output);
 }
 
 Task<void> PublicationScenario::check_file(Application application, const Output& output,
