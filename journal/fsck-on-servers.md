@@ -38,8 +38,10 @@ product with the whole id would lose its upper bits. With halves, up to 32 trail
 | 35 million objects, idle | 139 s at 30 million files | 6.8 s |
 | The same at 60,000 operations/s | | 22 s for two scans. The slowest operation took 87 ms, against 40 ms before |
 
+The second scan then built every record before it discarded the unselected ones. Skipping those rows cut the CPU time of both scans together from
+7.0–8.0 s to 6.0–6.7 s, at 1.5 million files on a loaded machine.
+
 ## Limits
 
 A change of leader restarts that partition's summary. With over 80,000 suspects, fsck is as slow as before. That many can come from a forced
-recovery, from a pending retag of a very large directory, or from hard links between projects. The second scan builds every record before it
-discards the unselected ones, which is the next thing to remove.
+recovery, from a pending retag of a very large directory, or from hard links between projects.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "metadata/operations/view.h"
 
 // The reads. Requests have passed validate_request.
@@ -26,7 +28,10 @@ Result<void> test_file_lock(const proto::TestFileLockRequest& request, View& vie
 Result<void> read_links(const proto::ReadLinksRequest& request, View& view,
                         proto::ReadLinksReply& reply);
 
+// Unless `selected_objects` is null, the page has only their records and the entries that name
+// them.
 void scan_partition(const proto::ScanRequest& request, const PartitionState& state,
-                    std::size_t max_cell_count, proto::ScanReply& page);
+                    std::size_t max_cell_count, proto::ScanReply& page,
+                    const absl::flat_hash_set<std::uint64_t>* selected_objects = nullptr);
 
 }  // namespace tetherfs::metadata

@@ -13,10 +13,14 @@ namespace {
 // In a cursor, in place of an object number.
 constexpr std::uint64_t kTrashIndexNumber = std::uint64_t{1} << kMaxObjectNumberBits;
 
+using ObjectSet = absl::flat_hash_set<std::uint64_t>;
+
 // Adds the cells of the object table, in order, to a page.
 class PageBuilder {
  public:
-  PageBuilder(const PartitionState& state, proto::ScanReply& page) : state_(state), page_(page) {}
+  PageBuilder(const PartitionState& state, proto::ScanReply& page,
+              const ObjectSet* selected_objects)
+      : state_(state), page_(page), selected_objects_(selected_objects) {}
 
   // For a page that starts within the row `number`.
   void resume_row(std::uint64_t number) {
@@ -33,7 +37,8 @@ class PageBuilder {
       owner_ = {};
       owner_.id = make_object_id(state_.partition, number);
     }
-    if (owner_.is_deleted) return;
+    const bool is_owner_selected = is_selected(to_underlying(owner_.id));
+    if (owner_.is_deleted || (!is_owner_selected && !column.starts_with(kEntryPrefix))) return;
 
     if (column == kRecordColumn) {
       add_object();
@@ -41,6 +46,8 @@ class PageBuilder {
       auto& item = *page_.add_entries();
       item.set_directory(to_underlying(owner_.id));
       decode_entry_cell(*entry, value, *item.mutable_entry());
+      if (!is_owner_selected && !is_selected(item.entry().id()))
+        page_.mutable_entries()->RemoveLast();
     } else if (const auto link = parse_column(kLinkPrefix, column)) {
       add_link({ObjectId{link->number}, std::string(link->name)});
     } else if (column.starts_with(kExtentPrefix)) {
@@ -66,6 +73,10 @@ class PageBuilder {
   void check_trash() { trash_check_.check_cells(); }
 
  private:
+  [[nodiscard]] bool is_selected(std::uint64_t id) const {
+    return selected_objects_ == nullptr || selected_objects_->contains(id);
+  }
+
   void add_writer_file() {
     if (writer_files_.empty() || writer_files_.back().id != owner_.id)
       writer_files_.push_back(owner_);
@@ -111,14 +122,15 @@ class PageBuilder {
 
   const PartitionState& state_;
   proto::ScanReply& page_;
+  const ObjectSet* selected_objects_;
   Object owner_;  // The object of the current row.
   std::vector<Object> writer_files_;
   TrashCheck trash_check_{state_, page_};
 };
 
 void scan_objects(NamedColumn start, const PartitionState& state, std::size_t max_cell_count,
-                  proto::ScanReply& page) {
-  PageBuilder builder(state, page);
+                  proto::ScanReply& page, const ObjectSet* selected_objects) {
+  PageBuilder builder(state, page, selected_objects);
   builder.resume_row(start.number);
   std::size_t cell_count = 0;
   state.store.scan_table(
@@ -162,15 +174,17 @@ void scan_replaced_orphans(std::string_view cursor, const PartitionState& state,
 }  // namespace
 
 void scan_partition(const proto::ScanRequest& request, const PartitionState& state,
-                    std::size_t max_cell_count, proto::ScanReply& page) {
+                    std::size_t max_cell_count, proto::ScanReply& page,
+                    const ObjectSet* selected_objects) {
   if (request.lists_replaced_orphans())
     return scan_replaced_orphans(request.cursor(), state, max_cell_count, page);
   // A cursor is the row number and the column of the next cell.
   const NamedColumn start =
       request.cursor().empty() ? NamedColumn() : *parse_column({}, request.cursor());
   page.set_intent_count(state.intents.get_intent_count());
-  if (start.number != kTrashIndexNumber) scan_objects(start, state, max_cell_count, page);
-  if (page.next_cursor().empty()) {
+  if (start.number != kTrashIndexNumber)
+    scan_objects(start, state, max_cell_count, page, selected_objects);
+  if (page.next_cursor().empty() && selected_objects == nullptr) {
     const auto next_column = check_trash_index(
         state, start.number == kTrashIndexNumber ? start.name : "", max_cell_count, page);
     if (next_column) page.set_next_cursor(make_column({}, {kTrashIndexNumber, *next_column}));

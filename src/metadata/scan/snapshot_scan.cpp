@@ -15,15 +15,6 @@ constexpr std::size_t kMaxReplyBytes = 512 * kKibibyte;
 // Bounds each list of a summary part, in multiples of the cells of a page. It keeps pairs together.
 constexpr std::size_t kNumbersPerPageCell = 16;
 
-template <typename Item, typename Predicate>
-void retain_items(google::protobuf::RepeatedPtrField<Item>& items, Predicate is_retained) {
-  int retained_count = 0;
-  for (int index = 0; index < items.size(); ++index) {
-    if (is_retained(items[index])) items.SwapElements(index, retained_count++);
-  }
-  items.DeleteSubrange(retained_count, items.size() - retained_count);
-}
-
 void move_last_numbers(SumSketch::Numbers& source, std::size_t max_count,
                        SumSketch::Numbers& target) {
   const auto count = static_cast<int>(std::min<std::size_t>(source.size(), max_count));
@@ -71,10 +62,11 @@ void SnapshotScan::read_pages(proto::ScanReply& reply) {
     request.set_cursor(*std::exchange(cursor_, std::nullopt));
     google::protobuf::Arena arena;
     proto::ScanReply& page = *google::protobuf::Arena::CreateMessage<proto::ScanReply>(&arena);
-    scan_partition(request, *state_, page_cell_count_, page);
+    scan_partition(request, *state_, page_cell_count_, page,
+                   summarizer_ ? nullptr : &selected_objects_);
     if (!page.next_cursor().empty()) cursor_ = page.next_cursor();
     page.set_applied_index(applied_index_);
-    reduce_page(page);
+    if (summarizer_) summarize_page(page);
     byte_count += page.ByteSizeLong();
     page.set_incomplete_file_count(page.incomplete_file_count() + reply.incomplete_file_count());
     reply.MergeFrom(page);
@@ -82,22 +74,16 @@ void SnapshotScan::read_pages(proto::ScanReply& reply) {
   reply.set_next_cursor(cursor_.value_or(""));
 }
 
-void SnapshotScan::reduce_page(proto::ScanReply& page) {
-  if (summarizer_) summarizer_->add_page(page);
-  const auto is_selected = [this](std::uint64_t id) {
-    return !summarizer_ && selected_objects_.contains(id);
-  };
-  retain_items(*page.mutable_objects(),
-               [&](const auto& item) { return is_selected(item.attributes().id()); });
-  retain_items(*page.mutable_links(), [&](const auto& item) { return is_selected(item.object()); });
-  retain_items(*page.mutable_chunk_uses(),
-               [&](const auto& item) { return is_selected(item.object()); });
-  retain_items(*page.mutable_entries(), [&](const auto& item) {
-    return is_selected(item.directory()) || is_selected(item.entry().id());
-  });
-  retain_items(*page.mutable_extents(), [&](const auto& item) {
-    return summarizer_ ? item.extent().has_slice() : is_selected(item.object());
-  });
+void SnapshotScan::summarize_page(proto::ScanReply& page) {
+  summarizer_->add_page(page);
+  page.clear_objects();
+  page.clear_links();
+  page.clear_entries();
+  page.clear_chunk_uses();
+  auto& extents = *page.mutable_extents();
+  extents.erase(std::remove_if(extents.begin(), extents.end(),
+                               [](const auto& item) { return !item.extent().has_slice(); }),
+                extents.end());
 }
 
 void SnapshotScan::add_summary_part(proto::ScanReply& reply) {

@@ -26,7 +26,7 @@ class SnapshotScan {
 
  private:
   void read_pages(proto::ScanReply& reply);
-  void reduce_page(proto::ScanReply& page);
+  void summarize_page(proto::ScanReply& page);
   void add_summary_part(proto::ScanReply& reply);
 
   GroupId partition_;

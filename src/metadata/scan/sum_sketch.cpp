@@ -29,7 +29,7 @@ std::optional<std::uint64_t> find_factor(std::uint64_t product, std::uint64_t su
 }  // namespace
 
 void SumSketch::add_term(ObjectId object, std::uint64_t term) {
-  cells_.resize(kRowCount * width_);
+  if (cells_.empty()) cells_.resize(kRowCount * width_);
   for (const std::size_t index : get_cell_indexes(object)) {
     Cell& cell = cells_[index];
     cell.sum += term;
