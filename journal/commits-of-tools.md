@@ -44,3 +44,13 @@ then fails its block at the commit, as it already did if the other client came s
 | Alone | 145, 473 | 8, 8 | 1.0, 1.1 | 1.7, 1.1 |
 | Another mount keeps reading the attributes, and its queries count | 17,796, 16,881 | 216, 403 | 4.9, 4.5 | 1.1, 1.4 |
 | Leases off | 20,040, 20,031 | 43, 44 | 6.1, 3.7 | 1.4, 1.8 |
+
+## Beside GlusterFS
+
+`scripts/bench_tools.sh` on 210 files, three alternating runs at a load average of 60 to 75. Each cell is the range of GlusterFS's time divided by ours. CephFS was not run.
+
+| `tar x` | `cp -a` | `rsync -a` | `git clone` | `rm -r` | `ls -lR` | `du` | `git status` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.2 to 1.4 | 1.6 to 1.8 | 1.4 to 1.5 | 1.6 to 1.9 | 1.3 to 1.7 | 0.6 to 1.1 | 2.8 to 3.3 | 4.0 to 10.9 |
+
+No tool that writes reaches the target of 2.
