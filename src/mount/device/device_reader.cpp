@@ -66,6 +66,7 @@ void DeviceReader::read_upcalls() {
     }
     state_.saved.get_upcalls().save_upcall();
     byte_count += result;
+    load_.record_upcall();
     state_.poller.record_upcall();
     const auto& header = *static_cast<const fuse_in_header*>(upcall.mem);
     if (load_.is_saturated() && has_waiting_caller(header) &&
