@@ -133,6 +133,7 @@ the same time, on a loaded machine, showed no single cause:
 | `ERR_clear_error` before each TLS call | 0.7% | It now runs only if the queue has an error |
 | Each store of an object decodes the old record, for its project's usage | 0.5% | A change of a directory's entries skips that |
 | Wait profiles, metrics, larger records and messages | 0.1 to 0.2% each | None |
+| Checkpoints, which make a short run pay for flushes that it used to postpone | Not in these profiles, whose runs were too slow to reach one | None |
 
 The kernel had 40% of the time, TLS 11%, Protocol Buffers 8%, the row cache 6% and the allocator 4%. Half of TLS's share is in a dozen places,
 probably the first accesses to a connection's OpenSSL objects. We prefetched a connection's buffers, its session and its `SSL` object before
