@@ -19,6 +19,8 @@ The limit is 128 KiB, because the gain shrinks with the size while each byte als
 Compaction can be slower than the writers, so the leader needs back-pressure. A refusal would be unsafe: the retry of an applied write could be refused, and the client would send it
 again as a chunk under a new request id. Each reply to a mutation carries a hint instead, and the leader accepts such writes regardless.
 
+Compaction first skipped removed files, to save their chunks. A tester (a model) showed that the trash then kept their bytes in the metadata store for a week, outside every limit.
+
 ## Gain
 
 | Files/s | Inline | As a chunk |
@@ -27,7 +29,7 @@ again as a chunk under a new request id. Each reply to a mutation carries a hint
 | `publish:1:131072` | 93–118 | 73–84 |
 | `publish:64:33000` | 934–1,230 | 935–1,030 |
 
-`publish` removes each file before its compaction, so those files never get a chunk. **A file that is kept still costs the chunk's six syncs, later.** In one run on a loaded machine,
+These runs end before the compaction. **Each file still costs the chunk's six syncs, later.** In one run on a loaded machine,
 300 kept files of 33,000 bytes took 4.7 s instead of 7.8. With their creation, rename and compaction, each cost 15.1 syncs instead of 16.5, and 19 ms of server CPU instead of 24.
 Compaction repacks 16 windows at once, which shares the syncs of the log. That was not measured by itself.
 

@@ -208,7 +208,7 @@ struct RepackBatch {
 // Returns false if the window needs no compaction.
 bool add_repack(LeaderTerm& term, WindowMark mark, RepackBatch& batch) {
   const auto file = term.state.objects.find(mark.object);
-  if (!file || (file->is_orphan() && file->size <= kMaxInlineWriteBytes)) return false;
+  if (!file) return false;
   std::vector<Fragment> fragments = select_fragments(term.state, *file, mark.window);
   if (!is_worth_repacking(fragments)) return false;
   for (const Fragment& fragment : fragments) batch.byte_count += fragment.record.extent().length();

@@ -90,11 +90,12 @@ TEST_F(InlineWriteTest, ClientUploadsChunksWhileTheBacklogIsFull) {
   EXPECT_EQ(count_written_chunks(), 3);
 }
 
-TEST_F(InlineWriteTest, RemovedFileGetsNoChunk) {
+// The trash or an open descriptor may keep it for days.
+TEST_F(InlineWriteTest, RemovedFileIsCompactedToo) {
   const ObjectId file = write_file("file", kMaxInlineWriteBytes);
   ASSERT_TRUE(simulation_.run_task(writer_->unlink({}, kRootId, "file")));
   simulation_.run_for(kCompactionDuration);
-  EXPECT_EQ(count_written_chunks(), 0);
+  EXPECT_EQ(count_written_chunks(), 1);
   expect_content(file, kMaxInlineWriteBytes);
 }
 
