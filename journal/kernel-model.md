@@ -16,7 +16,7 @@ kernel version, and cannot replay it. The simulator ran none of that code.
 Each function of the model names the kernel function that it stands for, and `tests/kernel_contract` checks the behaviors on a real kernel. Pages have 64 bytes,
 so every file stays inline, and the checker can keep the whole content after each change. Changes of one file do not overlap, which makes their order certain.
 
-The model omits `splice`, aliases of an inode, unreachable inodes, and upcalls that overtake the kernel's background queue.
+The model omits pages that a pipe keeps, aliases of an inode, unreachable inodes, and upcalls that overtake the kernel's background queue.
 
 ## What the seeds found
 
@@ -58,8 +58,7 @@ If a further `WRITE` arrives instead, the kernel has sent its whole queue, which
 
 | Case | Why no rule can prevent it |
 | --- | --- |
-| Padding, if the reader had a reference to a page that a truncation dropped, and the file then grew | [Proof](limit-cached-zeros.md) |
-| The same for an unidentified reader, if another application's call evicted the page | The same |
+| Padding, if an unidentified reader had a reference to a page that a truncation dropped, and the file then grew | [Proof](limit-cached-zeros.md) |
 | Zeros after the new end, if the read overlaps a truncation on its mount while an `O_RDWR` descriptor is open | The same for a modified page. For a clean one this is a choice: an attempt to evict it would delay every such truncation of a modified page by a timeout. On ext4, a loop of truncations and writes gave zeros in 17 of 4.3 million reads |
 | A partial file that its own host publishes after a reboot | Intended, as on a local file system |
 

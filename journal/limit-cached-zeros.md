@@ -25,7 +25,10 @@ modified, because the kernel blocks write-back during the `SETATTR`. A store sen
 
 Refusing to cache a partial page would fail every mapping and every `sendfile` of a file whose size is not a multiple of the page size.
 
-**What is done.** [Rule K2](kernel-rules.md) evicts the padded page at a moment without references where it can, and waits for each reader that `/proc` shows. From Linux 6.6, `read` bypasses
-the cache for small or recently changed files and for callers in another PID namespace.
+**What is done.** [Rule K2](kernel-rules.md) evicts the padded page at a moment without references where it can, and waits for each thread that `/proc` shows and that has opened
+a descriptor or sent an upcall through one. From Linux 6.6, `read` bypasses the cache for small files, for files with a registered writer and for callers in another PID namespace.
 
-**Tests.** `SpliceGetsZerosDuringAppendsAndRemoteTruncations`, `TwoReadersGetZerosAfterRemoteTruncations`, and in `tests/kernel_contract`, `ShrinkingDropsReferencedPagesBeyondSize`.
+A wait for every runnable thread of the host would also cover a thread that only shares a descriptor. But one throttled job would then stall each growth, and other PID namespaces
+and local truncations would remain.
+
+**Tests.** `SpliceGetsZerosDuringAppendsAndRemoteTruncations`, and in `tests/kernel_contract`, `ShrinkingDropsReferencedPagesBeyondSize`.

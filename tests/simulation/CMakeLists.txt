@@ -102,6 +102,9 @@ if(TETHERFS_PLANTED_BUGS)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug no-reply-discard no-padding-drain no-reader-wait no-detach-before-shrink
+              no-unobservable-reader-wait opener-is-no-reader referenced-page-stays
+              append-beyond-end-skips-readers lock-keeps-pages-of-other-files
+              cached-write-keeps-stale-pages lowering-overlaps-cached-write
               no-reply-barrier open-keeps-old-size open-keeps-old-pages short-read-is-padded
               direct-write-skips-resize locked-reply-skips-resize kernel-truncation-is-applied
               ambiguous-write-overwrites create-reuses-inode barrier-skips-pages no-page-baselines

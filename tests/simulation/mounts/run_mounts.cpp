@@ -40,12 +40,29 @@ Configuration generate_mount_configuration(Random& random) {
   return configuration;
 }
 
+// A reader often keeps its reference to a page, while the daemon's threads are rarely preempted.
+kernel::KernelOptions generate_resize_options(Random& random, std::uint64_t page_size) {
+  using kernel::PreemptionPoint;
+  kernel::KernelOptions options = generate_kernel_options(random, page_size);
+  // Only the earlier kernels have writes through the page cache.
+  if (options.has_direct_mmap) options = generate_kernel_options(random, page_size);
+  options.max_preemption = random.choose_value<Duration>({4ms, 60ms});
+  options.preemption_probabilities.fill(0.01);
+  for (const PreemptionPoint point :
+       {PreemptionPoint::kSizeCheck,
+        random.choose_value({PreemptionPoint::kRequest, PreemptionPoint::kEvictionStep,
+                             PreemptionPoint::kSizeChanged})}) {
+    options.preemption_probabilities.at(static_cast<std::size_t>(point)) = 0.4;
+  }
+  return options;
+}
+
 class MountRun {
  public:
   explicit MountRun(Testbed& testbed) : testbed_(testbed) {}
 
   void run_rounds() {
-    start_hosts();
+    start_hosts(generate_kernel_options);
     for (int round = 0; round < kRoundCountWithoutFaults; ++round) {
       start_scenario();
       finish_scenarios();
@@ -57,16 +74,25 @@ class MountRun {
     finish_scenarios();
   }
 
+  void run_resize_rounds() {
+    start_hosts(generate_resize_options);
+    for (int round = 0; round < kRoundCountWithoutFaults; ++round) {
+      add_scenario<SharedFileScenario>(fmt::format("shared-{}", round),
+                                       SharedFileScenario::Mix::kResizes);
+      finish_scenarios();
+    }
+  }
+
   [[nodiscard]] const std::string& get_description() const { return description_; }
 
  private:
-  void start_hosts() {
+  void start_hosts(decltype(&generate_kernel_options) generate_options) {
     const auto directory = simulation_.run_task(
         testbed_.clients.front().get_unrecorded_session().client.create_directory(
             {}, kRootId, kReservedName, {.partition = random_.generate_below(1000U)}));
     check(directory.has_value(), "the mounts' directory is created before any fault");
     for (int count = random_.choose_value({2, 2, 3}); count > 0; --count) {
-      const kernel::KernelOptions options = generate_kernel_options(random_, kPageSize);
+      const kernel::KernelOptions options = generate_options(random_, kPageSize);
       description_ += fmt::format("\nhost-{}: {}", hosts_.size(), format_kernel_options(options));
       hosts_.emplace_back(simulation_, testbed_.configuration, directory->id, hosts_.size(),
                           options);
@@ -85,14 +111,16 @@ class MountRun {
     } else if (random_.generate_bool(0.25)) {
       add_scenario<LogScenario>(fmt::format("log-{}", number));
     } else {
-      add_scenario<SharedFileScenario>(fmt::format("shared-{}", number));
+      add_scenario<SharedFileScenario>(fmt::format("shared-{}", number),
+                                       SharedFileScenario::Mix::kRandom);
     }
   }
 
   template <typename Type>
-  void add_scenario(const std::string& name) {
+  void add_scenario(const std::string& name, auto... arguments) {
     spdlog::info("scenario {} starts", name);
-    Scenario& scenario = *scenarios_.emplace_back(std::make_unique<Type>(environment_, name));
+    Scenario& scenario =
+        *scenarios_.emplace_back(std::make_unique<Type>(environment_, name, arguments...));
     for (Host& host : hosts_) {
       for (int count = random_.generate_between(1, 4); count > 0; --count) {
         host.start_thread(std::bind_front(&Scenario::run_thread, &scenario));
@@ -174,9 +202,7 @@ class MountRun {
   std::deque<Host> hosts_;
 };
 
-}  // namespace
-
-SeedResult run_mounts(std::uint64_t seed, bool is_verbose) {
+SeedResult run_workload(std::uint64_t seed, bool is_verbose, void (MountRun::*run_rounds)()) {
   Simulation simulation(seed);
   Trace trace(simulation, is_verbose);
   Testbed testbed(simulation, trace.get_recorder(),
@@ -184,13 +210,23 @@ SeedResult run_mounts(std::uint64_t seed, bool is_verbose) {
   MountRun run(testbed);
   Outcome outcome = Outcome::kPassed;
   try {
-    run.run_rounds();
+    (run.*run_rounds)();
   } catch (const SeedFailure& failure) {
     fmt::print("{}\nmounts: {}\n", run.get_description(), failure.what());
     outcome = failure.get_outcome();
   }
   testbed.counters["mount.virtual_seconds"] += simulation.get_time() / 1s;
   return {outcome, simulation.get_trace_hash(), testbed.counters, Probe::get_hit_counts()};
+}
+
+}  // namespace
+
+SeedResult run_mounts(std::uint64_t seed, bool is_verbose) {
+  return run_workload(seed, is_verbose, &MountRun::run_rounds);
+}
+
+SeedResult run_resizes(std::uint64_t seed, bool is_verbose) {
+  return run_workload(seed, is_verbose, &MountRun::run_resize_rounds);
 }
 
 }  // namespace tetherfs::simulation::mounts

@@ -10,5 +10,7 @@ namespace tetherfs::simulation::mounts {
 // result depends only on `seed` and the planted bug. Prints why a seed failed, and with
 // `is_verbose` every call, upcall and change of the kernels' caches.
 [[nodiscard]] SeedResult run_mounts(std::uint64_t seed, bool is_verbose);
+// Like run_mounts, but only races cached reads with appends and truncations, without faults.
+[[nodiscard]] SeedResult run_resizes(std::uint64_t seed, bool is_verbose);
 
 }  // namespace tetherfs::simulation::mounts

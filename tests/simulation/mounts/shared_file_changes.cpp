@@ -59,8 +59,10 @@ Task<void> SharedFileScenario::store_random_range(Descriptor& descriptor) {
 
 Task<void> SharedFileScenario::truncate_file(Descriptor& descriptor) {
   const std::uint64_t old_size = history_.get_content().size();
+  // Without holes, every zero is padding.
+  const std::uint64_t max_size = mix_ == Mix::kResizes ? old_size : max_size_;
   const std::uint64_t size =
-      get_random().generate_bool(0.15) ? 0 : std::min(generate_range(1).begin, max_size_);
+      get_random().generate_bool(0.15) ? 0 : std::min(generate_range(1).begin, max_size);
   Change change{.description = fmt::format("truncation to {}", size),
                 .range = {std::min(size, old_size), kernel::kEndOfFile},
                 .local_range = {size, kernel::kEndOfFile},
@@ -122,6 +124,7 @@ Task<void> SharedFileScenario::run_change(Descriptor& descriptor, std::string_vi
   change.host_index = descriptor.application.get_host_index();
   if (is_change_running_ || !history_.commutes_with_unstored_changes(change)) co_return;
   is_change_running_ = true;
+  read_count_ = 0;
   --remaining_change_count_;
   change.description += " by " + descriptor.application.format_name();
   change.descriptor_id = descriptor.id;
@@ -134,6 +137,7 @@ Task<void> SharedFileScenario::run_change(Descriptor& descriptor, std::string_vi
     history_.record_possible_loss(change.host_index);
   history_.add_change(std::move(change));
   const auto status = co_await call;
+  read_count_ = 0;
   // Rules K8 and K9 refuse a truncation or a write of an unidentified call that is ambiguous.
   if (status.has_error(Error::kWouldBlock) && !descriptor.application.is_identified()) {
     count_refusal(call_name);

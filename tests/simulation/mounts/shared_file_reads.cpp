@@ -27,6 +27,12 @@ Task<void> SharedFileScenario::read_random_range(Descriptor& descriptor) {
   return read_range(descriptor, range, is_splice);
 }
 
+// Only the first reads after a change has started or ended can race it.
+Task<void> SharedFileScenario::read_near_change(Descriptor& descriptor) {
+  constexpr int kMaxReadCount = 6;
+  if (read_count_++ < kMaxReadCount) co_await read_random_range(descriptor);
+}
+
 // A lock on another file shows a read(2) what an open would.
 Task<void> SharedFileScenario::read_under_other_lock(Descriptor& descriptor) {
   Application& application = descriptor.application;

@@ -18,8 +18,9 @@ std::vector<T> generate_mix(Random& random, std::initializer_list<T> values) {
 
 }  // namespace
 
-SharedFileScenario::SharedFileScenario(Environment& environment, std::string name)
+SharedFileScenario::SharedFileScenario(Environment& environment, std::string name, Mix mix)
     : Scenario(environment, std::move(name)),
+      mix_(mix),
       max_size_(get_page_size() * get_random().choose_value({2, 3, 6})),
       remaining_operation_count_(get_random().choose_value({60, 300, 600})),
       remaining_change_count_(get_random().choose_value({10, 25})) {
@@ -40,17 +41,15 @@ SharedFileScenario::SharedFileScenario(Environment& environment, std::string nam
   change_operations_.push_back(&Self::append_bytes);
   open_flags_ = generate_mix(get_random(), {O_RDONLY, O_WRONLY, O_RDWR, O_RDWR | O_DIRECT});
   open_flags_.insert(open_flags_.end(), {O_RDONLY, O_RDONLY, O_RDWR, O_WRONLY | O_APPEND});
-  if (!are_faults_active() && get_random().generate_bool(0.3)) focus_on_resizes();
+  if (mix == Mix::kResizes) focus_on_resizes();
 }
 
 void SharedFileScenario::focus_on_resizes() {
   using Self = SharedFileScenario;
   max_size_ = 3 * get_page_size();
-  remaining_operation_count_ = 1500;
+  remaining_operation_count_ = 20000;
   remaining_change_count_ = 60;
-  read_operations_ = generate_mix<Operation>(
-      get_random(), {&Self::read_random_range, &Self::load_random_range, &Self::query_size});
-  read_operations_.insert(read_operations_.end(), 8, &Self::read_random_range);
+  read_operations_ = {&Self::read_near_change};
   change_operations_ = {&Self::truncate_file, &Self::append_and_store, &Self::append_and_store};
   open_flags_ = {O_RDONLY, O_RDONLY, O_RDWR, O_RDWR, O_WRONLY | O_APPEND};
 }
@@ -62,7 +61,8 @@ Task<void> SharedFileScenario::run_thread(Application application) {
     auto descriptor =
         co_await open_descriptor(application, random.choose_element(open_flags_) | O_CREAT);
     if (!descriptor) continue;
-    for (int count = random.choose_value({2, 8, 40}); count > 0; --count) {
+    for (int count = mix_ == Mix::kResizes ? 400 : random.choose_value({2, 8, 40}); count > 0;
+         --count) {
       if (remaining_operation_count_-- <= 0) break;
       co_await run_operation(*descriptor);
       co_await application.sleep_for(generate_pause());

@@ -11,7 +11,9 @@ namespace tetherfs::simulation::mounts {
 // other threads read, map, stat, seek, chmod, link and lock. FileHistory checks each size and byte.
 class SharedFileScenario final : public Scenario {
  public:
-  SharedFileScenario(Environment& environment, std::string name);
+  enum class Mix : std::uint8_t { kRandom, kResizes };
+
+  SharedFileScenario(Environment& environment, std::string name, Mix mix);
 
   Task<void> run_thread(Application application) override;
   Task<void> check_final_state(Application application) override;
@@ -44,6 +46,7 @@ class SharedFileScenario final : public Scenario {
   // In shared_file_reads.cpp.
   Task<void> read_random_range(Descriptor& descriptor);
   Task<void> read_range(Descriptor& descriptor, ByteRange range, bool is_splice = false);
+  Task<void> read_near_change(Descriptor& descriptor);
   Task<void> read_under_other_lock(Descriptor& descriptor);
   Task<void> load_random_range(Descriptor& descriptor);
   Task<bool> ensure_mapping(Descriptor& descriptor);
@@ -75,10 +78,12 @@ class SharedFileScenario final : public Scenario {
   std::vector<Operation> read_operations_;
   std::vector<Operation> change_operations_;
   std::vector<int> open_flags_;
+  const Mix mix_;
   std::uint64_t max_size_;
   int remaining_operation_count_;
   int remaining_change_count_;
   // Stays set after a change that failed or whose daemon was killed.
+  int read_count_ = 0;  // Since a change has started or ended.
   bool is_change_running_ = false;
   std::uint64_t descriptor_count_ = 0;
   std::uint64_t link_count_ = 0;
