@@ -144,9 +144,7 @@ Task<void> wait_for_lowering(Services& services, InodePointer inode) {
   if (!can_write_through_pages(services, *inode) ||
       is_planted(PlantedBug::kLoweringOverlapsCachedWrite))
     co_return;
-  const runtime::MonotonicTime deadline = services.get_time() + kLoweringTimeout;
-  while (inode->unfinished_lowering_count > 0 && services.get_time() < deadline)
-    co_await inode->changed.wait(deadline);
+  co_await wait_for_daemon_replies(services, inode, services.get_time() + kLoweringTimeout);
 }
 
 Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,

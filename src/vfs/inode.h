@@ -92,7 +92,6 @@ struct Inode {
   std::uint64_t applied_query_number = 0;
   std::uint64_t cached_write_end_offset = 0;  // Of such writes since the last query began.
   bool is_lowering = false;
-  std::uint32_t unfinished_lowering_count = 0;  // Each may be yet to truncate the pages.
   bool is_synchronizing_in_background = false;
 
   // attributes
@@ -120,7 +119,8 @@ struct Inode {
 
   // writes
   bool is_writing_through_pages = false;
-  bool is_appending_beyond_end = false;  // No cached read(2) of the last page may start.
+  bool is_appending_beyond_end = false;    // No cached read(2) of the last page may start.
+  std::uint64_t awaited_reader_count = 0;  // `reader_count` at the last such append.
 
   // reads
   std::list<PendingRead> page_reads;

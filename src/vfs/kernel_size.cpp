@@ -87,6 +87,12 @@ bool KernelSize::has_conflict(std::uint64_t new_size) const {
                              [=](const auto& reply) { return reply.conflicts_with(new_size); });
 }
 
+bool KernelSize::is_set_by_lock_holder() const {
+  return !has_conflict(size_) && std::ranges::any_of(replies_, [](const PendingReply& reply) {
+    return reply.type == Type::kSetAttributes && !reply.is_superseded;
+  });
+}
+
 bool KernelSize::are_conflicts_watched(std::uint64_t new_size) const {
   return std::ranges::all_of(replies_, [=](const PendingReply& reply) {
     return reply.is_watched || !reply.conflicts_with(new_size);

@@ -95,6 +95,8 @@ class KernelSize {
   [[nodiscard]] std::vector<PendingReply>& get_replies() { return replies_; }
   [[nodiscard]] const PendingReply* find_reply(std::uint64_t sequence) const;
   [[nodiscard]] bool has_conflict(std::uint64_t new_size) const;
+  // Returns whether i_size will be the recorded size before the inode's lock is released.
+  [[nodiscard]] bool is_set_by_lock_holder() const;
   [[nodiscard]] bool are_conflicts_watched(std::uint64_t new_size) const;
 
   // The caller waits for a page. It has then set i_size, unless the reply is that to a write.

@@ -104,9 +104,10 @@ void record_reader(Services& services, const OpenFile& descriptor, ThreadId thre
       std::ranges::min_element(inode.readers, {}, [](const auto& entry) { return entry.second; }));
 }
 
-std::vector<ThreadId> list_readers(const Inode& inode) {
+std::vector<ThreadId> list_readers(const Inode& inode, std::uint64_t min_count) {
   std::vector<ThreadId> threads;
   for (const auto& [reader, count] : inode.readers) {
+    if (count < min_count) continue;
     if (threads.empty() || threads.back() != reader.first) threads.push_back(reader.first);
   }
   return threads;
@@ -130,7 +131,7 @@ Task<bool> drain_padding(Services& services, InodePointer inode) {
     page = pages.upper_bound(index);
   }
   inode->held_page_count = UINT64_MAX;
-  co_await wait_for_readers(services, inode);
+  if (!pages.empty()) co_await wait_for_readers(services, inode);
   pages.clear();
   co_return true;
 }

@@ -24,7 +24,8 @@ inline constexpr std::chrono::milliseconds kMaxReaderPreemption{200};
 // if it may read the last page with read(2).
 void record_reader(Services& services, const OpenFile& descriptor, ThreadId thread,
                    bool reaches_end);
-[[nodiscard]] std::vector<ThreadId> list_readers(const Inode& inode);
+// Omits those whose last reply came before Inode::reader_count reached `min_count`.
+[[nodiscard]] std::vector<ThreadId> list_readers(const Inode& inode, std::uint64_t min_count = 0);
 
 // Waits until the recorded readers have dropped their references. The kernel also evicts referenced
 // pages, as before a direct write, so the absence of a page does not prove that.

@@ -55,12 +55,14 @@ Task<void> watch_caller(Services& services, InodePointer inode, PendingReply rep
   inode->changed.notify_all();
 }
 
+void start_watch(Services& services, const InodePointer& inode, PendingReply& reply) {
+  if (services.kernel.can_observe(reply.thread) && !std::exchange(reply.is_watched, true))
+    services.background.spawn(watch_caller(services, inode, reply));
+}
+
 void start_watches(Services& services, const InodePointer& inode, std::uint64_t size) {
   for (PendingReply& reply : inode->size.get_replies()) {
-    if (reply.conflicts_with(size) && services.kernel.can_observe(reply.thread) &&
-        !std::exchange(reply.is_watched, true)) {
-      services.background.spawn(watch_caller(services, inode, reply));
-    }
+    if (reply.conflicts_with(size)) start_watch(services, inode, reply);
   }
 }
 
@@ -109,6 +111,20 @@ Task<bool> wait_for_replies(Services& services, InodePointer inode, std::uint64_
     if (!co_await inode->changed.wait(deadline)) co_return false;
   }
   co_return true;
+}
+
+Task<void> wait_for_daemon_replies(Services& services, InodePointer inode,
+                                   runtime::MonotonicTime deadline) {
+  while (true) {
+    bool has_reply = false;
+    for (PendingReply& reply : inode->size.get_replies()) {
+      if (reply.type != PendingReply::Type::kGetAttributes) continue;
+      has_reply = true;
+      start_watch(services, inode, reply);
+    }
+    if (!has_reply) co_return;
+    if (!co_await inode->changed.wait(deadline)) co_return;
+  }
 }
 
 Task<bool> retire_replaced_sizes(Services& services, InodePointer inode, ThreadId caller,

@@ -22,9 +22,7 @@ Task<ResizeStatus> lower_size(Services& services, InodePointer inode, ThreadId c
   const std::uint64_t max_size = inode->size.get_max_after_lowering();
   const std::uint64_t sequence =
       inode->size.add_reply({.type = PendingReply::Type::kGetAttributes, .size = size});
-  ++inode->unfinished_lowering_count;
   runtime::Callback on_finished = [inode, sequence] {
-    --inode->unfinished_lowering_count;
     inode->size.confirm_reply(sequence);
     inode->changed.notify_all();
   };
@@ -57,7 +55,8 @@ Task<bool> record_size(Services& services, InodePointer inode, std::uint64_t siz
   }
   size = std::max(size, inode->cached_write_end_offset);
   if (inode->writable_descriptor_count > 0 &&
-      (size != sizes.get_recorded() || size != sizes.get_max())) {
+      (size != sizes.get_recorded() ||
+       (size != sizes.get_max() && !sizes.is_set_by_lock_holder()))) {
     sizes.record_replacement(caller);
   }
   sizes.set_recorded(size);

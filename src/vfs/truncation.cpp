@@ -122,6 +122,7 @@ Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadI
   // Without direct mmap, this upcall precedes each write(2), to which a query would add latency.
   const bool can_query = services.has_direct_mmap();
   // An extension cannot evict a modified page whose padding hides another client's append.
+  // Nor can a write through the page cache wait for a reader of that padding.
   const bool has_modifiable_padding =
       std::ranges::any_of(inode->padded_pages, [&](std::uint64_t index) {
         return inode->baselines.contains(index * services.get_page_bytes());
@@ -132,7 +133,7 @@ Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadI
   const bool is_identified = call != CallType::kUnknown && call != CallType::kAsyncIo;
   bool is_refreshed = false;
   if (is_too_large || (can_query && (!is_identified || may_be_modified(*inode))) ||
-      (has_modifiable_padding && call != CallType::kPageFault)) {
+      has_modifiable_padding) {
     auto file = co_await services.query_attributes(inode->file);
     // The truncation's own barrier would reveal a buffered append too late.
     if (file && file->has_writers && may_be_modified(*inode) && call == CallType::kTruncation)

@@ -86,10 +86,13 @@ Task<void> prepare_append_beyond_end(Services& services, InodePointer inode,
   std::ignore = co_await synchronize_size(services, inode, file_size, thread);
   for (int poll_count = 1;; ++poll_count) {
     const std::uint64_t fill_count = inode->fill_count;
-    co_await wait_for_readers(services, inode);
+    const std::uint64_t reader_count = inode->reader_count;
+    co_await services.kernel.wait_for_threads(
+        list_readers(*inode, inode->awaited_reader_count + 1));
     Guard guard = co_await inode->size_mutex.lock();
     co_await drain_padding(services, inode);
     const bool is_idle = inode->page_reads.empty() && inode->fill_count == fill_count;
+    if (is_idle) inode->awaited_reader_count = reader_count;
     if (is_idle || poll_count == kMaxReaderPollCount) co_return;
     guard.reset();
     co_await runtime::sleep_for(services.loop, kRetryInterval);
