@@ -140,11 +140,16 @@ bool may_have_cached_write(const Services& services, const Inode& inode) {
   return inode.is_writing_through_pages || has_announced_write(services, inode);
 }
 
-Task<void> wait_for_lowering(Services& services, InodePointer inode) {
+Task<void> prepare_announced_write(Services& services, InodePointer inode) {
   if (!can_write_through_pages(services, *inode) ||
       is_planted(PlantedBug::kLoweringOverlapsCachedWrite))
     co_return;
-  co_await wait_for_daemon_replies(services, inode, services.get_time() + kLoweringTimeout);
+  const runtime::MonotonicTime deadline = services.get_time() + kLoweringTimeout;
+  // The writer would wait for the page of such a READ, and the READ for the write.
+  while (inode->has_page_read(inode->size.get_recorded() / services.get_page_bytes())) {
+    if (!co_await inode->changed.wait(deadline)) break;
+  }
+  co_await wait_for_daemon_replies(services, inode, deadline);
 }
 
 Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,

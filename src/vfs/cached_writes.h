@@ -23,7 +23,7 @@ Task<void> wait_for_announced_write(Services& services, InodePointer inode);
 // Returns whether a write may be between its GETXATTR and its last reply.
 [[nodiscard]] bool may_have_cached_write(const Services& services, const Inode& inode);
 // Await this last before the reply to a GETXATTR.
-Task<void> wait_for_lowering(Services& services, InodePointer inode);
+Task<void> prepare_announced_write(Services& services, InodePointer inode);
 
 // The writer may keep its last page locked, so this waits for no resize.
 Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,

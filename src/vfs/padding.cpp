@@ -35,6 +35,13 @@ bool has_padding(const Inode& inode, PageRange pages) {
   return page != inode.padded_pages.end() && *page < pages.end;
 }
 
+// A page beyond the end can be left without data, as by Kernel::raise_size before a truncation.
+bool has_answerable_read_after(const Inode& inode, std::uint64_t index) {
+  return inode.size.is_exact() && !inode.is_extending_through_pages &&
+         std::ranges::any_of(inode.page_reads,
+                             [=](const PendingRead& read) { return read.pages.begin > index; });
+}
+
 Task<void> wait_for_unobservable_readers(Services& services, InodePointer inode) {
   if (!inode->has_unobservable_reader) co_return;
   const runtime::MonotonicTime now = services.get_time();
@@ -128,10 +135,14 @@ Task<bool> drain_padding(Services& services, InodePointer inode) {
     bool is_evicted = co_await evict_unreferenced_page(services, inode, index);
     if (!is_evicted) is_evicted = co_await detach_page(services, inode, index);
     if (!is_evicted) co_return false;
+    const std::uint64_t last_index = inode->size.get_recorded() / services.get_page_bytes();
+    if (index == last_index || pages.upper_bound(index) == pages.end()) {
+      co_await wait_for_readers(services, inode);
+      while (has_answerable_read_after(*inode, std::max(index, last_index)))
+        co_await inode->changed.wait();
+    }
     page = pages.upper_bound(index);
   }
-  inode->held_page_count = UINT64_MAX;
-  if (!pages.empty()) co_await wait_for_readers(services, inode);
   pages.clear();
   co_return true;
 }

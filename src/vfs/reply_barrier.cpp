@@ -13,6 +13,8 @@ constexpr std::chrono::milliseconds kRetirementTimeout{100};
 constexpr std::chrono::milliseconds kLoweringTimeout{100};
 // A wait for a page that lasts this long while the inode has no READ is for another file.
 constexpr int kMaxIdlePollCount = 50;
+// A thread of the daemon rarely waits for another file, and the page's holder may be preempted.
+constexpr int kMaxDaemonIdlePollCount = 5000;
 
 Task<void> run_lock_barrier(Services& services, InodePointer inode, ThreadId caller) {
   const std::uint64_t sequence = inode->size.get_sequence();
@@ -40,7 +42,10 @@ void start_lock_barrier(Services& services, const InodePointer& inode, ThreadId 
 Task<void> watch_caller(Services& services, InodePointer inode, PendingReply reply) {
   const runtime::Duration delay = reply.has_inode_lock() ? kWatchDelay : runtime::Duration();
   co_await runtime::sleep_for(services.loop, delay);
-  for (int idle_count = 0; idle_count < kMaxIdlePollCount;) {
+  const int max_idle_count = reply.type == PendingReply::Type::kGetAttributes
+                                 ? kMaxDaemonIdlePollCount
+                                 : kMaxIdlePollCount;
+  for (int idle_count = 0; idle_count < max_idle_count;) {
     if (inode->size.find_reply(reply.sequence) == nullptr) co_return;
     if (co_await services.kernel.wait_for_return(reply.thread)) break;
     inode->size.record_page_wait(reply.sequence);

@@ -122,7 +122,6 @@ Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadI
   // Without direct mmap, this upcall precedes each write(2), to which a query would add latency.
   const bool can_query = services.has_direct_mmap();
   // An extension cannot evict a modified page whose padding hides another client's append.
-  // Nor can a write through the page cache wait for a reader of that padding.
   const bool has_modifiable_padding =
       std::ranges::any_of(inode->padded_pages, [&](std::uint64_t index) {
         return inode->baselines.contains(index * services.get_page_bytes());
@@ -131,9 +130,12 @@ Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadI
   if (can_query || has_modifiable_padding || inode->size.has_replaced_sizes())
     call = co_await services.kernel.identify_call(thread);
   const bool is_identified = call != CallType::kUnknown && call != CallType::kAsyncIo;
+  // A write through the page cache can wait for no reader, and for no resize that one causes.
+  const bool may_race_reader =
+      inode->mappable_descriptor_count > 0 && inode->cached_descriptor_count > 1;
   bool is_refreshed = false;
   if (is_too_large || (can_query && (!is_identified || may_be_modified(*inode))) ||
-      has_modifiable_padding) {
+      has_modifiable_padding || may_race_reader) {
     auto file = co_await services.query_attributes(inode->file);
     // The truncation's own barrier would reveal a buffered append too late.
     if (file && file->has_writers && may_be_modified(*inode) && call == CallType::kTruncation)
@@ -147,7 +149,7 @@ Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadI
     const bool is_retired = co_await retire_replaced_sizes(services, inode, thread, deadline);
     inode->is_size_refreshed = is_refreshed && is_retired && can_query;
   }
-  co_await wait_for_lowering(services, inode);
+  co_await prepare_announced_write(services, inode);
   inode->has_capability_read = true;
   inode->capability_read_time = services.get_time();
 }

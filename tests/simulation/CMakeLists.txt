@@ -101,10 +101,15 @@ if(TETHERFS_PLANTED_BUGS)
                         --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
+  foreach(bug no-unobservable-reader-wait opener-is-no-reader referenced-page-stays
+              append-beyond-end-skips-readers cached-write-keeps-stale-pages
+              read-ignores-announced-write lowering-overlaps-cached-write)
+    add_simulation_test(resizes_detect_${bug} tetherfs_simulator --workload resizes
+                        --planted-bug ${bug} --seeds 1000 --expect-violations 1)
+    set_tests_properties(simulation.resizes_detect_${bug} PROPERTIES LABELS planted)
+  endforeach()
   foreach(bug no-reply-discard no-padding-drain no-reader-wait no-detach-before-shrink
-              no-unobservable-reader-wait opener-is-no-reader referenced-page-stays
-              append-beyond-end-skips-readers lock-keeps-pages-of-other-files
-              cached-write-keeps-stale-pages lowering-overlaps-cached-write
+              lock-keeps-pages-of-other-files
               no-reply-barrier open-keeps-old-size open-keeps-old-pages short-read-is-padded
               direct-write-skips-resize locked-reply-skips-resize kernel-truncation-is-applied
               ambiguous-write-overwrites create-reuses-inode barrier-skips-pages no-page-baselines
