@@ -68,6 +68,13 @@ class PageRead {
   Task<Result<std::string>> read_range() {
     auto data = co_await descriptor_.get_file().read(descriptor_.get_context(), request_.offset,
                                                      request_.length);
+    // An eviction that has skipped this READ's page has told the client that no page remains.
+    while (data && std::exchange(eviction_number_, inode_->finished_eviction_number) !=
+                       inode_->finished_eviction_number) {
+      const auto prepared =
+          co_await descriptor_.get_file().prepare_page_fill(descriptor_.get_context());
+      if (!prepared) co_return prepared.error();
+    }
     if (!data || !inode_->program_version) co_return data;
     const auto status = co_await check_program_content(services_, inode_);
     if (!status) co_return status.error();
@@ -154,6 +161,7 @@ class PageRead {
   const InodePointer inode_;
   const ReadRequest request_;
   const std::uint64_t end_offset_;
+  std::uint64_t eviction_number_ = inode_->finished_eviction_number;
 };
 
 Task<Result<std::string>> fill_pages(Services& services, OpenFile& descriptor,

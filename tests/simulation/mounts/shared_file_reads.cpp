@@ -66,8 +66,9 @@ Task<void> SharedFileScenario::read_range(Descriptor& descriptor, ByteRange rang
                          descriptor.file->uses_direct_io ? "direct_read" : "cached_read", result)) {
     co_return;
   }
-  // A splice at i_size sends no upcall.
-  descriptor.has_read |= !is_splice;
+  // A splice at i_size sends no upcall, so a writable descriptor does not count as a reader.
+  descriptor.has_read |=
+      !is_splice || !result->data.empty() || (descriptor.file->flags & O_ACCMODE) == O_RDONLY;
   std::uint64_t offset = range.begin;
   for (const char byte : result->data) {
     if (!history_.may_have_byte(view, offset, byte) &&
