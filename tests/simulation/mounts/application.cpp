@@ -7,6 +7,7 @@
 #include "runtime/timer.h"
 #include "simulation/kernel/attributes.h"
 #include "simulation/kernel/descriptors.h"
+#include "simulation/kernel/eviction.h"
 
 namespace tetherfs::simulation::mounts {
 
@@ -61,6 +62,10 @@ Task<Result<kernel::ReadResult>> Application::read_file(kernel::File& file, std:
 Task<Result<kernel::ReadResult>> Application::splice_file(kernel::File& file, std::uint64_t offset,
                                                           std::uint64_t length) {
   return run_call(kernel::splice_file(thread_, file, offset, length));
+}
+
+Task<void> Application::advise_dont_need(kernel::File& file) {
+  return run_call(kernel::advise_dont_need(thread_, *file.inode, /*offset=*/0, /*length=*/0));
 }
 
 Task<Result<void>> Application::write_file(kernel::File& file, std::uint64_t offset,

@@ -44,6 +44,7 @@ class Application {
                                              std::uint64_t length);
   Task<Result<kernel::ReadResult>> splice_file(kernel::File& file, std::uint64_t offset,
                                                std::uint64_t length);
+  Task<void> advise_dont_need(kernel::File& file);
   Task<Result<void>> write_file(kernel::File& file, std::uint64_t offset, std::string data,
                                 kernel::WriteOptions options = {});
   Task<Result<void>> truncate_file(kernel::File& file, std::uint64_t size);

@@ -30,7 +30,10 @@ Task<void> SharedFileScenario::read_random_range(Descriptor& descriptor) {
 // Only the first reads after a change has started or ended can race it.
 Task<void> SharedFileScenario::read_near_change(Descriptor& descriptor) {
   constexpr int kMaxReadCount = 6;
-  if (read_count_++ < kMaxReadCount) co_await read_random_range(descriptor);
+  if (read_count_++ >= kMaxReadCount) co_return;
+  if (get_random().generate_bool(0.4))
+    co_await descriptor.application.advise_dont_need(*descriptor.file);
+  co_await read_random_range(descriptor);
 }
 
 // A lock on another file shows a read(2) what an open would.
