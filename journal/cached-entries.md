@@ -27,6 +27,7 @@ upcall, and the daemon learns of a `chdir` or an `O_PATH` descriptor only by rea
 
 | Call | Hazard | Rule |
 | --- | --- | --- |
+| Any, if the kernel checks no ACLs | Nothing applies the ACL of the parent. A tester (a model) found this | Such a parent has no timeouts, also in a sealed tree |
 | `chmod` | The inode has an old owner | Other permissions end the timeout too |
 | `rmdir`, `rename` | The daemon takes the operand from an earlier call's lookup | A timeout that is newer than the thread's lookup names the operand |
 | `rename` | The timeout follows the dentry | It is cancelled before the commit |
@@ -52,6 +53,21 @@ The move of the timeouts from the daemon's thread to the callers changed these c
 | `git status` | 8,310 to 9,008 | 3,519 |
 | `du -a` | 3,048 | 2,688 |
 | `mix` on 40 mounts, per `GETATTR` | 0.76 | 0.21 |
+
+On an idle 32-core machine, in three alternating runs. The builds differ by other changes too. The tools ran on a tree of about 500 files, and each peer ran beside one of the builds.
+
+| | fc6b0c90 | 5330b27d | Peer |
+| --- | --- | --- | --- |
+| `mix`, 4 mounts, 64 clients, operations/s | 11,900 to 13,600 | 13,200 to 15,100 | GlusterFS 4,500 to 5,800; MooseFS 30,600 to 31,100 |
+| `mix` on 40 mounts, daemon µs per operation | 1,059 to 1,260 | 903 to 1,077 | |
+| `ls -lR`, ms | 258 to 268 | 265 to 321 | GlusterFS 77 to 88 |
+| `du`, ms | 83 to 110 | 90 to 99 | GlusterFS 64 to 74 |
+| `git status`, ms | 205 to 441 | 166 to 300 | GlusterFS 435 to 562 |
+| `cp -a`, ms | 1,440 to 1,620 | 2,040 to 2,240 | GlusterFS 4,170 to 4,620 |
+| `import numpy, pandas`, ms | 1,510 to 1,760 | 1,520 to 1,770 | Local disk 320 to 380 |
+
+The loss of `cp -a` is not traced: it sends no more upcalls or requests than before. [Polling](daemon-polling.md#one-caller-that-the-cache-answers) changed after these runs.
+Three quarters of the upcalls of `mix` and of `ls -lR` are now `GETATTR`s.
 
 ## Checks
 

@@ -67,6 +67,11 @@ made 10 `statx` calls per operation. Only fewer upcalls reduce the first two.
 | Several threads that read and answer upcalls | Not built. Takeover saves each upcall on the event loop. The first table has the gain of the reply threads |
 | FUSE over io_uring | Not built. The test kernel has `enable_uring=N`, and Debian 12's lacks it |
 
+## One caller that the cache answers
+
+At 5330b27d, 30% fewer upcalls made `ls -lR` no faster on the idle machine. An upcall took about 60 µs there, and 18 µs on a loaded one, whose processors never halt. The daemon's
+own work is under 30% of that, so the rule above would never poll. A mean of one upcall per 160 µs over 20 ms now counts as sustained too, which is four times the rate of 75 `mix` operations/s.
+
 ## Scans of /proc
 
 To follow remote moves of working directories, each daemon read `/proc/PID/cwd` of every process once a second. With 700 processes on a loaded host that took about 19 ms per second, and

@@ -328,6 +328,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   }
   if (has_acl_flag(description.init_upcall())) {
     state.acls.enable_acls();
+    state.entry_cache.enable_acls();
     state.sealed_inodes.enable_acls();
   }
   state.nodes.set_root(ObjectId{description.root_object()}, description.root_node());

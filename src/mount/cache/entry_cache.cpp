@@ -181,6 +181,11 @@ std::optional<client::Hit<const client::DirectoryPermissions*>> EntryCache::find
     client::CacheView& view, fuse_ino_t node, const NodeEntry& entry) const {
   const auto grant = view.find_permissions(nodes_.get_object(node));
   if (!grant || !is_enabled_) return std::nullopt;
+  // Unless the kernel checks ACLs, only a LOOKUP applies that of the parent.
+  if (!has_acls_) {
+    const auto parent = view.find_permissions(nodes_.get_object(entry.parent));
+    if (!parent || !parent->value->access_acl.empty()) return std::nullopt;
+  }
   const client::DirectoryPermissions& current = *grant->value;
   const PermissionRefresher::Permissions permissions{S_IFDIR | current.mode, current.uid,
                                                      current.gid};

@@ -54,6 +54,7 @@ class EntryCache {
 
   // Call before the first upcall.
   void disable_caching() { is_enabled_ = false; }
+  void enable_acls() { has_acls_ = true; }
 
   // Returns the refresher that must answer the upcalls of `thread`, or null for any other caller.
   [[nodiscard]] EntryRefresher* find_refresher(pid_t thread) {
@@ -171,6 +172,7 @@ class EntryCache {
   SavedMount& saved_;
   const Credentials root_credentials_;
   bool is_enabled_;
+  bool has_acls_ = false;
   EntryRefresher refresher_;
 
   absl::btree_map<Key, Timeout> timeouts_;

@@ -287,6 +287,12 @@ Task<Reply> lookup_sealed_name(Upcall upcall, NodeEntry entry) {
     call.finish_call();
     state.threads.record_get_attributes(upcall.get_thread());
   }
+  // Unless the kernel checks ACLs, only a LOOKUP applies that of the parent.
+  if (!state.acls.is_enabled()) {
+    const auto parent = co_await state.client.get_attributes(
+        upcall.get_context_without_groups(), get_directory(upcall, entry), Via::kDescriptor);
+    if (!parent || parent->has_access_acl) co_return co_await lookup_name(upcall, entry);
+  }
   // Unlike lookup_name, this reports a removed directory, and returns no sample of old attributes.
   const Context context =
       upcall.get_permitted_context(get_directory(upcall, entry), kAccessExecute);

@@ -12,7 +12,10 @@ using namespace std::chrono_literals;
 class LoadMeterTest : public testing::Test {
  protected:
   void run_calls(runtime::Duration cost, runtime::Duration interval) {
-    for (int index = 0; index < 1000; ++index) meter_.update(now_ += interval, work_time_ += cost);
+    for (int index = 0; index < 1000; ++index) {
+      meter_.update(now_ += interval, work_time_ += cost);
+      meter_.record_upcall();
+    }
   }
 
   LoadMeter meter_;
@@ -28,6 +31,13 @@ TEST_F(LoadMeterTest, DistinguishesOccasionalSustainedAndSaturatingCalls) {
   EXPECT_FALSE(meter_.is_saturated());
   run_calls(150us, 100us);
   EXPECT_TRUE(meter_.is_saturated());
+}
+
+TEST_F(LoadMeterTest, FrequentCheapUpcallsAreSustained) {
+  run_calls(10us, 500us);
+  EXPECT_FALSE(meter_.is_sustained());
+  run_calls(10us, 70us);
+  EXPECT_TRUE(meter_.is_sustained());
 }
 
 TEST_F(LoadMeterTest, FirstCallAfterAPauseIsNotSustained) {

@@ -153,6 +153,22 @@ TEST_P(MountAclTest, ServersEnforceExistingAclsAndRefuseNewOnesWhileTheyAreOff) 
   EXPECT_EQ(open_as(kNamedMember, a / "top/shared/file"), 0);
 }
 
+TEST_P(MountAclTest, MountWithoutAclsCachesNoNameInADirectoryThatHasOne) {
+  fs::create_directories(a / "top/shared/inner");
+  ASSERT_EQ(set_acl(a / "top/shared", make_acl(0, 7)), 0);
+  ASSERT_THAT(run_as_admin({"configure", "--acls", "off"}), has_exit_status(0));
+  remount_b();
+  const auto expect_refusal_after_use = [&] {
+    for (int count = 0; count < 20; ++count) {
+      ASSERT_EQ(try_stat(b / "top/shared/inner"), 0);
+      ASSERT_EQ(open_as(kOwningMember, b / "top/shared/inner", O_PATH), EACCES);
+    }
+  };
+  expect_refusal_after_use();
+  ASSERT_THAT(run_as_admin({"fs", "seal", "/top"}), has_exit_status(0));
+  expect_refusal_after_use();
+}
+
 INSTANTIATE_TEST_SUITE_P(Namespaces, MountAclTest,
                          testing::Values(PidNamespace::kShared, PidNamespace::kOwn),
                          [](const auto& test) {
