@@ -191,7 +191,7 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
       return handle_mutation(request, response);
     case proto::Request::kQuery:
       if (!request.query().has_list_trash()) return handle_query(request, response);
-      trash_collector_.hold_entries(request.query().list_trash());
+      trash_collector_.hold_entries(request.query());
       return serve_trash_listing(term_, request.query(), response);
     case proto::Request::kReportOpen:
       return handle_report_open(request.report_open(), response);

@@ -6,6 +6,7 @@
 
 #include "base/planted_bug.h"
 #include "base/probe.h"
+#include "protocol/key_scope.h"
 #include "protocol/trash.h"
 #include "runtime/timer.h"
 
@@ -24,13 +25,15 @@ bool has_objects(const PartitionState& state, std::uint64_t project) {
 
 void TrashCollector::start() { term_.spawn(collect_periodically()); }
 
-void TrashCollector::hold_entries(const proto::ListTrashRequest& request) {
+void TrashCollector::hold_entries(const proto::Query& query) {
+  const proto::ListTrashRequest& request = query.list_trash();
   if (!request.holds_entries() || is_planted(PlantedBug::kTrashHoldIgnored)) return;
   const runtime::MonotonicTime end_time = term_.shard.loop.get_monotonic_time() +
                                           protocol::get_trash_hold_period(term_.shard.cluster_map);
   auto policies = term_.state.trash.list_policies();
   for (const std::uint64_t project : request.skipped_projects()) policies.erase(project);
   for (const auto& [project, policy] : policies) {
+    if (!protocol::is_in_scope(query.credentials(), project)) continue;
     Holds& holds = holds_[project];
     holds[protocol::decode_time(request.min_time())] = end_time;
     if (holds.size() <= kMaxHoldsPerProject) continue;

@@ -21,7 +21,7 @@ class TrashCollector {
 
   void start();
 
-  void hold_entries(const proto::ListTrashRequest& request);
+  void hold_entries(const proto::Query& query);
 
   // `policies` has all projects.
   Task<Result<void>> log_policies(

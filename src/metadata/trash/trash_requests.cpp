@@ -10,6 +10,7 @@
 #include "base/probe.h"
 #include "metadata/leader/linearizable_read.h"
 #include "metadata/operations/permissions.h"
+#include "protocol/key_scope.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -46,7 +47,8 @@ Task<Result<void>> wait_for_prepared_removals(LeaderTerm& term, ReadOptions opti
   co_return co_await read_linearizably(term, options, find_removal);
 }
 
-Task<Result<KeyPage>> read_keys(LeaderTerm& term, const proto::ListTrashRequest& request) {
+Task<Result<KeyPage>> read_keys(LeaderTerm& term, const proto::Query& query) {
+  const proto::ListTrashRequest& request = query.list_trash();
   const TrashTable& trash = term.state.trash;
   const std::set<std::uint64_t> skipped_projects(request.skipped_projects().begin(),
                                                  request.skipped_projects().end());
@@ -57,7 +59,10 @@ Task<Result<KeyPage>> read_keys(LeaderTerm& term, const proto::ListTrashRequest&
       std::min<std::size_t>(kMaxPageKeys, term.shard.options.max_scan_page_cells);
   KeyPage page;
   for (const auto& [project, policy] : trash.list_policies()) {
-    if (project < request.first_key().project() || skipped_projects.contains(project)) continue;
+    if (project < request.first_key().project() || skipped_projects.contains(project) ||
+        !protocol::is_in_scope(query.credentials(), project)) {
+      continue;
+    }
     const TrashKey first_key =
         std::max(decode(request.first_key()), {project, protocol::decode_time(request.min_time())});
     if (!trash.prefetch_index(first_key, remaining_count + 1)) co_await term.wait_for_prefetches();
@@ -118,7 +123,7 @@ Task<Result<void>> serve_trash_listing(LeaderTerm& term, const proto::Query& que
                                     ? wait_for_prepared_removals(term, options)
                                     : term.wait_for_read_barrier());
   if (!status || !lists_entries) co_return status;
-  const auto page = co_await read_keys(term, request);
+  const auto page = co_await read_keys(term, query);
   if (!page) co_return page.error();
   bool are_cached = true;
   for (const TrashKey& key : page->keys) are_cached &= term.state.trash.prefetch_entry(key);
@@ -133,6 +138,8 @@ MutationResult apply_purge_trash(const proto::PurgeTrashRequest& request,
   view.include_trash();
   std::vector<TrashKey> keys;
   for (const proto::TrashKey& key : request.keys()) {
+    // A file with several links has entries in other projects than its own.
+    if (!protocol::is_in_scope(view.get_caller(), key.project())) return Error::kAccessDenied;
     const auto object = view.read_object(ObjectId{key.object()}, Via::kDescriptor);
     if (object.has_error(Error::kStale)) continue;
     if (!object) return object.error();

@@ -373,6 +373,31 @@ TEST_F(TrashTest, TrashOfAMovedDirectoryStaysInItsProject) {
               ElementsAre("/other/moved/file"));
 }
 
+TEST_F(TrashTest, KeyOfAnotherProjectReachesNoEntryOfAFileThatHasMovedThere) {
+  const ObjectId other = create_directory(kRootId, "other", 2);
+  const std::uint64_t other_project = create_project(other, "other");
+  const ObjectId file = create_file(deep_, "secret", "");
+  ASSERT_TRUE(run(client_->create_link({}, file, other, "link")));
+  remove_tree(deep_, "secret");
+  run_for(3s);
+  ASSERT_EQ(run(client_->get_quotas({}, file)).value().project_id, other_project);
+  proto::Request request;
+  request.mutable_query()->mutable_credentials()->add_projects(other_project);
+  request.mutable_query()->mutable_list_trash()->set_content(
+      proto::ListTrashRequest::NON_DIRECTORIES);
+  EXPECT_THAT(
+      cluster_.call_leader(get_partition(file), request).value().query().list_trash().items(),
+      IsEmpty());
+
+  proto::Mutation& mutation = *request.mutable_mutation();
+  mutation.mutable_credentials()->add_projects(other_project);
+  mutation.mutable_id()->set_sequence(1);
+  proto::TrashKey& key = *mutation.mutable_purge_trash()->add_keys();
+  key.set_project(project_);
+  key.set_object(to_underlying(file));
+  EXPECT_TRUE(cluster_.call_leader(get_partition(file), request).has_error(Error::kAccessDenied));
+}
+
 TEST_F(TrashTest, InvalidInputIsRefused) {
   remove_tree(lab_, "run");
   for (const char* path : {"", "lab", "/lab/../lab", "/./lab"}) {
