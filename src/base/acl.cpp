@@ -104,6 +104,15 @@ bool is_permitted_by_acl(std::uint32_t uid,
   return !may_match_denying_group && covers_access(object.mode);
 }
 
+std::uint32_t get_permissions_without_root(const Attributes& object, std::string_view access_acl) {
+  if (object.uid != 0) return S_IRWXO;
+  std::uint32_t group_class = access_acl.empty() && object.gid != 0 ? S_IRWXO : 0;
+  for (const auto& [tag, id, permissions] : read_entries(access_acl)) {
+    if ((tag == AclTag::kOwningGroup ? object.gid : id) != 0) group_class |= permissions;
+  }
+  return (object.mode | (group_class & object.mode >> kGroupShift)) & S_IRWXO;
+}
+
 std::uint32_t get_acl_mode(std::string_view acl) {
   if (count_entries(acl) < kRequiredEntryCount) return 0;  // Only in a corrupt record.
   // The entry before that of others is the mask or, without one, that of the owning group.

@@ -35,6 +35,11 @@ enum class Membership : std::uint8_t { kNonMember, kMember, kUnknown };
     std::uint32_t uid, absl::FunctionRef<Membership(std::uint32_t gid)> get_membership,
     const Attributes& object, std::string_view access_acl, std::uint32_t access_mask);
 
+// Returns the permissions that any caller without the user id 0 and the group id 0 may have. An
+// owner can give itself all.
+[[nodiscard]] std::uint32_t get_permissions_without_root(const Attributes& object,
+                                                         std::string_view access_acl);
+
 // Returns the nine permission bits that the nonempty `acl` implies.
 [[nodiscard]] std::uint32_t get_acl_mode(std::string_view acl);
 

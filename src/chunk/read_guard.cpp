@@ -1,12 +1,11 @@
 #include "chunk/read_guard.h"
 
-#include <sys/stat.h>
-
 #include <chrono>
 #include <optional>
 #include <utility>
 
-#include "tetherfs/acl.h"
+#include "base/acl.h"
+#include "protocol/conversions.h"
 
 namespace tetherfs::chunk {
 namespace {
@@ -16,15 +15,8 @@ constexpr runtime::Duration kAuthorizationLifetime = std::chrono::seconds(10);
 
 // Execute permission suffices, because a host must read a program to run it.
 bool is_readable_without_root(const proto::GetAttributesReply::Item& item) {
-  const proto::Attributes& file = item.attributes();
-  Acl acl = decode_acl(item.access_acl()).value_or(Acl());
-  if (acl.empty()) acl.push_back({.tag = AclTag::kOwningGroup, .permissions = S_IRWXO});
-  std::uint32_t granted = file.mode();
-  for (const auto& [tag, id, permissions] : acl) {
-    if ((tag == AclTag::kOwningGroup ? file.gid() : id) != 0)
-      granted |= permissions & file.mode() >> 3;
-  }
-  return file.uid() != 0 || (granted & (S_IROTH | S_IXOTH)) != 0;
+  return (get_permissions_without_root(protocol::decode(item.attributes()), item.access_acl()) &
+          (kAccessRead | kAccessExecute)) != 0;
 }
 
 }  // namespace

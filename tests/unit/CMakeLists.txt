@@ -29,7 +29,7 @@ add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                server/client/append_burst_test.cpp server/client/unstored_writes_test.cpp
                server/client/trash_test.cpp)
 reduce_test_compile_time(writer_detection_test)
-target_link_libraries(writer_detection_test PRIVATE tetherfs_server tetherfs_client
+target_link_libraries(writer_detection_test PRIVATE tetherfs_server tetherfs_verify
                       tetherfs_simulated_runtime GTest::gmock)
 
 # `test` must fail with `bug`.

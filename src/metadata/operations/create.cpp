@@ -33,6 +33,8 @@ std::optional<MutationResult> check_name_is_free(const proto::CreateRequest& req
 // Returns the new object without its id, times and content.
 Object make_object(const proto::CreateRequest& request, const proto::Credentials& caller,
                    const EntryState& entry) {
+  // Without a default ACL the field has no effect, as in a replica of an earlier release.
+  const std::uint32_t restored_bits = entry.default_acl.empty() ? 0 : request.umasked_bits();
   Object object;
   object.type = static_cast<ObjectType>(request.type());
   object.mode = object.type == ObjectType::kSymlink ? ACCESSPERMS : request.mode() & kModeMask;
@@ -47,11 +49,11 @@ Object make_object(const proto::CreateRequest& request, const proto::Credentials
     // As with mkdir(2) on Linux, only the parent decides whether a directory is setgid.
     object.mode &= ACCESSPERMS | S_ISVTX;
     if (entry.inherited_gid) object.mode |= S_ISGID;
-  } else if (((object.mode | request.umasked_bits()) & S_IXGRP) != 0 &&
+  } else if (((object.mode | restored_bits) & S_IXGRP) != 0 &&
              !is_in_group_or_root(caller, object.gid)) {
     object.mode &= ~std::uint32_t{S_ISGID};
   }
-  if (!entry.default_acl.empty()) inherit_acl(entry.default_acl, request.umasked_bits(), object);
+  if (!entry.default_acl.empty()) inherit_acl(entry.default_acl, restored_bits, object);
   return object;
 }
 

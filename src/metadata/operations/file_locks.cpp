@@ -1,5 +1,4 @@
-#include <sys/stat.h>
-
+#include "base/acl.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/queries.h"
 #include "protocol/key_scope.h"
@@ -9,9 +8,8 @@ namespace tetherfs::metadata {
 namespace {
 
 // A host with a root-squashed key may state every user and group except 0.
-bool is_private_to_root(const Attributes& file) {
-  const std::uint32_t group_bits = file.gid == 0 ? 0 : S_IRGRP | S_IWGRP;
-  return file.uid == 0 && (file.mode & (group_bits | S_IROTH | S_IWOTH)) == 0;
+bool is_private_to_root(const Object& file) {
+  return (get_permissions_without_root(file, file.access_acl) & (kAccessRead | kAccessWrite)) == 0;
 }
 
 bool may_lock(const proto::Credentials& caller, const Object& file) {

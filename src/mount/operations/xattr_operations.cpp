@@ -96,7 +96,8 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
   };
   operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value,
                            std::size_t size, int flags) {
-    if (name != kAcceptXattrName && refuse_unsupported_name(request, name)) return;
+    if (std::string_view(name) != kAcceptXattrName && refuse_unsupported_name(request, name))
+      return;
     Upcall::serve(request, set_xattr, get_object(request, node), name, std::string(value, size),
                   flags);
   };

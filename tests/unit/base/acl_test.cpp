@@ -26,6 +26,13 @@ TEST(AclTest, InvalidValueIsRefusedWithItsCause) {
   EXPECT_TRUE(decode_acl(encode_acl(largest)).has_error(Error::kAclTooLarge));
 }
 
+TEST(AclTest, NamedUserOpensAFileOfRootToSquashedKeysUpToTheMask) {
+  const std::string acl =
+      encode_acl({{kOwner}, {kUser, 7, 6}, {kOwningGroup, 0, 7}, {kMask}, {kOther}});
+  EXPECT_EQ(get_permissions_without_root({.mode = 0650}, acl), kAccessRead);
+  EXPECT_EQ(get_permissions_without_root({.mode = 0650}, ""), 0);
+}
+
 TEST(AclTest, UnknownGroupsPermitOnlyWhatEveryMembershipPermits) {
   for (std::uint32_t bits = 0; bits < 16; ++bits) {
     const std::string acl = encode_acl(

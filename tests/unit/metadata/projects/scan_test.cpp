@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "metadata/operations/queries.h"
+#include "metadata/trash/trash_requests.h"
 #include "unit/metadata/fake_replica.h"
 
 namespace tetherfs::metadata {
@@ -75,6 +76,20 @@ TEST_F(ScanDefectTest, TrashedObjectWithoutAnEntry) {
   object_.id = ObjectId{kLastObject + 1};
   state_.objects.put(object_);
   EXPECT_THAT(list_defects(), ElementsAre(kLastObject + 1));
+}
+
+TEST_F(ScanDefectTest, PurgeNeedsTheProjectOfTheEntryInItsScopeAndLeavesNoDefect) {
+  proto::PurgeTrashRequest request;
+  *request.add_keys() = encode(TrashKey{kProject, {}, object_.id});
+  proto::Credentials caller;
+  for (const std::uint64_t project : {object_.project, kProject}) {
+    caller.add_projects(project);
+    Execution execution(state_, caller, proto::Plan::default_instance());
+    EXPECT_EQ(apply_purge_trash(request, {execution, state_, {}, 0}).has_value(),
+              project == kProject);
+    EXPECT_EQ(state_.trash.has_entries(object_.id), project != kProject);
+  }
+  EXPECT_THAT(list_defects(), testing::IsEmpty());
 }
 
 TEST_F(ScanDefectTest, MalformedAcl) {

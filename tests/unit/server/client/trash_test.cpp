@@ -388,14 +388,6 @@ TEST_F(TrashTest, KeyOfAnotherProjectReachesNoEntryOfAFileThatHasMovedThere) {
   EXPECT_THAT(
       cluster_.call_leader(get_partition(file), request).value().query().list_trash().items(),
       IsEmpty());
-
-  proto::Mutation& mutation = *request.mutable_mutation();
-  mutation.mutable_credentials()->add_projects(other_project);
-  mutation.mutable_id()->set_sequence(1);
-  proto::TrashKey& key = *mutation.mutable_purge_trash()->add_keys();
-  key.set_project(project_);
-  key.set_object(to_underlying(file));
-  EXPECT_TRUE(cluster_.call_leader(get_partition(file), request).has_error(Error::kAccessDenied));
 }
 
 TEST_F(TrashTest, InvalidInputIsRefused) {
