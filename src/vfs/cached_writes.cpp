@@ -149,7 +149,7 @@ Task<void> prepare_announced_write(Services& services, InodePointer inode) {
   while (inode->has_page_read(inode->size.get_recorded() / services.get_page_bytes())) {
     if (!co_await inode->changed.wait(deadline)) break;
   }
-  co_await wait_for_daemon_replies(services, inode, deadline);
+  co_await wait_for_unlocked_replies(services, inode, deadline);
 }
 
 Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,

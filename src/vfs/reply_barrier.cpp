@@ -118,12 +118,12 @@ Task<bool> wait_for_replies(Services& services, InodePointer inode, std::uint64_
   co_return true;
 }
 
-Task<void> wait_for_daemon_replies(Services& services, InodePointer inode,
-                                   runtime::MonotonicTime deadline) {
+Task<void> wait_for_unlocked_replies(Services& services, InodePointer inode,
+                                     runtime::MonotonicTime deadline) {
   while (true) {
     bool has_reply = false;
     for (PendingReply& reply : inode->size.get_replies()) {
-      if (reply.type != PendingReply::Type::kGetAttributes) continue;
+      if (reply.has_inode_lock()) continue;
       has_reply = true;
       start_watch(services, inode, reply);
     }

@@ -34,8 +34,9 @@ Task<bool> retire_replaced_sizes(Services& services, InodePointer inode, ThreadI
 // whose writes are all unidentified.
 Task<void> prepare_later_writes(Services& services, InodePointer inode, ThreadId caller);
 
-// Waits until no thread of the daemon may be yet to truncate the pages, or until `deadline`.
-Task<void> wait_for_daemon_replies(Services& services, InodePointer inode,
-                                   runtime::MonotonicTime deadline);
+// Waits until no caller without the inode's lock may be yet to truncate the pages, or until
+// `deadline`.
+Task<void> wait_for_unlocked_replies(Services& services, InodePointer inode,
+                                     runtime::MonotonicTime deadline);
 
 }  // namespace tetherfs::vfs
