@@ -1,40 +1,41 @@
-# Small reads of new files
+# Reads of new files
 
 ## Problem
 
-A file that is under a minute old, or open with `O_RDWR`, bypasses the kernel's page cache. Unless its reads were sequential, each one asked the leader for extents and a chunk server for bytes.
+A file that was under a minute old, or open with `O_RDWR`, bypassed the kernel's page cache. `mawk` makes 9,500 reads of 39 MB, so a new file took 5 to 6 times as long as an old one.
+GNU ld makes 13,900 reads and 14,200 writes of its output, and took 18 times its local time.
 
-## Options
+## Which descriptors the kernel caches
 
 | Option | Result |
 | --- | --- |
-| Fetch a whole block at a descriptor's fourth small read within one MiB | Chosen. Chunks are immutable, so nothing can become stale. 1,000 such reads fetch 1 MiB and 300 bytes |
-| Ask for all extents at the fourth request, so that the client caches them under the attribute grant | Chosen. A remote write recalls them. The two were measured only together |
+| `O_RDONLY`, if the file has over 32 KiB and no registered writer at the `open` | Chosen. It needs no clock and no new state on the servers |
+| The same, but only if one descriptor has written the file | Not built. It would keep the follower of a log direct, but needs a logged flag, and the output of `>>` would need the age rule again |
+| Also the `O_RDWR` descriptor of a sole writer | Not built. Each write through the page cache sends a `GETXATTR`, so ld would trade 13,900 `READ`s for 14,200 of those. A write after `fcntl(O_APPEND)` would fail, and every kernel would get the races of [rule K11](kernel-rules.md) |
+
+An append registers no writer, so the follower of a new log is now cached. Four cases that were right for new files needed a change to stay so.
+
+| Case | Change |
+| --- | --- |
+| `sendfile`, or a `read` that starts before a truncation, reaches the padded page without an upcall | The opener, and each thread with an upcall, counts as a reader until its descriptor is released. The checker no longer accepts zeros after a remote truncation for an identified reader |
+| An open descriptor is read under a lock of another file | Each lock compares the versions of the cached open files. In an outage it waits 2 s, and then evicts |
+| A reader polls for an overwrite | The size poll also compares versions. Such a reader is still late by that poll's interval |
+| Appends after a `cat`, or beside `tail -f`, were not buffered while pages were cached | An append reports its end, so no query follows it |
+
+The cost: one `dd bs=1M` of a new 256 MiB file took 0.98 to 1.41 s instead of 0.85 to 0.91 s. A lock and unlock with 200 cached open files took 8.4 to 9.4 ms, and 7.7 to 10.4 ms before.
+Both were measured at a load of 70 on 32 cores. New files also share the [remaining zeros](limit-cached-zeros.md) and [errors](limit-read-error.md) of old ones.
+
+## Direct reads
+
+| Option | Result |
+| --- | --- |
+| Fetch a whole block at a descriptor's fourth small read within one MiB, and all extents at its fourth request | Chosen. Together they took ld from 11 s to 6 s on the loaded machine |
 | Keep the blocks that this client has uploaded | Not built. It would save one fetch per block |
-| Let the kernel cache a finished new file | Not built. Only this removes the upcall per `read`. But it would expose new files to [zeros](limit-cached-zeros.md) and [errors](limit-read-error.md), and fresh seeds were [still finding](bugs/rare-mount-seeds.md) races of cached reads |
+| A descriptor with buffered writes keeps the extents of each 64 KiB that it reads, until its next commit | Chosen. Its commits recall the client's cached extents, so half of ld's reads had sent a request. Now one in 25 does |
+| Remember a caller's heap | Chosen. Each `READ` had gone to a thread that checks whether its buffer is a [shared mapping](limit-pinned-pages.md). For SQLite, one in 50 now does |
+| Read `/proc/PID/pagemap` on the event loop | Rejected. It takes the caller's `mmap` lock, whose holder may wait for the daemon |
+
+The remembered heap is dropped when the size of the process's shared and read-only mappings changes, which `/proc/PID/statm` gives without a lock. To defeat that, a program must map a file over
+its own heap and remove a mapping of the same size between two reads.
 
 ## Measurements
-
-`scripts/bench_data_tools.sh` on three local servers, alternately before and after, in seconds. The machine's 32 cores had a load of 35 to 100.
-
-| Program | Local disk | Before | After |
-| --- | --- | --- | --- |
-| `awk_old` | 0.14, 0.18, 0.18 | 0.36, 0.20, 0.22 | 0.20, 0.22, 0.29 |
-| `sed_old` | 0.05, 0.09, 0.08 | 0.18, 0.13, 0.15 | 0.14, 0.14, 0.14 |
-| `awk_new` | 0.17, 0.15, 0.12 | 0.83, 1.41, 2.09 | 1.36, 3.13, 0.76 |
-| `sed_new` | 0.09, 0.10, 0.08 | 0.51, 0.72, 1.57 | 0.73, 1.18, 0.36 |
-| `while_read` | 0.28, 0.28, 0.30 | 15.70, 20.59, 20.16 | 3.81, 4.67, 1.94 |
-| `static_link` | 0.35, 0.33, 0.31 | 11.49, 11.77, 9.90 | 5.89, 6.67, 5.48 |
-| `sort` | 0.53, 0.57, 0.60 | 2.78, 2.90, 2.51 | 3.14, 4.30, 3.24 |
-| `gzip` | 0.59, 0.62, 0.70 | 1.28, 0.98, 1.06 | 0.97, 1.39, 1.18 |
-| `samtools` | 1.10, 1.09, 1.10 | 1.64, 1.63, 1.60 | 1.51, 1.83, 1.85 |
-| `bcftools` | 0.43, 0.51, 0.45 | 0.76, 0.58, 0.73 | 0.62, 0.71, 0.78 |
-| `sqlite_load` | 0.23, 0.26, 0.27 | 1.02, 1.17, 1.22 | 1.32, 1.16, 1.35 |
-| `sqlite_query` | 0.07, 0.07, 0.08 | 9.40, 14.27, 6.79 | 2.94, 3.24, 2.51 |
-
-Four more alternating runs of `sort` took 2.2 to 2.7 s before and 2.1 to 2.7 s after.
-
-## Misses
-
-`awk` and `sed` over a new file should take 1.5 times as long as over an old one, and take about 5 to 6 times in the median. Their reads were already prefetched: `mawk` makes 9,500 reads
-of 39 MB, each an upcall. The static link should take 3 times its local time, and takes 18 times, with 28,000 reads. Its profile has no dominant function.

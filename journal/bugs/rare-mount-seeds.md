@@ -16,6 +16,24 @@ The model was right in all of them.
 | Another | Zeros for a reader in another PID namespace | Its read began before a truncation, so it sent no `GETATTR` | Its `open` counts |
 | 27020300 | `SIGBUS` for a store to bytes that the thread had just written through the page cache | The daemon's `statx` had lowered `i_size`, and was preempted until after the write. Its `truncate_pagecache` then waited for the page of a `READ`, which waited for that `statx` | A lowering and such a write exclude each other: the write's `GETXATTR` waits for the `statx` to return, and no lowering starts between that upcall and the reply to the `WRITE` |
 
+## The `resizes` workload
+
+The random mix needed up to 1,160 seeds to detect a disabled rule of the padded page. So the `resizes` workload only races cached reads with appends and truncations, and leaves no
+hole whose zeros the checker would have to accept. About one of its seeds in 100 failed at first.
+
+| Symptom | Cause | Repair |
+| --- | --- | --- |
+| Zeros in place of a remote append, or `SIGBUS`, after a write through the page cache | The write began at an old size, and can wait neither for a reader nor for a lowering | Its `GETXATTR` refreshes the size if the file has a padded page or a second cached descriptor |
+| The same | The writer waited for the page of a `READ` that waited for the write, until the 80 ms had passed | The `GETXATTR` first waits for that `READ` |
+| `SIGBUS` after such a write | Another thread of the daemon, or the caller of a `CREATE`, might still have been truncating the pages | The `GETXATTR` waits for every reply without the inode's lock |
+| Zeros | The reader kept the padded page while it slept on a page beyond the end | A growth lets that `READ` finish, and waits for the readers again |
+| Zeros | After about 15 ms, a daemon thread that waited for a page counted as finished | It has 5,000 polls instead of 50 |
+| Zeros for an unidentified reader | The kernel had evicted the padded page, before a direct write or after a truncation | Both count as forced evictions |
+| Old bytes under a lock of another file (`mounts` workload) | An eviction had skipped the page of an unanswered `READ`, and the client took the file for uncached | That `READ` reports its page again |
+
+A loaded machine also gave `EAGAIN` for concurrent unidentified truncations on one mount. A lowering had recorded a replaced size although a pending `SETATTR` reply hid it from every later
+holder of the lock. With the lock timeout set to 0, the test failed in 4 of 5 runs before the repair and in none after.
+
 ## Options for the cached write
 
 | Option | Why not |
