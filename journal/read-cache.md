@@ -37,5 +37,3 @@ Both were measured at a load of 70 on 32 cores. New files also share the [remain
 
 The remembered heap is dropped when the size of the process's shared and read-only mappings changes, which `/proc/PID/statm` gives without a lock. To defeat that, a program must map a file over
 its own heap and remove a mapping of the same size between two reads.
-
-## Measurements

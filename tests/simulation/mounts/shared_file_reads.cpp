@@ -30,6 +30,14 @@ Task<void> SharedFileScenario::read_random_range(Descriptor& descriptor) {
 // Only the first reads after a change has started or ended can race it.
 Task<void> SharedFileScenario::read_near_change(Descriptor& descriptor) {
   constexpr int kMaxReadCount = 6;
+  // A writer that has locked the page after the last one may be yet to send its WRITE.
+  const kernel::Inode& inode = *descriptor.file->inode;
+  const std::uint64_t next_index = inode.size / get_page_size() + 1;
+  if (inode.size > 0 && inode.find_page(next_index) && inode.find_page(next_index)->is_locked) {
+    const ByteRange range{inode.size - 1, inode.size + get_page_size()};
+    co_await descriptor.application.advise_dont_need(*descriptor.file);
+    co_return co_await read_range(descriptor, range);
+  }
   if (read_count_++ >= kMaxReadCount) co_return;
   if (get_random().generate_bool(0.4))
     co_await descriptor.application.advise_dont_need(*descriptor.file);
