@@ -25,3 +25,9 @@ A writer whose file is moved out of its project must be able to report that it l
 incomplete. A write that only ends an existing registration is therefore exempt.
 
 Open reports are not checked. That would read the record of each of millions of open files, and a forged report only delays the freeing of an orphan.
+
+## What a review found
+
+A reviewer (a model) found two escapes by reading. `repair_entry` took an inaccessible entry for a missing one, so the repairs now need a key that may read all files.
+A truncation ran its writer barrier before its permission check, so a refused caller could still revoke a silent writer. That also held for any user without
+write permission. The leader now checks first, and logs a refusal in the plan in place of the barrier.

@@ -13,8 +13,11 @@ enum class Privilege : std::uint8_t { kProjectClient, kSquashedClient, kClient, 
 
 Privilege get_required_privilege(const Request& request) {
   switch (request.body_case()) {
+    case Request::kMutation:  // A repair takes an inaccessible entry for a missing one.
+      return request.mutation().has_repair_entry() || request.mutation().has_relink_orphan()
+                 ? Privilege::kClient
+                 : Privilege::kProjectClient;
     case Request::BODY_NOT_SET:  // The handler rejects it.
-    case Request::kMutation:
     case Request::kQuery:
     case Request::kResolvePaths:
     case Request::kReportOpen:

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/error_table.h"
 #include "metadata/operations/changed_items.h"
 #include "metadata/sealing/seal_mutations.h"
 #include "metadata/trash/trash_requests.h"
@@ -29,6 +30,9 @@ MutationResult run_mutation(const proto::Mutation& mutation, Execution& executio
   if (auto result = plan_mutation(mutation, execution, point.time)) {
     if (*result && !check_steps_recalled(execution)) return Error::kConflict;
     return std::move(*result);
+  }
+  for (const auto& operand : execution.get_plan().flushed_objects()) {
+    if (operand.error() != 0) return decode_error(operand.error());
   }
   if (find_exclusive_operand(state, mutation)) return Error::kConflict;
   const LocalMutation local{execution, state, point, mutation.id().client()};

@@ -28,6 +28,8 @@ struct LocalMutation {
   Result<void> check_lease(std::uint64_t lease) const;
 };
 
+// Returns the object if the caller may make these changes.
+Result<Object> authorize_set_attributes(const proto::SetAttributesRequest& request, View& view);
 // Returns the object, or the error with which apply_set_attributes would refuse the caller.
 Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
                                     const LocalMutation& mutation);

@@ -49,9 +49,7 @@ Timestamp get_new_time(const proto::TimeChange& change, const Object& object) {
 
 }  // namespace
 
-Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
-                                    const LocalMutation& mutation) {
-  View& view = mutation.execution;
+Result<Object> authorize_set_attributes(const proto::SetAttributesRequest& request, View& view) {
   const ObjectId id{request.object()};
   auto object = request.has_size() ? view.read_file(id, get_via(request), kAccessWrite)
                                    : view.read_object(id, get_via(request));
@@ -60,6 +58,13 @@ Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
   if (request.has_mode() && object->type == ObjectType::kSymlink) return Error::kUnsupported;
   const auto permitted = check_permissions(request, view.get_caller(), *object);
   if (!permitted) return permitted.error();
+  return object;
+}
+
+Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
+                                    const LocalMutation& mutation) {
+  auto object = authorize_set_attributes(request, mutation.execution);
+  if (!object) return object.error();
   if (const auto status = mutation.check_lease(request.lease()); !status) return status.error();
   if (request.requires_empty_file() && object->size != 0) return Error::kWouldBlock;
   if (request.has_writer()) {

@@ -76,6 +76,7 @@ class View {
   // For a read whose failure the operation does not pass on.
   void forget_conflict();
 
+  void ignore_intents() { ignores_intents_ = true; }
   void ignore_intents_if_planted() {
     ignores_intents_ = is_planted(PlantedBug::kReadIgnoresIntent);
   }

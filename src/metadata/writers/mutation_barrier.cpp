@@ -1,7 +1,9 @@
 #include "metadata/writers/mutation_barrier.h"
 
 #include "base/planted_bug.h"
+#include "metadata/operations/mutations.h"
 #include "metadata/writers/buffer_reports.h"
+#include "metadata/writers/writer_updates.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -36,6 +38,20 @@ ObjectId MutationBarrier::get_operand() const {
     return ObjectId{mutation_.set_attributes().object()};
   }
   return ObjectId{mutation_.accept_file().object()};
+}
+
+Result<void> MutationBarrier::authorize_operand() const {
+  const auto read_operand = [this](View& view) {
+    if (mutation_.has_accept_file()) return authorize_accept_file(mutation_.accept_file(), view);
+    if (!mutation_.has_write()) return authorize_set_attributes(mutation_.set_attributes(), view);
+    const proto::WriteRequest& write = mutation_.write();
+    return view.read_file(ObjectId{write.object()}, get_via(write), kAccessWrite);
+  };
+  View view(term_.state, mutation_.credentials(), std::nullopt);
+  const Result<Object> operand = read_operand(view);
+  view.ignore_intents();
+  if (operand || (operand.has_error(Error::kConflict) && read_operand(view))) return {};
+  return operand.error();
 }
 
 bool MutationBarrier::has_unflushed_operand() const {

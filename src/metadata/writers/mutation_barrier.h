@@ -23,6 +23,10 @@ class MutationBarrier {
   // Returns Plan.writer_barrier_index.
   [[nodiscard]] LogIndex get_barrier_index() const;
 
+  // Checks the caller's permission for a write, a change of attributes or an acceptance. Gives
+  // Error::kConflict if it is refused and an intent may change that.
+  [[nodiscard]] Result<void> authorize_operand() const;
+
   // Returns whether the mutation is a truncation or an acceptance of a file that has writers.
   [[nodiscard]] bool has_unflushed_operand() const;
   // Runs the barrier of such a mutation. After an error, the client must send it again.

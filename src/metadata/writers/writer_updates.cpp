@@ -104,14 +104,20 @@ void add_writer_reply(const PartitionState& state, const Object& file,
   writer.set_has_exclusive_writer(file.has_exclusive_writer);
 }
 
-MutationResult apply_accept_file(const proto::AcceptFileRequest& request,
-                                 const LocalMutation& mutation) {
-  auto file = mutation.execution.read_file(ObjectId{request.object()}, Via::kHandle, 0);
+Result<Object> authorize_accept_file(const proto::AcceptFileRequest& request, View& view) {
+  auto file = view.read_file(ObjectId{request.object()}, Via::kHandle, 0);
   if (!file) return file.error();
-  const proto::Credentials& caller = mutation.execution.get_caller();
+  const proto::Credentials& caller = view.get_caller();
   if (!is_owner_or_root(caller, *file) && !has_access(caller, *file, kAccessWrite)) {
     return Error::kAccessDenied;
   }
+  return file;
+}
+
+MutationResult apply_accept_file(const proto::AcceptFileRequest& request,
+                                 const LocalMutation& mutation) {
+  auto file = authorize_accept_file(request, mutation.execution);
+  if (!file) return file.error();
   mutation.state.writers.clear_marks(*file);
   file->is_published = true;
   mutation.state.writers.put_file(*file);

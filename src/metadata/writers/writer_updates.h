@@ -20,6 +20,8 @@ void apply_writer_update(const LocalMutation& mutation, Object& file,
 void add_writer_reply(const PartitionState& state, const Object& file,
                       std::uint64_t previous_content_version, proto::MutationReply& reply);
 
+// Returns the file if the caller may accept it.
+Result<Object> authorize_accept_file(const proto::AcceptFileRequest& request, View& view);
 MutationResult apply_accept_file(const proto::AcceptFileRequest& request,
                                  const LocalMutation& mutation);
 

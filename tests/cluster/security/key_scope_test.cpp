@@ -52,10 +52,6 @@ constexpr auto kRequestsOutsideScope = std::to_array<const char*>({
     "mutation { set_xattr { object: $FILE name: 'user.a' value: 'b' } }",
     "mutation { set_file_lock { object: $FILE owner { client: $CLIENT } range { mode: SHARED } } }",
     "mutation { seal { object: $EMPTY } }",
-    "mutation { repair_entry { directory: $OTHER name: 'file' object: $FILE } }",
-    "mutation { repair_entry { directory: $LAB name: 'repaired' object: $FILE type: 1 "
-    "link { directory: $OTHER name: 'file' } } }",
-    "mutation { relink_orphan { object: $FILE } }",
     "mutation { rename { source_directory: $OTHER source_name: 'file' "
     "target_directory: $LAB target_name: 'moved' } }",
     "mutation { rename { source_directory: $LAB source_name: 'own' "
@@ -158,12 +154,16 @@ TEST_F(KeyScopeTest, EveryRequestForAnObjectOutsideTheProjectIsRefused) {
                 has_error(Error::kAccessDenied));
     EXPECT_THAT(send_request(*unrestricted, request), Not(has_error(Error::kAccessDenied)));
   }
-  EXPECT_THAT(send_request(*scoped, "scan {}"), has_error(Error::kNotPermitted));
+  for (const char* request :
+       {"scan {}", "mutation { repair_entry {} }", "mutation { relink_orphan {} }"}) {
+    EXPECT_THAT(send_request(*scoped, request), has_error(Error::kNotPermitted)) << request;
+  }
 }
 
 TEST(KeyScopeCoverageTest, EveryOperationOfClientsIsSentOutsideTheProject) {
   const std::set<std::string> operations_without_client_operand = {
-      "cancel", "list_trash", "purge_trash", "purge_entry", "retag"};
+      "cancel",        "list_trash",   "purge_trash", "purge_entry",
+      "relink_orphan", "repair_entry", "retag"};
   for (const auto* type : {proto::Query::descriptor(), proto::Mutation::descriptor()}) {
     const auto& operations = *type->FindOneofByName("operation");
     for (int index = 0; index < operations.field_count(); ++index) {

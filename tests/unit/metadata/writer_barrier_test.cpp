@@ -165,6 +165,29 @@ TEST_F(WriterBarrierTest, SilentWriterIsRevokedOnlyOnConflict) {
   EXPECT_FALSE(get_attributes(file_)->has_writers);
 }
 
+TEST_F(WriterBarrierTest, CallerWithoutPermissionRevokesNoWriter) {
+  ASSERT_TRUE(send(make_chmod(file_, 0644)));
+  Update acquisition = make_update(Update::REGISTER);
+  acquisition.set_exclusivity(Update::ACQUIRE);
+  ASSERT_TRUE(send(make_write(acquisition)));
+  run_for(5min);
+
+  caller_.add_projects(1);
+  for (const proto::Request& request :
+       {make_truncation(), make_acceptance(), make_chmod(file_, 0666),
+        make_write(make_update(Update::REGISTER, kSession + 1), "data")}) {
+    EXPECT_TRUE(send(request).has_error(Error::kAccessDenied)) << request.ShortDebugString();
+  }
+  caller_.Clear();
+  caller_.set_uid(1000);
+  EXPECT_TRUE(send(make_acceptance()).has_error(Error::kAccessDenied));
+  EXPECT_TRUE(send(make_chmod(file_, 0666)).has_error(Error::kNotPermitted));
+
+  caller_.Clear();
+  EXPECT_EQ(get_counter("writers_revoked"), 0);
+  EXPECT_TRUE(send_update(Update::RELEASE, "data"));
+}
+
 TEST_F(WriterBarrierTest, WriterThatReconnectsAfterTheRenamerIsNotRevoked) {
   ASSERT_TRUE(send_update(Update::REGISTER));
   run_for(5min);

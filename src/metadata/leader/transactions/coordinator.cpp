@@ -52,9 +52,19 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMoni
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));
 }
 
+// A barrier can revoke a writer, so a caller without permission must not run one. The plan has the
+// refusal, because the mutation must then fail even if the permissions change before it is applied.
+Task<Result<void>> Coordinator::run_if_authorized(Task<Result<void>> barrier) {
+  const Result<void> status = barrier_.authorize_operand();
+  if (status) co_return co_await std::move(barrier);
+  if (status.has_error(Error::kConflict)) co_return Error::kOverloaded;
+  plan_.add_flushed_objects()->set_error(encode_status(status));
+  co_return {};
+}
+
 Task<Result<proto::ReplyRecord>> Coordinator::run() {
   if (barrier_.has_unflushed_operand()) {
-    const auto status = co_await barrier_.flush_operand();
+    const auto status = co_await run_if_authorized(barrier_.flush_operand());
     profile_.record_wait(kWriterWait);
     if (!status) co_return status.error();
   }
@@ -95,9 +105,10 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
       hit_probe<"transaction.attempt_timed_out">();
       co_return Error::kUnavailable;
     }
-    if (const auto file = find_exclusive_operand(term_.state, mutation_)) {
-      if (const auto status = co_await barrier_.end_exclusivity(*file); !status)
-        co_return status.error();
+    if (const auto file = find_exclusive_operand(term_.state, mutation_);
+        file && plan_.flushed_objects().empty()) {
+      const auto status = co_await run_if_authorized(barrier_.end_exclusivity(*file));
+      if (!status) co_return status.error();
       continue;
     }
     Prerequisites prerequisites = find_prerequisites();

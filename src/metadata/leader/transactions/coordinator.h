@@ -46,6 +46,7 @@ class Coordinator {
   [[nodiscard]] const rpc::WaitProfile& get_profile() const { return profile_; }
 
  private:
+  Task<Result<void>> run_if_authorized(Task<Result<void>> barrier);
   // Error::kConflict means that the attempt must restart.
   Task<Result<proto::ReplyRecord>> run_attempt();
   // Fails with Error::kInterrupted if a later leader may still commit the attempt.
