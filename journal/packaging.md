@@ -44,3 +44,12 @@ config path. `mount -a` always runs the helper, which keeps a working mount and 
 attribute in the `system.` namespace, because `stat` would wait for an unavailable cluster.
 
 Unmounting first would let a job's retry write into the directory below. The new mount is attached beneath the dead one instead.
+
+## A trial on a clean system
+
+The package of `fbd73f8d` was installed as the docs say in a new Debian 12 image, with systemd and Linux 6.1, under software emulation on a loaded host.
+After a reboot the server units, an fstab entry, an automount and an autofs map worked. One fstab entry failed, because the servers needed over 10 s to start.
+The mount helper now waits 60 s by default.
+
+`bench publish` then ran on two mounts through 50 takeovers, 50 kills of the daemon and a server kill. It saw no violation, `fsck` was clean, and
+`TetherFSServerDown` fired. Emulation allowed only 883 operations in 26 minutes, with stalls of up to 53 s, so this tests the installation and not the takeover under load.
