@@ -58,3 +58,4 @@ A later run at 115,000 operations/s again had backlogs that lasted for seconds: 
 The placement explains some imbalance. Both partitions of a shard had the same followers in the same order, so one surviving loop led four partitions and
 its counterpart two. At 70% of the mean capacity, the first then runs at 93%. A new cluster now gives the two partitions different first followers. The sets
 of followers are the same as before, so they still share batches.
+After a kill, each of the eight loops then led three partitions. The stalls were not measured again.

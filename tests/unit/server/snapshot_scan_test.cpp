@@ -6,6 +6,7 @@
 
 #include <gmock/gmock.h>
 
+#include "chunk/catalog_tables.h"
 #include "metadata/state/tables.h"
 #include "protocol/partition.pb.h"
 #include "rpc/routing/router.h"
@@ -62,22 +63,34 @@ class SnapshotScanTest : public testing::Test, public rpc::Caller {
         verify::run_fsck(process_.get_loop(), *this, cluster_.get_map(), options));
   }
 
-  // Changes the stores of all replicas.
-  void corrupt_link_counts() {
+  void corrupt_stores(const std::function<void(storage::KeyValueStore&)>& change_store) {
     for (const std::uint32_t server : {1, 2, 3}) {
       cluster_.stop_server(server);
-      storage::KeyValueStore& store = cluster_.get_store(server);
+      change_store(cluster_.get_store(server));
+      cluster_.get_store(server).sync();
+    }
+    for (const std::uint32_t server : {1, 2, 3}) cluster_.restart_server(server);
+  }
+
+  void corrupt_files(const std::function<void(proto::ObjectRecord&)>& change_record) {
+    corrupt_stores([&](storage::KeyValueStore& store) {
       for (const ObjectId file : files_) {
         const std::string key =
             storage::read_last_generation(store, get_partition(file))
                 .encode_key({{metadata::kObjectTable, static_cast<std::uint32_t>(file)}, {}});
         auto record = storage::parse_record<proto::ObjectRecord>(store.get(key).value());
-        record.set_link_count(2);
+        change_record(record);
         store.write({{storage::Mutation::Type::kPut, key, record.SerializeAsString()}});
       }
-      store.sync();
+    });
+  }
+
+  std::vector<ObjectId> list_defective_objects(DefectKind kind) {
+    std::vector<ObjectId> objects;
+    for (const verify::Defect& defect : check_tree().defects) {
+      if (defect.kind == kind) objects.push_back(defect.object);
     }
-    for (const std::uint32_t server : {1, 2, 3}) cluster_.restart_server(server);
+    return objects;
   }
 
   SimulatedCluster cluster_{1, make_options()};
@@ -117,7 +130,7 @@ TEST_F(SnapshotScanTest, SummaryStartsAgainOnANewLeader) {
 }
 
 TEST_F(SnapshotScanTest, DefectsAreTheSameWithEverySketchWidth) {
-  corrupt_link_counts();
+  corrupt_files([](proto::ObjectRecord& record) { record.set_link_count(2); });
   const verify::FsckReport report = check_tree();
   EXPECT_EQ(report.defects.size(), files_.size());
   EXPECT_THAT(report.defects,
@@ -128,6 +141,35 @@ TEST_F(SnapshotScanTest, DefectsAreTheSameWithEverySketchWidth) {
   EXPECT_EQ(overflow_report.defects, report.defects);
   EXPECT_EQ(overflow_report.scan_count, 3);
   EXPECT_EQ(check_tree({.sketch_width = 0}).defects, report.defects);
+}
+
+TEST_F(SnapshotScanTest, FindsEveryObjectWithAWrongProject) {
+  corrupt_files([](proto::ObjectRecord& record) { record.set_project(7); });
+  EXPECT_THAT(list_defective_objects(DefectKind::kWrongProject),
+              testing::UnorderedElementsAreArray(files_));
+}
+
+TEST_F(SnapshotScanTest, LeaderReturnsAnExtentOnlyIfItsChunkIsMissing) {
+  ASSERT_TRUE(simulation_.run_task(
+      client_->write({}, files_[0], 0, std::string(kMebibyte, 'x'), Via::kHandle)));
+  simulation_.run_for(5s);
+  int extent_count = 0;
+  on_scan_reply_ = [&](const auto& /*request*/, const proto::ScanReply& reply) {
+    extent_count += reply.extents_size();
+  };
+  EXPECT_GT(check_tree().referenced_chunk_count, 0);
+  EXPECT_EQ(extent_count, 0);
+
+  const proto::ClusterMap map = cluster_.get_map();
+  corrupt_stores([&](storage::KeyValueStore& store) {
+    for (const proto::GroupPlacement& group : map.chunk_groups()) {
+      const storage::KeySpace keys = storage::read_last_generation(store, GroupId{group.group()});
+      store.write({{storage::Mutation::Type::kEraseRange,
+                    keys.encode_key({{chunk::kReplicatedChunkTable, 0}, {}}),
+                    keys.get_row_end_key({chunk::kReplicatedChunkTable, UINT64_MAX})}});
+    }
+  });
+  EXPECT_THAT(list_defective_objects(DefectKind::kMissingChunk), testing::ElementsAre(files_[0]));
 }
 
 TEST_F(SnapshotScanTest, OversizedSketchIsRefused) {
