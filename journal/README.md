@@ -4,6 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 An entry describes the code at its time. [docs/](../docs) describes the current product, and
 [bugs/](bugs) has one entry per bug. `scripts/write_journal_index.sh` writes this list.
 
+- [POSIX ACLs](acls.md)
 - [Buffered appends](append-bursts.md)
 - [Placement, repair and balancing](balancing.md)
 - [A bind mount retains its source](bind-sources.md)

@@ -40,6 +40,20 @@ Reporting the objects as open needs no new mechanism, but an open orphan counts 
 If each partition purged its own oldest entries, one with only recent trash would lose that while others kept week-old files. Partitions report their oldest entry with their usage, and the control
 group's leader returns one cutoff. Freed space appears seconds later, so the cutoff advances in steps.
 
+## Cost
+
+`scripts/bench_projects.sh`, alternately, on an idle machine with 32 cores: 3 servers of 4 cores, library clients, and an orphan grace period of 1 s, so that the runs include collection.
+
+| Workload | Files/s without trash | With trash | Server µs per operation without | With |
+| --- | --- | --- | --- | --- |
+| `publish`, 512 clients, which removes one output per publication | 12,944, 13,067, 13,132 | 13,463, 12,761, 13,711 | 214, 216, 214 | 209, 223, 207 |
+| `rename-over`, 8 clients that replace one output | 527, 518, 518 | 540, 525, 599 | | |
+
+The runs last 5 s, and so include neither expiry nor a store that has grown for a week. The cost is space: every replaced output stays for the retention period.
+
 ## What the tests found
 
 The simulator found that the validation of snapshots refused the cell of a trash policy, so no replica could be rebuilt: 24 of 30 seeds.
+It also found that a resumed restore left a staged file behind if it reached another link of that file first.
+
+A tester (a model) found that a key limited to one project could list and purge an entry of another, for a file whose remaining link was in its own. The entry's project is now checked too.

@@ -6,7 +6,7 @@ namespace tetherfs::protocol {
 
 // Returns the setting of `tetherfs configure --acls`. Servers enforce existing ACLs either way.
 [[nodiscard]] inline bool are_acls_enabled(const proto::ClusterMap& map) {
-  return map.are_acls_enabled();
+  return !map.has_are_acls_enabled() || map.are_acls_enabled();
 }
 
 }  // namespace tetherfs::protocol

@@ -155,10 +155,6 @@ class NamespacePropertyTest : public testing::Test {
   void SetUp() override {
     if (geteuid() != 0) GTEST_SKIP() << "changing credentials requires root";
     cluster.emplace(1, cluster_test::Arguments{"--orphan-grace-seconds", "5"});
-    ASSERT_EQ(cluster_test::run_tetherfs(
-                  {"configure", "--config", cluster->get_admin_config(), "--acls", "on"})
-                  .exit_status,
-              0);
   }
 
   void check_equivalence(const FileSystemFactory& make_tested, Interface interface) {

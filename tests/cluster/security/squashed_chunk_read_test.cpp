@@ -71,9 +71,6 @@ TEST_F(SquashedChunkReadTest, ChunkOfAFileThatAnotherUserMayReadIsServed) {
 
 TEST_F(SquashedChunkReadTest, ChunkIsServedOnlyIfTheAclLetsAnotherUserReadIt) {
   using enum AclTag;
-  ASSERT_EQ(run_tetherfs({"configure", "--config", cluster_.get_admin_config(), "--acls", "on"})
-                .exit_status,
-            0);
   for (const std::uint32_t permissions : {kAccessWrite, kAccessRead}) {
     const ObjectId file = create_file(0600, 0, 7);
     const Acl acl{{kOwner}, {kUser, 9, permissions}, {kOwningGroup}, {kMask, 0, 7}, {kOther}};

@@ -61,9 +61,6 @@ class MountAclTest : public MountTest, public testing::WithParamInterface<PidNam
   void SetUp() override {
     MountTest::SetUp();
     if (IsSkipped() || geteuid() != 0) GTEST_SKIP() << "changing credentials requires root";
-    ASSERT_THAT(run_as_admin({"configure", "--acls", "on"}), has_exit_status(0));
-    a = mount_a.emplace(*cluster, "acls", Arguments(), pid_namespace).get_path();
-    remount_b();
     fs::create_directories(a / "top/shared");
     write_text_file(a / "top/shared/file", "content");
     for (const char* path : {"top/shared", "top/shared/file"}) {
