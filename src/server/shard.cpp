@@ -320,8 +320,6 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
       // Never forwarded, which would put chunks on the connections that carry heartbeats.
       const auto group = chunk_groups_.find(GroupId{request.group()});
       if (group == chunk_groups_.end()) return answer_with_status(Error::kNotLeader);
-      shared_.commit_policy.record_chunk(request.write_chunk().data().size() +
-                                         request.store_chunk().data().size());
       return dispatcher_.track_request(group->first, group->second->handle_bulk_request(request));
     }
     case proto::Request::kGetClusterMap:

@@ -4,8 +4,6 @@
 #include <chrono>
 #include <utility>
 
-#include "base/limits.h"
-
 namespace tetherfs::replication {
 namespace {
 
@@ -17,7 +15,6 @@ constexpr std::size_t kMaxPollingClientCount = 2;
 constexpr std::int64_t kMinBatchingClientCount = 16;
 // Per window. A mount's kernel holds a directory's lock during each of them.
 constexpr std::int64_t kMinBusyMutationCount = 30;
-constexpr std::size_t kMinStreamBytes = 2 * kMaxChunkBytes;  // Per window.
 // Clients that wait for each response lose throughput to the interval unless there are enough of
 // them to keep the server busy through it.
 constexpr Duration kIntervalPerClient = 12us;
@@ -40,9 +37,7 @@ void CommitPolicy::update(runtime::MonotonicTime now) {
   const std::size_t client_count = window_.clients.count();
   const bool has_few_busy_clients = std::cmp_less(client_count, kMinBatchingClientCount) &&
                                     window_.mutation_count >= kMinBusyMutationCount;
-  const bool has_stream = chunk_bytes_.exchange(0) >= kMinStreamBytes;
-  permits_polling_ =
-      (client_count <= kMaxPollingClientCount || has_few_busy_clients) && !has_stream;
+  permits_polling_ = client_count <= kMaxPollingClientCount || has_few_busy_clients;
   window_ = {.start_time = now};
 }
 

@@ -24,16 +24,13 @@ class CommitPolicy {
 
   // `is_latency_bound` means that the client sent the mutation directly after a response.
   void record_mutation(std::uint64_t client, bool is_latency_bound);
-  // For the data of each chunk that the server receives.
-  void record_chunk(std::size_t byte_count) { chunk_bytes_ += byte_count; }
   // Call on each tick of each shard.
   void update(runtime::MonotonicTime now);
 
   // Proposals wait for the next multiple of this on the wall clock, so that all shards and servers
   // share their messages and syncs. 0 means that they do not wait.
   [[nodiscard]] runtime::Duration get_interval() const { return interval_; }
-  // True if so few clients are active that their commits may be awaited by polling, and none
-  // of them streams to this server. A stream does not wait for its commits.
+  // True if so few clients are active that their commits may be awaited by polling.
   [[nodiscard]] bool permits_polling() const { return permits_polling_; }
 
  private:
@@ -49,7 +46,6 @@ class CommitPolicy {
   const CommitOptions options_;
   std::atomic<runtime::Duration> interval_{};
   std::atomic<bool> permits_polling_ = true;
-  std::atomic<std::size_t> chunk_bytes_ = 0;  // In the current window.
   std::mutex mutex_;
   Window window_;
 };

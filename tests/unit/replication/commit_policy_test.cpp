@@ -37,15 +37,6 @@ TEST_F(CommitPolicyTest, FewClientsMayBePolledForOnlyWhileTheyAreBusy) {
   }
 }
 
-TEST_F(CommitPolicyTest, StreamSuspendsPolling) {
-  policy.record_chunk(2 * kMaxChunkBytes);
-  run_window(1, 100, /*is_latency_bound=*/false);
-  EXPECT_FALSE(policy.permits_polling());
-  policy.record_chunk(kMebibyte);
-  run_window(1, 100, /*is_latency_bound=*/false);
-  EXPECT_TRUE(policy.permits_polling());
-}
-
 TEST_F(CommitPolicyTest, IntervalGrowsWithTheNumberOfLatencyBoundClients) {
   for (const auto& [client_count, interval] :
        {std::pair{20, 0us}, {50, 500us}, {100, 1000us}, {4000, 2000us}}) {
