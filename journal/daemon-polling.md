@@ -51,6 +51,8 @@ On a busy host that polling stops, and so neither costs nor gains. On an idle on
 
 Without reply threads, `mix` falls to 8,400–8,900 operations/s, and the daemons' CPU from 592–617 to 458–488. So they stay. They gain nothing for `publish`.
 
+At 59f1b09, a daemon also polls from 6,250 upcalls/s on. `publish` with one client then gives 188–207 files/s instead of 176–183, and a warm `ls -lRA` of 600 files takes 0.11–0.14 s instead of 0.12–0.15.
+
 ## What remains
 
 At f5c4af6, `mix` with 64 clients was [12% slower](../docs/performance.md#mounts-beside-other-file-systems) than at 42d504e. The servers' polling explains about 7%. The

@@ -91,6 +91,7 @@ Server seconds per GB written in `stream`, six runs each at 47e9321:
 | --- | --- | --- | --- |
 | A request's chunk is encrypted from its own memory, without a copy per follower | 9.4–10.5, median 9.5 | 9.7–11.7, median 10.1 | Yes |
 | A direct write from the parsed chunk, which `cache_oblivious:false` was to align | The same | 9.3–10.8 | No: Debian's jemalloc rejects that option. It is in 97c29ae |
+| No polling for commits while a server receives a stream, three runs at 59f1b09 | 8.7–9.9 | 9.2–9.9 | No. The guess that polling had a third of that time was wrong. It is in a56be1a |
 
 In a profile on a loaded machine, the kernel then had 43%, OpenSSL 26%, `memmove` 15% and xxHash 5%. Each server still copies a chunk when it parses it and before the direct write, and hashes it twice.
 
