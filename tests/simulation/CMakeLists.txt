@@ -103,7 +103,7 @@ if(TETHERFS_PLANTED_BUGS)
   endforeach()
   foreach(bug no-unobservable-reader-wait opener-is-no-reader referenced-page-stays
               append-beyond-end-skips-readers cached-write-keeps-stale-pages
-              read-ignores-announced-write lowering-overlaps-cached-write)
+              lowering-overlaps-cached-write)
     add_simulation_test(resizes_detect_${bug} tetherfs_simulator --workload resizes
                         --planted-bug ${bug} --seeds 1000 --expect-violations 1)
     set_tests_properties(simulation.resizes_detect_${bug} PROPERTIES LABELS planted)

@@ -94,8 +94,11 @@ Task<void> LogScenario::follow_file(Application application) {
        --count) {
     co_await application.sleep_for(generate_pause());
     if (has_truncations_ && random.generate_bool(0.3)) offset = random.generate_below(offset + 1);
-    const std::uint64_t min_size = has_truncations_ ? 0 : stored_byte_count_;
     const std::uint64_t length = random.generate_between<std::uint64_t>(1, 2 * get_page_size());
+    // A lost write lowers i_size as a truncation does, and a cached read below it sends no GETATTR.
+    const bool may_race_loss =
+        may_lose_writes_ && !(*file)->uses_direct_io && offset + length <= (*file)->inode->size;
+    const std::uint64_t min_size = has_truncations_ || may_race_loss ? 0 : stored_byte_count_;
     spdlog::debug("{}: read of {}+{}", application.format_name(), offset, length);
     const auto result = co_await application.read_file(**file, offset, length);
     if (!check_read_status(application, (*file)->uses_direct_io ? "direct_read" : "cached_read",

@@ -311,7 +311,8 @@ TEST_F(MountPageCacheTest, PagesSurviveChangesOfMetadataButNotOfData) {
   std::string content = make_random_bytes(5 * kMebibyte, 1);
   write_text_file(a / "f", content);
   ASSERT_TRUE(compare_bytes(read_content(b / "f"), content));
-  ASSERT_EQ(try_open(b / "f", O_RDWR), 0);
+  // On an earlier kernel, this open drops the pages, which have no baseline.
+  if (has_direct_mmap()) ASSERT_EQ(try_open(b / "f", O_RDWR), 0);
   EXPECT_TRUE(has_cached_page(b / "f"));
   fs::create_hard_link(a / "f", a / "link");
   fs::permissions(a / "f", fs::perms::owner_all);
