@@ -13,6 +13,8 @@
 
 #include "mount/operations/operations.h"
 #include "mount/operations/syncfs.h"
+#include "protocol/conversions.h"
+#include "protocol/features.h"
 #include "unit/client/client_fixture.h"
 
 namespace tetherfs::mount {
@@ -102,7 +104,17 @@ TEST_F(UpcallTest, SyncfsWaitsForBufferedWritesAndReportsTheirLossOnce) {
     EXPECT_EQ(pread(device, &reply, sizeof reply, offset), sizeof reply);
     return reply.unique == unique ? std::optional(-reply.error) : std::nullopt;
   };
-  answer = [](const proto::Request&) { return client::make_error(Error::kOverloaded); };
+  // Only a registered writer buffers.
+  feature_version = protocol::kMaxFeatureVersion;
+  Error write_error = Error::kOverloaded;
+  answer = [&write_error](const proto::Request& request) {
+    if (!request.has_mutation() || !request.mutation().write().extents().empty())
+      return client::make_error(write_error);
+    proto::Response response;
+    protocol::encode(Attributes{.id = kFile, .size = 1},
+                     *response.mutable_mutation()->mutable_attributes());
+    return response;
+  };
   const auto file = client->open_descriptor({.id = kFile, .size = 1}, {.is_writable = true});
   runtime::TaskScope upcalls;
   upcalls.spawn(file->write_back({}, /*offset=*/0, /*baseline=*/"a", /*data=*/"b"));
@@ -111,7 +123,7 @@ TEST_F(UpcallTest, SyncfsWaitsForBufferedWritesAndReportsTheirLossOnce) {
   simulation.run_for(std::chrono::seconds(5));
   EXPECT_EQ(find_reply(1), std::nullopt);
 
-  answer = [](const proto::Request&) { return client::make_error(Error::kNoSpace); };
+  write_error = Error::kNoSpace;
   simulation.run_for(std::chrono::seconds(5));
   EXPECT_EQ(find_reply(1), EIO);
   upcalls.spawn(serve_syncfs(*state, {.opcode = FUSE_SYNCFS, .unique = 2}));
