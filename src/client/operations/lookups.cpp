@@ -148,6 +148,7 @@ Task<Result<proto::ReadReply>> read_replaced_object(Session& session, const Call
     proto::ReadRequest request = make_named_read_request(directory, name);
     request.MergeFrom(make_read_request(object, 0, kMaxFileBytes, Via::kDescriptor));
     reply = co_await send_read(session, call, std::move(request));
+    if (!reply) co_return reply;
   } else {
     const auto attributes = co_await get_attributes(session, call, object, Via::kDescriptor);
     if (!attributes) co_return attributes.error();
