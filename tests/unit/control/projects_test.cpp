@@ -159,6 +159,7 @@ TEST(FillPercentTest, FullestKindOfDiskOfAServerThatEveryGroupNeedsCounts) {
   for (const std::uint32_t id : {1, 2, 3}) {
     map->add_servers()->set_id(id);
     map->add_ring(id);
+    map->set_last_server_id(id);
     ServerHealth& server = health.servers.emplace_back(*map->servers().rbegin());
     for (proto::Space* space :
          {server.status.mutable_disk_space(), server.status.mutable_chunk_space()}) {

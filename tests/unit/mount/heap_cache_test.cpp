@@ -43,6 +43,8 @@ TEST_F(HeapCacheTest, NewSharedMappingInvalidatesTheHeap) {
   munmap(mapping, 1);
 }
 
+// The mappings of a sanitizer precede the heap, and exceed the number that is searched.
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
 TEST(HeapRangeTest, ContainsTheMemoryBelowTheBreak) {
   constexpr std::size_t kAddedBytes = 65536;
   const auto address = std::bit_cast<std::uintptr_t>(sbrk(kAddedBytes));
@@ -50,6 +52,7 @@ TEST(HeapRangeTest, ContainsTheMemoryBelowTheBreak) {
   EXPECT_LE(heap.address, address);
   EXPECT_GE(heap.address + heap.length, address + kAddedBytes);
 }
+#endif
 
 }  // namespace
 }  // namespace tetherfs::mount
