@@ -66,3 +66,9 @@ Six writers in six directories wrote 11.7 MiB/s against a limit of 60 MiB, and s
 - A directory that was created in another partition did not get its parent's project. `fsck` found it in the first manual trial.
 - An `O_APPEND` write is not buffered, so its `EDQUOT` marked nothing, and `job >>out.tmp; mv out.tmp out` published a partial file. It is now a loss like any other.
 - At the file limit `touch` failed and `mkdir` succeeded, because the new directory's partition had older totals. The home partition now checks too.
+
+## An extra file in `usage`
+
+After random operations under kills of mount daemons and servers, `usage` counted 1 and 3 more files in two projects than a walk found. `fsck` agreed with the counters, so these were
+removed files that counted as in use. A write after a concurrent removal can explain the three. The single file had been closed, and nine runs with daemon kills alone did not repeat it.
+An unverified guess is that a successor daemon still reported it as open, which makes a new leader charge it at once.
