@@ -37,3 +37,23 @@ Both were measured at a load of 70 on 32 cores. New files also share the [remain
 
 The remembered heap is dropped when the size of the process's shared and read-only mappings changes, which `/proc/PID/statm` gives without a lock. To defeat that, a program must map a file over
 its own heap and remove a mapping of the same size between two reads.
+
+## Measurements
+
+Seconds in three alternating runs of `scripts/bench_tools.sh --programs large` on an idle 32-core machine. The last two changes for direct reads were measured only together.
+
+| Program | `fc6b0c90` | `0b9e84de` | Gained by |
+| --- | --- | --- | --- |
+| `awk_new` | 1.73 to 1.96 | 0.19 to 0.24 | The page cache |
+| `sed_new` | 0.85 to 1.02 | 0.12 to 0.13 | The page cache |
+| `while_read` | 5.2 to 5.8 | 1.2 to 1.3 | The page cache |
+| `static_link` | 4.9 to 5.6 | 2.2 to 2.6 | Extents and heap |
+| `sqlite_query` | 3.1 to 3.6 | 1.3 to 1.4 | Heap |
+
+The static link misses its target: it takes 11 times its local time instead of 3, or about 80 µs for each of 28,000 upcalls. On a loaded machine, switching and waking threads
+was 39% of the daemon's profile, and no other function had 2%. Nextflow was not timed, because neither Debian nor the available part of conda-forge has it.
+
+## An early end of the file
+
+The daemon lowers `i_size` to a size that it has queried earlier, and another client may have appended since. A cached `read` that began below the old `i_size` has sent no `GETATTR`,
+and `filemap_read` then stops it at the lowered one. A second query before the lowering would leave the same window. The age rule had kept new files from this case.
