@@ -9,10 +9,12 @@ TARGETS_release = all
 LABELS_release = unit|simulation|cluster|model|package
 TARGETS_planted = writer_detection_test property_test tetherfs_black_box bench_detection_test entry_detection_test tetherfs_simulator
 LABELS_planted = planted
-TARGETS_asan = unit_tests tetherfs_simulator tetherfs_fuzzer
+TARGETS_asan = tetherfs unit_tests tetherfs_simulator tetherfs_fuzzer
 LABELS_asan = unit|simulation|fuzz
 TARGETS_tsan = unit_tests
 LABELS_tsan = unit
+# These also run with the servers and daemons of the asan preset.
+SANITIZED_MOUNT_TESTS = ^(Sizes/MountFileTest|Mount(Fallocate|KeyScope|PageCache|Trash)Test)[.]
 PRESET_TESTS = test-release test-planted test-asan test-tsan
 
 # Each step uses JOBS cores by itself.
@@ -55,6 +57,8 @@ check: test-packages
 	build/release/tetherfs_simulator --seeds 200
 
 test: lint $(PRESET_TESTS)
+	TETHERFS_TEST_BINARY=$(CURDIR)/build/asan/tetherfs ctest --test-dir build/release -j $(JOBS) \
+	  -R '$(SANITIZED_MOUNT_TESTS)' --no-tests=error --output-on-failure
 	scripts/check_planted_bugs.sh build/release/tetherfs build/planted/tetherfs
 	scripts/demo.sh build/release/tetherfs
 	scripts/demo.sh build/release/tetherfs --library
