@@ -19,7 +19,8 @@ class Daemon {
       : loop_(loop),
         client_(client),
         directory_(directory),
-        file_system_(loop, client, kernel, min_cached_file_bytes) {}
+        file_system_(loop, client, kernel, min_cached_file_bytes,
+                     /*min_cached_file_age=*/std::nullopt) {}
   Daemon(const Daemon&) = delete;
   Daemon& operator=(const Daemon&) = delete;
   ~Daemon();
