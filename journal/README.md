@@ -78,7 +78,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The latency of a publication through a mount](publication-latency.md)
 - [The C API and the Python package](python-client.md)
 - [Raft: our own core, with liveness per pair of shards](raft.md)
-- [Small reads of new files](read-cache.md)
+- [Reads of new files](read-cache.md)
 - [Cases that can be neither right nor an error](recovery-limits.md)
 - [Registered writers on the servers](registered-writers.md)
 - [Ordering directory renames: mark, then validate](rename-ordering.md)
