@@ -53,16 +53,18 @@ add_executable(entry_detection_test EXCLUDE_FROM_ALL mount/names/entry_cache_tes
 target_link_libraries(entry_detection_test PRIVATE tetherfs_cluster_support GTest::gtest_main)
 add_dependencies(entry_detection_test tetherfs)
 
+add_executable(bench_detection_test EXCLUDE_FROM_ALL planted/bench_detection_test.cpp
+               bench/bench_process.cpp support/build_paths.cpp support/process.cpp
+               support/test_cluster.cpp)
+target_link_libraries(bench_detection_test PRIVATE tetherfs_base GTest::gmock GTest::gtest_main)
+add_dependencies(bench_detection_test tetherfs)
+
 if(TETHERFS_PLANTED_BUGS)
   add_test(NAME mount.detects_outdated-entry-is-kept
            COMMAND entry_detection_test --gtest_filter=*.RemoteExchangeIsVisibleAtOnce)
   set_tests_properties(mount.detects_outdated-entry-is-kept PROPERTIES LABELS planted TIMEOUT 300
                        ENVIRONMENT TETHERFS_PLANTED_BUG=outdated-entry-is-kept
                        PASS_REGULAR_EXPRESSION "outdated entry" SKIP_REGULAR_EXPRESSION SKIPPED)
-  add_executable(bench_detection_test planted/bench_detection_test.cpp bench/bench_process.cpp
-                 support/build_paths.cpp support/process.cpp support/test_cluster.cpp)
-  target_link_libraries(bench_detection_test PRIVATE tetherfs_base GTest::gmock GTest::gtest_main)
-  add_dependencies(bench_detection_test tetherfs)
   gtest_discover_tests(bench_detection_test DISCOVERY_MODE PRE_TEST
                        PROPERTIES LABELS planted TIMEOUT 300 PROCESSORS 2)
 endif()
