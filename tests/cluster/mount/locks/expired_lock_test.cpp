@@ -307,8 +307,9 @@ TEST_F(MountExpiredLockTest, LostStoreAfterARemoteTruncationBlocksEveryRename) {
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
   const SharedMapping mapping(file, 3);
   ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);  // A later page fault would fail.
-  expire_lock_of_a("out.tmp");
+  // The daemon stays stopped until the store, because it may evict the page of an expired lock.
   kill(mount_a->get_pid(), SIGSTOP);
+  EXPECT_EQ(get_errno(flock(open_file(b / "out.tmp", O_RDONLY).get(), LOCK_EX)), 0);
   write_text_file(b / "out.tmp", "two");  // Revokes the registration of `a`.
   mapping.store("new");  // Precedes the eviction of the page, after which it would give SIGBUS.
   kill(mount_a->get_pid(), SIGCONT);
