@@ -26,6 +26,7 @@ struct CreateOptions {
   // Set this if a File will write the new file at once. It spares its first write a commit.
   bool prepares_writes = false;
   std::uint32_t umask = 0;  // Cleared from `mode`, unless the directory has a default ACL.
+  FileNaming naming = FileNaming::kNamed;  // Any other value requires an empty name.
 };
 
 struct CreateResult {

@@ -29,10 +29,28 @@ enum class ObjectType : std::uint8_t {
   kSocket = 12,
 };
 
+struct IdRange {
+  std::uint32_t first_id = 0;
+  std::uint32_t id_count = 0;
+
+  bool operator==(const IdRange&) const = default;
+};
+
+// The ids that a user namespace maps, as the file system stores them.
+struct UserNamespace {
+  std::vector<IdRange> uid_ranges;
+  std::vector<IdRange> gid_ranges;
+
+  bool operator==(const UserNamespace&) const = default;
+};
+
 struct Credentials {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
   std::vector<std::uint32_t> supplementary_groups;
+  // The caller is privileged over each object whose uid and gid this maps, like the root of a
+  // container.
+  UserNamespace user_namespace{};
 
   bool operator==(const Credentials&) const = default;
 };
@@ -144,6 +162,19 @@ enum class RenameMode : std::uint8_t {
   kReplace = 0,
   kNoReplace = 1,
   kExchange = 2,
+  // As the first two, and atomically give the source name to a new character device with the number
+  // 0, which overlayfs takes for a removed name.
+  kReplaceWithWhiteout = 3,
+  kNoReplaceWithWhiteout = 4,
+};
+
+// The values are wire numbers.
+enum class FileNaming : std::uint8_t {
+  kNamed = 0,
+  // As O_TMPFILE. The file has no name until Client::create_link publishes it. Until then only
+  // Via::kDescriptor reaches it, and it is deleted unless a File or Client::retain holds it.
+  kUnnamed = 1,
+  kNeverNamed = 2,  // As O_TMPFILE with O_EXCL: create_link gives Error::kStale.
 };
 
 // How a call reaches its object.

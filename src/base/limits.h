@@ -17,6 +17,8 @@ inline constexpr std::size_t kMaxFrameBytes = 8 * kMebibyte;
 inline constexpr std::size_t kMaxNameBytes = 255;
 inline constexpr std::size_t kMaxSymlinkTargetBytes = 4095;
 inline constexpr std::size_t kMaxSupplementaryGroups = 1024;
+// The uid ranges, and the gid ranges, of a user namespace. Linux has the same limit.
+inline constexpr int kMaxIdRanges = 340;
 inline constexpr std::uint32_t kMaxLinkCount = 65000;
 
 inline constexpr std::uint64_t kMaxFileBytes = std::uint64_t{1} << 50;
@@ -34,6 +36,7 @@ inline constexpr std::size_t kMaxReadFileBytes = 1024 * kMebibyte;
 inline constexpr std::size_t kMaxChunkBatch = 1024;
 
 inline constexpr std::string_view kXattrNamespace = "user.";
+inline constexpr std::string_view kTrustedXattrNamespace = "trusted.";
 inline constexpr std::size_t kMaxXattrValueBytes = 64 * kKibibyte;
 // The names and values of one object.
 inline constexpr std::size_t kMaxXattrBytesPerObject = 128 * kKibibyte;

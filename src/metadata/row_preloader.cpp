@@ -169,7 +169,7 @@ class RowPreloader {
       load_entry(step.object(), step.inspect_entry().name());
     } else if (step.has_set_entry()) {
       load_entry(step.object(), step.set_entry().name());
-    } else if (!step.has_create_directory()) {
+    } else if (!step.has_create_object()) {
       load_object(step.object());
     }
   }

@@ -103,7 +103,7 @@ PrepareOutcome TransactionApplier::prepare_step(const proto::PrepareRequest& req
   View view(state_, request.credentials(), attempt);
   view.set_command_time(point_.time);
   const auto result =
-      request.step().has_create_directory() ? reserve_id(step) : check_step(view, step);
+      request.step().has_create_object() ? reserve_id(step) : check_step(view, step);
   if (result.has_error(Error::kConflict)) return {};
   reply.set_intent_index(point_.index);
   encode(step, result, *reply.mutable_result());
@@ -118,10 +118,10 @@ PrepareOutcome TransactionApplier::prepare_step(const proto::PrepareRequest& req
   return outcome;
 }
 
-// Holds a number and a share of the quotas for the directory of `step`, with a record that has no
+// Holds a number and a share of the quotas for the object of `step`, with a record that has no
 // link. The home partition cannot check those: the result of a staged attempt must stay the same.
 Result<StepResult> TransactionApplier::reserve_id(Step& step) {
-  const auto& creation = std::get<Step::CreateDirectory>(step.kind);
+  const auto& creation = std::get<Step::CreateObject>(step.kind);
   const auto admitted =
       state_.usage.check_growth({creation.project, creation.attributes.uid}, {.file_count = 1});
   if (!admitted) return admitted.error();
@@ -148,7 +148,7 @@ PreparedSteps TransactionApplier::list_prepared_steps(AttemptId attempt) const {
   for (auto& [index, record] : records) {
     proto::PreparedStep& prepared = *prepared_steps.Add();
     *prepared.mutable_step() = std::move(*record.mutable_step());
-    if (prepared.step().has_create_directory()) {
+    if (prepared.step().has_create_object()) {
       prepared.mutable_step()->set_object(to_underlying(make_object_id(state_.partition, 0)));
     }
     prepared.mutable_reply()->set_intent_index(index);
@@ -194,7 +194,7 @@ void TransactionApplier::resolve_intents(AttemptId attempt, const proto::Decisio
       return;
     }
     if (!indexes.empty()) hit_probe<"transaction.unused_intent_of_commit_dropped">();
-    if (intent.step->get_if<Step::CreateDirectory>() != nullptr) {
+    if (intent.step->get_if<Step::CreateObject>() != nullptr) {
       hit_probe<"transaction.reserved_id_released">();
       state_.objects.erase(intent.step->object);
     }

@@ -51,6 +51,9 @@ enum class Feature : std::uint32_t {
   kSealedTrees = 5,             // SealRequest, and the removal of a sealed tree.
   kDataDisks = 5,               // The disk records of the cluster map.
   kErasureCoding = 5,           // ClusterMap.coding, stripes, and the write times of chunks.
+  kUnnamedFiles = 5,            // CreateRequest.naming.
+  kOverlayLayers = 5,           // Whiteouts, and the extended attributes in "trusted.".
+  kUserNamespaces = 5,          // Credentials.user_namespace.
 };
 
 // The range of ClusterMap.feature_version that this release supports.

@@ -24,11 +24,10 @@ bool is_much_higher(const proto::GetLoadReply& load, const proto::GetLoadReply& 
 std::optional<std::uint32_t> find_depth(const PartitionState& state, ObjectId directory) {
   const auto object = state.objects.find(directory);
   if (!object) return std::nullopt;
-  const Step::CreateDirectory* creation = nullptr;
+  const Step::CreateObject* creation = nullptr;
   state.intents.has_holder({directory, Lock::Scope::kLinks, {}},
                            [&](const IntentTable::Intent& intent) {
-                             if (intent.step)
-                               creation = intent.step->get_if<Step::CreateDirectory>();
+                             if (intent.step) creation = intent.step->get_if<Step::CreateObject>();
                              return creation != nullptr;
                            });
   return creation != nullptr ? creation->depth : object->depth;

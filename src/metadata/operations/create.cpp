@@ -97,9 +97,9 @@ MutationResult plan_remote_create(const proto::CreateRequest& request, Execution
   const GroupId partition{execution.get_plan().directory_partition()};
   const auto created = execution.run_prepared_step(
       {make_object_id(partition, 0),
-       Step::CreateDirectory{directory.first_link, static_cast<const Attributes&>(directory),
-                             directory.depth, directory.project, directory.access_acl,
-                             directory.default_acl}});
+       Step::CreateObject{directory.first_link, static_cast<const Attributes&>(directory),
+                          directory.depth, directory.project, directory.access_acl,
+                          directory.default_acl}});
   if (!created) return created.error();
 
   directory.id = created->attributes.id;

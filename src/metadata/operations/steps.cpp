@@ -92,7 +92,7 @@ Result<StepResult> check_move_link(View& view, const Step& step, const Step::Mov
 
 // False only if a faulty coordinator has committed a step whose check failed.
 bool is_applicable(const PartitionState& state, const Step& step, const Object& object) {
-  if (step.get_if<Step::CreateDirectory>() != nullptr) return true;
+  if (step.get_if<Step::CreateObject>() != nullptr) return true;
   if (object.is_orphan()) {
     const auto* purge = step.get_if<Step::SetEntry>();
     return object.is_sealed && object.is_directory() && purge != nullptr && !purge->target;
@@ -108,14 +108,14 @@ bool is_applicable(const PartitionState& state, const Step& step, const Object& 
                                : step.get_if<Step::AddLink>() != nullptr;
 }
 
-Object make_directory(ObjectId id, const Step::CreateDirectory& creation, Timestamp time) {
-  Object directory{creation.attributes, creation.link};
-  directory.id = id;
-  directory.depth = creation.depth;
-  directory.project = creation.project;
-  directory.set_acls(creation.access_acl, creation.default_acl);
-  mark_created(directory, time);
-  return directory;
+Object make_object(ObjectId id, const Step::CreateObject& creation, Timestamp time) {
+  Object object{creation.attributes, creation.link};
+  object.id = id;
+  object.depth = creation.depth;
+  object.project = creation.project;
+  object.set_acls(creation.access_acl, creation.default_acl);
+  mark_created(object, time);
+  return object;
 }
 
 }  // namespace
@@ -127,7 +127,7 @@ Result<StepResult> check_step(View& view, const Step& step) {
     return check_remove_link(view, step, *removal);
   }
   if (step.get_if<Step::AddLink>() != nullptr) return check_add_link(view, step);
-  if (step.get_if<Step::CreateDirectory>() != nullptr) return {};
+  if (step.get_if<Step::CreateObject>() != nullptr) return {};
   if (step.is_retag()) return check_retag_step(view, step);
   return Error::kUnsupported;
 }
@@ -140,8 +140,8 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
   if (const auto* change = step.get_if<Step::SetEntry>()) {
     return state.entries.set(*object, change->name, change->target, point.time);
   }
-  if (const auto* creation = step.get_if<Step::CreateDirectory>()) {
-    return state.objects.put(make_directory(object->id, *creation, point.time));
+  if (const auto* creation = step.get_if<Step::CreateObject>()) {
+    return state.objects.put(make_object(object->id, *creation, point.time));
   }
   if (step.is_retag()) return apply_retag_step(state, step, std::move(*object), point.index);
   const std::uint64_t previous_link_version = object->link_version;
@@ -178,8 +178,8 @@ bool preview_step(const PartitionState& state, const Step& step, Timestamp time,
     count_entry_change(object, state.entries.find(object.id, change->name), change->target, time);
     return true;
   }
-  if (const auto* creation = step.get_if<Step::CreateDirectory>()) {
-    object = make_directory(object.id, *creation, time);
+  if (const auto* creation = step.get_if<Step::CreateObject>()) {
+    object = make_object(object.id, *creation, time);
     return true;
   }
   if (step.is_retag()) {

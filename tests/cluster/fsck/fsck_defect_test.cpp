@@ -131,8 +131,8 @@ TEST_F(FsckDefectTest, FindsAWrongParentLink) {
 TEST_F(FsckDefectTest, FindsAWrongLinkCount) {
   const Step creation{
       make_object_id(get_partition(second_), 0),
-      Step::CreateDirectory{.link = {first_, "empty"},
-                            .attributes = {.type = ObjectType::kDirectory, .link_count = 3}}};
+      Step::CreateObject{.link = {first_, "empty"},
+                         .attributes = {.type = ObjectType::kDirectory, .link_count = 3}}};
   const ObjectId id{commit_step(creation).attributes().id()};
   commit_step({first_, Step::SetEntry{"empty", EntryTarget{id, ObjectType::kDirectory}}});
   expect_defects({{"wrong_link_count", id}});

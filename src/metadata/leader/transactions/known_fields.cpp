@@ -26,7 +26,8 @@ bool has_only_known_fields(const Message& message) {
 // A traversal by reflection costs as much as the operation, so the frequent ones avoid it.
 bool is_certainly_known(const proto::Mutation& mutation) {
   if (!has_only_known_fields<3>(mutation) || !has_only_known_fields(mutation.id()) ||
-      !has_only_known_fields(mutation.credentials())) {
+      !has_only_known_fields<1>(mutation.credentials()) ||
+      mutation.credentials().has_user_namespace()) {
     return false;
   }
   if (mutation.has_create()) {

@@ -36,8 +36,8 @@ Task<Result<proto::PrepareReply>> Participant::handle_prepare(const proto::Prepa
     profile.record_wait("the leases of the previous leader");
   }
   while (true) {
-    // A new directory has no lock until its id is allocated.
-    if (!request.step().has_create_directory()) {
+    // A new object has no lock until its id is allocated.
+    if (!request.step().has_create_object()) {
       const auto status = co_await waiter.wait_until_free(step.get_lock(), use);
       profile.record_wait("other transactions");
       if (!status) co_return status.error();

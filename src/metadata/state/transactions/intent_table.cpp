@@ -87,7 +87,7 @@ std::vector<IntentTable::PendingParent> IntentTable::list_pending_parents(Object
     if (!intent.step) return false;
     if (const auto* move = intent.step->get_if<Step::MoveLink>()) {
       parents.push_back({move->new_link.directory, intent.priority});
-    } else if (const auto* creation = intent.step->get_if<Step::CreateDirectory>()) {
+    } else if (const auto* creation = intent.step->get_if<Step::CreateObject>()) {
       parents.push_back({creation->link.directory, intent.priority});
     }
     return false;

@@ -52,8 +52,8 @@ struct StepEncoder {
     if (move.expected_change_time) body.set_expected_change_time(*move.expected_change_time);
     if (move.write_barrier_time) body.set_write_barrier_time(*move.write_barrier_time);
   }
-  void operator()(const Step::CreateDirectory& creation) const {
-    proto::Step::CreateDirectory& body = *message.mutable_create_directory();
+  void operator()(const Step::CreateObject& creation) const {
+    proto::Step::CreateObject& body = *message.mutable_create_object();
     encode(creation.link, *body.mutable_link());
     protocol::encode(creation.attributes, *body.mutable_attributes());
     body.set_depth(creation.depth);
@@ -132,11 +132,11 @@ Step decode(const proto::Step& message) {
       return {object, decode_removal(message.remove_link())};
     case proto::Step::kMoveLink:
       return {object, decode_move(message.move_link())};
-    case proto::Step::kCreateDirectory: {
-      const proto::Step::CreateDirectory& body = message.create_directory();
-      return {object, Step::CreateDirectory{
-                          decode(body.link()), protocol::decode(body.attributes()), body.depth(),
-                          body.project(), body.acls().access_acl(), body.acls().default_acl()}};
+    case proto::Step::kCreateObject: {
+      const proto::Step::CreateObject& body = message.create_object();
+      return {object, Step::CreateObject{decode(body.link()), protocol::decode(body.attributes()),
+                                         body.depth(), body.project(), body.acls().access_acl(),
+                                         body.acls().default_acl()}};
     }
     case proto::Step::kInheritProject: {
       const proto::Step::InheritProject& body = message.inherit_project();
@@ -157,7 +157,7 @@ void encode(const Step& step, const Result<StepResult>& result, proto::StepResul
   message.set_project(result->project);
   if (step.get_if<Step::AddLink>() != nullptr) {
     protocol::encode(result->attributes, *message.mutable_attributes());
-  } else if (step.get_if<Step::CreateDirectory>() != nullptr) {
+  } else if (step.get_if<Step::CreateObject>() != nullptr) {
     message.mutable_attributes()->set_id(to_underlying(result->attributes.id));
   } else if (step.get_if<Step::RemoveLink>() != nullptr && result->attributes.link_count != 0) {
     message.mutable_attributes()->set_link_count(result->attributes.link_count);

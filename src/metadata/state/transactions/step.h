@@ -55,7 +55,7 @@ struct Step {
 
     bool operator==(const MoveLink&) const = default;
   };
-  struct CreateDirectory {
+  struct CreateObject {
     Link link;
     Attributes attributes;
     std::uint32_t depth;
@@ -63,7 +63,7 @@ struct Step {
     std::string access_acl{};
     std::string default_acl{};
 
-    bool operator==(const CreateDirectory&) const = default;
+    bool operator==(const CreateObject&) const = default;
   };
   struct InheritProject {
     Link old_link;
@@ -103,8 +103,8 @@ struct Step {
   bool operator==(const Step&) const = default;
 
   ObjectId object{};
-  std::variant<std::monostate, InspectEntry, SetEntry, AddLink, RemoveLink, MoveLink,
-               CreateDirectory, InheritProject, SetProjectRoot>
+  std::variant<std::monostate, InspectEntry, SetEntry, AddLink, RemoveLink, MoveLink, CreateObject,
+               InheritProject, SetProjectRoot>
       kind;
 };
 
@@ -130,7 +130,7 @@ struct EntryState {
 
 struct StepResult {
   EntryState entry;           // For InspectEntry and SetEntry.
-  Attributes attributes;      // For AddLink: before the step. For CreateDirectory: only the id.
+  Attributes attributes;      // For AddLink: before the step. For CreateObject: only the id.
   std::uint64_t project = 0;  // For MoveLink: that of the object.
 };
 
