@@ -79,8 +79,8 @@ typedef Leader {
   byte recall_ticks
 };
 
-/* A proto::LeaseCertificate that covers the client's session. */
-typedef Certificate {
+/* A proto::BatchLeaseRenewal that covers the client's session. */
+typedef BatchRenewal {
   byte term;
   byte lease_ticks
 };
@@ -94,11 +94,11 @@ Call calls[CALL_COUNT];
 byte request_count;
 Update notification; /* The latest one. It may arrive at any time, any number of times. */
 
-/* With RELAY, another server passes certificates on. Its clock is as slow as the client's. */
+/* With RELAY, another server passes batch renewals on. Its clock is as slow as the client's. */
 mtype fetch_state = IDLE;
 byte fetch_age;
-Certificate fetched_certificate;
-Certificate relay_certificate;
+BatchRenewal fetched_batch_renewal;
+BatchRenewal relay_batch_renewal;
 
 byte client_term;
 byte client_sequence;
@@ -142,8 +142,8 @@ inline advance_client_clock() {
   :: fetch_state != IDLE -> COUNT_UP(fetch_age)
   :: else
   fi;
-#ifndef CERTIFICATE_DOES_NOT_AGE
-  COUNT_DOWN(relay_certificate.lease_ticks);
+#ifndef BATCH_RENEWAL_DOES_NOT_AGE
+  COUNT_DOWN(relay_batch_renewal.lease_ticks);
 #endif
   COUNT_DOWN(client_lease_ticks);
   COUNT_DOWN(ticks_until_drift)
@@ -349,52 +349,52 @@ inline start_term(wait_ticks) {
 
 /* A relay */
 
-#ifdef CERTIFICATE_PASSES_RECALL
-#define IS_CERTIFIABLE true
+#ifdef BATCH_RENEWAL_PASSES_RECALL
+#define IS_RENEWABLE true
 #else
-#define IS_CERTIFIABLE (LEADER.recall_sequence <= LEADER.acknowledged_sequence)
+#define IS_RENEWABLE (LEADER.recall_sequence <= LEADER.acknowledged_sequence)
 #endif
 
-/* CertificateIssuer::issue_certificate */
-inline issue_certificate(term_index) {
+/* BatchRenewalIssuer::issue_batch_renewal */
+inline issue_batch_renewal(term_index) {
   fetch_state = ANSWERED;
-  fetched_certificate.term = term_index;
-  fetched_certificate.lease_ticks = SUBTRACT(LEASE_TICKS - LEADER.proof_age, DRIFT_TICKS);
-#ifndef CERTIFICATE_NOT_RECORDED
+  fetched_batch_renewal.term = term_index;
+  fetched_batch_renewal.lease_ticks = SUBTRACT(LEASE_TICKS - LEADER.proof_age, DRIFT_TICKS);
+#ifndef BATCH_RENEWAL_NOT_RECORDED
   LEADER.lease_ticks = LEASE_TICKS - LEADER.proof_age
 #endif
 }
 
-/* CertificateCache::store_certificate */
-inline store_certificate() {
-#ifdef CERTIFICATE_COUNTED_FROM_REPLY
+/* BatchRenewalCache::store_batch_renewal */
+inline store_batch_renewal() {
+#ifdef BATCH_RENEWAL_COUNTED_FROM_REPLY
   fetch_age = 0;
 #endif
-  relay_certificate.term = fetched_certificate.term;
-  relay_certificate.lease_ticks = SUBTRACT(fetched_certificate.lease_ticks, fetch_age);
+  relay_batch_renewal.term = fetched_batch_renewal.term;
+  relay_batch_renewal.lease_ticks = SUBTRACT(fetched_batch_renewal.lease_ticks, fetch_age);
   fetch_state = IDLE; fetch_age = 0;
-  fetched_certificate.term = 0; fetched_certificate.lease_ticks = 0
+  fetched_batch_renewal.term = 0; fetched_batch_renewal.lease_ticks = 0
 }
 
-/* CertificateCache::extend_lease */
+/* BatchRenewalCache::extend_lease */
 inline extend_lease(call_index) {
   CALL.state = ANSWERED;
   CALL.response.term = CALL.term;
-  CALL.response.lease_ticks = relay_certificate.lease_ticks
+  CALL.response.lease_ticks = relay_batch_renewal.lease_ticks
 }
 
 proctype run_relay(byte call_index) {
-#ifdef CERTIFICATE_OF_OTHER_SESSION
-#define IS_CERTIFIED true
+#ifdef BATCH_RENEWAL_OF_OTHER_SESSION
+#define IS_COVERED true
 #else
-#define IS_CERTIFIED (relay_certificate.term == CALL.term)
+#define IS_COVERED (relay_batch_renewal.term == CALL.term)
 #endif
 end:
   do
   :: d_step { fetch_state == IDLE -> fetch_state = SENT }
-  :: d_step { fetch_state == ANSWERED -> store_certificate() }
+  :: d_step { fetch_state == ANSWERED -> store_batch_renewal() }
   :: d_step {
-      CALL.state == SENT && relay_certificate.lease_ticks > 0 && IS_CERTIFIED ->
+      CALL.state == SENT && relay_batch_renewal.lease_ticks > 0 && IS_COVERED ->
       extend_lease(call_index)
     }
   od
@@ -443,8 +443,8 @@ end:
     }
 #ifdef RELAY
   :: d_step {
-      term_index <= current_term && fetch_state == SENT && IS_GRANTING && IS_CERTIFIABLE ->
-      issue_certificate(term_index)
+      term_index <= current_term && fetch_state == SENT && IS_GRANTING && IS_RENEWABLE ->
+      issue_batch_renewal(term_index)
     }
 #endif
   :: d_step { LEADER.writer == RECALLING -> LEADER.writer = IDLE } /* The writer times out. */

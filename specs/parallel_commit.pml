@@ -30,7 +30,7 @@ typedef Step {
   bool is_commit_sent;
   bool is_abort_sent;
   bool has_intent;   /* state/intent_table.h. A repeated prepare finds the same intent. */
-  bool has_receipt;  /* state/receipt_table.h */
+  bool has_provisional_record;  /* state/provisional_commit_table.h */
   bool was_resolved;  /* A later intent has another log index, which no decision names. */
 }
 
@@ -81,8 +81,8 @@ inline discard_dead_messages() {
   :: !STEP.has_intent && !STEP.is_prepare_sent ->
      STEP.was_resolved = false;
      STEP.is_provisional_commit_sent = false;
-     STEP.is_commit_sent = STEP.is_commit_sent && STEP.has_receipt;
-     STEP.is_abort_sent = STEP.is_abort_sent && STEP.has_receipt
+     STEP.is_commit_sent = STEP.is_commit_sent && STEP.has_provisional_record;
+     STEP.is_abort_sent = STEP.is_abort_sent && STEP.has_provisional_record
   :: else
   fi
 }
@@ -113,17 +113,17 @@ inline record_commit() {
   home.committed_attempt = attempt
 }
 
-#ifndef NO_RECEIPT
-#define LEAVES_RECEIPT true
+#ifndef NO_PROVISIONAL_RECORD
+#define LEAVES_PROVISIONAL_RECORD true
 #else
-#define LEAVES_RECEIPT false
+#define LEAVES_PROVISIONAL_RECORD false
 #endif
 inline apply_resolution(is_commit, is_provisional) {
   if
   :: STEP.has_intent ->
      if
      :: is_commit && !STEP.was_resolved ->
-        apply_step(participants[participant]); STEP.has_receipt = LEAVES_RECEIPT
+        apply_step(participants[participant]); STEP.has_provisional_record = LEAVES_PROVISIONAL_RECORD
      :: else
      fi;
      STEP.has_intent = false;
@@ -131,7 +131,7 @@ inline apply_resolution(is_commit, is_provisional) {
      participants[participant].lock_holder = NO_ATTEMPT
   :: else
   fi;
-  STEP.has_receipt = STEP.has_receipt && is_provisional;
+  STEP.has_provisional_record = STEP.has_provisional_record && is_provisional;
   discard_dead_messages()
 }
 
@@ -287,7 +287,7 @@ inline receive_prepare_reply() {
 #define HAS_ENDED (home.attempt_in_progress != attempt)
 #endif
 #define HAS_COMMIT_RECORD (home.committed_attempt == attempt)
-#define HAS_RECORD (STEP.has_intent || STEP.has_receipt)
+#define HAS_RECORD (STEP.has_intent || STEP.has_provisional_record)
 
 active [MAX_ATTEMPTS * PARTICIPANT_COUNT] proctype step_handler() {
   byte attempt = (_pid - MAX_ATTEMPTS - 1) / PARTICIPANT_COUNT;

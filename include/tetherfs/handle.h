@@ -20,7 +20,7 @@ struct Handle {
 // Returns the text form: a format version, both ids and a checksum, in hexadecimal.
 [[nodiscard]] std::string encode_handle(const Handle& handle);
 
-// Returns Error::kInvalidHandle unless `text` is an undamaged result of encode_handle.
+// Returns Error::kInvalidHandle unless `text` is an intact result of encode_handle.
 Result<Handle> decode_handle(std::string_view text);
 
 }  // namespace tetherfs

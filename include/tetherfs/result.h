@@ -23,7 +23,7 @@ enum class Error : std::uint32_t {
   kFileTooLarge = 11,
   kTooManyLinks = 12,
   kNoSpace = 13,
-  kInvalidHandle = 14,  // The handle is damaged or has an unknown format version.
+  kInvalidHandle = 14,  // The handle is corrupt or has an unknown format version.
   kUnsupported = 15,
   // No majority answered before the timeout. A mutation was not applied. The client keeps trying
   // only to store buffered writes and to release locks.

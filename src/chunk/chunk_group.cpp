@@ -159,10 +159,10 @@ void ChunkGroup::list_stripes(ChunkKey first, proto::LookupChunksReply& reply) c
   for (const ChunkKey key : stripes.list_stripes(first, kMaxStripeCount)) {
     proto::LookupChunksReply::Stripe& stripe = *reply.add_stripes();
     *stripe.mutable_record() = stripes.find_stripe(key).value_or(proto::StripeRecord());
-    // To fsck, a fragment on a missing disk is as unusable as a damaged one.
+    // To fsck, a fragment on a missing disk is as unusable as a corrupt one.
     for (proto::FragmentRecord& fragment : *stripe.mutable_record()->mutable_fragments()) {
       const DiskCondition condition = shard_.cluster_disks.get_condition(get_address(fragment));
-      if (condition >= DiskCondition::kMissing) fragment.set_is_damaged(true);
+      if (condition >= DiskCondition::kMissing) fragment.set_is_corrupt(true);
     }
     *stripe.mutable_content() = stripes.get_content(key);
     for (const proto::ChunkReference& chunk : stripe.content().chunks()) {

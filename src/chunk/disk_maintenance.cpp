@@ -32,7 +32,7 @@ Task<void> DiskMaintenance::run_periodically() {
     for (DataDisk* disk : shard_.disks.list_disks()) {
       if (disk->get_role() != DataDisk::Role::kRemoving || evacuations_.contains(disk)) continue;
       evacuations_[disk].spawn(evacuate_disk(
-          shard_, shard_index_, *disk, std::bind_front(&DiskMaintenance::record_damage, this)));
+          shard_, shard_index_, *disk, std::bind_front(&DiskMaintenance::record_corruption, this)));
     }
   }
 }
@@ -48,9 +48,9 @@ void DiskMaintenance::follow_writable_disks() {
   rebalancing_.spawn(rebalance_chunks(shard_, std::move(ids)));
 }
 
-void DiskMaintenance::record_damage(GroupId group, ChunkKey key) {
+void DiskMaintenance::record_corruption(GroupId group, ChunkKey key) {
   if (const auto replica = groups_.find(group); replica != groups_.end()) {
-    replica->second->get_files().record_defect(key, Defect::kDamaged);
+    replica->second->get_files().record_defect(key, Defect::kCorrupt);
   }
 }
 

@@ -32,7 +32,7 @@ class DiskMaintenance {
  private:
   Task<void> run_periodically();
   void follow_writable_disks();
-  void record_damage(GroupId group, ChunkKey key);
+  void record_corruption(GroupId group, ChunkKey key);
   [[nodiscard]] std::uint64_t count_repairable_chunks() const;
 
   ShardContext& shard_;

@@ -22,7 +22,7 @@ constexpr runtime::Duration kMaxAttemptInterval = std::chrono::seconds(1);
 constexpr runtime::Duration kOwnerCheckTimeout = std::chrono::seconds(1);
 constexpr runtime::Duration kMinCollectionInterval = std::chrono::milliseconds(10);
 // A leader whose memory was restored repeats its term and its counter. A step that depends on the
-// chunk keeps it from giving a lost chunk's id to other bytes. A term has room for 2^40 chunks.
+// chunk keeps it from giving a lost chunk's id to other bytes. A term has space for 2^40 chunks.
 constexpr std::uint64_t kMaxCounterStep = std::uint64_t{1} << 24;
 
 }  // namespace

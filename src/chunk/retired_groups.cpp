@@ -40,7 +40,7 @@ class RetiredGroup {
       std::ignore = co_await directory_.remove_temporary(key);
     }
     // An interrupted repair or removal can leave a marker without its chunk file.
-    for (const ChunkKey key : files.damage_markers) {
+    for (const ChunkKey key : files.corruption_markers) {
       if (std::ranges::binary_search(files.chunks, key)) continue;
       std::ignore = co_await directory_.remove_file(key);
     }

@@ -32,9 +32,9 @@ struct Counters {
   std::uint64_t chunks_collected = 0;  // Found unreferenced as the leader.
   std::uint64_t chunks_refused = 0;    // Received as the leader, but above the memory budget.
   std::uint64_t chunk_reads = 0;
-  std::uint64_t chunks_damaged = 0;
+  std::uint64_t chunks_corrupt = 0;
   std::uint64_t chunks_scrubbed = 0;
-  std::uint64_t chunk_scrub_defects = 0;  // Damaged or absent files that a scrub found.
+  std::uint64_t chunk_scrub_defects = 0;  // Corrupt or absent files that a scrub found.
   std::uint64_t chunks_fetched = 0;
   std::uint64_t chunks_rebalanced = 0;
   std::uint64_t chunk_files_removed = 0;
@@ -43,7 +43,7 @@ struct Counters {
   std::uint64_t stripe_bytes_repacked = 0;
   std::uint64_t degraded_reads = 0;
   std::uint64_t fragments_scrubbed = 0;
-  std::uint64_t fragments_damaged = 0;
+  std::uint64_t fragments_corrupt = 0;
   std::uint64_t fragments_replaced = 0;
   std::uint64_t fragment_reads = 0;
   std::uint64_t fragment_files_removed = 0;
@@ -53,7 +53,7 @@ struct Counters {
             {"chunks_confirmed", chunks_confirmed},
             {"chunks_collected", chunks_collected},
             {"chunk_reads", chunk_reads},
-            {"chunks_damaged", chunks_damaged},
+            {"chunks_damaged", chunks_corrupt},
             {"chunks_rebalanced", chunks_rebalanced},
             {"chunks_fetched", chunks_fetched},
             {"chunks_scrubbed", chunks_scrubbed},
@@ -65,7 +65,7 @@ struct Counters {
             {"stripe_bytes_repacked", stripe_bytes_repacked},
             {"degraded_reads", degraded_reads},
             {"fragments_scrubbed", fragments_scrubbed},
-            {"fragments_damaged", fragments_damaged},
+            {"fragments_damaged", fragments_corrupt},
             {"fragments_replaced", fragments_replaced},
             {"fragment_reads", fragment_reads},
             {"fragment_files_removed", fragment_files_removed}};

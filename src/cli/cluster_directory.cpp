@@ -192,7 +192,7 @@ proto::ClusterMap ClusterDirectory::load_newest_map() const {
           map.version() > newest.version())
         newest = std::move(map);
     } catch (const SetupError&) {
-      continue;  // The server reports the damage when it starts.
+      continue;  // The server reports the corruption when it starts.
     }
   }
   return newest;

@@ -191,7 +191,7 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
           server.info.id(), get_history_name(*health.map, server.status.history()),
           get_history_name(*health.map, health.map->history())));
     }
-    if (server.status.has_store_damage()) {
+    if (server.status.has_store_corruption()) {
       problems.push_back(
           fmt::format("server {} has a damaged store, which it rebuilds once its groups are in "
                       "sync on the other servers; do not restart it",

@@ -19,7 +19,7 @@ void add_totals(const proto::StripeTotals& group, proto::StripeTotals& sum) {
   sum.set_data_bytes(sum.data_bytes() + group.data_bytes());
   sum.set_fragment_count(sum.fragment_count() + group.fragment_count());
   sum.set_fragment_bytes(sum.fragment_bytes() + group.fragment_bytes());
-  sum.set_damaged_fragment_count(sum.damaged_fragment_count() + group.damaged_fragment_count());
+  sum.set_corrupt_fragment_count(sum.corrupt_fragment_count() + group.corrupt_fragment_count());
   sum.mutable_codes()->MergeFrom(group.codes());
 }
 

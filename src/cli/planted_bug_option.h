@@ -16,7 +16,7 @@ namespace tetherfs::cli {
 inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
   static const std::map<std::string, PlantedBug> planted_bugs = {
       {"no-ancestor-validation", PlantedBug::kNoAncestorValidation},
-      {"no-receipt", PlantedBug::kNoReceipt},
+      {"no-provisional-record", PlantedBug::kNoProvisionalRecord},
       {"read-ignores-intent", PlantedBug::kReadIgnoresIntent},
       {"no-stored-reply", PlantedBug::kNoStoredReply},
       {"replayed-upcall-applies-again", PlantedBug::kReplayedUpcallAppliesAgain},
@@ -103,7 +103,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"no-read-barrier", PlantedBug::kNoReadBarrier},
       {"no-lease-wait", PlantedBug::kNoLeaseWait},
       {"read-lease-never-expires", PlantedBug::kReadLeaseNeverExpires},
-      {"log-ends-at-damage", PlantedBug::kLogEndsAtDamage},
+      {"log-ends-at-corruption", PlantedBug::kLogEndsAtCorruption},
       {"no-log-replay", PlantedBug::kNoLogReplay},
       {"no-listing-snapshot", PlantedBug::kNoListingSnapshot},
       {"no-recall", PlantedBug::kNoRecall},
@@ -113,7 +113,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"outdated-entry-is-kept", PlantedBug::kOutdatedEntryIsKept},
       {"kernel-caches-directories", PlantedBug::kKernelCachesDirectories},
       {"lease-counted-from-reply", PlantedBug::kLeaseCountedFromReply},
-      {"certificate-passes-recall", PlantedBug::kCertificatePassesRecall},
+      {"batch-renewal-passes-recall", PlantedBug::kBatchRenewalPassesRecall},
       {"no-ancestry-check", PlantedBug::kNoAncestryCheck},
       {"no-history-span", PlantedBug::kNoHistorySpan},
       {"no-diverged-rebuild", PlantedBug::kNoDivergedRebuild},

@@ -173,7 +173,7 @@ bool ClusterHealth::is_fully_replicated() const {
   return !groups.empty() && !has_pending_feature_version() &&
          std::ranges::all_of(groups, &GroupHealth::is_fully_replicated) &&
          std::ranges::all_of(servers, [](const auto& server) {
-           return server.lost_chunk_count == 0 && !server.status.has_store_damage();
+           return server.lost_chunk_count == 0 && !server.status.has_store_corruption();
          });
 }
 

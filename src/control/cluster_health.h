@@ -16,7 +16,7 @@
 
 namespace tetherfs::control {
 
-// True if `space` may have no room for another chunk.
+// True if `space` may have no space for another chunk.
 [[nodiscard]] inline bool is_full(const proto::Space& space) {
   return space.total_bytes() > 0 && space.available_bytes() <= kMaxChunkBytes;
 }

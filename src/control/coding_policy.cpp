@@ -125,13 +125,13 @@ std::optional<Refusal> check_spare_fragments(const proto::ClusterMap& map,
   std::uint32_t parity_count = map.coding().has_code() ? map.coding().code().parity_count()
                                                        : protocol::kMinParityFragmentCount;
   bool may_lack_fragments = false;
-  bool has_damaged_fragments = false;
+  bool has_corrupt_fragments = false;
   for (const proto::GroupPlacement& group : map.chunk_groups()) {
     const auto coding = observation.get_group(group.group()).coding.value_or(proto::CodingStatus());
     may_lack_fragments |= coding.map_version() < map.version() ||
                           coding.missing_fragment_count() + coding.offline_fragment_count() > 0;
-    has_damaged_fragments |=
-        coding.totals().damaged_fragment_count() > coding.lost_fragment_count();
+    has_corrupt_fragments |=
+        coding.totals().corrupt_fragment_count() > coding.lost_fragment_count();
     for (const auto& use : coding.totals().codes())
       parity_count = std::min(parity_count, use.code().parity_count());
   }
@@ -139,7 +139,7 @@ std::optional<Refusal> check_spare_fragments(const proto::ClusterMap& map,
       std::ranges::count_if(map.servers(), [&](const proto::ServerInfo& other) {
         return other.id() != server && has_faulty_disk(other, observation.get_server(other.id()));
       });
-  if (!has_damaged_fragments && (!may_lack_fragments || faulty_count < parity_count))
+  if (!has_corrupt_fragments && (!may_lack_fragments || faulty_count < parity_count))
     return std::nullopt;
   return Refusal{
       "stripes lack other fragments, and may need those of this disk; wait for the repair, or run "

@@ -107,7 +107,8 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
                             protocol::decode_time(command.time()), command.identifier_skip());
     });
   }
-  if (command.has_settlement()) transactions.apply_settlement(command.settlement());
+  if (command.has_resolution_batch())
+    transactions.apply_resolution_batch(command.resolution_batch());
   switch (command.kind_case()) {
     case proto::PartitionCommand::kMutate:
       if (command.mutate().has_staging_priority()) {

@@ -46,7 +46,7 @@ std::optional<proto::CommitRecord> TransactionApplier::commit_intents(const Exec
   const bool has_home_intents = home != participants.end();
   resolve_intents(decode(record.attempt()),
                   has_home_intents ? home->decision() : proto::Decision::default_instance(),
-                  /*keeps_receipts=*/false);
+                  /*keeps_provisional_records=*/false);
   if (has_home_intents) participants.erase(home);
   if (participants.empty()) return std::nullopt;
   state_.commits.insert(record);
@@ -96,7 +96,7 @@ PrepareOutcome TransactionApplier::prepare_step(const proto::PrepareRequest& req
     const PreparedSteps prepared_steps = list_prepared_steps(attempt);
     const proto::PreparedStep* original = find_prepared_step(prepared_steps, step);
     if (original != nullptr) reply = original->reply();
-    reply.set_is_fenced(state_.receipts.is_fenced(attempt));
+    reply.set_is_fenced(state_.provisional_commits.is_fenced(attempt));
     if (original != nullptr) return outcome;
   }
 
@@ -140,7 +140,7 @@ Result<StepResult> TransactionApplier::reserve_id(Step& step) {
 }
 
 PreparedSteps TransactionApplier::list_prepared_steps(AttemptId attempt) const {
-  auto records = state_.receipts.list_records(attempt);
+  auto records = state_.provisional_commits.list_records(attempt);
   state_.intents.visit_intents(attempt, [&](const IntentTable::Intent& intent) {
     records.emplace_back(intent.index, parse_record<proto::IntentRecord>(intent.record));
   });
@@ -158,11 +158,11 @@ PreparedSteps TransactionApplier::list_prepared_steps(AttemptId attempt) const {
 }
 
 proto::FenceAttemptReply TransactionApplier::fence_attempt(AttemptId attempt) {
-  state_.receipts.fence_term(attempt);
+  state_.provisional_commits.fence_term(attempt);
   proto::FenceAttemptReply reply;
   *reply.mutable_prepared_steps() = list_prepared_steps(attempt);
   if (!reply.prepared_steps().empty() && !state_.intents.contains(attempt)) {
-    hit_probe<"transaction.recovery_found_receipt">();
+    hit_probe<"transaction.recovery_found_provisional_record">();
   }
   return reply;
 }
@@ -171,17 +171,17 @@ void TransactionApplier::resolve_attempt(const proto::ResolveRequest& request) {
   const AttemptId attempt = decode(request.attempt());
   const bool is_provisional = request.has_oldest_unrecorded();
   if (is_provisional) {
-    state_.receipts.erase_before(decode(request.oldest_unrecorded()));
+    state_.provisional_commits.erase_before(decode(request.oldest_unrecorded()));
   } else {
-    state_.receipts.erase(attempt);
+    state_.provisional_commits.erase(attempt);
   }
   resolve_intents(attempt, request.decision(),
-                  is_provisional && !is_planted(PlantedBug::kNoReceipt));
+                  is_provisional && !is_planted(PlantedBug::kNoProvisionalRecord));
   applied_.resolved_attempts.push_back(attempt);
 }
 
 void TransactionApplier::resolve_intents(AttemptId attempt, const proto::Decision& decision,
-                                         bool keeps_receipts) {
+                                         bool keeps_provisional_records) {
   if (decision.commit_time() > state_.header->clock_time())
     state_.header.set_clock_time(decision.commit_time());
   const ApplyPoint commit_point{point_.index, protocol::decode_time(decision.commit_time())};
@@ -190,7 +190,7 @@ void TransactionApplier::resolve_intents(AttemptId attempt, const proto::Decisio
     if (!intent.step) return;
     if (absl::c_linear_search(indexes, intent.index)) {
       apply_step(state_, *intent.step, commit_point);
-      if (keeps_receipts) state_.receipts.insert(intent);
+      if (keeps_provisional_records) state_.provisional_commits.insert(intent);
       return;
     }
     if (!indexes.empty()) hit_probe<"transaction.unused_intent_of_commit_dropped">();
@@ -202,8 +202,9 @@ void TransactionApplier::resolve_intents(AttemptId attempt, const proto::Decisio
   state_.intents.erase(attempt, applied_.released_locks);
 }
 
-void TransactionApplier::apply_settlement(const proto::Settlement& settlement) {
-  for (const auto& resolution : settlement.resolutions()) {
+void TransactionApplier::apply_resolution_batch(
+    const proto::IntentResolutionBatch& resolution_batch) {
+  for (const auto& resolution : resolution_batch.resolutions()) {
     const proto::ResolveRequest& request = resolution.request();
     if (resolution.has_staged_commit() &&
         state_.intents.find_staging_record(decode(request.attempt())) != nullptr) {
@@ -212,7 +213,7 @@ void TransactionApplier::apply_settlement(const proto::Settlement& settlement) {
     }
     resolve_attempt(request);
   }
-  for (const auto& attempt : settlement.forgotten_commits()) state_.commits.erase(attempt);
+  for (const auto& attempt : resolution_batch.forgotten_commits()) state_.commits.erase(attempt);
 }
 
 }  // namespace tetherfs::metadata

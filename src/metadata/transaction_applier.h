@@ -21,12 +21,13 @@ class TransactionApplier {
   // late duplicate of a prepare, or a step that the commit did not need.
   void resolve_attempt(const proto::ResolveRequest& request);
   [[nodiscard]] proto::FenceAttemptReply fence_attempt(AttemptId attempt);
-  void apply_settlement(const proto::Settlement& settlement);
+  void apply_resolution_batch(const proto::IntentResolutionBatch& resolution_batch);
 
  private:
   [[nodiscard]] PreparedSteps list_prepared_steps(AttemptId attempt) const;
   Result<StepResult> reserve_id(Step& step);
-  void resolve_intents(AttemptId attempt, const proto::Decision& decision, bool keeps_receipts);
+  void resolve_intents(AttemptId attempt, const proto::Decision& decision,
+                       bool keeps_provisional_records);
   std::optional<proto::CommitRecord> commit_intents(const Execution& execution);
   void record_staged_commit(const proto::StagedCommit& commit, Timestamp time);
 

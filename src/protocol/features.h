@@ -21,7 +21,7 @@ enum class Feature : std::uint32_t {
   kMountConditions = 3,
   kConditionalWrite = 3,     // The change times in WriteRequest and RenameRequest.
   kWriteWithAttributes = 3,  // WriteRequest.attribute_changes.
-  // PartitionCommand.settlement, MutateCommand.staging_priority and FenceAttemptRequest.
+  // PartitionCommand.resolution_batch, MutateCommand.staging_priority and FenceAttemptRequest.
   kParallelCommit = 3,
   kRetainedSurvivor = 4,      // A forced recovery from a replica that the placement does not list.
   kVersionedBatches = 4,      // PeerBatch.feature_version.

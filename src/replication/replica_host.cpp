@@ -102,7 +102,7 @@ bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) 
     const GroupId group{message.group()};
     Slot* slot = find_slot(group);
     // A follower watches its leader through the group's link, so only that link may introduce one.
-    if (slot == nullptr || !shard_.links.carries_group(sender, group)) continue;
+    if (slot == nullptr || !shard_.links.serves_group(sender, group)) continue;
     slot->replica->receive(sender.server, std::move(message));
     schedule_output(*slot);
   }
@@ -135,7 +135,7 @@ ReplicaHost::Slot* ReplicaHost::find_slot(GroupId group) {
 
 void ReplicaHost::handle_link_event(rpc::Endpoint endpoint, LinkEvent event) {
   for (auto& [group, slot] : slots_) {
-    if (!shard_.links.carries_group(endpoint, group)) continue;
+    if (!shard_.links.serves_group(endpoint, group)) continue;
     slot.replica->handle_link_event(endpoint.server, event);
     schedule_output(slot);
   }

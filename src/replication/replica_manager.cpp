@@ -9,7 +9,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "base/damage.h"
+#include "base/corruption.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
@@ -31,7 +31,7 @@ ReplicaManager::ReplicaManager(ReplicaHost& host, ReplicaOwner& owner,
     const ReplicaId id = decode_replica_id(log.get_recovered_hard_state(group));
     // The replica would be deleted although the group may depend on it.
     if (id > cluster_map_.version() || protocol::find_group(cluster_map_, group) == nullptr) {
-      report_damage(
+      report_corruption(
           fmt::format("the replica of group {} is newer than the stored cluster map, version {}",
                       to_underlying(group), cluster_map_.version()));
     }

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/damage.h"
+#include "base/corruption.h"
 #include "runtime/period_phase.h"
 #include "runtime/timer.h"
 
@@ -67,8 +67,8 @@ Task<void> StoreScrubber::compute_digest(std::shared_ptr<storage::SnapshotReader
         shard.loop, shard.limiters.digests.reserve_bandwidth(shard.loop.get_monotonic_time(),
                                                              progress.byte_count));
   }
-  while (shard.log.is_verifying() || shard.log.has_damaged_segment() ||
-         shard.store.get_writer().is_verifying() || has_latent_damage()) {
+  while (shard.log.is_verifying() || shard.log.has_corrupt_segment() ||
+         shard.store.get_writer().is_verifying() || has_latent_corruption()) {
     co_await runtime::sleep_for(shard.loop, shard.options.tick_interval);
   }
   status_.set_digest(progress.digest);

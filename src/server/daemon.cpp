@@ -24,7 +24,7 @@
 
 #include "base/check.h"
 #include "base/config_file.h"
-#include "base/damage.h"
+#include "base/corruption.h"
 #include "metrics/endpoint.h"
 #include "protocol/cluster_map.h"
 #include "runtime/descriptor_limit.h"
@@ -127,8 +127,8 @@ void restart_with_allocator_options(const ServerConfig& config) {
   abort_process("cannot restart the server: " + std::generic_category().message(errno));
 }
 
-void restart_on_damage(const ServerConfig& config) {
-  set_damage_handler([&config](const std::string& cause) {
+void restart_on_corruption(const ServerConfig& config) {
+  set_corruption_handler([&config](const std::string& cause) {
     spdlog::error("{}", cause);
     request_quarantine(config.data_directory);
     restart_process(config);
@@ -291,8 +291,8 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
         "{}: server {} was removed from the cluster; use add-server to give this machine a new id",
         config.path.string(), to_underlying(config.server)));
   }
-  // A restart cannot cure damage that is reported while new files are created.
-  if (directory.has_storage()) restart_on_damage(config);
+  // A restart cannot cure corruption that is reported while new files are created.
+  if (directory.has_storage()) restart_on_corruption(config);
   DiskReserve reserve(config.data_directory);
   const std::unique_ptr<runtime::Disk> disk = reserve.wrap_disk(directory.get_disk());
   storage::RocksDbOptions store_options = config.rocksdb;
@@ -321,7 +321,7 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
   const std::unique_ptr<metrics::Endpoint> endpoint = start_metrics_endpoint(config, server);
   directory.record_start(*disk);
   update_backup(config, directory.get_cluster_map());
-  restart_on_damage(config);
+  restart_on_corruption(config);
   reserve.reallocate_released_bytes();
   attacher.attach_initial_disks();
   threads.start_shards();

@@ -55,7 +55,7 @@ proto::TrustPolicy merge_trust_policies(const proto::ServerBackup& backup, proto
   return map.trust_policy();
 }
 
-// Returns a backup without a map if the file is missing, damaged or of another file system. Its
+// Returns a backup without a map if the file is missing, corrupt or of another file system. Its
 // trust_policy, last_server_id, last_recovery_term and history_ids include those of its map.
 proto::ServerBackup read_server_backup(const fs::path& path, FileSystemId file_system) {
   proto::ServerBackup backup;
@@ -233,9 +233,9 @@ std::vector<std::string> DataDirectory::list_log_files() const {
 
 // The log and the store are useful only together.
 void DataDirectory::discard_unusable_storage() {
-  const bool is_damaged = is_quarantine_requested(path_);
-  if (has_storage() && !is_damaged) return;
-  if (is_damaged) {
+  const bool is_corrupt = is_quarantine_requested(path_);
+  if (has_storage() && !is_corrupt) return;
+  if (is_corrupt) {
     evidence_ = "the write-ahead log or the store is damaged or of a discarded history";
   } else if (evidence_.empty()) {
     evidence_ =

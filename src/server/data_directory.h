@@ -46,7 +46,7 @@ void write_server_backup(const std::filesystem::path& backup_path,
 // A data directory, locked against other processes until destruction.
 class DataDirectory {
  public:
-  // Prepares `path` for a start, even if it is missing, empty or damaged: a log and a store that
+  // Prepares `path` for a start, even if it is missing, empty or corrupt: a log and a store that
   // cannot be used are quarantined, and a lost map is replaced by the one in `backup_path`.
   //
   // Throws SetupError if `path` belongs to another file system or server, has a newer format or is

@@ -16,11 +16,11 @@ inline constexpr const char* kClusterMapFileName = "cluster-map";
 void write_message_file(runtime::Disk& disk, const std::string& name,
                         const google::protobuf::MessageLite& message);
 
-// Returns false, and leaves `message` empty, if the file `name` is missing or damaged.
+// Returns false, and leaves `message` empty, if the file `name` is missing or corrupt.
 [[nodiscard]] bool try_read_message_file(runtime::Disk& disk, const std::string& name,
                                          google::protobuf::MessageLite& message);
 
-// Throws SetupError if the file `name` is missing or damaged.
+// Throws SetupError if the file `name` is missing or corrupt.
 void read_message_file(runtime::Disk& disk, const std::string& name,
                        google::protobuf::MessageLite& message);
 

@@ -69,7 +69,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       fetch_window_,
       disk_state_,
       executors_,
-      certificates_,
+      batch_renewals_,
       std::bind_front(&Server::send_notifications, this),
       [this](ShardIndex shard) -> rpc::ShardRelay& { return shards_[shard]->get_relay(); },
       std::bind_front(&Server::adopt_cluster_map, this)};

@@ -20,7 +20,7 @@
 #include "runtime/net/network.h"
 #include "server/disk_state_file.h"
 #include "server/options.h"
-#include "server/relay/certificate_cache.h"
+#include "server/relay/batch_renewal_cache.h"
 #include "server/relay/offload_policy.h"
 #include "server/space/disk_executors.h"
 #include "storage/log/write_ahead_log.h"
@@ -70,9 +70,9 @@ struct ServerRuntime {
   // Called on `log_executor` after a peer has reported a rollback, and after discard_storage. Ends
   // the server as a crash does, and starts it again.
   std::function<void()> restart_server = [] { abort_process("the server must restart"); };
-  // True if `store` verifies its files, and so can call report_latent_damage.
+  // True if `store` verifies its files, and so can call report_latent_corruption.
   bool is_store_verifiable = false;
-  // Deletes the damaged logs and stores of earlier starts. Called on a shard. May be null.
+  // Deletes the corrupt logs and stores of earlier starts. Called on a shard. May be null.
   std::function<void()> remove_quarantine;
   // Called on `log_executor` with each map that the server has stored.
   std::function<void(const proto::ClusterMap&)> on_map_stored = [](const proto::ClusterMap&) {};
@@ -88,7 +88,7 @@ class Server {
   // `cluster_map` is the one in kClusterMapFileName, which the server replaces by each newer one.
   // Recovers the replicas that it places on server `id`, and deletes any others. An empty disk and
   // store start them as new, unless there is ServerRuntime::old_disk_evidence. Throws SetupError
-  // for incompatible data, and calls report_damage for damaged data.
+  // for incompatible data, and calls report_corruption for corrupt data.
   Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& cluster_map,
          const ServerOptions& options);
   Server(const Server&) = delete;
@@ -131,7 +131,7 @@ class Server {
   std::vector<ShardRequestCount> request_counts_{runtime_.shards.size()};
   replication::SnapshotLimiters snapshot_limiters_;
   chunk::FetchWindow fetch_window_;
-  CertificateCache certificates_;
+  BatchRenewalCache batch_renewals_;
   // These two are used only on the log's executor.
   std::pair<std::uint64_t, bool> stored_map_rank_;
   proto::History stored_history_;

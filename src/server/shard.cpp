@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/damage.h"
+#include "base/corruption.h"
 #include "base/error_table.h"
 #include "base/probe.h"
 #include "control/control_group.h"
@@ -19,7 +19,7 @@
 #include "server/disks/disk_registry.h"
 #include "server/metrics/activity_report.h"
 #include "server/recovery/clock_correction.h"
-#include "server/recovery/damage_restart.h"
+#include "server/recovery/corruption_restart.h"
 #include "server/recovery/shard_recovery.h"
 #include "server/relay/open_report_batch.h"
 
@@ -133,7 +133,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
     tasks_.spawn(watch_disks(loop_, shared.disks, runtime));
     tasks_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
     if (runtime.is_store_verifiable) {
-      tasks_.spawn(restart_after_latent_damage(loop_, pool_, router_, identity.endpoint.server));
+      tasks_.spawn(
+          restart_after_latent_corruption(loop_, pool_, router_, identity.endpoint.server));
     }
     if (runtime.remove_quarantine) {
       tasks_.spawn(release_blocking_quarantine(
@@ -415,7 +416,7 @@ proto::ShardStatus Shard::get_status() const {
   status.set_map_version(cluster_map_.version());
   status.set_loop_delay_percent(replicas_.get_loop_monitor().get_lasting_delay_percent());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
-  status.set_has_store_damage(has_latent_damage());
+  status.set_has_store_corruption(has_latent_corruption());
   for (const ServerId peer : rpc_server_.list_removed_peers()) {
     status.add_connected_removed_servers(to_underlying(peer));
   }

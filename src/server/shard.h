@@ -48,7 +48,7 @@ struct SharedServices {
   chunk::FetchWindow& fetch_window;
   DiskStateFile& disk_state;
   const DiskExecutors& executors;
-  CertificateCache& certificates;
+  BatchRenewalCache& batch_renewals;
   NotificationRouter::ShardSender send_notifications;
   rpc::ShardRelay::RelayFinder find_relay;
   // Stores a map that a shard has learned and passes it to every shard, if it is the newest.
@@ -138,7 +138,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   chunk::DiskMaintenance disk_maintenance_;
   runtime::TaskScope tasks_;
   runtime::TaskScope local_requests_;  // Requests of `router_` that this shard answers itself.
-  LeaseRelay lease_relay_{loop_, router_, shared_.certificates, identity_.endpoint.server};
+  LeaseRelay lease_relay_{loop_, router_, shared_.batch_renewals, identity_.endpoint.server};
   rpc::ShardRelay relay_;
   rpc::RpcServer rpc_server_;
 };

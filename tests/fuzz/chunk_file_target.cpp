@@ -1,4 +1,4 @@
-// A read of a damaged chunk file returns only written bytes, and reports what it cannot return.
+// A read of a corrupt chunk file returns only written bytes, and reports what it cannot return.
 #include <cstdint>
 #include <string>
 
@@ -30,18 +30,18 @@ proto::StoreChunkRequest write_chunk(simulation::SimulatedDisk& disk, std::uint6
 }
 
 void check_read(const Result<chunk::ChunkFileRead>& read, const proto::ReadChunkRequest& range,
-                const std::string& data, bool is_damaged) {
+                const std::string& data, bool is_corrupt) {
   const bool is_in_chunk = std::uint64_t{range.offset()} + range.length() <= data.size();
   if (!read) {
     check(!is_in_chunk && read.has_error(Error::kInvalidArgument),
           "only a range beyond the chunk is refused");
     return;
   }
-  check(read->defect != Defect::kAbsent, "damage is not reported as absence");
-  check(is_damaged || read->defect == Defect::kNone, "an intact file has no defect");
+  check(read->defect != Defect::kAbsent, "corruption is not reported as absence");
+  check(is_corrupt || read->defect == Defect::kNone, "an intact file has no defect");
   const std::string& bytes = read->reply.data();
-  check(read->defect == Defect::kDamaged || (is_in_chunk && bytes.size() == range.length()),
-        "a short read reports damage");
+  check(read->defect == Defect::kCorrupt || (is_in_chunk && bytes.size() == range.length()),
+        "a short read reports corruption");
   if (bytes.empty()) return;
   check(is_in_chunk && bytes.size() <= range.length() &&
             bytes == data.substr(range.offset(), bytes.size()) &&
@@ -63,10 +63,10 @@ void fuzz_chunk_file(Input& input) {
   const std::string intact_content = content;
   if (consume_one_in(input, 4)) {
     std::string header = content.substr(0, chunk::kChunkHeaderBytes);
-    damage_sector(input, header);
+    corrupt_sector(input, header);
     content.replace(0, header.size(), header);
   }
-  if (consume_one_in(input, 4)) damage_sector(input, content);
+  if (consume_one_in(input, 4)) corrupt_sector(input, content);
   if (consume_one_in(input, 8)) {
     // From an offset on, the file is that of another chunk.
     const std::size_t offset = input.PickValueInArray({std::size_t{0}, chunk::kChunkHeaderBytes});

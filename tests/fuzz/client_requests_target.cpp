@@ -1,5 +1,5 @@
 // Arbitrary requests of a client against a whole simulated server with three partitions. No request
-// may abort the server, go unanswered or damage the tree.
+// may abort the server, go unanswered or corrupt the tree.
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
@@ -64,7 +64,7 @@ class RequestDriver {
   void run_step() {
     proto::Request request = consume_request();
     if (!consume_one_in(input_, 16)) make_plausible(request);
-    // In a damaged tree this request repeats its reads until a deadline, but they take no virtual
+    // In a corrupt tree this request repeats its reads until a deadline, but they take no virtual
     // time.
     if (request.has_resolve_paths()) check_tree();
     const proto::Response response = send_request(request);
@@ -82,7 +82,7 @@ class RequestDriver {
     }
   }
 
-  // A write may reference any chunk, which must damage no file but its own.
+  // A write may reference any chunk, which must corrupt no file but its own.
   void check_tree() {
     cluster_.get_simulation().run_for(1500ms);
     const verify::FsckReport report = cluster_.get_simulation().run_task(verify::run_fsck(

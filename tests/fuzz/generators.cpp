@@ -117,8 +117,8 @@ void fill_message(Input& input, const FieldValues& likely_values, Message& messa
   }
 }
 
-void damage_sector(Input& input, std::string& content) {
-  // Most of a file is padding, in which damage has no effect.
+void corrupt_sector(Input& input, std::string& content) {
+  // Most of a file is padding, in which corruption has no effect.
   std::vector<std::size_t> offsets;
   for (std::size_t offset = 0; offset < content.size(); offset += sizeof(std::uint64_t)) {
     if (content.compare(offset, sizeof(std::uint64_t), "\0\0\0\0\0\0\0\0", 8) != 0) {

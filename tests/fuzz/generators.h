@@ -39,7 +39,7 @@ void fill_message(Input& input, const FieldValues& likely_values,
                   google::protobuf::Message& message);
 
 // Changes, zeroes or overwrites bytes within one sector of `content`, or leaves it as it is.
-void damage_sector(Input& input, std::string& content);
+void corrupt_sector(Input& input, std::string& content);
 
 inline constexpr std::size_t kSectorBytes = 512;
 

@@ -79,7 +79,7 @@ struct WrittenLog {
     }
   }
 
-  // Recovers the current content of `disk`. Returns nothing if damage is reported.
+  // Recovers the current content of `disk`. Returns nothing if corruption is reported.
   std::optional<Logs> recover() {
     try {
       storage::SegmentedLog log(disk, kOptions, 2);
@@ -152,21 +152,21 @@ void overwrite_frame(Input& input, std::string& content, std::size_t offset) {
 
 }  // namespace
 
-// Damage is reported or harmless. The exception is the loss of the log's end together with the sync
-// marker after it, which leaves the files of an earlier instant.
-void fuzz_damaged_log(Input& input) {
+// Corruption is reported or harmless. The exception is the loss of the log's end together with the
+// sync marker after it, which leaves the files of an earlier instant.
+void fuzz_corrupt_log(Input& input) {
   WrittenLog log(input);
   check(log.recover() == log.states.back(), "an intact log is recovered");
 
   bool may_lose_end = false;
-  const int damage_count = input.ConsumeIntegralInRange(1, 3);
-  for (int count = 0; count < damage_count; ++count) {
+  const int corruption_count = input.ConsumeIntegralInRange(1, 3);
+  for (int count = 0; count < corruption_count; ++count) {
     const std::string& name = consume_element(input, log.segment_names);
     const bool is_newest = name == log.segment_names.back();
     if (!log.image.contains(name)) continue;
     if (!consume_one_in(input, 4)) {
-      damage_sector(input, log.image.at(name));
-      may_lose_end = may_lose_end || (is_newest && damage_count > 1);
+      corrupt_sector(input, log.image.at(name));
+      may_lose_end = may_lose_end || (is_newest && corruption_count > 1);
       continue;
     }
     may_lose_end = may_lose_end || is_newest;
@@ -183,17 +183,17 @@ void fuzz_damaged_log(Input& input) {
   if (!recovered) return;
   check(std::ranges::find(log.states, *recovered) != log.states.end(),
         "a recovered log is one that was written");
-  check(may_lose_end || *recovered == log.states.back(), "damage is not read as the log's end");
+  check(may_lose_end || *recovered == log.states.back(), "corruption is not read as the log's end");
 }
 
-// Changed frames get valid checksums. Recovery must report damage or return a well-formed log.
+// Changed frames get valid checksums. Recovery must report corruption or return a well-formed log.
 void fuzz_forged_log(Input& input) {
   WrittenLog log(input);
   for (int count = input.ConsumeIntegralInRange(1, 3); count > 0; --count) {
     std::string& content = log.image.at(consume_element(input, log.segment_names));
     const std::vector<std::size_t> frame_offsets = find_frames(content);
     if (input.ConsumeBool()) {
-      damage_sector(input, content);
+      corrupt_sector(input, content);
     } else {
       overwrite_frame(input, content, consume_element(input, frame_offsets));
     }

@@ -27,7 +27,7 @@ void parse_arguments(int argument_count, char** arguments) {
   const std::map<std::string, Target> targets = {{"frames", fuzz_frames},
                                                  {"session", fuzz_session},
                                                  {"handle", fuzz_handle},
-                                                 {"damaged_log", fuzz_damaged_log},
+                                                 {"corrupt_log", fuzz_corrupt_log},
                                                  {"forged_log", fuzz_forged_log},
                                                  {"chunk_file", fuzz_chunk_file},
                                                  {"raft_node", fuzz_raft_node},

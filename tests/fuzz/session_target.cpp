@@ -1,4 +1,4 @@
-// Arbitrary envelopes and damaged encodings of them, from any role, against an RpcServer.
+// Arbitrary envelopes and corrupt encodings of them, from any role, against an RpcServer.
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
@@ -113,7 +113,7 @@ std::string consume_frame(Input& input, const FieldValues& likely_values, bool i
     fill_message(input, likely_values, *envelope.mutable_request());
   }
   std::string frame = envelope.SerializeAsString();
-  if (consume_one_in(input, 16)) damage_sector(input, frame);
+  if (consume_one_in(input, 16)) corrupt_sector(input, frame);
   if (consume_one_in(input, 32)) frame.resize(consume_integer(input) % (frame.size() + 1));
   return frame;
 }

@@ -11,7 +11,7 @@ void fuzz_tls_handshake(Input& input);
 void fuzz_frames(Input& input);
 void fuzz_session(Input& input);
 void fuzz_handle(Input& input);
-void fuzz_damaged_log(Input& input);
+void fuzz_corrupt_log(Input& input);
 void fuzz_forged_log(Input& input);
 void fuzz_chunk_file(Input& input);
 void fuzz_raft_node(Input& input);

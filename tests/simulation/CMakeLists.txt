@@ -40,7 +40,7 @@ if(TETHERFS_SANITIZERS)
 else()
   # The other probes include some that only a long run is certain to hit.
   add_simulation_test(fixed_seeds tetherfs_simulator --seeds 200 --require-coverage
-                      --coverage-prefix simulator. lease. chunk.damage_detected chunk.fetched
+                      --coverage-prefix simulator. lease. chunk.corruption_detected chunk.fetched
                       chunk.disk_failed chunk.disk_evacuated chunk.file_evacuated
                       chunk.unreferenced_chunk_collected metadata.lease_expired
                       metadata.window_compacted metadata.write_of_collected_chunk
@@ -64,10 +64,10 @@ endif()
 
 if(TETHERFS_PLANTED_BUGS)
   foreach(bug no-ancestor-validation read-ignores-intent no-stored-reply no-generation-check
-              acknowledge-before-sync no-chunk-fence no-lock-fence no-receipt
+              acknowledge-before-sync no-chunk-fence no-lock-fence no-provisional-record
               chunk-acknowledged-before-sync vote-after-data-loss pre-vote-counts-as-vote
               read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait
-              certificate-passes-recall disk-loss-ignored disk-removed-before-empty only-locked-file-fenced unlock-skips-other-files
+              batch-renewal-passes-recall disk-loss-ignored disk-removed-before-empty only-locked-file-fenced unlock-skips-other-files
               lock-expires-without-conflict)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload library --planted-bug ${bug}
                         --seeds 400 --expect-violations 3)

@@ -59,7 +59,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"connection_reset", bind_own(&FaultInjector::reset_connections)},
       {"silent_connection", bind_own(&FaultInjector::silence_connections)},
       {"client", bind_own(&FaultInjector::disturb_client)},
-      {"chunk_damage", bind_membership(&MembershipFaults::damage_chunks)},
+      {"chunk_corruption", bind_membership(&MembershipFaults::corrupt_chunks)},
       {"failed_data_disk", bind_membership(&MembershipFaults::fail_data_disk)},
       {"unmounted_data_disk", bind_membership(&MembershipFaults::unmount_data_disk)},
       {"removed_data_disk", bind_membership(&MembershipFaults::remove_data_disk)},

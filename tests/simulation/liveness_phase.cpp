@@ -343,7 +343,7 @@ class LivenessPhase {
 
   // Only a scrub finds every flipped bit. Everything else must need none.
   void check_coding() {
-    if (testbed_.membership.has_damaged_chunks()) testbed_.membership.start_scrubs();
+    if (testbed_.membership.has_corrupt_chunks()) testbed_.membership.start_scrubs();
     wait_until_coded();
     // Only fragments remain, and nothing but the restart shows that they have vanished.
     ServerNode& node = testbed_.random.choose_element(testbed_.cluster.get_nodes());

@@ -87,7 +87,7 @@ bool has_processed_messages(const proto::ReplicaStatus& initial,
          current.leader() != 0;
 }
 
-bool is_log_damaged(SimulatedDisk& disk, const storage::LogOptions& options) {
+bool is_log_corrupt(SimulatedDisk& disk, const storage::LogOptions& options) {
   try {
     const storage::SegmentedLog log(disk, options, /*random_seed=*/0);
     return false;
@@ -156,7 +156,7 @@ void MembershipFaults::lose_server(ServerNode& target) {
 
 void MembershipFaults::wipe_disk(ServerNode& target) {
   if (!can_lose_data(target)) return;
-  if (random_.generate_bool(0.3)) return damage_log(target);
+  if (random_.generate_bool(0.3)) return corrupt_log(target);
   if (random_.generate_bool(0.5)) leave_only_outdated_peers(target);
   if (can_lose_data(target)) replace_disk(target, {}, "the disk is empty", "disk.wipes");
 }
@@ -199,13 +199,13 @@ void MembershipFaults::roll_back_disk(ServerNode& target, const ServerNode::Imag
                   seen.acknowledged_index, seen.leader_term, cluster_.format_replicas()));
 }
 
-void MembershipFaults::damage_chunks(ServerNode& target) {
+void MembershipFaults::corrupt_chunks(ServerNode& target) {
   if (is_data_missing()) return;
-  if (fragment_damage_server_ == ServerId{}) fragment_damage_server_ = target.get_id();
+  if (fragment_corruption_server_ == ServerId{}) fragment_corruption_server_ = target.get_id();
   for (const std::string& name : target.list_chunk_files()) {
-    if (is_fragment_path(name) && target.get_id() != fragment_damage_server_) continue;
+    if (is_fragment_path(name) && target.get_id() != fragment_corruption_server_) continue;
     if (name.ends_with(".tmp") || !random_.generate_bool(0.7) ||
-        !damaged_chunk_files_.emplace(name, target.get_id()).second)
+        !corrupt_chunk_files_.emplace(name, target.get_id()).second)
       continue;
     spdlog::info("a bit of {} flips", name);
     target.get_data_disks().flip_random_bit(name);
@@ -223,8 +223,8 @@ bool MembershipFaults::can_lose_data(const ServerNode& target) {
   update_servers();
   return !is_data_missing() && !target.is_disabled() &&
          std::ranges::none_of(target.list_chunk_files(), [&](const std::string& name) {
-           const auto damage = damaged_chunk_files_.find(name);
-           return damage != damaged_chunk_files_.end() && damage->second != target.get_id();
+           const auto corruption = corrupt_chunk_files_.find(name);
+           return corruption != corrupt_chunk_files_.end() && corruption->second != target.get_id();
          });
 }
 
@@ -321,7 +321,7 @@ void MembershipFaults::stop_server(std::uint32_t id, Duration duration) {
 
 // Flipped bits that the log does not report must be harmless. After a report, the log and the store
 // are discarded and the other files remain, as after server::quarantine_storage.
-void MembershipFaults::damage_log(ServerNode& target) {
+void MembershipFaults::corrupt_log(ServerNode& target) {
   if (!target.is_running()) return;
   SimulatedDisk& disk = target.get_disk();
   disk.schedule_power_loss(0, nullptr);
@@ -332,12 +332,12 @@ void MembershipFaults::damage_log(ServerNode& target) {
   do {
     if (++flip_count > kMaxLogFlipCount) return target.ensure_running();
     disk.flip_random_bit(random_.choose_element(names));
-  } while (!is_log_damaged(disk, configuration_.server.log));
+  } while (!is_log_corrupt(disk, configuration_.server.log));
 
-  hit_probe<"simulator.log_damaged">();
+  hit_probe<"simulator.log_corrupt">();
   ServerNode::Image image{.files = disk.capture_image()};
   std::erase_if(image.files, [](const auto& file) { return file.first.starts_with("wal-"); });
-  replace_disk(target, image, "the log is damaged", "disk.damaged_logs");
+  replace_disk(target, image, "the log is damaged", "disk.corrupt_logs");
 }
 
 void MembershipFaults::replace_disk(ServerNode& target, const ServerNode::Image& image,

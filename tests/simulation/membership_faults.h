@@ -35,7 +35,7 @@ class MembershipFaults {
   // reachable. Throws SeedFailure if the rollback loses a state that a peer has seen, and no peer
   // reports it.
   void roll_back_disk(ServerNode& target, const ServerNode::Image& image);
-  void damage_chunks(ServerNode& target);
+  void corrupt_chunks(ServerNode& target);
   // These change one data disk of `target`. They add a disk instead if no other would remain
   // usable.
   void fail_data_disk(ServerNode& target);
@@ -50,7 +50,7 @@ class MembershipFaults {
   void start_scrubs();
 
   [[nodiscard]] bool can_lose_data(const ServerNode& target);
-  [[nodiscard]] bool has_damaged_chunks() const { return !damaged_chunk_files_.empty(); }
+  [[nodiscard]] bool has_corrupt_chunks() const { return !corrupt_chunk_files_.empty(); }
   // Replaces the image of each running server with a small probability.
   void capture_images();
   // Acts as an operator: stops removed servers, restarts the clients that are pinned to them, and
@@ -69,7 +69,7 @@ class MembershipFaults {
   void leave_only_outdated_peers(const ServerNode& target);
   void stop_server(std::uint32_t id, Duration duration);
   [[nodiscard]] DataDisks::Disk* choose_data_disk(ServerNode& target, bool fills_disk = false);
-  void damage_log(ServerNode& target);
+  void corrupt_log(ServerNode& target);
   // Requires can_lose_data.
   void replace_disk(ServerNode& target, const ServerNode::Image& image, std::string evidence,
                     const std::string& counter_name);
@@ -88,8 +88,8 @@ class MembershipFaults {
   Counters& counters_;
   AdminNode admin_;
   std::map<ServerId, ServerNode::Image> images_;
-  std::map<std::string, ServerId> damaged_chunk_files_;
-  ServerId fragment_damage_server_{};
+  std::map<std::string, ServerId> corrupt_chunk_files_;
+  ServerId fragment_corruption_server_{};
   std::set<ServerId> replaced_servers_;  // They have lost files of their data directories.
   std::set<ServerId> removal_targets_;
   std::set<ServerId> removed_servers_;

@@ -128,7 +128,7 @@ std::string describe_unfinished_coding(Cluster& cluster) {
   std::set<std::pair<ServerId, std::string>> listed_files;
   for (const ListedFragment& fragment : listing.fragments) {
     listed_files.emplace(fragment.node.get_id(), fragment.get_path());
-    if (fragment.is_available() && is_intact(fragment) && !fragment.record.is_damaged()) continue;
+    if (fragment.is_available() && is_intact(fragment) && !fragment.record.is_corrupt()) continue;
     text +=
         fmt::format("{}: {} is not repaired\n", fragment.node.get_address(), fragment.get_path());
   }

@@ -20,7 +20,7 @@ void check_fragments_exist(Cluster& cluster, const std::set<ServerId>& replaced_
 [[nodiscard]] bool are_fragments_available(Cluster& cluster);
 
 // Returns a line for each chunk that is not converted, each stripe of another code than the
-// configured one, and each fragment that is unavailable, damaged or unlisted.
+// configured one, and each fragment that is unavailable, corrupt or unlisted.
 [[nodiscard]] std::string describe_unfinished_coding(Cluster& cluster);
 
 }  // namespace tetherfs::simulation

@@ -34,13 +34,13 @@ std::optional<proto::ChunkCommand::ReplaceFragment> make_replacement(
 
 }  // namespace
 
-Task<Result<void>> mark_fragments_damaged(const GroupContext& group,
+Task<Result<void>> mark_fragments_corrupt(const GroupContext& group,
                                           std::vector<StripeTable::IndexEntry> fragments) {
   proto::ChunkCommand command;
   for (const StripeTable::IndexEntry& entry : fragments) {
     auto replacement = make_replacement(group, entry);
-    if (!replacement || replacement->fragment().is_damaged()) continue;
-    replacement->mutable_fragment()->set_is_damaged(true);
+    if (!replacement || replacement->fragment().is_corrupt()) continue;
+    replacement->mutable_fragment()->set_is_corrupt(true);
     *command.add_replaced_fragments() = std::move(*replacement);
   }
   if (command.replaced_fragments().empty()) co_return {};
@@ -49,7 +49,7 @@ Task<Result<void>> mark_fragments_damaged(const GroupContext& group,
                command.replaced_fragments_size(), to_underlying(group.id),
                format_config_id(first.disk()), first.server(),
                get_chunk_file_name(get_key(first.id())));
-  group.shard.counters.fragments_damaged += command.replaced_fragments_size();
+  group.shard.counters.fragments_corrupt += command.replaced_fragments_size();
   co_return co_await group.leader.log_command(std::move(command));
 }
 
@@ -160,7 +160,7 @@ Task<Result<void>> FragmentReconciler::compare_files(DiskAddress address) {
         absent_entries.push_back(entry);
       }
     }
-    if (const auto status = co_await mark_fragments_damaged(group_, std::move(absent_entries));
+    if (const auto status = co_await mark_fragments_corrupt(group_, std::move(absent_entries));
         !status) {
       co_return status;
     }
@@ -194,7 +194,7 @@ Task<Result<std::vector<ChunkKey>>> FragmentReconciler::list_files(DiskAddress a
 
 Task<Result<void>> FragmentReconciler::handle_unindexed_file(DiskAddress address, ChunkKey key) {
   if (const std::optional<ChunkKey> stripe = group_.stripes.find_fragment(address.server, key)) {
-    // `disk add` gives a failed disk a new id, and keeps its files, including the damaged ones.
+    // `disk add` gives a failed disk a new id, and keeps its files, including the corrupt ones.
     auto replacement = make_replacement(group_, {key, *stripe});
     if (!replacement || replacement->fragment().disk() == address.disk) co_return {};
     replacement->mutable_fragment()->set_disk(address.disk);

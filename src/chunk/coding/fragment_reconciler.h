@@ -13,8 +13,8 @@
 
 namespace tetherfs::chunk {
 
-// Logs the damage of those of `fragments` that are still listed. They are on one disk.
-Task<Result<void>> mark_fragments_damaged(const GroupContext& group,
+// Logs the corruption of those of `fragments` that are still listed. They are on one disk.
+Task<Result<void>> mark_fragments_corrupt(const GroupContext& group,
                                           std::vector<StripeTable::IndexEntry> fragments);
 
 // Keeps the fragment files of a group equal to its catalog, during one term of its leader.
@@ -22,7 +22,7 @@ Task<Result<void>> mark_fragments_damaged(const GroupContext& group,
 // A file is deleted only if its id is below the watermark and not listed, because it then never
 // will be. The candidates are the fragments that this leader has released. Everything else shows in
 // a listing of the disk, which follows an election, a restart of its server, a failed deletion, and
-// the end of each scrub period. A listed fragment that the disk lacks is marked as damaged.
+// the end of each scrub period. A listed fragment that the disk lacks is marked as corrupt.
 //
 // A deletion also waits until every voter has the entry that released the file. A forced recovery
 // from any one of them thus finds all fragments that its log lists.

@@ -11,7 +11,7 @@
 namespace tetherfs::chunk {
 namespace {
 
-// Beyond this, a later read or the scrub finds the damage again.
+// Beyond this, a later read or the scrub finds the corruption again.
 constexpr std::size_t kMaxSuspectCount = 256;
 // At once. Each stripe keeps as many disks busy as it has fragments.
 constexpr std::size_t kMaxScrubbedStripeCount = 4;
@@ -72,9 +72,9 @@ Task<ScrubCounts> StripeManager::scrub_stripe(ChunkKey key) {
     checks.push_back(verify_fragment(stripe, index));
   }
   ScrubCounts counts;
-  for (const Result<bool> is_damaged : co_await runtime::when_all(shard_.loop, std::move(checks))) {
-    counts.verified_count += is_damaged.has_value() ? 1 : 0;
-    counts.defective_count += is_damaged.value_or(false) ? 1 : 0;
+  for (const Result<bool> is_corrupt : co_await runtime::when_all(shard_.loop, std::move(checks))) {
+    counts.verified_count += is_corrupt.has_value() ? 1 : 0;
+    counts.defective_count += is_corrupt.value_or(false) ? 1 : 0;
   }
   shard_.counters.fragments_scrubbed += counts.verified_count;
   if (leader_tasks_) leader_tasks_->repairer.check_spread(stripe);
@@ -95,8 +95,8 @@ Task<Result<bool>> StripeManager::verify_fragment(const proto::StripeRecord& str
   }
   const ChunkKey key = get_key(fragment.id());
   if (!group_.stripes.find_fragment(ServerId{fragment.server()}, key)) co_return false;
-  hit_probe<"coding.damaged_fragment_found">();
-  if (!co_await mark_fragments_damaged(group_, {{key, get_key(stripe.id())}})) {
+  hit_probe<"coding.corrupt_fragment_found">();
+  if (!co_await mark_fragments_corrupt(group_, {{key, get_key(stripe.id())}})) {
     co_await notify_leader(get_key(stripe.id()), index);
   }
   co_return true;

@@ -44,7 +44,7 @@ class StripeManager {
 
   Task<void> start_leader_tasks();
   Task<ScrubCounts> scrub_stripe(ChunkKey key);
-  // Returns whether the fragment is damaged or absent.
+  // Returns whether the fragment is corrupt or absent.
   Task<Result<bool>> verify_fragment(const proto::StripeRecord& stripe, int index);
   Task<void> check_suspects();
   Task<void> notify_leader(ChunkKey stripe, int index) const;

@@ -17,7 +17,7 @@ struct ListedChunk {
 struct StripePlan {
   std::vector<ListedChunk> chunks;
   std::size_t byte_count = 0;
-  bool is_full = false;  // It has no room for a chunk of maximum size.
+  bool is_full = false;  // It has no space for a chunk of maximum size.
 };
 
 // Divides `chunks` into stripes of `code`, of which only the last may not be full. Chunks of

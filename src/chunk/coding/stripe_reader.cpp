@@ -30,7 +30,7 @@ proto::ReadFragmentRequest make_read_request(const proto::FragmentRecord& fragme
   return read;
 }
 
-// Gives Error::kUnavailable if a source was damaged in transit.
+// Gives Error::kUnavailable if a source was corrupt in transit.
 Result<std::vector<ReadChunkReply>> decode_replies(const proto::ErasureCode& code,
                                                    const std::map<int, ReadChunkReply>& sources,
                                                    const std::vector<int>& target_indexes) {
@@ -109,7 +109,7 @@ Task<Result<ReadChunkReply>> StripeReader::read_fragment(const proto::StripeReco
 
   const std::size_t length = response ? response->read_chunk().data().size() : 0;
   if (length > range.length) co_return Error::kUnavailable;
-  if (length < range.length && !fragment.is_damaged()) on_suspicion_(get_key(stripe.id()), index);
+  if (length < range.length && !fragment.is_corrupt()) on_suspicion_(get_key(stripe.id()), index);
   if (length == 0) co_return Error::kNotFound;
   co_return std::move(*response->mutable_read_chunk());
 }
@@ -145,7 +145,7 @@ Task<Result<StripeReader::Replies>> StripeReader::read_sources(const proto::Stri
   std::iota(candidates.begin(), candidates.end(), 0);
   std::ranges::sort(candidates, {}, [&](int index) {
     return std::tuple(get_condition(stripe, index) > DiskCondition::kLeaving,
-                      stripe.fragments(index).is_damaged(),
+                      stripe.fragments(index).is_corrupt(),
                       std::ranges::count(avoided_indexes, index), index);
   });
 

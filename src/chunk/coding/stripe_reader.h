@@ -22,7 +22,7 @@ struct FragmentRange {
 // works by blocks, so a stripe is readable while each block is intact in any `data_count`
 // fragments.
 //
-// Error::kNotFound means that too many fragments are known to be absent or damaged, which is also
+// Error::kNotFound means that too many fragments are known to be absent or corrupt, which is also
 // the result for an outdated record. Error::kUnavailable means that some of them may be intact. A
 // stripe must outlive the Task that reads it.
 class StripeReader {

@@ -30,12 +30,12 @@ StripeRepairer::StripeRepairer(const GroupContext& group, FragmentReconciler& re
 }
 
 DiskCondition StripeRepairer::get_condition(DiskAddress address) const {
-  return address == kDamagedFragments ? DiskCondition::kGone
+  return address == kCorruptFragments ? DiskCondition::kGone
                                       : shard_.cluster_disks.get_condition(address);
 }
 
 bool StripeRepairer::is_missing(const proto::FragmentRecord& fragment) const {
-  return fragment.is_damaged() || get_condition(get_address(fragment)) >= DiskCondition::kMissing;
+  return fragment.is_corrupt() || get_condition(get_address(fragment)) >= DiskCondition::kMissing;
 }
 
 int StripeRepairer::count_missing_fragments(const proto::StripeRecord& stripe) const {
@@ -89,8 +89,8 @@ Task<void> StripeRepairer::repair_periodically() {
 }
 
 Task<void> StripeRepairer::repair_disks(const DueDisks& disks) {
-  // A stripe has one fragment per disk at most, but any number of damaged ones.
-  int missing_count = disks.contains(kDamagedFragments) ? 1 : 0;
+  // A stripe has one fragment per disk at most, but any number of corrupt ones.
+  int missing_count = disks.contains(kCorruptFragments) ? 1 : 0;
   for (const auto& [address, is_disk_missing] : disks) missing_count += is_disk_missing ? 1 : 0;
   while (missing_count >= 0) {
     Pass pass{.min_missing_count = missing_count};
@@ -295,7 +295,7 @@ void StripeRepairer::fill_status(proto::CodingStatus& status) const {
   std::set<ServerId> servers;
   for (const auto& [address, fragment_count] : group_.stripes.get_fragment_counts()) {
     counts[get_condition(address)] += fragment_count;
-    if (address != kDamagedFragments) servers.insert(address.server);
+    if (address != kCorruptFragments) servers.insert(address.server);
   }
   for (const ServerId server : servers) {
     if (!protocol::is_active(shard_.cluster_map, server))

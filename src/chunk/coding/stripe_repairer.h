@@ -14,7 +14,7 @@
 
 namespace tetherfs::chunk {
 
-// Replaces the fragments of a group that are damaged, missing or on a leaving disk, during one term
+// Replaces the fragments of a group that are corrupt, missing or on a leaving disk, during one term
 // of its leader. The stripes that lack the most fragments come first. While none is due, it moves
 // fragments from full disks to empty ones.
 //

@@ -35,7 +35,7 @@ FragmentSet list_index_entries(const proto::StripeRecord& stripe) {
   FragmentSet entries;
   for (const proto::FragmentRecord& fragment : stripe.fragments()) {
     entries.emplace(get_address(fragment), get_key(fragment.id()));
-    if (fragment.is_damaged()) entries.emplace(kDamagedFragments, get_key(fragment.id()));
+    if (fragment.is_corrupt()) entries.emplace(kCorruptFragments, get_key(fragment.id()));
   }
   return entries;
 }
@@ -112,9 +112,9 @@ void StripeTable::update_totals(const proto::StripeRecord& stripe, std::int64_t 
   totals_.set_data_bytes(totals_.data_bytes() + sign * stripe.data_length());
   totals_.set_fragment_count(totals_.fragment_count() + fragment_count);
   totals_.set_fragment_bytes(totals_.fragment_bytes() + fragment_count * stripe.fragment_length());
-  totals_.set_damaged_fragment_count(
-      totals_.damaged_fragment_count() +
-      sign * std::ranges::count_if(stripe.fragments(), &proto::FragmentRecord::is_damaged));
+  totals_.set_corrupt_fragment_count(
+      totals_.corrupt_fragment_count() +
+      sign * std::ranges::count_if(stripe.fragments(), &proto::FragmentRecord::is_corrupt));
 
   auto& codes = *totals_.mutable_codes();
   auto use = std::ranges::find_if(codes, [&](const proto::StripeTotals::CodeUse& other) {

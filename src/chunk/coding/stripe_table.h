@@ -14,8 +14,8 @@
 
 namespace tetherfs::chunk {
 
-// A damaged fragment is also indexed under this address, which no disk has.
-inline constexpr DiskAddress kDamagedFragments{};
+// A corrupt fragment is also indexed under this address, which no disk has.
+inline constexpr DiskAddress kCorruptFragments{};
 
 // The part of a Catalog that has the stripes. It indexes them by disk and by their share of
 // garbage, so that neither a repair nor a repacking scans them all.

@@ -50,7 +50,7 @@ Task<DiskList> filter_disks(LocalChunk chunk, DiskList disks,
 }
 
 bool has_file_or_marker(runtime::Disk& directory, ChunkKey key) {
-  return has_chunk_file(directory, key) || has_damage_marker(directory, key);
+  return has_chunk_file(directory, key) || has_corruption_marker(directory, key);
 }
 
 // Returns whether `disk` had the chunk's file.
@@ -234,12 +234,13 @@ Task<DataDisk*> find_copy(LocalChunk chunk) {
   co_return holders.empty() ? nullptr : holders.front();
 }
 
-Task<Result<void>> mark_copy_damaged(LocalChunk chunk) {
+Task<Result<void>> mark_copy_corrupt(LocalChunk chunk) {
   DataDisk* disk = co_await find_copy(chunk);
   if (disk == nullptr) co_return Error::kNotFound;
-  co_return co_await call_disk(
-      make_call(chunk, *disk, Queue::kWrite),
-      [key = chunk.key](runtime::Disk& directory) { return write_damage_marker(directory, key); });
+  co_return co_await call_disk(make_call(chunk, *disk, Queue::kWrite),
+                               [key = chunk.key](runtime::Disk& directory) {
+                                 return write_corruption_marker(directory, key);
+                               });
 }
 
 Task<Result<void>> remove_copy(LocalChunk chunk) {
@@ -267,11 +268,11 @@ Task<Result<runtime::Duration>> consolidate_copies(LocalChunk chunk) {
   };
   if (holders.size() == 1 && is_staying(holders.front())) co_return runtime::Duration::zero();
   holders = prefer_disks(holders, is_staying);
-  bool has_damaged_file = false;
+  bool has_corrupt_file = false;
   for (DataDisk* source : holders) {
     Result<PartialChunk> blocks = co_await read_disk_blocks(chunk, *source, Queue::kBackground);
     if (!blocks || !is_intact(*blocks)) {
-      has_damaged_file |= !blocks.has_error(Error::kNotFound);
+      has_corrupt_file |= !blocks.has_error(Error::kNotFound);
       continue;
     }
     const std::size_t byte_count = blocks->data.size();
@@ -281,7 +282,7 @@ Task<Result<runtime::Duration>> consolidate_copies(LocalChunk chunk) {
     co_return (*keeper)->reserve_repair_bandwidth(chunk.shard.loop.get_monotonic_time(),
                                                   byte_count);
   }
-  if (has_damaged_file) co_return Error::kCorrupt;
+  if (has_corrupt_file) co_return Error::kCorrupt;
   co_await remove_other_copies(chunk, holders, nullptr);  // They have only markers.
   co_return runtime::Duration::zero();
 }

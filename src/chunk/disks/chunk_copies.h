@@ -44,8 +44,8 @@ Task<Result<ChunkFileRead>> read_copy(LocalChunk chunk, proto::ReadChunkRequest 
 Task<Result<PartialChunk>> read_copy_blocks(LocalChunk chunk);
 // Returns the first disk that has the chunk's file, or null.
 Task<DataDisk*> find_copy(LocalChunk chunk);
-Task<Result<void>> mark_copy_damaged(LocalChunk chunk);
-// Removes the first file, and the damage markers up to it.
+Task<Result<void>> mark_copy_corrupt(LocalChunk chunk);
+// Removes the first file, and the corruption markers up to it.
 Task<Result<void>> remove_copy(LocalChunk chunk);
 Task<Result<void>> remove_temporary_copies(LocalChunk chunk);
 

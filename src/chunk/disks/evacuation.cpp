@@ -24,8 +24,8 @@ constexpr int kListingPauseFactor = 4;
 class Evacuation {
  public:
   Evacuation(ShardContext& shard, ShardIndex shard_index, DataDisk& disk,
-             const DamageHandler& on_damage)
-      : shard_(shard), shard_index_(shard_index), disk_(disk), on_damage_(on_damage) {}
+             const CorruptionHandler& on_corruption)
+      : shard_(shard), shard_index_(shard_index), disk_(disk), on_corruption_(on_corruption) {}
 
   Task<void> move_all_files() {
     // A write that was queued before the role changed may still add a file.
@@ -77,7 +77,7 @@ class Evacuation {
       std::ignore = co_await ChunkDirectory(shard_, group).remove_temporary(key);
     }
     for (const ChunkKey key : files.chunks) files_.emplace_back(group, key);
-    for (const ChunkKey key : files.damage_markers) {
+    for (const ChunkKey key : files.corruption_markers) {
       if (!std::ranges::binary_search(files.chunks, key)) files_.emplace_back(group, key);
     }
   }
@@ -95,7 +95,7 @@ class Evacuation {
         if (--remaining_count_ > 0) report_progress();
         co_await runtime::sleep_for(shard_.loop, *delay);
       } else if (delay.error() == Error::kCorrupt) {
-        on_damage_(group, key);
+        on_corruption_(group, key);
       } else {
         co_return;
       }
@@ -114,7 +114,7 @@ class Evacuation {
   ShardContext& shard_;
   ShardIndex shard_index_;
   DataDisk& disk_;
-  const DamageHandler& on_damage_;
+  const CorruptionHandler& on_corruption_;
   runtime::MonotonicTime start_time_ = shard_.loop.get_monotonic_time();
   std::deque<std::pair<GroupId, ChunkKey>> files_;
   std::uint64_t fragment_count_ = 0;
@@ -126,8 +126,8 @@ class Evacuation {
 }  // namespace
 
 Task<void> evacuate_disk(ShardContext& shard, ShardIndex shard_index, DataDisk& disk,
-                         DamageHandler on_damage) {
-  Evacuation evacuation(shard, shard_index, disk, on_damage);
+                         CorruptionHandler on_corruption) {
+  Evacuation evacuation(shard, shard_index, disk, on_corruption);
   co_await evacuation.move_all_files();
 }
 

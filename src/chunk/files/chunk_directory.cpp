@@ -78,7 +78,7 @@ Task<void> ChunkDirectory::append_listings(DiskList disks, ChunkFileList& files)
   for (const ChunkFileList& list : co_await runtime::when_all(shard_.loop, std::move(calls))) {
     append_keys(list.chunks, files.chunks);
     append_keys(list.temporary_files, files.temporary_files);
-    append_keys(list.damage_markers, files.damage_markers);
+    append_keys(list.corruption_markers, files.corruption_markers);
   }
 }
 

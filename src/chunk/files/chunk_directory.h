@@ -30,8 +30,8 @@ class ChunkDirectory {
   runtime::Future<Result<void>> remove_temporary(ChunkKey key) {
     return run_in_order(key, remove_temporary_copies);
   }
-  runtime::Future<Result<void>> mark_damaged(ChunkKey key) {
-    return run_in_order(key, mark_copy_damaged);
+  runtime::Future<Result<void>> mark_corrupt(ChunkKey key) {
+    return run_in_order(key, mark_copy_corrupt);
   }
   runtime::Future<Result<runtime::Duration>> consolidate_files(ChunkKey key) {
     return run_in_order(key, consolidate_copies);

@@ -121,7 +121,7 @@ std::optional<std::string> read_header(runtime::File& file, const proto::ChunkId
   return header;
 }
 
-// Returns the bytes from `begin` up to `end` or to the first damaged block.
+// Returns the bytes from `begin` up to `end` or to the first corrupt block.
 std::string read_intact_bytes(runtime::File& file, std::string_view header, std::size_t begin,
                               std::size_t end, CacheMode cache_mode) {
   const std::size_t first_block = begin / kChunkBlockBytes;
@@ -149,14 +149,14 @@ std::string read_intact_bytes(runtime::File& file, std::string_view header, std:
 Result<ChunkFileRead> read_range(runtime::File& file, const proto::ReadChunkRequest& range,
                                  CacheMode cache_mode) {
   const std::optional<std::string> header = read_header(file, range.chunk());
-  if (!header) return ChunkFileRead{.defect = Defect::kDamaged};
+  if (!header) return ChunkFileRead{.defect = Defect::kCorrupt};
   const std::size_t end = std::size_t{range.offset()} + range.length();
   if (end > get_word(*header, kLengthWord)) return Error::kInvalidArgument;
 
   ChunkFileRead read;
   read.reply.set_data(read_intact_bytes(file, *header, range.offset(), end, cache_mode));
   read.reply.set_checksum(protocol::compute_data_checksum(read.reply.data()));
-  if (read.reply.data().size() < range.length()) read.defect = Defect::kDamaged;
+  if (read.reply.data().size() < range.length()) read.defect = Defect::kCorrupt;
   return read;
 }
 
@@ -191,7 +191,7 @@ Result<void> write_partial_file(runtime::Disk& disk, const PartialChunk& chunk) 
     header[(kFirstBlockWord + index) * kWordBytes] ^= 1;
   }
   // A restart would count a file without the marker as a complete copy.
-  Result<void> status = write_damage_marker(disk, key);
+  Result<void> status = write_corruption_marker(disk, key);
   if (status) status = replace_file(disk, key, header, chunk.data);
   if (status) disk.sync_directory();
   return status;
@@ -281,7 +281,7 @@ Result<bool> merge_into_chunk_file(runtime::Disk& disk, const PartialChunk& chun
   return is_complete;
 }
 
-Result<void> write_damage_marker(runtime::Disk& disk, ChunkKey key) {
+Result<void> write_corruption_marker(runtime::Disk& disk, ChunkKey key) {
   const Result<void> status =
       try_write_step(disk, key, [&] { std::ignore = disk.open_file(get_marker_name(key)); });
   if (status) disk.sync_directory();
@@ -299,7 +299,7 @@ Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChun
     if (runtime::is_descriptor_shortage(error.code()) || error.code().value() == ENOMEM) {
       return Error::kUnavailable;
     }
-    return ChunkFileRead{.defect = Defect::kDamaged};
+    return ChunkFileRead{.defect = Defect::kCorrupt};
   }
 }
 
@@ -328,7 +328,7 @@ bool has_chunk_file(runtime::Disk& disk, ChunkKey key) {
   return disk.has_file(get_chunk_file_name(key));
 }
 
-bool has_damage_marker(runtime::Disk& disk, ChunkKey key) {
+bool has_corruption_marker(runtime::Disk& disk, ChunkKey key) {
   return disk.has_file(get_marker_name(key));
 }
 
@@ -343,7 +343,7 @@ ChunkFileList list_chunk_files(runtime::Disk& disk) {
     }
     if (name == get_chunk_file_name(key)) list.chunks.push_back(key);
     if (name == get_temporary_name(key)) list.temporary_files.push_back(key);
-    if (name == get_marker_name(key)) list.damage_markers.push_back(key);
+    if (name == get_marker_name(key)) list.corruption_markers.push_back(key);
   }
   std::ranges::sort(list.chunks);
   return list;

@@ -21,7 +21,7 @@ inline constexpr std::size_t kChunkHeaderBytes = 4 * kKibibyte;
 // The unit of verification.
 inline constexpr std::size_t kChunkBlockBytes = 32 * kKibibyte;
 
-enum class Defect : std::uint8_t { kNone, kAbsent, kDamaged };
+enum class Defect : std::uint8_t { kNone, kAbsent, kCorrupt };
 
 // Whether a long read goes through the page cache.
 enum class CacheMode : std::uint8_t { kUse, kBypass };
@@ -59,7 +59,7 @@ enum class MergePolicy : std::uint8_t { kRequireComplete, kAllowPartial };
 struct ChunkFileList {
   std::vector<ChunkKey> chunks;  // In ascending order.
   std::vector<ChunkKey> temporary_files;
-  std::vector<ChunkKey> damage_markers;
+  std::vector<ChunkKey> corruption_markers;
 };
 
 [[nodiscard]] std::string get_group_directory_name(GroupId group);
@@ -75,9 +75,9 @@ struct ChunkFileList {
 Result<void> write_chunk_file(runtime::Disk& disk, const proto::StoreChunkRequest& chunk);
 
 // Durably adds the blocks of `chunk` to the intact blocks of its file, and returns whether the file
-// is then complete. Complete data must match `checksum`. An incomplete file gets a damage marker,
-// and its missing blocks fail their checksums. Gives Error::kCorrupt if the two copies of a block
-// differ or `policy` refuses the result, and otherwise fails as write_chunk_file does.
+// is then complete. Complete data must match `checksum`. An incomplete file gets a corruption
+// marker, and its missing blocks fail their checksums. Gives Error::kCorrupt if the two copies of a
+// block differ or `policy` refuses the result, and otherwise fails as write_chunk_file does.
 Result<bool> merge_into_chunk_file(runtime::Disk& disk, const PartialChunk& chunk,
                                    std::uint64_t checksum, MergePolicy policy);
 
@@ -89,15 +89,15 @@ Result<ChunkFileRead> read_chunk_file(runtime::Disk& disk, const proto::ReadChun
 // Gives Error::kNotFound if the chunk has no file, and Error::kUnavailable if it cannot be opened.
 Result<PartialChunk> read_intact_blocks(runtime::Disk& disk, const proto::ChunkId& id);
 
-// Records for later starts that the chunk's file is damaged, until it is replaced or removed.
+// Records for later starts that the chunk's file is corrupt, until it is replaced or removed.
 // Fails if the disk cannot create a file.
-Result<void> write_damage_marker(runtime::Disk& disk, ChunkKey key);
+Result<void> write_corruption_marker(runtime::Disk& disk, ChunkKey key);
 
 [[nodiscard]] bool has_chunk_file(runtime::Disk& disk, ChunkKey key);
-[[nodiscard]] bool has_damage_marker(runtime::Disk& disk, ChunkKey key);
+[[nodiscard]] bool has_corruption_marker(runtime::Disk& disk, ChunkKey key);
 [[nodiscard]] ChunkFileList list_chunk_files(runtime::Disk& disk);
 
-// Neither removal is durable, and both ignore an absent file. The first also removes the damage
+// Neither removal is durable, and both ignore an absent file. The first also removes the corruption
 // marker, and returns whether the chunk had a file.
 bool remove_chunk_file(runtime::Disk& disk, ChunkKey key);
 void remove_temporary_file(runtime::Disk& disk, ChunkKey key);

@@ -117,7 +117,7 @@ Task<bool> LocalFiles::verify_chunk(const proto::ReadChunkRequest& range) {
     read = co_await directory_.read_file(range, CacheMode::kBypass);
   }
   // The read also fails if the file is shorter than the catalog says.
-  const Defect defect = read ? read->defect : Defect::kDamaged;
+  const Defect defect = read ? read->defect : Defect::kCorrupt;
   if (defect == Defect::kNone || !catalog_.is_replicated(key)) co_return false;
   repair_defect(key, defect);
   co_return true;
@@ -139,10 +139,10 @@ void LocalFiles::record_defect(ChunkKey key, Defect defect) {
 }
 
 void LocalFiles::repair_defect(ChunkKey key, Defect defect) {
-  if (!fetcher_.add_chunk(key, defect) || defect != Defect::kDamaged) return;
-  hit_probe<"chunk.damage_detected">();
-  ++shard_.counters.chunks_damaged;
-  std::ignore = directory_.mark_damaged(key);
+  if (!fetcher_.add_chunk(key, defect) || defect != Defect::kCorrupt) return;
+  hit_probe<"chunk.corruption_detected">();
+  ++shard_.counters.chunks_corrupt;
+  std::ignore = directory_.mark_corrupt(key);
   spdlog::warn("{} is damaged; repairing it from the other replicas", directory_.get_path(key));
 }
 
@@ -181,9 +181,9 @@ Task<void> LocalFiles::reconcile_files() {
   std::vector<ChunkKey> duplicates = find_duplicates(files.chunks);
   std::ranges::set_intersection(files.chunks, recent_keys_, std::back_inserter(duplicates));
   duplicate_removal_.spawn(remove_duplicates(std::move(duplicates)));
-  for (const ChunkKey key : files.damage_markers) {
+  for (const ChunkKey key : files.corruption_markers) {
     reconcile_file(key);
-    record_defect(key, Defect::kDamaged);
+    record_defect(key, Defect::kCorrupt);
   }
   for (ChunkKey first;;) {
     const std::vector<ChunkKey> keys = catalog_.list_replicated(first, kReconciliationBatch);
@@ -211,7 +211,7 @@ void LocalFiles::reconcile_file(ChunkKey key) {
 Task<void> LocalFiles::remove_duplicates(std::vector<ChunkKey> keys) {
   for (const ChunkKey key : keys) {
     const Result<runtime::Duration> delay = co_await directory_.consolidate_files(key);
-    if (delay.has_error(Error::kCorrupt)) record_defect(key, Defect::kDamaged);
+    if (delay.has_error(Error::kCorrupt)) record_defect(key, Defect::kCorrupt);
     // A deletion has removed only one of the files.
     if (!catalog_.is_replicated(key) && key < catalog_.get_watermark()) queue_removal(key);
     if (delay) co_await runtime::sleep_for(shard_.loop, *delay);

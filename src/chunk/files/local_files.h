@@ -39,9 +39,9 @@ class LocalFiles {
   Task<Result<void>> merge_blocks(PartialChunk chunk, MergePolicy policy) {
     return fetcher_.merge_blocks(std::move(chunk), policy);
   }
-  // Gives Error::kNotFound if the first byte is damaged or missing. Any defect starts a repair.
+  // Gives Error::kNotFound if the first byte is corrupt or missing. Any defect starts a repair.
   Task<Result<proto::ReadChunkReply>> read_chunk(const proto::ReadChunkRequest& range);
-  // Returns true, and starts a repair, if the chunk is listed and `range` is damaged or absent.
+  // Returns true, and starts a repair, if the chunk is listed and `range` is corrupt or absent.
   Task<bool> verify_chunk(const proto::ReadChunkRequest& range);
 
   // Starts a repair if the chunk is listed or becomes so.

@@ -30,7 +30,7 @@ constexpr runtime::Duration kLostChunkRetryInterval = 5s;
 
 bool ChunkFetcher::add_chunk(ChunkKey key, Defect defect) {
   const auto [chunk, is_new] = missing_chunks_.try_emplace(key, defect);
-  if (!is_new) return defect == Defect::kDamaged && std::exchange(chunk->second, defect) != defect;
+  if (!is_new) return defect == Defect::kCorrupt && std::exchange(chunk->second, defect) != defect;
   queue_chunk(key);
   return true;
 }
@@ -160,7 +160,7 @@ Task<Result<void>> ChunkFetcher::restore_chunk(ChunkKey key) {
   co_return {};
 }
 
-// This replica is among the sources, since its damaged file may have the only intact copy of a
+// This replica is among the sources, since its corrupt file may have the only intact copy of a
 // block.
 Task<Result<SharedChunk>> ChunkFetcher::download_chunk(ChunkKey key,
                                                        const proto::ChunkRecord& record) {
@@ -216,7 +216,7 @@ Task<Result<void>> ChunkFetcher::merge_blocks(PartialChunk chunk, MergePolicy po
   const std::optional<proto::ChunkRecord> record = catalog_.find_replicated(key);
   if (!record || !missing_chunks_.contains(key)) co_return {};
   // With Defect::kAbsent, a partial file would count as a complete copy.
-  missing_chunks_[key] = Defect::kDamaged;
+  missing_chunks_[key] = Defect::kCorrupt;
   const std::uint64_t generation = shard_.disks.get_generation();
   const Result<bool> is_complete =
       co_await directory_.merge_into_file(std::move(chunk), record->checksum(), policy);

@@ -31,7 +31,7 @@ class ChunkFetcher {
   // Returns false if the defect was known. An absent chunk is not fetched if its file has appeared.
   bool add_chunk(ChunkKey key, Defect defect);
   void remove_chunk(ChunkKey key);
-  // Keeps a chunk that was added as damaged.
+  // Keeps a chunk that was added as corrupt.
   void remove_if_absent(ChunkKey key);
   // Adds blocks to the file of a missing chunk, as merge_into_chunk_file does. `chunk` must have
   // the listed length.

@@ -49,8 +49,8 @@ struct ScrubReport {
   std::vector<std::string> problems;
 };
 
-// A server that rebuilds its store restarts, and may then repeat the scrub without finding damage.
-// Its status therefore has to be compared across polls.
+// A server that rebuilds its store restarts, and may then repeat the scrub without finding
+// corruption. Its status therefore has to be compared across polls.
 class ServerHistory {
  public:
   void add_poll(const ClusterHealth& health) {
@@ -62,7 +62,7 @@ class ServerHistory {
         problems_.try_emplace(
             id, "restarted during the scrub, as it does to rebuild a damaged store; see its log");
       }
-      if (server.status.has_store_damage())
+      if (server.status.has_store_corruption())
         problems_[id] = "has found damage in its store; tetherfs status shows the rebuild";
     }
   }

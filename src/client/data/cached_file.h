@@ -28,7 +28,7 @@ class CachedFile {
   // `start_sequence` is CommitHistory::get_sequence at the start of the request.
 
   void update_attributes(const Attributes& file, std::uint64_t start_sequence) {
-    if (committed_.has_overtaken(file, start_sequence)) return;
+    if (committed_.is_newer_than(file, start_sequence)) return;
     if (file.change_time != committed_.attributes.change_time) invalidate_extents();
     committed_ = history_.record_arrival(file);
   }

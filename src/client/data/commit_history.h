@@ -14,7 +14,7 @@ namespace tetherfs::client {
 struct ReceivedAttributes {
   // Returns whether these arrived after the start of the request that returned `reply`, and are
   // newer. Change times alone cannot order replies, because a forced recovery lowers them.
-  [[nodiscard]] bool has_overtaken(const Attributes& reply, std::uint64_t start_sequence) const {
+  [[nodiscard]] bool is_newer_than(const Attributes& reply, std::uint64_t start_sequence) const {
     return sequence > start_sequence && attributes.change_time > reply.change_time;
   }
 
@@ -41,7 +41,7 @@ class CommitHistory {
   void apply_to(Attributes& file, std::uint64_t start_sequence) const {
     for (const auto* commits : {&new_commits_, &old_commits_}) {
       const auto commit = commits->find(file.id);
-      if (commit != commits->end() && commit->second.has_overtaken(file, start_sequence))
+      if (commit != commits->end() && commit->second.is_newer_than(file, start_sequence))
         file = commit->second.attributes;
     }
   }

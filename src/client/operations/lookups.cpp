@@ -183,7 +183,7 @@ Task<Result<proto::ReadReply>> lookup_object(Session& session, const Call& call,
         co_return object;
       }
     }
-    // Only a damaged tree has an entry that outlives its object. Retrying would never end.
+    // Only a corrupt tree has an entry that outlives its object. Retrying would never end.
     if (target->id == stale_object) co_return Error::kStale;
     auto content = co_await read_object(session, call, directory, name, *target, detail);
     const bool has_lost_name =

@@ -40,8 +40,8 @@ class LoadTable {
   // A transfer for which this holds lowers the sum of the squared loads, each divided by its share,
   // so balancing ends. The margin keeps a small change of `weight` from making the reverse transfer
   // worthwhile.
-  [[nodiscard]] bool is_transfer_worthwhile(std::uint32_t source, std::uint32_t target,
-                                            double weight) const {
+  [[nodiscard]] bool improves_balance(std::uint32_t source, std::uint32_t target,
+                                      double weight) const {
     constexpr double kMargin = 1.5;
     const double mean_change = (weight / shares_[source] + weight / shares_[target]) / 2;
     return get_load(source) - get_load(target) > kMargin * mean_change &&

@@ -141,7 +141,7 @@ void balance_leaders(google::protobuf::RepeatedPtrField<proto::GroupPlacement>& 
     const auto target = std::ranges::min_element(
         servers, {}, [&](std::uint32_t server) { return loads.get_load(server); });
     if (has_move[servers[0]] || has_move[*target] ||
-        !loads.is_transfer_worthwhile(servers[0], *target, get_weight(group)))
+        !loads.improves_balance(servers[0], *target, get_weight(group)))
       continue;
     loads.transfer_load(servers[0], *target, get_weight(group));
     std::iter_swap(servers.begin(), target);

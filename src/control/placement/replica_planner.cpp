@@ -256,9 +256,9 @@ class KindPlanner {
       const std::uint32_t target = find_target(others, byte_count);
       // A stalled target keeps its move unless another server is better.
       if (is_stalled(target) && has_stalled_target(group) && !has_dead_target(group)) return;
-      const bool has_room = !needs_space(group) || can_receive(target, byte_count);
-      if (has_room && has_capacity(group, target, 1)) return start_move(group, source, target);
-      if (!has_room) ++space_blocked_count_;
+      const bool has_space = !needs_space(group) || can_receive(target, byte_count);
+      if (has_space && has_capacity(group, target, 1)) return start_move(group, source, target);
+      if (!has_space) ++space_blocked_count_;
       sizes_.add_load(target, get_weight(group));
     }
     if (can_cancel && has_dead_target(group)) {
@@ -287,16 +287,15 @@ class KindPlanner {
       for (const std::uint32_t target :
            is_source_crowded ? topology_.get_ring()
                              : topology_.get_neighbors(others.empty() ? source : others.front())) {
-        const bool evens_loads =
-            weight > 0 && sizes_.is_transfer_worthwhile(source, target, weight);
+        const bool evens_loads = weight > 0 && sizes_.improves_balance(source, target, weight);
         if ((!evens_loads && old_excess == 0) || target == source || is_stalled(target) ||
             !topology_.can_join(target, others) ||
             !can_receive(target, get_required_bytes(group) + observe(group).stored_bytes))
           continue;
         const int excess = topology_.get_excess_span(others, target);
-        const bool has_room = !is_crowded(target, weight);
-        if (evens_loads ? excess > old_excess && !(is_source_crowded && has_room)
-                        : excess >= old_excess || !has_room)
+        const bool has_space = !is_crowded(target, weight);
+        if (evens_loads ? excess > old_excess && !(is_source_crowded && has_space)
+                        : excess >= old_excess || !has_space)
           continue;
         const std::tuple candidate(excess, sizes_.get_load(target) - sizes_.get_load(source),
                                    source, target);

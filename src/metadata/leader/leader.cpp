@@ -119,7 +119,8 @@ Task<void> Leader::initialize_partition() {
 }
 
 void Leader::on_command_applied(const AppliedCommand& applied) {
-  for (const AttemptId attempt : applied.resolved_attempts) term_.settlements.on_resolved(attempt);
+  for (const AttemptId attempt : applied.resolved_attempts)
+    term_.resolution_queue.on_resolved(attempt);
   for (const Lock& lock : applied.released_locks) term_.wait_queue.notify_released(lock);
   for (const ObjectId file : applied.unlocked_files) file_lock_monitor_.notify_changed(file);
   for (const auto& ended : applied.ended_registrations)
@@ -377,7 +378,7 @@ Task<Result<void>> Leader::handle_subtree_search(const proto::Request& request,
   }
   *response.mutable_read_subtree() = read_subtree(request.read_subtree(), term_.state);
   // The intents of a finished operation would otherwise wait for the next command.
-  if (response.read_subtree().is_changing()) term_.settlements.flush();
+  if (response.read_subtree().is_changing()) term_.resolution_queue.flush();
   co_return {};
 }
 

@@ -9,7 +9,7 @@
 
 #include "metadata/identifier_skip.h"
 #include "metadata/leader/expiring_proposals.h"
-#include "metadata/leader/transactions/settlement_queue.h"
+#include "metadata/leader/transactions/resolution_queue.h"
 #include "metadata/leases/lease_issuer.h"
 #include "metadata/state/partition_state.h"
 #include "protocol/features.h"
@@ -27,7 +27,7 @@ class LeaderTerm {
       : shard(shard_context),
         state(partition_state),
         wait_queue(shard, state.intents, pending_commits),
-        settlements(shard, replica, term, pending_commits, wait_queue),
+        resolution_queue(shard, replica, term, pending_commits, wait_queue),
         leases(shard, replica, state, pending_commits, term),
         replica_(replica),
         term_(term) {}
@@ -44,7 +44,7 @@ class LeaderTerm {
         state.header->feature_version() < shard.cluster_map.feature_version()) {
       command.set_feature_version(shard.cluster_map.feature_version());
     }
-    return settlements.propose(command.SerializeAsString());
+    return resolution_queue.propose(command.SerializeAsString());
   }
 
   // Returns Request.expiry_milliseconds on this server's clock, or kNoDeadline.
@@ -88,7 +88,7 @@ class LeaderTerm {
 
   // As Waiter::wait_until_free, without the delay of a queued resolution.
   Task<Result<void>> wait_for_lock(WaitQueue::Waiter& waiter, Lock lock, LockUse use) {
-    if (use.needs_resolution) settlements.flush();
+    if (use.needs_resolution) resolution_queue.flush();
     return waiter.wait_until_free(std::move(lock), use);
   }
 
@@ -100,7 +100,7 @@ class LeaderTerm {
   void end() {
     is_active_ = false;
     wait_queue.close();
-    settlements.close();
+    resolution_queue.close();
     leases.stop();
     background_tasks_.cancel_all();
   }
@@ -109,7 +109,7 @@ class LeaderTerm {
   const PartitionState& state;
   PendingCommits pending_commits;
   WaitQueue wait_queue;
-  SettlementQueue settlements;
+  ResolutionQueue resolution_queue;
   LeaseIssuer leases;
   ExpiringProposals expiring_proposals{shard.loop};
   IdentifierSkipPolicy skip_policy;

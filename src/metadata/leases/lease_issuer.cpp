@@ -29,7 +29,7 @@ LeaseIssuer::LeaseIssuer(ShardContext& shard, replication::Replica& replica,
       pending_commits_(pending_commits),
       sessions_(shard, state.partition, term),
       grants_(shard, sessions_),
-      certificates_(shard, replica, sessions_),
+      batch_renewals_(shard, replica, sessions_),
       cleanup_timer_(shard.loop),
       earlier_leases_(shard.loop, replica, term) {}
 
@@ -91,7 +91,7 @@ void LeaseIssuer::apply_batch(const proto::RelayLeasesRequest& batch) {
     session->address = {ServerId{batch.server()},
                         rpc::ConnectionId{batch.active_connections(index)}};
     session->last_request_time = now;
-    certificates_.record_cache_use(*session, now);
+    batch_renewals_.record_cache_use(*session, now);
   }
 }
 
@@ -107,8 +107,8 @@ void LeaseIssuer::answer_batch(const proto::RelayLeasesRequest& batch,
                     kMaxRecallsPerBatch, update);
     recall_count += update.recalls_size();
   }
-  if (batch.requests_certificate() && is_granting()) {
-    certificates_.issue_certificate(*reply.mutable_certificate());
+  if (batch.requests_batch_renewal() && is_granting()) {
+    batch_renewals_.issue_batch_renewal(*reply.mutable_batch_renewal());
   }
 }
 
@@ -127,7 +127,7 @@ void LeaseIssuer::complete_update(const proto::LeaseRequest& lease, rpc::ClientA
   session->address = address;
   session->last_request_time = std::max(session->last_request_time, arrival_time);
   if (lease.uses_cache())
-    certificates_.record_cache_use(*session, shard_.loop.get_monotonic_time());
+    batch_renewals_.record_cache_use(*session, shard_.loop.get_monotonic_time());
   if (!update.grants().empty()) ++session->sequence;
   for (const proto::Grant& grant : update.grants()) {
     grants_.add_grant(*session, protocol::decode(grant.item()));
@@ -161,7 +161,7 @@ void LeaseIssuer::renew_lease(LeaseSession& session, runtime::MonotonicTime arri
       std::min(replica_.get_leadership_proof_time(), arrival_time) + replication::kMaxLeaseDuration;
   session.deadline = std::max(session.deadline, deadline);
   update.set_lease_microseconds(encode_lease_duration(deadline, arrival_time));
-  update.set_is_hot(certificates_.is_partition_hot(shard_.loop.get_monotonic_time()));
+  update.set_is_hot(batch_renewals_.is_partition_hot(shard_.loop.get_monotonic_time()));
 }
 
 void LeaseIssuer::schedule_cleanup() {
@@ -177,7 +177,7 @@ runtime::MonotonicTime LeaseIssuer::end_leases() {
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
   if (!std::exchange(has_ended_leases_, true) && !sessions_.is_empty()) {
     hit_probe<"lease.sessions_closed_for_transfer">();
-    hands_over_leases_ = certificates_.is_partition_hot(now) &&
+    hands_over_leases_ = batch_renewals_.is_partition_hot(now) &&
                          earlier_leases_.get_remaining_time() == runtime::Duration::zero();
     if (hands_over_leases_) start_lease_handover(shard_, state_.partition, sessions_);
   }

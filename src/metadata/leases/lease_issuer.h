@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/leases/certificate_issuer.h"
+#include "metadata/leases/batch_renewal_issuer.h"
 #include "metadata/leases/change_tracker.h"
 #include "metadata/leases/grant_table.h"
 #include "metadata/leases/lease_handover.h"
@@ -64,7 +64,7 @@ class LeaseIssuer {
   LeaseSessions sessions_;
   GrantTable grants_;
   ChangeTracker changes_;
-  CertificateIssuer certificates_;
+  BatchRenewalIssuer batch_renewals_;
   WideRecalls wide_recalls_{shard_.loop};
   runtime::Timer cleanup_timer_;
   EarlierLeases earlier_leases_;

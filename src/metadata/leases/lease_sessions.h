@@ -88,7 +88,7 @@ class LeaseSessions {
   const Term term_;
   std::uint64_t last_number_;
   absl::node_hash_map<std::uint64_t, LeaseSession> sessions_;  // By number.
-  // Each certificate visits all sessions. Unlike the nodes of a std::map, the processor can fetch
+  // Each batch renewal visits all sessions. Unlike the nodes of a std::map, the processor can fetch
   // these in parallel.
   absl::btree_map<std::uint64_t, LeaseSession*> ordered_sessions_;
   absl::flat_hash_map<std::uint64_t, LeaseSession*> open_sessions_;  // By client.

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "metadata/operations/view.h"
+#include "protocol/scan.pb.h"
 
 // The reads. Requests have passed validate_request.
 namespace tetherfs::metadata {

@@ -60,7 +60,7 @@ Result<void> list_current_entries(View& view, const Object& directory, std::uint
                                   std::uint32_t max_entries, proto::ReadDirectoryReply& page) {
   // Only a further entry that remains shows that the page is not the last.
   const std::uint32_t needed_count = max_entries + (view.get_state().intents.is_empty() ? 0 : 1);
-  // A page that removals have shortened is read again, with room for more of them.
+  // A page that removals have shortened is read again, with space for more of them.
   for (std::uint32_t margin = 0;; margin = 2 * margin + needed_count - page.entries_size()) {
     page = view.get_state().entries.list(directory, directory.entry_version, after_cookie,
                                          needed_count + margin);

@@ -33,7 +33,7 @@ class PageBuilder {
     if (column == kRecordColumn) {
       owner_ = state_.objects.parse_object(number, value);
     } else if (owner_.id == ObjectId{} || state_.objects.get_row(owner_.id).id != number) {
-      // A row without a record is damaged. Its cells get an owner that fsck will not find.
+      // A row without a record is corrupt. Its cells get an owner that fsck will not find.
       owner_ = {};
       owner_.id = make_object_id(state_.partition, number);
     }

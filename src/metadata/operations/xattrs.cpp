@@ -15,7 +15,7 @@ bool supports_xattrs(const Object& object) {
   return object.type == ObjectType::kFile || object.is_directory();
 }
 
-bool has_room(const XattrTable& xattrs, const proto::SetXattrRequest& request) {
+bool has_space(const XattrTable& xattrs, const proto::SetXattrRequest& request) {
   std::size_t xattr_count = 1;
   std::size_t byte_count = request.name().size() + request.value().size();
   xattrs.visit(ObjectId{request.object()}, [&](std::string_view name, std::string_view value) {
@@ -57,7 +57,7 @@ MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
     return Error::kNoAttribute;
   }
   if (request.has_value()) {
-    if (mutation.execution.get_plan().is_out_of_space() || !has_room(xattrs, request)) {
+    if (mutation.execution.get_plan().is_out_of_space() || !has_space(xattrs, request)) {
       return Error::kNoSpace;
     }
     xattrs.put(object->id, request.name(), request.value());

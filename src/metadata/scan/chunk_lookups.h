@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "protocol/chunk.pb.h"
 #include "protocol/namespace.pb.h"
+#include "protocol/scan.pb.h"
 
 namespace tetherfs::metadata {
 

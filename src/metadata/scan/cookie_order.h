@@ -6,7 +6,7 @@
 
 #include "base/cookie_range.h"
 #include "base/ids.h"
-#include "protocol/namespace.pb.h"
+#include "protocol/scan.pb.h"
 
 namespace tetherfs::metadata {
 

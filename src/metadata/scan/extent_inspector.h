@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
-#include "protocol/namespace.pb.h"
+#include "protocol/scan.pb.h"
 
 namespace tetherfs::metadata {
 

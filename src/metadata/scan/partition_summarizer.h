@@ -10,7 +10,7 @@
 #include "metadata/scan/cookie_order.h"
 #include "metadata/scan/directory_graph.h"
 #include "metadata/scan/extent_inspector.h"
-#include "protocol/namespace.pb.h"
+#include "protocol/scan.pb.h"
 
 namespace tetherfs::metadata {
 

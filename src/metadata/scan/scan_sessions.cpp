@@ -69,7 +69,7 @@ Task<Result<void>> ScanSessions::handle_scan(const proto::ScanRequest& request,
 Task<Result<void>> ScanSessions::wait_until_current() {
   if (!term_.pending_commits.is_empty()) {
     proto::PartitionCommand command;
-    command.mutable_settlement();
+    command.mutable_resolution_batch();
     if (const auto applied = co_await term_.propose(command); !applied) co_return applied.error();
   }
   co_return co_await term_.wait_to_read(ReadClass::kBulk);

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "metadata/leader/leader_term.h"
+#include "protocol/scan.pb.h"
 
 namespace tetherfs::metadata {
 

@@ -9,6 +9,7 @@
 #include "metadata/scan/partition_summarizer.h"
 #include "metadata/scan/sum_sketch.h"
 #include "metadata/state/partition_state.h"
+#include "protocol/scan.pb.h"
 
 namespace tetherfs::metadata {
 

@@ -30,7 +30,7 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
       return header && header->format_version() <= kPartitionFormatVersion;
     }
     case kIntentRow.id:
-    case kReceiptRow.id:
+    case kProvisionalCommitRow.id:
       return column.size() == sizeof(LogIndex) && is_record<proto::IntentRecord>(value);
     case kCommitRow.id:
       return is_record<proto::CommitRecord>(value);

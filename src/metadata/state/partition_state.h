@@ -10,7 +10,7 @@
 #include "metadata/state/session_table.h"
 #include "metadata/state/transactions/commit_table.h"
 #include "metadata/state/transactions/intent_table.h"
-#include "metadata/state/transactions/receipt_table.h"
+#include "metadata/state/transactions/provisional_commit_table.h"
 #include "metadata/state/xattr_table.h"
 #include "metadata/trash/trash_table.h"
 #include "metadata/writers/writer_table.h"
@@ -43,7 +43,7 @@ struct PartitionState {
         orphans(store, header, objects, trims, writers),
         sessions(store, header),
         intents(store),
-        receipts(store),
+        provisional_commits(store),
         commits(store) {
     entry_history.remove_partition(partition);
   }
@@ -55,7 +55,7 @@ struct PartitionState {
     objects.forget_free_numbers();
     undo_ring.load();
     intents.load();
-    receipts.load();
+    provisional_commits.load();
     writers.load();
     file_locks.load();
     file_locks.end_leases_below(header->min_lease());
@@ -84,7 +84,7 @@ struct PartitionState {
   OrphanQueue orphans;
   SessionTable sessions;
   IntentTable intents;
-  ReceiptTable receipts;
+  ProvisionalCommitTable provisional_commits;
   CommitTable commits;
   RecentLinkChanges link_changes;  // Not replicated.
 };

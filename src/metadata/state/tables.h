@@ -36,13 +36,13 @@ inline constexpr storage::RowKey kTrimRow{kPartitionTable, 4};     // By object 
 inline constexpr storage::RowKey kGarbageRow{kPartitionTable, 5};  // By chunk id and owner.
 inline constexpr storage::RowKey kFenceRow{kPartitionTable, 6};    // By chunk group.
 inline constexpr storage::RowKey kWindowRow{kPartitionTable, 7};   // By object id and window.
-inline constexpr storage::RowKey kReceiptRow{kPartitionTable, 8};  // By log index.
-inline constexpr storage::RowKey kFencedTermRow{kPartitionTable, 9};    // By home partition.
-inline constexpr storage::RowKey kUndoRow{kPartitionTable, 10};         // By slot.
-inline constexpr storage::RowKey kWriterIndexRow{kPartitionTable, 20};  // By object id.
-inline constexpr storage::RowKey kSerialRangeRow{kPartitionTable, 30};  // By last serial.
-inline constexpr storage::RowKey kUsageRow{kPartitionTable, 31};        // By project and uid.
-inline constexpr storage::RowKey kQuotaRow{kPartitionTable, 32};        // By project and uid.
+inline constexpr storage::RowKey kProvisionalCommitRow{kPartitionTable, 8};  // By log index.
+inline constexpr storage::RowKey kFencedTermRow{kPartitionTable, 9};         // By home partition.
+inline constexpr storage::RowKey kUndoRow{kPartitionTable, 10};              // By slot.
+inline constexpr storage::RowKey kWriterIndexRow{kPartitionTable, 20};       // By object id.
+inline constexpr storage::RowKey kSerialRangeRow{kPartitionTable, 30};       // By last serial.
+inline constexpr storage::RowKey kUsageRow{kPartitionTable, 31};             // By project and uid.
+inline constexpr storage::RowKey kQuotaRow{kPartitionTable, 32};             // By project and uid.
 inline constexpr storage::RowKey kRetagRow{kPartitionTable, 33};        // By project and object id.
 inline constexpr storage::RowKey kProjectRootRow{kPartitionTable, 34};  // By object id.
 inline constexpr storage::RowKey kTrashRow{kPartitionTable, 35};  // By project, time and object.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metadata/state/partition_state.h"
+#include "protocol/scan.pb.h"
 
 // Fills ScanReply.trash_mismatches. Each comparison is made at one log index.
 namespace tetherfs::metadata {

@@ -16,7 +16,7 @@ namespace {
 // Groups objects into requests to their partitions.
 class RequestBatcher {
  public:
-  // Returns a request with room for `object`, which is valid until the next call.
+  // Returns a request with space for `object`, which is valid until the next call.
   proto::ReadSubtreeRequest& select_request(std::uint64_t object) {
     const GroupId partition = get_partition(ObjectId{object});
     auto& [index, object_count] = open_requests_[partition];

@@ -95,7 +95,7 @@ std::uint64_t WalIndexGuard::get_failure_count(ObjectId file) const {
   return client_.get_loss_count(file);
 }
 
-bool WalIndexGuard::has_damaged_index(ObjectId file) const {
+bool WalIndexGuard::has_corrupt_index(ObjectId file) const {
   const auto database = sqlite_indexes_.find(file);
   const ObjectId index_file = database != sqlite_indexes_.end() ? database->second : file;
   const auto index = indexes_.find(index_file);
@@ -104,7 +104,7 @@ bool WalIndexGuard::has_damaged_index(ObjectId file) const {
 }
 
 Task<Result<void>> WalIndexGuard::admit_io(ObjectId file) {
-  if (!has_damaged_index(file)) co_return {};
+  if (!has_corrupt_index(file)) co_return {};
   if (sqlite_indexes_.contains(file)) {
     get_logger().warn("object {} is inaccessible, because its SQLite WAL index has lost a write",
                       to_underlying(file));

@@ -55,8 +55,8 @@ class WalIndexGuard {
   // Returns whether `file` is a SQLite WAL index that has lost a write while in use, or its
   // database or log. The index may lack commits until its users have closed it, so they must get no
   // further lock.
-  [[nodiscard]] bool has_damaged_index(ObjectId file) const;
-  // Await it before a write, and after a read. Fails for the database and the log of a damaged
+  [[nodiscard]] bool has_corrupt_index(ObjectId file) const;
+  // Await it before a write, and after a read. Fails for the database and the log of a corrupt
   // index, which ends the transactions that already have their locks.
   Task<Result<void>> admit_io(ObjectId file);
   Task<void> release_descriptor(ObjectId file, std::uint64_t descriptor);

@@ -43,10 +43,10 @@ Task<Reply> test_lock(Upcall upcall, ObjectId file, std::uint64_t owner, LockRan
 Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info file, LockRange range,
                                   OnLockConflict on_conflict) {
   MountState& state = upcall.get_state();
-  const auto is_damaged = [&] {
-    return range.mode != LockMode::kUnlocked && state.wal_indexes.has_damaged_index(id);
+  const auto is_corrupt = [&] {
+    return range.mode != LockMode::kUnlocked && state.wal_indexes.has_corrupt_index(id);
   };
-  if (is_damaged()) co_return Error::kOutcomeUnknown;
+  if (is_corrupt()) co_return Error::kOutcomeUnknown;
   if (WalIndexGuard::is_user_lock(range)) {
     const auto admitted =
         co_await state.wal_indexes.admit_lock(upcall.get_context(), id, file.fh, on_conflict);
@@ -71,7 +71,7 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
       co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
   if (!status) co_return status;
   Result<void> admitted;
-  if (is_damaged()) {
+  if (is_corrupt()) {
     admitted = Error::kOutcomeUnknown;
   } else if (may_be_lmdb && is_shared && state.files.get_recorded_size(node) != 0) {
     // The grant has refreshed the size, and stored the magic number of a new lock file.

@@ -58,8 +58,8 @@ void LogCompactor::tick() {
     postponed_since_.reset();
     return;
   }
-  // Reading a damaged segment for that member would restart this server.
-  if (!replica_.shard.log.has_damaged_segment() && is_needed_by_live_member(target_index_)) {
+  // Reading a corrupt segment for that member would restart this server.
+  if (!replica_.shard.log.has_corrupt_segment() && is_needed_by_live_member(target_index_)) {
     if (!postponed_since_) postponed_since_ = now;
     runtime::Duration max_delay = replica_.shard.options.max_compaction_delay;
     if (replica_.shard.log.is_disk_full()) max_delay = std::min(max_delay, kMaxFullDiskDelay);

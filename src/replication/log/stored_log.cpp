@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/big_endian.h"
-#include "base/damage.h"
+#include "base/corruption.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
 #include "storage/record.h"
@@ -79,7 +79,7 @@ raft::Node recover_node(ShardContext& shard, GroupId group, ReplicaId replica_id
   storage::RecoveredLog recovered = shard.log.take_recovered_log(group);
   const storage::LogPosition applied = store.get_applied_position();
   if (applied.index < recovered.base.index) {
-    report_damage(fmt::format(
+    report_corruption(fmt::format(
         "the store of group {} ends at index {}, but its log is compacted up to index {}",
         to_underlying(group), applied.index, recovered.base.index));
   }

@@ -18,7 +18,7 @@ namespace tetherfs::replication {
 [[nodiscard]] ReplicaId decode_replica_id(const storage::HardState& hard_state);
 
 // Rebuilds the Raft state of `group` from the write-ahead log and `store`. `initial_membership`
-// applies until an entry or a snapshot replaces it. Calls report_damage if they contradict each
+// applies until an entry or a snapshot replaces it. Calls report_corruption if they contradict each
 // other.
 [[nodiscard]] raft::Node recover_node(ShardContext& shard, GroupId group, ReplicaId replica_id,
                                       const storage::GroupStore& store,

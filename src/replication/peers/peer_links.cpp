@@ -56,7 +56,7 @@ void PeerLinks::untrack_member(ServerId server, GroupId group) {
   if (peer.groups.empty()) peers_.erase(server);
 }
 
-bool PeerLinks::carries_group(rpc::Endpoint endpoint, GroupId group) const {
+bool PeerLinks::serves_group(rpc::Endpoint endpoint, GroupId group) const {
   return find_endpoint(endpoint.server, group) == endpoint;
 }
 
@@ -104,7 +104,7 @@ bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch
   link->is_catching_up = batch.is_sender_catching_up();
   link->loop_delay_percent = batch.sender_loop_delay_percent();
   link->accepts_beacons = batch.accepts_beacons();
-  link->owes_reply |= batch.requests_reply();
+  link->is_reply_pending |= batch.requests_reply();
   if (!batch.live_incarnations().empty()) {
     liveness_.record_beacon(sender.server, batch.live_incarnations(), now);
   }
@@ -205,7 +205,7 @@ void PeerLinks::tick_link(rpc::Endpoint endpoint, Link& link) {
 }
 
 bool PeerLinks::is_batch_due(const Link& link) const {
-  return needs_reply(link) || link.owes_reply || is_disk_slow_ || !link.accepts_beacons;
+  return needs_reply(link) || link.is_reply_pending || is_disk_slow_ || !link.accepts_beacons;
 }
 
 // A beacon prolongs a working link. Only a batch on the link itself establishes one.
@@ -261,11 +261,11 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
   link.batch.set_sender_loop_delay_percent(loop_monitor_.get_delay_percent());
   link.batch.set_accepts_beacons(true);
   link.batch.set_requests_reply(needs_reply(link));
-  link.batch.set_is_unsolicited(link.batch.messages().empty() && !link.owes_reply &&
+  link.batch.set_is_unsolicited(link.batch.messages().empty() && !link.is_reply_pending &&
                                 !needs_reply(link));
   ++counters_.peer_batches_sent;
   counters_.raft_messages_sent += link.batch.messages_size();
-  link.owes_reply = false;
+  link.is_reply_pending = false;
   if (!link.batch.messages().empty()) {
     link.has_sent_since_tick = true;
     link.unanswered_ticks = link.unanswered_ticks.value_or(0);

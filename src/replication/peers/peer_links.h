@@ -39,7 +39,7 @@ class PeerLinks {
  public:
   static constexpr std::uint32_t kBeaconIntervalTicks = 3;
 
-  // During the call, carries_group tells which groups the event concerns.
+  // During the call, serves_group tells which groups the event concerns.
   using EventHandler = absl::AnyInvocable<void(rpc::Endpoint, LinkEvent)>;
 
   // The references must outlive this object.
@@ -53,7 +53,7 @@ class PeerLinks {
   void untrack_member(ServerId server, GroupId group);
 
   // True if `group` tracks the server of `endpoint` and is on that shard.
-  [[nodiscard]] bool carries_group(rpc::Endpoint endpoint, GroupId group) const;
+  [[nodiscard]] bool serves_group(rpc::Endpoint endpoint, GroupId group) const;
   [[nodiscard]] bool is_reachable(ServerId server, GroupId group) const;
   // True if any link to `server` is reachable.
   [[nodiscard]] bool is_reachable(ServerId server) const;
@@ -103,7 +103,7 @@ class PeerLinks {
     std::optional<std::uint32_t> unanswered_ticks;
     std::uint64_t latest_beacon = 0;
     bool accepts_beacons = false;
-    bool owes_reply = false;
+    bool is_reply_pending = false;
     proto::PeerBatch batch;
     std::size_t batch_bytes = 0;
     bool is_queued = false;

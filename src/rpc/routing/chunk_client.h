@@ -25,7 +25,7 @@ class ChunkClient {
 
   // Stores 1 to kMaxChunkBytes bytes in some chunk group. The result may be used in exactly one
   // mutation of `owner`; if none commits it in time, it is collected. Error::kNoSpace means that no
-  // group has room. `file_offset`, where the bytes will be, only selects the group.
+  // group has space. `file_offset`, where the bytes will be, only selects the group.
   virtual Task<Result<proto::ChunkReference>> write_chunk(ObjectId owner, std::uint64_t file_offset,
                                                           SharedBytes data,
                                                           runtime::MonotonicTime deadline) = 0;

@@ -84,7 +84,7 @@ std::vector<ServerId> order_for_reading(const proto::ClusterMap& map, GroupId gr
   return hosts;
 }
 
-// Moves the bytes of `reply` to `data` and shortens `read` by them, unless they were damaged in
+// Moves the bytes of `reply` to `data` and shortens `read` by them, unless they were corrupt in
 // transit. Returns whether it did.
 bool accept_reply(proto::ReadChunkReply& reply, proto::ReadChunkRequest& read, std::string& data) {
   const std::size_t size = reply.data().size();

@@ -47,7 +47,7 @@ class AdditionPlan {
     try {
       id = read_disk_id(config_, directory);
       keeps_files = id.has_value();
-    } catch (const DamagedDiskIdentityError&) {
+    } catch (const CorruptDiskIdentityError&) {
       // Only the path then tells whose disk it is. The files of a foreign disk would be deleted.
       if (!is_path_of_retired_disk(directory)) throw;
     }

@@ -128,7 +128,7 @@ std::optional<chunk::DiskId> read_disk_id(const ServerConfig& config, const fs::
   proto::DiskIdentity identity;
   if (!try_read_message_file(*runtime::open_posix_disk(directory), kDiskIdentityFileName,
                              identity)) {
-    throw DamagedDiskIdentityError(fmt::format(
+    throw CorruptDiskIdentityError(fmt::format(
         "{}: the file is damaged: checksum mismatch; if this is the disk that disk list shows at "
         "this path, run disk fail and then disk add, which keeps its chunks",
         (directory / kDiskIdentityFileName).string()));

@@ -14,13 +14,13 @@ namespace tetherfs::server {
 
 inline constexpr const char* kDiskIdentityFileName = "disk-identity";
 
-class DamagedDiskIdentityError : public SetupError {
+class CorruptDiskIdentityError : public SetupError {
  public:
   using SetupError::SetupError;
 };
 
 // Returns nothing if `directory` has no identity file. Throws if `directory` is missing, or the
-// file belongs to another server than that of `config`, and DamagedDiskIdentityError if the file
+// file belongs to another server than that of `config`, and CorruptDiskIdentityError if the file
 // has a wrong checksum.
 [[nodiscard]] std::optional<chunk::DiskId> read_disk_id(const ServerConfig& config,
                                                         const std::filesystem::path& directory);

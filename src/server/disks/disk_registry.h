@@ -10,7 +10,7 @@ namespace tetherfs::server {
 
 struct ServerRuntime;
 
-// Returns an empty registry if the file is missing or damaged. The cluster map has a copy.
+// Returns an empty registry if the file is missing or corrupt. The cluster map has a copy.
 [[nodiscard]] proto::DiskRegistry read_disk_registry(runtime::Disk& data_directory);
 
 // Drives DiskSet::tick, and stores each change of the registry. Run it on one shard.

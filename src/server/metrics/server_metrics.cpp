@@ -157,7 +157,7 @@ void ServerMetrics::add_server_metrics(const ShardSnapshot& shard, MetricSet& me
   metrics.add_gauge("tetherfs_server_recovering",
                     "1 while it refills an empty, old or corrupt disk.", status.is_recovering());
   metrics.add_gauge("tetherfs_server_store_corrupt", "1 while a corrupt store awaits its rebuild.",
-                    status.has_store_damage());
+                    status.has_store_corruption());
 }
 
 }  // namespace tetherfs::server

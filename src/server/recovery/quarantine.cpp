@@ -25,7 +25,7 @@ constexpr const char* kPendingDirectoryName = "damaged-pending";
 constexpr const char* kFirstDirectoryName = "damaged-1";
 constexpr const char* kSecondDirectoryName = "damaged-2";
 
-// An unreadable header is damage, which the start of the log reports.
+// An unreadable header is corruption, which the start of the log reports.
 bool is_log_interrupted(runtime::Disk& disk, const std::string& name,
                         const std::string& next_name) {
   bool are_headers_valid = false;

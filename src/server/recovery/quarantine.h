@@ -1,4 +1,4 @@
-// Keeps a damaged log and store, which may hold the last copy of something, out of the server's
+// Keeps a corrupt log and store, which may hold the last copy of something, out of the server's
 // way.
 #pragma once
 
@@ -24,7 +24,7 @@ void remove_quarantined_storage(const std::filesystem::path& data_directory);
 // A copy over existing files leaves their log segments, which may be older or newer than the copy.
 // Keeps the contiguous segments of `log_names`, in ascending order, that contain
 // `witnessed_position`, and moves the others to "damaged-segments". Throws SetupError if the log
-// has a gap and no segment contains that position. There must be no damage handler.
+// has a gap and no segment contains that position. There must be no corruption handler.
 void quarantine_leftover_segments(const std::filesystem::path& data_directory,
                                   std::span<const std::string> log_names,
                                   std::uint64_t witnessed_position);

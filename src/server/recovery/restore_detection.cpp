@@ -189,7 +189,7 @@ void WitnessWriter::start_witness(runtime::Disk& disk, const proto::FileIdentity
     store_identity();
   });
   disk.sync_directory();
-  // A full disk has room for them only now that the previous witness is gone.
+  // A full disk has space for them only now that the previous witness is gone.
   if (!has_blocks_beyond_end_) replace_witness(disk, [] {});
 }
 

@@ -44,9 +44,9 @@ std::optional<proto::LeaseUpdate> LeaseRelay::extend_lease(const proto::LeaseReq
   }
   // The leader's margin for clock drift covers the time on this clock and that on the client's.
   const runtime::Duration duration =
-      certificates_.extend_lease(lease, connection, runtime::LeaseTime::read_clocks(loop_));
+      batch_renewals_.extend_lease(lease, connection, runtime::LeaseTime::read_clocks(loop_));
   if (duration <= min_duration) return std::nullopt;
-  hit_probe<"lease.extended_by_certificate">();
+  hit_probe<"lease.extended_by_batch_renewal">();
   ++extension_count_;
   proto::LeaseUpdate update;
   update.set_partition(lease.partition());
@@ -58,19 +58,20 @@ std::optional<proto::LeaseUpdate> LeaseRelay::extend_lease(const proto::LeaseReq
 }
 
 void LeaseRelay::start_due_fetches() {
-  for (proto::Request& fetch : certificates_.take_due_fetches(loop_.get_monotonic_time())) {
-    tasks_.spawn(fetch_certificate(std::move(fetch)));
+  for (proto::Request& fetch : batch_renewals_.take_due_fetches(loop_.get_monotonic_time())) {
+    tasks_.spawn(fetch_batch_renewal(std::move(fetch)));
   }
 }
 
-Task<void> LeaseRelay::fetch_certificate(proto::Request request) {
+Task<void> LeaseRelay::fetch_batch_renewal(proto::Request request) {
   const GroupId partition{request.group()};
   request.mutable_relay_leases()->set_server(to_underlying(server_));
   const auto send_time = runtime::LeaseTime::read_clocks(loop_);
   const auto response = co_await router_.call(
-      std::move(request), send_time.monotonic + CertificateCache::kFetchTimeout);
+      std::move(request), send_time.monotonic + BatchRenewalCache::kFetchTimeout);
   if (!response) co_return;
-  certificates_.store_certificate(partition, response->relay_leases().certificate(), send_time);
+  batch_renewals_.store_batch_renewal(partition, response->relay_leases().batch_renewal(),
+                                      send_time);
 }
 
 Task<proto::Response> LeaseRelay::handle_update(const proto::Request& request) {

@@ -9,19 +9,19 @@
 #include "rpc/routing/router.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
-#include "server/relay/certificate_cache.h"
+#include "server/relay/batch_renewal_cache.h"
 
 namespace tetherfs::server {
 
 // Serves the lease sessions that one shard's clients have with hot partitions. It extends leases
-// from certificates, and passes other renewals and acknowledgements to the leader in batches. It
+// from batch renewals, and passes other renewals and acknowledgements to the leader in batches. It
 // holds nothing that a leader or a client depends on. See "Hot partitions" in docs/leases.md.
 class LeaseRelay {
  public:
   // The references must outlive the relay.
-  LeaseRelay(runtime::EventLoop& loop, rpc::Router& router, CertificateCache& certificates,
+  LeaseRelay(runtime::EventLoop& loop, rpc::Router& router, BatchRenewalCache& batch_renewals,
              ServerId server)
-      : loop_(loop), router_(router), certificates_(certificates), server_(server) {}
+      : loop_(loop), router_(router), batch_renewals_(batch_renewals), server_(server) {}
 
   using Updates = google::protobuf::RepeatedPtrField<proto::LeaseUpdate>;
 
@@ -40,18 +40,18 @@ class LeaseRelay {
     std::vector<UpdatePromise> results;  // One for each of request.leases.
   };
 
-  // Returns nothing unless a certificate covers `lease` for longer than `min_duration`.
+  // Returns nothing unless a batch renewal covers `lease` for longer than `min_duration`.
   std::optional<proto::LeaseUpdate> extend_lease(const proto::LeaseRequest& lease,
                                                  rpc::ConnectionId connection,
                                                  runtime::Duration min_duration);
   void start_due_fetches();
-  Task<void> fetch_certificate(proto::Request request);
+  Task<void> fetch_batch_renewal(proto::Request request);
   UpdatePromise add_to_batch(const proto::LeaseRequest& lease, rpc::ConnectionId connection);
   Task<void> send_batches(GroupId partition);
 
   runtime::EventLoop& loop_;
   rpc::Router& router_;
-  CertificateCache& certificates_;
+  BatchRenewalCache& batch_renewals_;
   const ServerId server_;
   std::uint64_t extension_count_ = 0;
   std::map<GroupId, Batch> next_batches_;  // Each has a send_batches task.

@@ -47,7 +47,7 @@ struct Supply {
   std::uint64_t free = 0;
   std::uint64_t reserve = 0;
 
-  [[nodiscard]] bool has_room(std::uint64_t count) const { return free >= reserve + count; }
+  [[nodiscard]] bool has_space(std::uint64_t count) const { return free >= reserve + count; }
   [[nodiscard]] bool is_half_of_reserve_used() const { return free < reserve / 2; }
 };
 
@@ -58,7 +58,7 @@ struct DiskUsage {
   std::uint64_t used_bytes = 0;
 
   [[nodiscard]] std::uint64_t get_available_bytes() const {
-    return inodes.has_room(1) ? bytes.free - std::min(bytes.free, bytes.reserve) : 0;
+    return inodes.has_space(1) ? bytes.free - std::min(bytes.free, bytes.reserve) : 0;
   }
 };
 
@@ -134,7 +134,7 @@ void restore_ballast(const std::filesystem::path& directory, const DiskUsage& us
   }
   // File 0 is the last to be created and the first to be removed.
   if (::access(get_inode_ballast_path(directory, 0).c_str(), F_OK) == 0 ||
-      !usage.inodes.has_room(kBallastInodeCount)) {
+      !usage.inodes.has_space(kBallastInodeCount)) {
     return;
   }
   for (int index = kBallastInodeCount - 1; index >= 0; --index) {
@@ -198,7 +198,7 @@ void DiskReserve::refresh() {
   const Supply& bytes = usage->bytes;
   const Supply& inodes = usage->inodes;
   total_bytes_ = bytes.total;
-  lacks_inodes_ = !inodes.has_room(1);
+  lacks_inodes_ = !inodes.has_space(1);
   available_bytes_ = usage->get_available_bytes();
   used_bytes_ = usage->used_bytes;
   is_reclaiming_ =
@@ -251,42 +251,42 @@ proto::Space DiskReserve::measure_space() const {
   proto::Space space = get_space();
   if (const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_)) {
     space.set_available_bytes(usage->get_available_bytes());
-    space.set_lacks_inodes(!usage->inodes.has_room(1));
+    space.set_lacks_inodes(!usage->inodes.has_space(1));
   }
   return space;
 }
 
 // The chunk's file exists already, so its inode is counted.
-bool DiskReserve::has_room_for_chunk(std::uint64_t byte_count) const {
+bool DiskReserve::has_space_for_chunk(std::uint64_t byte_count) const {
   const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_);
-  return !usage || (usage->bytes.has_room(byte_count) && usage->inodes.has_room(0));
+  return !usage || (usage->bytes.has_space(byte_count) && usage->inodes.has_space(0));
 }
 
 void DiskReserve::configure_storage(storage::LogOptions& log, storage::RocksDbOptions& store) {
   log.get_available_bytes = [this] { return is_reclaiming_ ? 0 : available_bytes_.load(); };
   store.is_disk_full = [this] { return is_reclaiming_.load(); };
   store.reserve_bytes = [this](std::uint64_t byte_count) { compaction_bytes_ = byte_count; };
-  store.measure_free_bytes = [this] { return measure_room_for_store(); };
-  store.make_room = [this] {
-    make_room_for_store();
+  store.measure_free_bytes = [this] { return measure_space_for_store(); };
+  store.release_reserved_space = [this] {
+    release_reserved_space_for_store();
     return true;
   };
 }
 
-std::uint64_t DiskReserve::measure_room_for_store() const {
+std::uint64_t DiskReserve::measure_space_for_store() const {
   const std::optional<DiskUsage> usage = measure_disk(directory_, /*compaction_bytes=*/0);
   if (!usage) return UINT64_MAX;
   const std::uint64_t byte_count = usage->bytes.free + get_file_size(directory_ / kBallastFileName);
   return byte_count - std::min(byte_count, get_base_ballast_bytes(usage->bytes.reserve) / 2);
 }
 
-void DiskReserve::make_room_for_store() {
-  while (phase_ == Phase::kServing && measure_room_for_store() == 0)
+void DiskReserve::release_reserved_space_for_store() {
+  while (phase_ == Phase::kServing && measure_space_for_store() == 0)
     std::this_thread::sleep_for(kRetryDelay);
-  make_room();
+  release_reserved_space();
 }
 
-void DiskReserve::make_room() {
+void DiskReserve::release_reserved_space() {
   {
     const std::scoped_lock lock(ballast_mutex_);
     const std::optional<DiskUsage> usage = measure_disk(directory_, compaction_bytes_);
@@ -300,7 +300,7 @@ void DiskReserve::make_room() {
       release_time_ = std::chrono::steady_clock::now();
       is_released = byte_count > 0;
     }
-    const bool was_used_up = std::exchange(is_ballast_used_up_, !is_released);
+    const bool was_used_up = std::exchange(is_ballast_exhausted_, !is_released);
     if (is_released) return;
     if (!was_used_up) {
       spdlog::error("{}: the ballast is used up; changes wait until the disk has space and inodes",
@@ -322,12 +322,12 @@ std::unique_ptr<runtime::Disk> DiskReserve::wrap_disk(runtime::Disk& disk) {
         return operation();
       } catch (const std::system_error& error) {
         if (error.code() != std::errc::no_space_on_device) throw;
-        make_room();
+        release_reserved_space();
       }
     }
   };
   const auto protect_reserve = [this](std::uint64_t byte_count, DiskOperation operation) {
-    if (byte_count > 0 && !has_room_for_chunk(byte_count)) {
+    if (byte_count > 0 && !has_space_for_chunk(byte_count)) {
       throw std::system_error(std::make_error_code(std::errc::no_space_on_device),
                               directory_.string());
     }

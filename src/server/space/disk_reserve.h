@@ -17,7 +17,7 @@ namespace tetherfs::server {
 // Returns the proto::Space::volume_id of the file system of `directory`.
 [[nodiscard]] std::uint64_t compute_volume_id(const std::filesystem::path& directory);
 
-// Keeps room on a server's disk for the log and the store, so that reads and deletions work when
+// Keeps space on a server's disk for the log and the store, so that reads and deletions work when
 // the disk is full. Thread-safe.
 //
 // Chunks may not use the last 1/32 of the bytes (16 MiB to 1 GiB) or of the inodes (128 to 8,192),
@@ -29,7 +29,7 @@ class DiskReserve {
  public:
   explicit DiskReserve(std::filesystem::path directory);
 
-  // Measures the disk, and restores the ballast if there is room. Call it periodically.
+  // Measures the disk, and restores the ballast if there is space. Call it periodically.
   void refresh();
   // Returns to the ballast what it has released in the last seconds, as far as that is free, so
   // that another program cannot take it. refresh does so too.
@@ -53,14 +53,14 @@ class DiskReserve {
   [[nodiscard]] std::unique_ptr<runtime::Disk> wrap_disk(runtime::Disk& disk);
 
   // Measures the disk.
-  [[nodiscard]] bool has_room_for_chunk(std::uint64_t byte_count) const;
+  [[nodiscard]] bool has_space_for_chunk(std::uint64_t byte_count) const;
 
  private:
   // Call after ENOSPC, and then try again. Frees some ballast, or pauses if none is left.
-  void make_room();
+  void release_reserved_space();
   // Leaves the second half of the ballast to the log, which alone suffices to delete chunks.
-  void make_room_for_store();
-  [[nodiscard]] std::uint64_t measure_room_for_store() const;
+  void release_reserved_space_for_store();
+  [[nodiscard]] std::uint64_t measure_space_for_store() const;
   void throttle_write(std::uint64_t byte_count);
 
   std::filesystem::path directory_;
@@ -70,7 +70,7 @@ class DiskReserve {
   std::atomic<std::uint64_t> used_bytes_ = 0;
   std::atomic<bool> lacks_inodes_ = false;
   std::atomic<bool> is_full_ = false;
-  // The log and the store free space promptly. Begins when there is no room for a chunk.
+  // The log and the store free space promptly. Begins when there is no space for a chunk.
   std::atomic<bool> is_reclaiming_ = false;
   std::atomic<std::uint64_t> compaction_bytes_ = 0;
   std::atomic<std::uint64_t> remaining_bytes_ = 0;  // Free bytes and ballast.
@@ -79,7 +79,7 @@ class DiskReserve {
   std::atomic<Phase> phase_ = Phase::kStarting;
 
   std::mutex ballast_mutex_;
-  bool is_ballast_used_up_ = false;
+  bool is_ballast_exhausted_ = false;
   std::uint64_t released_bytes_ = 0;  // Recently released, and not reallocated.
   std::chrono::steady_clock::time_point release_time_;
 };

@@ -14,9 +14,9 @@ constexpr std::size_t kWholeRowOverheadBytes = 48;
 constexpr std::size_t kIndexedPageOverheadBytes = 160;
 
 constexpr std::size_t kEmptyRowFreeBytes = 80;  // Enough for most object records.
-// A page that must grow also gets room for two more cells of that size, up to this limit.
+// A page that must grow also gets space for two more cells of that size, up to this limit.
 constexpr std::size_t kMaxGrowthBytes = 192;
-// The room for a page that filled up with dead bytes, which suggests that it changes often.
+// The space for a page that filled up with dead bytes, which suggests that it changes often.
 constexpr std::size_t kBusyPageFreeBytes = 384;
 // The header and the slots of a typical page of a large row.
 constexpr std::size_t kIndexedPagePrefetchBytes = 512;
@@ -35,7 +35,7 @@ RowPage::Pointer copy_page(const RowPage& page, std::size_t free_bytes) {
   return page.copy_cells(page.get_first_column(), 0, page.get_cell_count(), free_bytes);
 }
 
-// Returns the room that `page` should have after a cell of `cell_bytes` is added to `used_bytes`.
+// Returns the space that `page` should have after a cell of `cell_bytes` is added to `used_bytes`.
 std::size_t choose_free_bytes(const RowPage& page, std::size_t used_bytes, std::size_t cell_bytes) {
   if (page.get_cell_count() == 0) return kEmptyRowFreeBytes;
   if (sizeof page + used_bytes + cell_bytes <= page.get_capacity()) {

@@ -8,7 +8,7 @@
 #include <fmt/format.h>
 
 #include "base/big_endian.h"
-#include "base/damage.h"
+#include "base/corruption.h"
 #include "base/limits.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
@@ -112,14 +112,14 @@ LogSegment::LogSegment(runtime::Disk& disk, const std::string& name)
     : file_(disk.open_file(name)), path_(disk.get_path(name)), file_bytes_(file_->get_size()) {
   const std::string header = read_bytes({0, kCheckpointOffset + kFrameHeaderBytes});
   if (header.size() < kCheckpointOffset || !header.starts_with(kMagic)) {
-    throw_damage(0, "the file does not start with a segment header");
+    throw_corruption(0, "the file does not start with a segment header");
   }
   const std::string_view fields = header;
   const std::uint64_t version = read_big_endian(fields.substr(kVersionOffset));
   if (version != kFormatVersion) {
     // The header has no checksum, and the data directory has already passed its version check.
-    report_damage(fmt::format("{}: log format version {} is not supported (expected {})", path_,
-                              version, kFormatVersion));
+    report_corruption(fmt::format("{}: log format version {} is not supported (expected {})", path_,
+                                  version, kFormatVersion));
   }
   salt_ = read_big_endian(fields.substr(kSaltOffset));
 
@@ -129,7 +129,7 @@ LogSegment::LogSegment(runtime::Disk& disk, const std::string& name)
   const std::string frame = read_bytes({kCheckpointOffset, frames_.begin});
   const std::optional<std::string_view> body = decode_frame(frame, salt_, kCheckpointOffset);
   if (!body || !parse_body(*body, checkpoint_)) {
-    throw_damage(kCheckpointOffset, "the checkpoint fails its checksum");
+    throw_corruption(kCheckpointOffset, "the checkpoint fails its checksum");
   }
 }
 
@@ -146,7 +146,8 @@ bool LogSegment::is_continued_by(const proto::WalCheckpoint& next) const {
 }
 
 void LogSegment::replay_sealed(std::uint64_t end_offset, FrameVisitor visitor) {
-  if (end_offset < frames_.begin) throw_damage(end_offset, "the next segment is of another log");
+  if (end_offset < frames_.begin)
+    throw_corruption(end_offset, "the next segment is of another log");
   frames_.end = end_offset;
   read_frames(frames_, visitor);
 }
@@ -164,10 +165,11 @@ void LogSegment::replay_tail(FrameVisitor visitor) {
   for (std::uint64_t offset = frames_.end + kSectorBytes; offset < file_bytes_;
        offset += kSectorBytes) {
     if (decode_header(std::string_view(bytes).substr(offset - frames_.begin), salt_, offset) &&
-        !is_planted(PlantedBug::kLogEndsAtDamage)) {
-      throw_damage(frames_.end, fmt::format("a frame fails its checksum, and the frame at offset "
-                                            "{} proves that it was synced",
-                                            offset));
+        !is_planted(PlantedBug::kLogEndsAtCorruption)) {
+      throw_corruption(frames_.end,
+                       fmt::format("a frame fails its checksum, and the frame at offset "
+                                   "{} proves that it was synced",
+                                   offset));
     }
   }
 
@@ -190,7 +192,7 @@ void LogSegment::write_sync_marker() {
 
 void LogSegment::read_frames(ByteRange range, FrameVisitor visitor) const {
   const std::uint64_t valid_end = visit_valid_frames(read_bytes(range), range.begin, visitor);
-  if (valid_end != range.end) throw_damage(valid_end, "a synced frame fails its checksum");
+  if (valid_end != range.end) throw_corruption(valid_end, "a synced frame fails its checksum");
 }
 
 bool LogSegment::is_content_intact(std::string_view bytes) const {
@@ -234,7 +236,7 @@ std::uint64_t LogSegment::visit_valid_frames(std::string_view bytes, std::uint64
   proto::WalRecords records;
   while (const std::optional<std::string_view> body = decode_frame(bytes, salt_, offset)) {
     if (body->empty()) break;  // A sync marker.
-    if (!parse_body(*body, records)) throw_damage(offset, "a frame holds malformed records");
+    if (!parse_body(*body, records)) throw_corruption(offset, "a frame holds malformed records");
     const std::uint64_t frame_bytes = get_frame_bytes(body->size());
     visitor({offset, offset + frame_bytes}, records);
     bytes.remove_prefix(frame_bytes);
@@ -243,8 +245,8 @@ std::uint64_t LogSegment::visit_valid_frames(std::string_view bytes, std::uint64
   return offset;
 }
 
-void LogSegment::throw_damage(std::uint64_t offset, std::string_view cause) const {
-  report_damage(fmt::format("{}: the log is damaged at offset {}: {}", path_, offset, cause));
+void LogSegment::throw_corruption(std::uint64_t offset, std::string_view cause) const {
+  report_corruption(fmt::format("{}: the log is damaged at offset {}: {}", path_, offset, cause));
 }
 
 }  // namespace tetherfs::storage

@@ -18,8 +18,8 @@ struct ByteRange {
   std::uint64_t end = 0;
 };
 
-// One file of the log: a header, a checkpoint and checksummed frames (docs/formats.md). Damage is
-// reported as std::runtime_error with the path and offset.
+// One file of the log: a header, a checkpoint and checksummed frames (docs/formats.md). Corruption
+// is reported as std::runtime_error with the path and offset.
 //
 // The caller syncs each frame before it appends the next. A frame therefore proves that all frames
 // before it were synced.
@@ -70,11 +70,11 @@ class LogSegment {
   void sync() { file_->sync(); }
 
   // Writes a frame with an empty body, which the next frame overwrites. Once it reaches the disk,
-  // recovery can tell damage to the last frame from a torn write. Every frame must have been
+  // recovery can tell corruption to the last frame from a torn write. Every frame must have been
   // synced.
   void write_sync_marker();
 
-  [[noreturn]] void throw_damage(std::uint64_t offset, std::string_view cause) const;
+  [[noreturn]] void throw_corruption(std::uint64_t offset, std::string_view cause) const;
 
  private:
   [[nodiscard]] std::string read_bytes(ByteRange range) const;

@@ -13,7 +13,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
-#include "base/damage.h"
+#include "base/corruption.h"
 #include "base/limits.h"
 #include "base/probe.h"
 #include "runtime/descriptor_limit.h"
@@ -95,8 +95,8 @@ void SegmentedLog::open_files() {
                absl::SimpleAtoi(name.substr(kSegmentPrefix.size()), &number)) {
       const LogSegment& segment = segments_.try_emplace(number, disk_, name).first->second;
       if (segment.get_checkpoint().segment_number() != number) {
-        report_damage(fmt::format("{}: the file holds log segment {}", disk_.get_path(name),
-                                  segment.get_checkpoint().segment_number()));
+        report_corruption(fmt::format("{}: the file holds log segment {}", disk_.get_path(name),
+                                      segment.get_checkpoint().segment_number()));
       }
     }
   }
@@ -104,18 +104,18 @@ void SegmentedLog::open_files() {
 
 void SegmentedLog::replay_segments() {
   const auto throw_missing = [this](SegmentNumber number) {
-    report_damage(fmt::format("{}: the log segment is missing",
-                              disk_.get_path(make_name(kSegmentPrefix, number))));
+    report_corruption(fmt::format("{}: the log segment is missing",
+                                  disk_.get_path(make_name(kSegmentPrefix, number))));
   };
 
   const LogSegment& oldest_segment = segments_.begin()->second;
   if (!catalog_.load_checkpoint(oldest_segment.get_checkpoint())) {
-    oldest_segment.throw_damage(0, "the checkpoint contradicts itself");
+    oldest_segment.throw_corruption(0, "the checkpoint contradicts itself");
   }
   for (auto& [number, segment] : segments_) {
     const auto apply_frame = [&](ByteRange frame, const proto::WalRecords& records) {
       if (const auto violated_rule = catalog_.apply_records(records, number, frame)) {
-        segment.throw_damage(frame.begin, fmt::format("expected that {}", *violated_rule));
+        segment.throw_corruption(frame.begin, fmt::format("expected that {}", *violated_rule));
       }
     };
     if (number == get_newest_number()) {
@@ -291,16 +291,16 @@ void SegmentedLog::release_segments() {
     if (spare.second > max_spare_bytes) disk_.remove_file(spare.first);
     return spare.second > max_spare_bytes;
   });
-  const bool is_damaged = has_damaged_segment();
+  const bool is_corrupt = has_corrupt_segment();
   for (int count = 0;
-       (needs_space || is_damaged || count < kMaxReleasesPerCommit) && segments_.size() > 1;
+       (needs_space || is_corrupt || count < kMaxReleasesPerCommit) && segments_.size() > 1;
        ++count) {
     const SegmentNumber number = segments_.begin()->first;
     if (number == first_read_segment_ || !catalog_.find_entries_up_to(number).empty()) return;
 
     const std::uint64_t file_bytes = segments_.extract(number).mapped().get_file_bytes();
     const std::string name = make_name(kSegmentPrefix, number);
-    if (!is_damaged && file_bytes <= max_spare_bytes && needs_spare_file()) {
+    if (!is_corrupt && file_bytes <= max_spare_bytes && needs_spare_file()) {
       const std::string spare_name = make_name(kSparePrefix, number);
       disk_.rename_file(name, spare_name);
       spare_bytes_by_name_[spare_name] = file_bytes;
@@ -340,11 +340,11 @@ std::optional<bool> SegmentVerification::read_next_part() {
   return segment.is_content_intact(bytes);
 }
 
-void SegmentedLog::retire_damaged_segment(SegmentNumber number) {
+void SegmentedLog::retire_corrupt_segment(SegmentNumber number) {
   if (!segments_.contains(number)) return;
   spdlog::warn("{} is damaged; deleting it once the store has its entries",
                disk_.get_path(make_name(kSegmentPrefix, number)));
-  last_damaged_number_ = std::max(last_damaged_number_, number);
+  last_corrupt_number_ = std::max(last_corrupt_number_, number);
   sync();
   if (number == get_newest_number()) add_segment();
   release_segments();
@@ -353,7 +353,7 @@ void SegmentedLog::retire_damaged_segment(SegmentNumber number) {
 std::vector<CompactionRequest> SegmentedLog::get_compaction_requests() const {
   // Compaction also flushes the deletions that free the store's space.
   if (is_disk_full()) return catalog_.find_entries_up_to(get_newest_number());
-  SegmentNumber last_number = last_damaged_number_;
+  SegmentNumber last_number = last_corrupt_number_;
   if (segments_.size() > budget_segment_count_) {
     hit_probe<"storage.log_budget_exceeded">();
     last_number = std::max(last_number, get_newest_number() - budget_segment_count_);

@@ -47,8 +47,8 @@ struct SegmentVerification {
 };
 
 // The files of a WriteAheadLog: consecutively numbered segments, and spare files that were
-// segments. Single-threaded and blocking. Failures throw std::runtime_error, and damage goes to
-// report_damage.
+// segments. Single-threaded and blocking. Failures throw std::runtime_error, and corruption goes to
+// report_corruption.
 class SegmentedLog {
  public:
   // Replays the segments on `disk`, or creates the first, and makes the result durable.
@@ -82,9 +82,9 @@ class SegmentedLog {
   [[nodiscard]] std::optional<SegmentVerification> start_verification(SegmentNumber end_number);
   // Syncs and seals segment `number`, and requests the compaction of all entries up to it. Ignores
   // a segment that has been released, whose file may have been reused during its verification.
-  void retire_damaged_segment(SegmentNumber number);
-  [[nodiscard]] bool has_damaged_segment() const {
-    return segments_.begin()->first <= last_damaged_number_;
+  void retire_corrupt_segment(SegmentNumber number);
+  [[nodiscard]] bool has_corrupt_segment() const {
+    return segments_.begin()->first <= last_corrupt_number_;
   }
 
   [[nodiscard]] std::vector<CompactionRequest> get_compaction_requests() const;
@@ -112,7 +112,7 @@ class SegmentedLog {
   std::map<SegmentNumber, LogSegment> segments_;
   std::map<std::string, std::uint64_t> spare_bytes_by_name_;
   std::optional<SegmentNumber> first_read_segment_;
-  SegmentNumber last_damaged_number_ = 0;
+  SegmentNumber last_corrupt_number_ = 0;
   LogCatalog catalog_;
   proto::WalRecords parsed_records_;  // Reused, so that an append allocates nothing per record.
 };

@@ -143,10 +143,10 @@ void WriteAheadLog::continue_verification(SegmentVerification verification,
   read_executor_.post([this, verification = std::move(verification), request_count]() mutable {
     const std::optional<bool> is_intact = verification.read_next_part();
     if (!is_intact) return continue_verification(std::move(verification), request_count);
-    executor_.post([this, number = verification.number, is_damaged = !*is_intact, request_count] {
-      if (is_damaged) {
+    executor_.post([this, number = verification.number, is_corrupt = !*is_intact, request_count] {
+      if (is_corrupt) {
         const std::uint64_t position = log_->get_end_position();
-        log_->retire_damaged_segment(number);
+        log_->retire_corrupt_segment(number);
         if (on_position_durable_ && log_->get_end_position() != position) {
           on_position_durable_(log_->get_end_position());
         }
@@ -196,9 +196,9 @@ void WriteAheadLog::sync_commit() {
 }
 
 void WriteAheadLog::publish_state() {
-  has_damaged_segment_ = log_->has_damaged_segment();
+  has_corrupt_segment_ = log_->has_corrupt_segment();
   std::vector<CompactionRequest> requests = log_->get_compaction_requests();
-  can_retain_entries_ = !has_damaged_segment_ && log_->can_retain_entries();
+  can_retain_entries_ = !has_corrupt_segment_ && log_->can_retain_entries();
   is_disk_full_ = log_->is_disk_full();
   const std::scoped_lock lock(mutex_);
   compaction_requests_.swap(requests);

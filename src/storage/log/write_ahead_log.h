@@ -44,7 +44,8 @@ struct LogOptions {
 class WriteAheadLog {
  public:
   // Recovers the files named "wal-*" on the calling thread, and makes what it found durable. Calls
-  // report_damage, naming the file and offset, for an unknown format or for damage to synced data.
+  // report_corruption, naming the file and offset, for an unknown format or for corruption to
+  // synced data.
   //
   // All later I/O runs on `executor`, which should run nothing else, except that reads use
   // `read_executor` if it is not null. `random_seed` must be fresh for each start
@@ -108,13 +109,13 @@ class WriteAheadLog {
   void request_relocation(GroupId group, LogIndex base_index);
 
   // Verifies all segments in the background, unless a request was accepted less than `min_interval`
-  // before `now`. The entries of a damaged segment get compaction requests, and it is then deleted.
+  // before `now`. The entries of a corrupt segment get compaction requests, and it is then deleted.
   // A restart would instead discard the whole log, and the applied state in memory.
   // Returns whether it accepted the request.
   bool request_verification(runtime::MonotonicTime now, runtime::Duration min_interval);
   // Call these two in this order, or a verification may end between them.
   [[nodiscard]] bool is_verifying() const { return verification_request_count_ > 0; }
-  [[nodiscard]] bool has_damaged_segment() const { return has_damaged_segment_; }
+  [[nodiscard]] bool has_corrupt_segment() const { return has_corrupt_segment_; }
 
  private:
   struct Waiter {
@@ -157,7 +158,7 @@ class WriteAheadLog {
   std::atomic<runtime::Duration> commit_interval_{};
   std::atomic<bool> can_retain_entries_ = true;
   std::atomic<bool> is_disk_full_ = false;
-  std::atomic<bool> has_damaged_segment_ = false;
+  std::atomic<bool> has_corrupt_segment_ = false;
   std::atomic<std::size_t> verification_request_count_ = 0;  // Those not yet served.
 
   mutable std::mutex mutex_;  // Guards the next five members.

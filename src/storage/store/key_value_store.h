@@ -35,7 +35,7 @@ inline void append_mutations(const WriteBatch& mutations, BatchWriter batch) {
   for (const Mutation& mutation : mutations) batch(mutation.type, mutation.key, mutation.operand);
 }
 
-// Ordered by key bytes. Every method is thread-safe and may block. An I/O error or damaged data
+// Ordered by key bytes. Every method is thread-safe and may block. An I/O error or corrupt data
 // stops the process, and is never reported as an absent key.
 class KeyValueReader {
  public:
@@ -84,7 +84,7 @@ class KeyValueStore : public KeyValueReader {
   virtual void purge_erased_ranges(std::string_view first_key, std::string_view end_key) = 0;
 
   // These two read the files of the store as a restart would, without its caches, and call
-  // report_damage. The first returns the paths of the tables.
+  // report_corruption. The first returns the paths of the tables.
   [[nodiscard]] virtual std::vector<std::string> verify_manifest() { return {}; }
   // Ignores a table that a compaction has removed.
   virtual void verify_table(const std::string& /*path*/) {}

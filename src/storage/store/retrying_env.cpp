@@ -36,10 +36,10 @@ IOStatus retry_for_descriptor(absl::FunctionRef<IOStatus()> operation) {
   }
 }
 
-IOStatus retry_when_full(const std::function<bool()>& make_room,
+IOStatus retry_when_full(const std::function<bool()>& release_reserved_space,
                          absl::FunctionRef<IOStatus()> operation) {
   IOStatus status = retry_for_descriptor(operation);
-  while (status.IsNoSpace() && make_room()) status = retry_for_descriptor(operation);
+  while (status.IsNoSpace() && release_reserved_space()) status = retry_for_descriptor(operation);
   return status;
 }
 
@@ -54,11 +54,11 @@ IOStatus make_errno_status(const std::string& path) {
 // Has its own descriptor, because RocksDB's files cannot write the same bytes twice.
 class RetryingFile final : public rocksdb::FSWritableFile {
  public:
-  RetryingFile(std::string path, runtime::FileDescriptor file, std::function<bool()> make_room,
-               TableWriteGuard admit_write)
+  RetryingFile(std::string path, runtime::FileDescriptor file,
+               std::function<bool()> release_reserved_space, TableWriteGuard admit_write)
       : path_(std::move(path)),
         file_(std::move(file)),
-        make_room_(std::move(make_room)),
+        release_reserved_space_(std::move(release_reserved_space)),
         admit_write_(std::move(admit_write)) {}
 
   // A failed write may have stored part of `data`, so each try states the offset.
@@ -68,8 +68,8 @@ class RetryingFile final : public rocksdb::FSWritableFile {
       return rocksdb::status_to_io_status(
           rocksdb::Status::Incomplete(rocksdb::Status::kManualCompactionPaused));
     }
-    IOStatus status =
-        retry_when_full(make_room_, [&] { return write_bytes(size_, data.ToStringView()); });
+    IOStatus status = retry_when_full(release_reserved_space_,
+                                      [&] { return write_bytes(size_, data.ToStringView()); });
     if (!status.ok()) return status;
     size_ += data.size();
     unsynced_data_.append(data.ToStringView());
@@ -79,7 +79,7 @@ class RetryingFile final : public rocksdb::FSWritableFile {
 
   // Linux does not write the pages of a failed sync again unless they are modified again.
   IOStatus Sync(const IOOptions& /*options*/, IODebugContext* /*context*/) override {
-    IOStatus status = retry_when_full(make_room_, [&] {
+    IOStatus status = retry_when_full(release_reserved_space_, [&] {
       if (std::exchange(needs_rewrite_, true)) {
         IOStatus write_status = write_bytes(size_ - unsynced_data_.size(), unsynced_data_);
         if (!write_status.ok()) return write_status;
@@ -131,7 +131,7 @@ class RetryingFile final : public rocksdb::FSWritableFile {
 
   const std::string path_;
   runtime::FileDescriptor file_;
-  std::function<bool()> make_room_;
+  std::function<bool()> release_reserved_space_;
   TableWriteGuard admit_write_;
   std::uint64_t size_ = 0;
   std::string unsynced_data_;
@@ -140,9 +140,10 @@ class RetryingFile final : public rocksdb::FSWritableFile {
 
 class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  explicit RetryingFileSystem(std::function<bool()> make_room, TableWriteGuard admit_write)
+  explicit RetryingFileSystem(std::function<bool()> release_reserved_space,
+                              TableWriteGuard admit_write)
       : FileSystemWrapper(rocksdb::FileSystem::Default()),
-        make_room_(std::move(make_room)),
+        release_reserved_space_(std::move(release_reserved_space)),
         admit_write_(std::move(admit_write)) {}
 
   const char* Name() const override { return "RetryingFileSystem"; }
@@ -150,12 +151,12 @@ class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext* /*context*/) override {
-    return retry_when_full(make_room_, [&] {
+    return retry_when_full(release_reserved_space_, [&] {
       constexpr mode_t kMode = S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH;
       runtime::FileDescriptor descriptor(
           open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, kMode));
       if (!descriptor.is_open()) return make_errno_status(path);
-      *file = std::make_unique<RetryingFile>(path, std::move(descriptor), make_room_,
+      *file = std::make_unique<RetryingFile>(path, std::move(descriptor), release_reserved_space_,
                                              path.ends_with(".sst") ? admit_write_ : nullptr);
       return IOStatus::OK();
     });
@@ -178,39 +179,41 @@ class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
 
   IOStatus LinkFile(const std::string& old_path, const std::string& new_path,
                     const IOOptions& options, IODebugContext* context) override {
-    return retry_when_full(
-        make_room_, [&] { return target()->LinkFile(old_path, new_path, options, context); });
+    return retry_when_full(release_reserved_space_, [&] {
+      return target()->LinkFile(old_path, new_path, options, context);
+    });
   }
 
   IOStatus RenameFile(const std::string& old_path, const std::string& new_path,
                       const IOOptions& options, IODebugContext* context) override {
-    return retry_when_full(
-        make_room_, [&] { return target()->RenameFile(old_path, new_path, options, context); });
+    return retry_when_full(release_reserved_space_, [&] {
+      return target()->RenameFile(old_path, new_path, options, context);
+    });
   }
 
   IOStatus CreateDirIfMissing(const std::string& path, const IOOptions& options,
                               IODebugContext* context) override {
-    return retry_when_full(make_room_,
+    return retry_when_full(release_reserved_space_,
                            [&] { return target()->CreateDirIfMissing(path, options, context); });
   }
 
   IOStatus LockFile(const std::string& path, const IOOptions& options, rocksdb::FileLock** lock,
                     IODebugContext* context) override {
-    return retry_when_full(make_room_,
+    return retry_when_full(release_reserved_space_,
                            [&] { return target()->LockFile(path, options, lock, context); });
   }
 
  private:
-  std::function<bool()> make_room_;
+  std::function<bool()> release_reserved_space_;
   TableWriteGuard admit_write_;
 };
 
 }  // namespace
 
-std::unique_ptr<rocksdb::Env> make_retrying_env(std::function<bool()> make_room,
+std::unique_ptr<rocksdb::Env> make_retrying_env(std::function<bool()> release_reserved_space,
                                                 TableWriteGuard admit_write) {
-  return rocksdb::NewCompositeEnv(
-      std::make_shared<RetryingFileSystem>(std::move(make_room), std::move(admit_write)));
+  return rocksdb::NewCompositeEnv(std::make_shared<RetryingFileSystem>(
+      std::move(release_reserved_space), std::move(admit_write)));
 }
 
 }  // namespace tetherfs::storage

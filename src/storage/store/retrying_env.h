@@ -13,10 +13,10 @@ namespace tetherfs::storage {
 using TableWriteGuard = std::function<bool(std::uint64_t byte_count)>;
 
 // Returns a RocksDB environment that repeats a write or a sync which found the disk full for as
-// long as `make_room` returns true. RocksDB must not see that error: it would stop all writes, and
-// Debian's build, which has assertions enabled, aborts. Opening a table file likewise waits for a
-// descriptor.
-[[nodiscard]] std::unique_ptr<rocksdb::Env> make_retrying_env(std::function<bool()> make_room,
-                                                              TableWriteGuard admit_write);
+// long as `release_reserved_space` returns true. RocksDB must not see that error: it would stop all
+// writes, and Debian's build, which has assertions enabled, aborts. Opening a table file likewise
+// waits for a descriptor.
+[[nodiscard]] std::unique_ptr<rocksdb::Env> make_retrying_env(
+    std::function<bool()> release_reserved_space, TableWriteGuard admit_write);
 
 }  // namespace tetherfs::storage

@@ -19,7 +19,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
-#include "base/damage.h"
+#include "base/corruption.h"
 #include "runtime/disk/pinned_directory.h"
 #include "storage/store/retrying_env.h"
 #include "storage/store/rocksdb_table_builder.h"
@@ -93,9 +93,9 @@ rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::E
   return database;
 }
 
-// A damaged CURRENT can name a missing file. NotSupported is no damage: RocksDB returns it for a
-// block that has passed its checksum and needs a compression that this build lacks.
-bool is_damage(const rocksdb::Status& status) {
+// A corrupt CURRENT can name a missing file. NotSupported is no corruption: RocksDB returns it for
+// a block that has passed its checksum and needs a compression that this build lacks.
+bool is_corruption(const rocksdb::Status& status) {
   return status.IsCorruption() || status.IsPathNotFound();
 }
 
@@ -104,7 +104,7 @@ void check_status(const rocksdb::DB& database, const rocksdb::Status& status,
   if (status.ok()) return;
   const std::string cause =
       fmt::format("{}: {} failed: {}", database.GetName(), operation, status.ToString());
-  if (is_damage(status)) report_damage(cause);
+  if (is_corruption(status)) report_corruption(cause);
   abort_process(runtime::translate_pinned_paths(cause));
 }
 
@@ -307,8 +307,8 @@ class RocksDbStore final : public KeyValueStore {
 
   // A lack of descriptors must not stop the server.
   void report_verification(const rocksdb::Status& status) const {
-    if (is_damage(status)) {
-      return report_latent_damage(
+    if (is_corruption(status)) {
+      return report_latent_corruption(
           fmt::format("{}: verification failed: {}", database_->GetName(), status.ToString()));
     }
     if (!status.ok())
@@ -326,7 +326,7 @@ std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& d
                                                   const RocksDbOptions& options) {
   const auto reclaimer = std::make_shared<SpaceReclaimer>(options);
   const std::shared_ptr<rocksdb::Env> env = make_retrying_env(
-      options.make_room,
+      options.release_reserved_space,
       [reclaimer](std::uint64_t byte_count) { return reclaimer->admit_table_write(byte_count); });
   rocksdb::Options database_options = make_database_options(options, *env);
   database_options.sst_partitioner_factory = reclaimer->get_compactor();
@@ -335,7 +335,7 @@ std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& d
   if (!status.ok()) {
     const std::string cause =
         fmt::format("{}: cannot open the store: {}", directory.string(), status.ToString());
-    if (is_damage(status)) report_damage(cause);
+    if (is_corruption(status)) report_corruption(cause);
     throw SetupError(cause);
   }
   const auto close_database = [env](rocksdb::DB* open_database) { delete open_database; };

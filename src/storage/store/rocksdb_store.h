@@ -23,7 +23,7 @@ struct RocksDbOptions {
   int max_open_files = -1;  // -1 means no limit.
   // Any thread may call the following.
   // Called after ENOSPC. If it returns true, the failed operation is tried again.
-  std::function<bool()> make_room = [] { return false; };
+  std::function<bool()> release_reserved_space = [] { return false; };
   // While this holds, the store frees the space of deleted values promptly.
   std::function<bool()> is_disk_full = [] { return false; };
   // Called periodically with the free space that a compaction may need.
@@ -33,7 +33,7 @@ struct RocksDbOptions {
 };
 
 // Opens or creates the database in `directory`, whose parent must exist. Throws SetupError if
-// another process has it open. Damage, found now or later, goes to report_damage.
+// another process has it open. Corruption, found now or later, goes to report_corruption.
 [[nodiscard]] std::unique_ptr<KeyValueStore> open_rocksdb_store(
     const std::filesystem::path& directory, const RocksDbOptions& options);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/scan.pb.h"
 #include "verify/fsck.h"
 #include "verify/fsck/cluster_reader.h"
 

@@ -19,7 +19,7 @@ Task<void> run_worker(std::size_t& next_index, std::size_t task_count,
   while (next_index < task_count) co_await start_task(next_index++);
 }
 
-// The errors that describe the tree. A damaged record may hold an invalid id or name.
+// The errors that describe the tree. A corrupt record may hold an invalid id or name.
 bool is_absence(Error error) {
   return error == Error::kStale || error == Error::kNotFound || error == Error::kNotDirectory ||
          error == Error::kInvalidArgument || error == Error::kNameTooLong ||

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "protocol/cluster.pb.h"
+#include "protocol/scan.pb.h"
 #include "rpc/routing/caller.h"
 #include "runtime/event_loop.h"
 #include "tetherfs/types.h"

@@ -36,12 +36,12 @@ std::string describe_misplacement(const proto::StripeRecord& stripe, const proto
 bool is_certainly_readable(const proto::StripeRecord& stripe, std::uint32_t offset,
                            std::uint32_t length) {
   const auto& fragments = stripe.fragments();
-  const auto is_damaged = &proto::FragmentRecord::is_damaged;
-  return std::cmp_less_equal(std::ranges::count_if(fragments, is_damaged),
+  const auto is_corrupt = &proto::FragmentRecord::is_corrupt;
+  return std::cmp_less_equal(std::ranges::count_if(fragments, is_corrupt),
                              stripe.code().parity_count()) ||
          std::ranges::none_of(
              fragments.begin() + offset / stripe.fragment_length(),
-             fragments.begin() + (offset + length - 1) / stripe.fragment_length() + 1, is_damaged);
+             fragments.begin() + (offset + length - 1) / stripe.fragment_length() + 1, is_corrupt);
 }
 
 Task<void> check_group(ClusterReader& reader, GroupId group, const proto::ClusterMap& map,

@@ -11,8 +11,8 @@ namespace tetherfs::verify {
 // Checks the locations of the chunks of `stripe`, and that its fragments are spread over enough
 // servers and failure domains. The records of one stripe are from one instant.
 //
-// Returns the indexes of the chunks that depend on damaged fragments. They are still readable if
-// the damage is in different blocks.
+// Returns the indexes of the chunks that depend on corrupt fragments. They are still readable if
+// the corruption is in different blocks.
 std::vector<int> check_stripe(const proto::LookupChunksReply::Stripe& stripe,
                               const proto::ClusterMap& map, FsckReport& report);
 

@@ -62,9 +62,9 @@ TEST_F(HandleCommandTest, DeadServerIsUnavailableOnlyWhenItIsSelected) {
 }
 
 TEST_F(HandleCommandTest, BadOperandsGetClearErrors) {
-  std::string damaged = get_handle("/");
-  damaged[20] = damaged[20] == '0' ? '1' : '0';
-  EXPECT_THAT(run_handle("resolve", damaged), has_failure(1, "invalid handle"));
+  std::string corrupt = get_handle("/");
+  corrupt[20] = corrupt[20] == '0' ? '1' : '0';
+  EXPECT_THAT(run_handle("resolve", corrupt), has_failure(1, "invalid handle"));
   EXPECT_THAT(run_handle("resolve", "not a handle"), has_failure(1, "invalid handle"));
   EXPECT_THAT(run_handle("get", "/missing"), has_failure(1, "/missing: no such file"));
   EXPECT_THAT(resolve_on_server(9, get_handle("/")), has_failure(1, "server 9"));

@@ -41,7 +41,7 @@ class ScrubCommandTest : public testing::Test {
   }
 
   // Flips a byte of the server's only chunk file, and returns its path.
-  fs::path damage_chunk(int server) const {
+  fs::path corrupt_chunk(int server) const {
     fs::path path = find_chunk_file(server);
     std::string content = read_text_file(path);
     content[content.size() / 2] ^= 1;
@@ -78,7 +78,7 @@ class ScrubCommandTest : public testing::Test {
 
 TEST_F(ScrubCommandTest, RepairsAFlippedChunkByteAndRebuildsADivergedStore) {
   diverge_store(1);
-  damage_chunk(2);
+  corrupt_chunk(2);
   const CommandResult first = run_scrub();
   EXPECT_EQ(first.exit_status, 0) << first;
   EXPECT_THAT(first.output, HasSubstr("3 chunk files: 1 files were damaged or absent, 0 are not"));
@@ -106,16 +106,16 @@ TEST_F(ScrubCommandTest, ReportsDigestsWithoutAMajorityAndChangesNothing) {
 TEST_F(ScrubCommandTest, BackgroundScrubRepairsAChunkThatNobodyReads) {
   cluster_.kill_server(3);
   set_config_value(cluster_, 3, "scrub_period_seconds", "2");
-  const fs::path path = damage_chunk(3);
-  const std::string damaged_content = read_text_file(path);
+  const fs::path path = corrupt_chunk(3);
+  const std::string corrupt_content = read_text_file(path);
   cluster_.start();
-  ASSERT_TRUE(wait_until([&] { return read_text_file(path) != damaged_content; }));
+  ASSERT_TRUE(wait_until([&] { return read_text_file(path) != corrupt_content; }));
   EXPECT_TRUE(read_text_file(path).ends_with(data_));
   EXPECT_GE(get_status(cluster_)["servers"][2]["counters"]["chunk_scrub_defects"], 1);
 }
 
 TEST_F(ScrubCommandTest, RepairsARemovedChunkDirectory) {
-  damage_chunk(3);  // Waits for the file.
+  corrupt_chunk(3);  // Waits for the file.
   fs::remove_all(cluster_.get_server_directory(3) / "data/chunks");
   const CommandResult result = run_scrub();
   EXPECT_EQ(result.exit_status, 0) << result;
@@ -125,7 +125,7 @@ TEST_F(ScrubCommandTest, RepairsARemovedChunkDirectory) {
 class LostChunkCommandTest : public ScrubCommandTest {
  protected:
   void SetUp() override {
-    for (int server = 1; server <= 3; ++server) damage_chunk(server);
+    for (int server = 1; server <= 3; ++server) corrupt_chunk(server);
     ASSERT_TRUE(create_client(cluster_)->read(file_, 0, data_.size()).has_error(Error::kCorrupt));
     ASSERT_TRUE(wait_for_lost_chunk());
   }
@@ -165,11 +165,11 @@ TEST_F(LostChunkCommandTest, IntactBlocksStayReadableAfterAllReplicasMove) {
   }
   const auto client = create_client(cluster_);
   constexpr std::size_t kBlockBytes = chunk::kChunkBlockBytes;
-  const std::size_t damaged_index = (data_.size() - chunk::kChunkHeaderBytes) / 2 / kBlockBytes;
+  const std::size_t corrupt_index = (data_.size() - chunk::kChunkHeaderBytes) / 2 / kBlockBytes;
   // Descending offsets start no read-ahead.
   for (std::size_t index = data_.size() / kBlockBytes + 1; index-- > 0;) {
     const auto block = client->read(file_, index * kBlockBytes, kBlockBytes);
-    if (index == damaged_index) {
+    if (index == corrupt_index) {
       EXPECT_TRUE(block.has_error(Error::kCorrupt));
     } else {
       EXPECT_TRUE(block && block->data == data_.substr(index * kBlockBytes, kBlockBytes)) << index;

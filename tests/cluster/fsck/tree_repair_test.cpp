@@ -35,7 +35,7 @@ class TreeRepairTest : public testing::Test {
 
   // Returns the output of force-recovery.
   std::string restore_partition() {
-    cluster_.wait_for_settlement();
+    cluster_.wait_for_resolutions();
     restart_from_backup();
     const CommandResult result =
         run_admin_command(cluster_, {"force-recovery", "--accept-data-loss"});
@@ -177,7 +177,7 @@ TEST_F(TreeRepairTest, CycleThatClientsChangeIsRepaired) {
   cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(intact_, "restored", kRootId, "restored"));
   get_value(client_->rename(kRootId, "intact", parent, "intact"));
-  cluster_.wait_for_settlement();
+  cluster_.wait_for_resolutions();
   std::jthread writer([this](const std::stop_token& stop_token) {
     const auto client = create_client(cluster_);
     while (!stop_token.stop_requested()) {

@@ -107,7 +107,7 @@ TEST_F(KnownIssueMountDataTest, PageFaultFailsAfterARemoteTruncationAndExtension
 
 using MountConcurrentResizeTest = MountTest;
 
-TEST_F(MountConcurrentResizeTest, PageReadsEndWithDataOrAnErrorAndDamageNoByte) {
+TEST_F(MountConcurrentResizeTest, PageReadsEndWithDataOrAnErrorAndCorruptNoByte) {
   constexpr off_t kMinSize = 100;
   write_text_file(a / "f", std::string(kMinSize, 'x'));
   const std::array readers{open_cached_reader(a / "f"), open_cached_reader(b / "f")};

@@ -1,4 +1,4 @@
-// A server that returns with an empty, old or damaged disk heals, and never causes a wrong answer.
+// A server that returns with an empty, old or corrupt disk heals, and never causes a wrong answer.
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
@@ -210,7 +210,7 @@ TEST_F(DiskRecoveryTest, FlippedBytesInChunksAndSmallFilesHeal) {
   EXPECT_FALSE(fs::exists(get_data_path() / "damaged-1"));
 }
 
-TEST_F(DiskRecoveryTest, DamageThatARunningServerFindsHealsWithoutASupervisor) {
+TEST_F(DiskRecoveryTest, CorruptionThatARunningServerFindsHealsWithoutASupervisor) {
   const auto client = create_client(cluster_);
   const ObjectId directory = create_top_directory(*client, "data", 2);
   const int leader = find_leader(cluster_, 2);
@@ -267,8 +267,8 @@ TEST_F(DiskRecoveryTest, PeersReportAnOlderBootCount) {
       "has seen boot 2");
 }
 
-// Servers 1 and 2 acknowledge a file that server 3 lacks, and both then find their logs damaged.
-TEST_F(DiskRecoveryTest, DamagedMajorityResumesOnlyAfterConfirmationAndReusesNoId) {
+// Servers 1 and 2 acknowledge a file that server 3 lacks, and both then find their logs corrupt.
+TEST_F(DiskRecoveryTest, CorruptMajorityResumesOnlyAfterConfirmationAndReusesNoId) {
   write_files();
   const ObjectId directory = create_top_directory(*create_client(cluster_), "data", 2);
   cluster_.wait_until_replicated();

@@ -29,7 +29,7 @@ class PinnedRecoveryTest : public testing::Test {
   }
 
   void restore_partition() {
-    cluster_.wait_for_settlement();
+    cluster_.wait_for_resolutions();
     cluster_.kill_server(restored_server_);
     cluster_.restore_data({restored_server_});
     cluster_.start_servers({restored_server_});

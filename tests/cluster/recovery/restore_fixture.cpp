@@ -112,14 +112,14 @@ void RestorableCluster::wait_until_settled() const {
   expect_success({"status", "--wait", "--timeout-seconds=80"});
 }
 
-void RestorableCluster::wait_for_settlement() const {
+void RestorableCluster::wait_for_resolutions() const {
   ASSERT_TRUE(wait_until([this] {
     return run_admin_command(*this, {"fsck"}).output.find("intents: 0") != std::string::npos;
   }));
 }
 
 void RestorableCluster::back_up_running_server(int server) const {
-  wait_for_settlement();
+  wait_for_resolutions();
   stop();
   back_up_data({server});
   start();

@@ -44,8 +44,8 @@ class RestorableCluster : public TestCluster {
   // Returns when every group is fully replicated and none moves.
   void wait_until_settled() const;
   // Returns when no partition has an intent.
-  void wait_for_settlement() const;
-  // Calls wait_for_settlement, and stops the cluster for the duration of back_up_data.
+  void wait_for_resolutions() const;
+  // Calls wait_for_resolutions, and stops the cluster for the duration of back_up_data.
   void back_up_running_server(int server) const;
 
  private:

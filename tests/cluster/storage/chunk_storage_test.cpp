@@ -1,4 +1,4 @@
-// Chunk files on real servers: damage, loss, a kill during writes, and the return of space.
+// Chunk files on real servers: corruption, loss, a kill during writes, and the return of space.
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -80,7 +80,7 @@ TEST_F(ChunkStorageTest, FlippedAndDeletedFilesAreNeverReturnedAndAreRepaired) {
   write_part(0);
   ASSERT_TRUE(wait_for_equal_replicas(2));
   const auto hashes = hash_chunk_files(3);
-  const auto damage_two_replicas = [&] {
+  const auto corrupt_two_replicas = [&] {
     for (const auto& [path, hash] : hashes) {
       flip_middle_byte(get_chunk_directory(1) / path);
       fs::remove(get_chunk_directory(2) / path);
@@ -90,7 +90,7 @@ TEST_F(ChunkStorageTest, FlippedAndDeletedFilesAreNeverReturnedAndAreRepaired) {
   // Makes a read reach both defective replicas. One that spends its timeout on the failover of the
   // partition reaches neither.
   cluster_.kill_server(3);
-  damage_two_replicas();
+  corrupt_two_replicas();
   const auto reader = create_client(cluster_, kAnyServer, std::chrono::seconds(1));
   ASSERT_TRUE(wait_until([&] {
     EXPECT_EQ(describe_result(reader->read(file_, 0, kWriteBytes)), "unavailable");
@@ -104,11 +104,11 @@ TEST_F(ChunkStorageTest, FlippedAndDeletedFilesAreNeverReturnedAndAreRepaired) {
   EXPECT_TRUE(wait_for_equal_replicas(2));
   EXPECT_EQ(hash_chunk_files(1), hashes);
 
-  damage_two_replicas();
+  corrupt_two_replicas();
   expect_part(0);
 }
 
-TEST_F(ChunkStorageTest, DamageOnEveryReplicaIsAnErrorAndShowsInStatus) {
+TEST_F(ChunkStorageTest, CorruptionOnEveryReplicaIsAnErrorAndShowsInStatus) {
   write_part(0);
   ASSERT_TRUE(wait_for_equal_replicas(2));
   const fs::path path = hash_chunk_files(1).begin()->first;

@@ -209,7 +209,7 @@ TEST_F(DataDiskTest, RemovalDirectlyAfterAnAdditionUsesTheNewDisk) {
   expect_intact_files();
 }
 
-TEST_F(DataDiskTest, DiskWithADamagedIdentityIsAddedAgainWithItsChunks) {
+TEST_F(DataDiskTest, DiskWithACorruptIdentityIsAddedAgainWithItsChunks) {
   cluster_.emplace(1, Arguments{"--replicas=1"});
   const LoopDisk& disk = add_disk(1);
   ASSERT_TRUE(write_files(5));

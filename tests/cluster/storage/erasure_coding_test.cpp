@@ -82,7 +82,7 @@ TEST_F(CodedClusterTest, FailedDiskThatIsAddedAgainRestoresLostStripes) {
   expect_intact_files();
 }
 
-TEST_F(CodedClusterTest, DamagedFragmentIsRepairedAfterItsDiskIsAddedAgain) {
+TEST_F(CodedClusterTest, CorruptFragmentIsRepairedAfterItsDiskIsAddedAgain) {
   ASSERT_NO_FATAL_FAILURE(start_cluster());
   const LoopDisk& disk = disks_.front();
   // A drained server takes no fragments, so the repair has no target.
@@ -106,7 +106,7 @@ TEST_F(CodedClusterTest, DamagedFragmentIsRepairedAfterItsDiskIsAddedAgain) {
   disk.unmount();
   disk.mount();
   ASSERT_THAT(run_disk_add(*cluster_, 1, {disk.get_path()}), has_exit_status(0));
-  // A damaged fragment counts twice until its record names the new disk.
+  // A corrupt fragment counts twice until its record names the new disk.
   ASSERT_TRUE(wait_until([&] {
     return get_status(*cluster_)["coding"]["missing_fragment_count"] <= disk.count_chunk_files();
   }));

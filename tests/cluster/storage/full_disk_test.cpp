@@ -199,7 +199,7 @@ TEST_F(FullDiskTest, LogStaysWithinTheReserve) {
   EXPECT_EQ(describe_result(client->unlink(kRootId, "file")), "success");
 }
 
-TEST_F(FullDiskTest, ServerWithADamagedLogRecoversFromSnapshots) {
+TEST_F(FullDiskTest, ServerWithACorruptLogRecoversFromSnapshots) {
   constexpr std::size_t kFileBytes = 3 * kMebibyte;
   int file_count = 0;
   while (try_write_file(a / std::to_string(file_count), make_content(file_count, kFileBytes)) == 0)
@@ -383,8 +383,8 @@ class LargeStoreFullDiskTest : public FullDiskTest {
 
   // Returns when the stores have flushed the files and the ballasts have grown.
   void create_inline_files();
-  // Server 3 gets a disk of its own, with room for its store but not for two.
-  void restart_with_damaged_log();
+  // Server 3 gets a disk of its own, with space for its store but not for two.
+  void restart_with_corrupt_log();
 
   void TearDown() override {
     if (cluster && is_mounted(cluster->get_server_directory(3) / "data")) {
@@ -485,7 +485,7 @@ TEST_F(FullDiskTest, RestartsWithRepeatedFillsKeepTheBallast) {
   EXPECT_EQ(read_text_file(b / "file"), "content");
 }
 
-void LargeStoreFullDiskTest::restart_with_damaged_log() {
+void LargeStoreFullDiskTest::restart_with_corrupt_log() {
   cluster->kill_server(3);
   const fs::path data_directory = cluster->get_server_directory(3) / "data";
   const fs::path old_directory = disk_ / "old-data";
@@ -506,7 +506,7 @@ void LargeStoreFullDiskTest::restart_with_damaged_log() {
 
 TEST_F(LargeStoreFullDiskTest, RecoveryDeletesTheQuarantinedStoreIfItNeedsTheSpace) {
   ASSERT_NO_FATAL_FAILURE(create_inline_files());
-  ASSERT_NO_FATAL_FAILURE(restart_with_damaged_log());
+  ASSERT_NO_FATAL_FAILURE(restart_with_corrupt_log());
   ASSERT_TRUE(wait_until([&] { return get_status(*cluster)["servers"][2]["state"] == "up"; }))
       << get_status(*cluster)["problems"] << run_command({"du", "-k", disk_}).output;
   EXPECT_NE(read_text_file(cluster->get_server_directory(3) / "server.log")
@@ -528,7 +528,7 @@ TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantineBlocksARecoveryAfterAForcedRe
   }));
   cluster->wait_until_replicated();
   ASSERT_NO_FATAL_FAILURE(create_inline_files());
-  ASSERT_NO_FATAL_FAILURE(restart_with_damaged_log());
+  ASSERT_NO_FATAL_FAILURE(restart_with_corrupt_log());
   const auto is_recovered = [&] { return get_status(*cluster)["servers"][2]["state"] == "up"; };
   const bool is_blocked = !wait_until(is_recovered, std::chrono::seconds(20));
   const bool is_kept = fs::remove_all(cluster->get_server_directory(3) / "data/damaged-1") > 0;

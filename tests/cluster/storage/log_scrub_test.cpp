@@ -38,12 +38,12 @@ class LogScrubTest : public testing::Test {
     return read_text_file(get_segment_path(server)).find(content_);
   }
 
-  void damage_segment(int server, std::size_t offset) const {
+  void corrupt_segment(int server, std::size_t offset) const {
     std::fstream file(get_segment_path(server), std::ios::in | std::ios::out | std::ios::binary);
     ASSERT_TRUE(file.seekp(static_cast<std::streamoff>(offset)).put('#').flush());
   }
 
-  void damage_manifest(int server) const {
+  void corrupt_manifest(int server) const {
     for (const fs::path& path :
          fs::directory_iterator(cluster_.get_server_directory(server) / "data/store")) {
       if (!path.filename().string().starts_with("MANIFEST")) continue;
@@ -67,8 +67,8 @@ class LogScrubTest : public testing::Test {
 
 TEST_F(LogScrubTest, CommandRepairsTheLogsOfAllServers) {
   create_file();
-  damage_segment(1, find_content(1));
-  damage_segment(2, 0);
+  corrupt_segment(1, find_content(1));
+  corrupt_segment(2, 0);
   fs::remove(get_segment_path(3));
   const CommandResult result = run_tetherfs({"scrub", "--config", cluster_.get_admin_config()});
   ASSERT_EQ(result.exit_status, 0) << result;
@@ -83,7 +83,7 @@ TEST_F(LogScrubTest, PeriodicScrubRepairsTheLogsOfAllServers) {
   cluster_.start();
   create_file();
   for (int server = 1; server <= kServerCount; ++server)
-    damage_segment(server, find_content(server));
+    corrupt_segment(server, find_content(server));
   for (int server = 1; server <= kServerCount; ++server) {
     ASSERT_TRUE(wait_until([&] { return !fs::exists(get_segment_path(server)); }));
   }
@@ -93,7 +93,7 @@ TEST_F(LogScrubTest, PeriodicScrubRepairsTheLogsOfAllServers) {
 TEST_F(LogScrubTest, RepairDoesNotWaitForAnAbsentServer) {
   create_file();
   cluster_.kill_server(3);
-  for (const int server : {1, 2}) damage_segment(server, find_content(server));
+  for (const int server : {1, 2}) corrupt_segment(server, find_content(server));
   const CommandResult result =
       run_tetherfs({"scrub", "--config", cluster_.get_admin_config(), "--timeout-seconds", "45"});
   ASSERT_EQ(result.exit_status, 1) << result;  // It lists server 3 as down.
@@ -103,7 +103,7 @@ TEST_F(LogScrubTest, RepairDoesNotWaitForAnAbsentServer) {
 // The parameter is a part of the name of a file that the running store does not read again.
 class StoreScrubTest : public LogScrubTest, public testing::WithParamInterface<std::string> {};
 
-TEST_P(StoreScrubTest, DamageStartsARecovery) {
+TEST_P(StoreScrubTest, CorruptionStartsARecovery) {
   // The block before a table's footer, or the first record of the manifest.
   const std::streamoff offset = GetParam() == ".sst" ? -70 : 10;
   const std::ios::seekdir origin = offset < 0 ? std::ios::end : std::ios::beg;
@@ -150,9 +150,9 @@ TEST_F(LogScrubTest, TruncatedManifestStartsARecovery) {
   EXPECT_EQ(get_value(create_client(cluster_)->read(file_, 0, content_.size())).data, content_);
 }
 
-TEST_F(LogScrubTest, ServersWithDamagedManifestsRebuildSequentially) {
+TEST_F(LogScrubTest, ServersWithCorruptManifestsRebuildSequentially) {
   create_file();
-  for (int server = 1; server <= kServerCount; ++server) damage_manifest(server);
+  for (int server = 1; server <= kServerCount; ++server) corrupt_manifest(server);
   const CommandResult result = run_tetherfs({"scrub", "--config", cluster_.get_admin_config()});
   EXPECT_EQ(result.exit_status, 1) << result;
   for (int server = 1; server <= kServerCount; ++server) {
@@ -163,10 +163,10 @@ TEST_F(LogScrubTest, ServersWithDamagedManifestsRebuildSequentially) {
   EXPECT_EQ(get_value(create_client(cluster_)->read(file_, 0, content_.size())).data, content_);
 }
 
-TEST_F(LogScrubTest, ScrubAndStatusReportPendingStoreDamage) {
+TEST_F(LogScrubTest, ScrubAndStatusReportPendingStoreCorruption) {
   create_file();
   cluster_.kill_server(3);  // Defers the rebuild of server 1.
-  damage_manifest(1);
+  corrupt_manifest(1);
   const Arguments scrub = {"scrub", "--config", cluster_.get_admin_config(), "--timeout-seconds",
                            "20"};
   const CommandResult result = run_tetherfs(scrub);
@@ -185,7 +185,7 @@ TEST_F(LogScrubTest, RebuildWaitsWhileAnotherServerIsDrained) {
   create_file();
   const std::string config = cluster_.get_admin_config();
   ASSERT_EQ(run_tetherfs({"drain", "3", "--config", config}).exit_status, 0);
-  damage_manifest(1);
+  corrupt_manifest(1);
   ASSERT_EQ(run_tetherfs({"scrub", "--config", config}).exit_status, 1);
   const auto is_rebuilt = [&] {
     return fs::exists(cluster_.get_server_directory(1) / "data/damaged-1");
@@ -201,10 +201,10 @@ class SingleReplicaScrubTest : public LogScrubTest {
   SingleReplicaScrubTest() : LogScrubTest({"--partitions", "3", "--replicas", "1"}) {}
 };
 
-TEST_F(SingleReplicaScrubTest, DamagedStoreIsKeptUntilItsReplicasHaveMoved) {
+TEST_F(SingleReplicaScrubTest, CorruptStoreIsKeptUntilItsReplicasHaveMoved) {
   file_ = get_value(create_client(cluster_)->create_file(kRootId, "file", {.content = content_}))
               .attributes.id;
-  damage_manifest(1);
+  corrupt_manifest(1);
   ASSERT_EQ(run_tetherfs({"scrub", "--config", cluster_.get_admin_config()}).exit_status, 1);
   // Each server has a slot for its rebuild every 9 s.
   ASSERT_FALSE(

@@ -52,7 +52,7 @@ class ChunkFileTest : public testing::Test {
   proto::StoreChunkRequest chunk_;
 };
 
-TEST_F(ChunkFileTest, LackOfDescriptorsIsNotDamage) {
+TEST_F(ChunkFileTest, LackOfDescriptorsIsNotCorruption) {
 #if __has_feature(undefined_behavior_sanitizer)
   GTEST_SKIP() << "the sanitizer's check of virtual calls needs a free descriptor";
 #endif
@@ -66,9 +66,9 @@ TEST_F(ChunkFileTest, LackOfDescriptorsIsNotDamage) {
 
 TEST_F(ChunkFileTest, PartialFileIsMarkedAndNeverReturnsAMissingBlock) {
   ASSERT_TRUE(merge_all_except({1}));
-  EXPECT_THAT(list_chunk_files(*directory_).damage_markers, ElementsAre(kKey));
+  EXPECT_THAT(list_chunk_files(*directory_).corruption_markers, ElementsAre(kKey));
   EXPECT_EQ(read_range(0, kLength)->reply.data(), chunk_.data().substr(0, kChunkBlockBytes));
-  EXPECT_EQ(read_range(kChunkBlockBytes, 1)->defect, Defect::kDamaged);
+  EXPECT_EQ(read_range(kChunkBlockBytes, 1)->defect, Defect::kCorrupt);
   EXPECT_EQ(read_range(2 * kChunkBlockBytes, 1)->defect, Defect::kNone);
 }
 
@@ -76,7 +76,7 @@ TEST_F(ChunkFileTest, PartialFileReplacesNoExistingFile) {
   ASSERT_TRUE(write_chunk_file(*directory_, chunk_));
   ASSERT_TRUE(merge_all_except({1}));
   EXPECT_EQ(read_range(0, kLength)->defect, Defect::kNone);
-  EXPECT_THAT(list_chunk_files(*directory_).damage_markers, IsEmpty());
+  EXPECT_THAT(list_chunk_files(*directory_).corruption_markers, IsEmpty());
 }
 
 TEST_F(ChunkFileTest, MergeKeepsTheBlocksOfBothCopies) {
@@ -87,7 +87,7 @@ TEST_F(ChunkFileTest, MergeKeepsTheBlocksOfBothCopies) {
   }
   EXPECT_EQ(merge_all_except({0, 2, 3}, MergePolicy::kRequireComplete), true);
   EXPECT_EQ(read_range(0, kLength)->reply.data(), chunk_.data());
-  EXPECT_THAT(list_chunk_files(*directory_).damage_markers, IsEmpty());
+  EXPECT_THAT(list_chunk_files(*directory_).corruption_markers, IsEmpty());
 }
 
 TEST_F(ChunkFileTest, RefusedMergeChangesNothing) {
@@ -98,7 +98,7 @@ TEST_F(ChunkFileTest, RefusedMergeChangesNothing) {
   EXPECT_TRUE(merge_all_except({1}).has_error(Error::kCorrupt));     // Blocks 0 and 3 differ.
   EXPECT_TRUE(merge_all_except({0, 3}).has_error(Error::kCorrupt));  // The checksum differs.
   EXPECT_EQ(read_range(0, kLength)->reply.data(), expected_block);
-  EXPECT_EQ(read_range(2 * kChunkBlockBytes, 1)->defect, Defect::kDamaged);
+  EXPECT_EQ(read_range(2 * kChunkBlockBytes, 1)->defect, Defect::kCorrupt);
 }
 
 TEST_F(ChunkFileTest, ReturnsEveryRangeAroundBlockBoundaries) {
@@ -116,12 +116,12 @@ TEST_F(ChunkFileTest, ReturnsEveryRangeAroundBlockBoundaries) {
   EXPECT_TRUE(read_range(~0U, 2).has_error(Error::kInvalidArgument));
 }
 
-TEST_F(ChunkFileTest, DamageAffectsOnlyItsBlock) {
+TEST_F(ChunkFileTest, CorruptionAffectsOnlyItsBlock) {
   ASSERT_TRUE(write_chunk_file(*directory_, chunk_));
   open_file()->write_at(kChunkHeaderBytes + kChunkBlockBytes + 5, "damage");
   EXPECT_EQ(read_range(10, kLength - 10)->reply.data(),
             chunk_.data().substr(10, kChunkBlockBytes - 10));
-  EXPECT_EQ(read_range(10, kLength - 10)->defect, Defect::kDamaged);
+  EXPECT_EQ(read_range(10, kLength - 10)->defect, Defect::kCorrupt);
   EXPECT_THAT(read_range(kChunkBlockBytes + 100, 1)->reply.data(), IsEmpty());
   EXPECT_EQ(read_range(2 * kChunkBlockBytes, 500)->defect, Defect::kNone);
 }
@@ -134,7 +134,7 @@ TEST_F(ChunkFileTest, DetectsAChangeToEachUsedHeaderByte) {
     open_file()->read_at(offset, byte);
     byte[0] ^= 2;
     open_file()->write_at(offset, byte);
-    EXPECT_EQ(read_range(0, kLength)->defect, Defect::kDamaged) << offset;
+    EXPECT_EQ(read_range(0, kLength)->defect, Defect::kCorrupt) << offset;
   }
 }
 
@@ -142,14 +142,14 @@ TEST_F(ChunkFileTest, DetectsTruncation) {
   ASSERT_TRUE(write_chunk_file(*directory_, chunk_));
   for (const std::size_t size : {kChunkHeaderBytes + kLength - 1, kChunkHeaderBytes, 10UL}) {
     open_file()->truncate(size);
-    EXPECT_EQ(read_range(0, kLength)->defect, Defect::kDamaged) << size;
+    EXPECT_EQ(read_range(0, kLength)->defect, Defect::kCorrupt) << size;
   }
 }
 
-TEST_F(ChunkFileTest, FileOfAnotherChunkIsDamaged) {
+TEST_F(ChunkFileTest, FileOfAnotherChunkIsCorrupt) {
   ASSERT_TRUE(write_chunk_file(*directory_, chunk_));
   directory_->rename_file(get_chunk_file_name(kKey), get_chunk_file_name(kKey.get_successor()));
-  EXPECT_EQ(read_range(0, 1, kKey.get_successor())->defect, Defect::kDamaged);
+  EXPECT_EQ(read_range(0, 1, kKey.get_successor())->defect, Defect::kCorrupt);
   EXPECT_EQ(read_range(0, 1)->defect, Defect::kAbsent);
 }
 
@@ -172,7 +172,7 @@ TEST_F(ChunkFileTest, InterruptedWriteLeavesNoIncompleteChunk) {
     disk_.schedule_power_loss(round % 2, [] {});
     ASSERT_TRUE(write_chunk_file(*directory_, chunk_));
     disk_.crash();
-    EXPECT_NE(read_range(0, kLength)->defect, Defect::kDamaged);
+    EXPECT_NE(read_range(0, kLength)->defect, Defect::kCorrupt);
     remove_chunk_file(*directory_, kKey);
   }
 }

@@ -33,7 +33,7 @@ TEST_F(ChunkRepairTest, LastReplicaServesReadsWithoutALeader) {
   EXPECT_EQ(cluster_.read_range(chunk_, 1000, 50'000), data_.substr(1000, 50'000));
 }
 
-TEST_F(ChunkRepairTest, DamagedAndMissingFilesAreBypassedAndRepaired) {
+TEST_F(ChunkRepairTest, CorruptAndMissingFilesAreBypassedAndRepaired) {
   cluster_.flip_byte(1, chunk_, get_block_offset(0));
   cluster_.remove_file(2, chunk_);
   EXPECT_TRUE(read_from(1).has_error(Error::kCorrupt));
@@ -45,7 +45,7 @@ TEST_F(ChunkRepairTest, DamagedAndMissingFilesAreBypassedAndRepaired) {
   EXPECT_EQ(cluster_.get_counter(1, "chunks_damaged"), 1);
 }
 
-TEST_F(ChunkRepairTest, ReplicasWithDifferentDamagedBlocksRepairEachOther) {
+TEST_F(ChunkRepairTest, ReplicasWithDifferentCorruptBlocksRepairEachOther) {
   for (std::uint32_t server = 1; server <= kServerCount; ++server) {
     for (std::size_t block = 1; block <= kServerCount; ++block) {
       if (block != server) cluster_.flip_byte(server, chunk_, get_block_offset(block));
@@ -57,7 +57,7 @@ TEST_F(ChunkRepairTest, ReplicasWithDifferentDamagedBlocksRepairEachOther) {
   cluster_.expect_replicated(1);
 }
 
-TEST_F(ChunkRepairTest, BlockThatIsDamagedEverywhereIsCorruptAndTheOthersStayReadable) {
+TEST_F(ChunkRepairTest, BlockThatIsCorruptEverywhereIsCorruptAndTheOthersStayReadable) {
   for (std::uint32_t server = 1; server <= kServerCount; ++server) {
     cluster_.flip_byte(server, chunk_, get_block_offset(3));
   }
@@ -67,7 +67,7 @@ TEST_F(ChunkRepairTest, BlockThatIsDamagedEverywhereIsCorruptAndTheOthersStayRea
   EXPECT_EQ(cluster_.get_status(1).missing_chunk_count(), 1);
 }
 
-TEST_F(ChunkRepairTest, BlockOfALostChunkSurvivesDamageOnEachReplicaInTurn) {
+TEST_F(ChunkRepairTest, BlockOfALostChunkSurvivesCorruptionOnEachReplicaInTurn) {
   for (std::uint32_t server = 1; server <= kServerCount; ++server) {
     cluster_.flip_byte(server, chunk_, get_block_offset(0));
   }

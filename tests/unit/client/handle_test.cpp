@@ -15,10 +15,10 @@ TEST(HandleTest, RejectsEveryChangeOfOneCharacter) {
   const std::string text = encode_handle(kHandle);
   for (std::size_t index = 0; index < text.size(); ++index) {
     for (int byte = 0; byte < 256; ++byte) {
-      std::string damaged = text;
-      damaged[index] = static_cast<char>(byte);
-      if (damaged == text) continue;
-      ASSERT_TRUE(decode_handle(damaged).has_error(Error::kInvalidHandle)) << damaged;
+      std::string corrupt = text;
+      corrupt[index] = static_cast<char>(byte);
+      if (corrupt == text) continue;
+      ASSERT_TRUE(decode_handle(corrupt).has_error(Error::kInvalidHandle)) << corrupt;
     }
   }
 }

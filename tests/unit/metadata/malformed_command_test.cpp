@@ -38,7 +38,10 @@ TEST_F(MalformedCommandTest, CommittedCommandHasNoEffect) {
   proto::PartitionCommand unknown_mutation;
   *unknown_mutation.mutable_mutate()->mutable_mutation() = make_mutation(kRootId).mutation();
   proto::PartitionCommand unstaged_commit;
-  unstaged_commit.mutable_settlement()->add_resolutions()->mutable_staged_commit()->add_steps();
+  unstaged_commit.mutable_resolution_batch()
+      ->add_resolutions()
+      ->mutable_staged_commit()
+      ->add_steps();
   const std::vector<std::string> commands = {"\xff", "", unknown_mutation.SerializeAsString(),
                                              unstaged_commit.SerializeAsString()};
   FakeReplica& replica = replicas_.front();

@@ -190,7 +190,7 @@ int PartitionTest::count_transaction_records() {
   }
   run_for(std::chrono::seconds(2));
   for (FakeReplica& replica : replicas_) {
-    record_count += replica.get_store().count_cells(kReceiptRow);
+    record_count += replica.get_store().count_cells(kProvisionalCommitRow);
   }
   return record_count;
 }

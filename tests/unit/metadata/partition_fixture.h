@@ -67,7 +67,7 @@ class PartitionTest : public testing::Test, public rpc::Caller, public rpc::Noti
   Result<std::string> resolve_path(ObjectId object);
 
   // Returns the number of intents and commit records that remain after 1 second, plus the
-  // receipts that remain 2 seconds later.
+  // provisional commit records that remain 2 seconds later.
   int count_transaction_records();
   std::uint64_t get_counter(const std::string& name) { return service_->get_counters().at(name); }
   void run_for(runtime::Duration duration) { simulation_.run_for(duration); }

@@ -7,7 +7,7 @@ using namespace std::chrono_literals;
 using WriterBarrierTest = WriterTest;
 
 TEST_F(WriterBarrierTest, CommonPublicationTakesThreeEntriesAndThreeRequests) {
-  run_for(3s);  // The settlements of the fixture's transactions take entries too.
+  run_for(3s);  // The resolution batches of the fixture's transactions take entries too.
   const LogIndex first_index = replicas_[1].get_applied_index();
   delivered_requests_.clear();
   proto::Request creation = make_create(a_, "output");

@@ -39,7 +39,7 @@ class TestGroup {
   bool sync_write(ServerId server);
   // Loses the pending writes.
   void restart_server(ServerId server);
-  // Restarts `server` without its last durable entry, as after damage to the end of its log.
+  // Restarts `server` without its last durable entry, as after corruption to the end of its log.
   void restart_without_last_entry(ServerId server);
   void compact_log(ServerId server);
   void start_read(ServerId server);

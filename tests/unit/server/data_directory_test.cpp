@@ -221,7 +221,7 @@ TEST_F(DataDirectoryTest, RestoreFromTheSameRunIsEvidenceEvenIfTheOwnerIsSetAfte
   }
 }
 
-TEST_F(DataDirectoryTest, DamagedIdentityIsEvidenceAndKeepsTheLog) {
+TEST_F(DataDirectoryTest, CorruptIdentityIsEvidenceAndKeepsTheLog) {
   start_server();
   std::fstream(path_ / "identity").seekp(-1, std::ios::end).put('\1');
   EXPECT_THAT(open_directory().get_old_disk_evidence(), HasSubstr("identity file is damaged"));
@@ -243,7 +243,7 @@ TEST_F(DataDirectoryTest, SpareSegmentDoesNotCountAsALog) {
   EXPECT_TRUE(fs::exists(path_ / "damaged-1" / "store"));
 }
 
-TEST_F(DataDirectoryTest, RepeatedDamageDuringARecoveryKeepsTheFirstFiles) {
+TEST_F(DataDirectoryTest, RepeatedCorruptionDuringARecoveryKeepsTheFirstFiles) {
   start_server();
   std::ofstream(path_ / "store" / "first").close();
   for (int count = 0; count < 4; ++count) {

@@ -82,7 +82,7 @@ class ErasureCodingTest : public testing::Test {
     return files;
   }
 
-  void damage_block(const FragmentFile& file, std::size_t block_index) {
+  void corrupt_block(const FragmentFile& file, std::size_t block_index) {
     cluster_.get_disk(file.server)
         .open_file(file.path)
         ->write_at(chunk::kChunkHeaderBytes + block_index * chunk::kChunkBlockBytes, "damage");
@@ -134,10 +134,10 @@ TEST_F(ErasureCodingTest, ChunksStayReplicatedUntilTheyAreOldEnough) {
   EXPECT_EQ(list_files().size(), 4);
 }
 
-TEST_F(ErasureCodingTest, ReadDecodesAndRepairsAStripeWithDamageInEveryFragment) {
+TEST_F(ErasureCodingTest, ReadDecodesAndRepairsAStripeWithCorruptionInEveryFragment) {
   write_files(1);
   for (std::size_t block_index = 0; const FragmentFile& file : list_files())
-    damage_block(file, block_index++);
+    corrupt_block(file, block_index++);
   expect_contents();
   simulation_.run_for(10s);
   EXPECT_GE(sum_counter("fragments_replaced"), 2);
@@ -148,11 +148,11 @@ TEST_F(ErasureCodingTest, ReadDecodesAndRepairsAStripeWithDamageInEveryFragment)
 TEST_F(ErasureCodingTest, BlockIsCorruptOnlyOnceTooManyServersHaveReportedIt) {
   write_files(1);
   const std::vector<FragmentFile> files = list_files();
-  for (const FragmentFile& file : files) damage_block(file, 0);
+  for (const FragmentFile& file : files) corrupt_block(file, 0);
   for (const std::size_t index : {0, 1}) cluster_.stop_server(files[index].server);
   EXPECT_TRUE(read_file("0").has_error(Error::kUnavailable));
   for (const std::size_t index : {0, 1}) {
-    damage_block(files[index], 0);  // The power loss may have undone the first write.
+    corrupt_block(files[index], 0);  // The power loss may have undone the first write.
     cluster_.restart_server(files[index].server);
   }
   simulation_.run_for(10s);  // It may also have undone the removal of an intact copy.

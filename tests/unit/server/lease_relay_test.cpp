@@ -153,7 +153,7 @@ TEST_F(LeaseRelayTest, RecallIsDeliveredAndAcknowledgedInBatches) {
   const std::uint64_t batch_count = sum_server_counter("lease_batches");
   EXPECT_LT(change_mode(), 50ms);
   EXPECT_EQ(sum_server_counter("recall_acknowledgements"), kReaderCount);
-  // A server may fetch a certificate, and each shard sends its first acknowledgement alone.
+  // A server may fetch a batch renewal, and each shard sends its first acknowledgement alone.
   std::uint64_t max_batch_count = 0;
   for (const std::uint32_t server : cluster_.list_running_servers()) {
     max_batch_count += 1 + (2 * cluster_.get_server(server).get_shard_status(0).shard_count());

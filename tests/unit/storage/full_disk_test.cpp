@@ -31,10 +31,10 @@ class RocksDbFullDiskTest : public testing::Test {
   const std::filesystem::path disk = "/dev/shm";
 };
 
-TEST_F(RocksDbFullDiskTest, OpensAndSyncsWithOnlyTheRoomThatItRequests) {
+TEST_F(RocksDbFullDiskTest, OpensAndSyncsWithOnlyTheSpaceThatItRequests) {
   std::ofstream(disk / "filler") << std::string(16 * kMebibyte, 'x');
   RocksDbOptions options;
-  options.make_room = [&] {
+  options.release_reserved_space = [&] {
     std::filesystem::resize_file(disk / "filler",
                                  std::filesystem::file_size(disk / "filler") - 4 * kKibibyte);
     return true;
@@ -48,10 +48,10 @@ TEST_F(RocksDbFullDiskTest, OpensAndSyncsWithOnlyTheRoomThatItRequests) {
   }
 }
 
-TEST_F(RocksDbFullDiskTest, SyncContinuesOnceThereIsRoom) {
+TEST_F(RocksDbFullDiskTest, SyncContinuesOnceThereIsSpace) {
   int call_count = 0;
   RocksDbOptions options;
-  options.make_room = [&] {
+  options.release_reserved_space = [&] {
     if (++call_count == 3) std::filesystem::remove(disk / "filler");
     return call_count < 100;
   };

@@ -120,20 +120,20 @@ TEST_F(RocksDbStoreTest, MissingCurrentFileIsRefused) {
   expect_open_error();
 }
 
-TEST_F(RocksDbStoreTest, DamagedBlockIsReported) {
+TEST_F(RocksDbStoreTest, CorruptBlockIsReported) {
   put_value(1, "value");
   store->sync();
   store.reset();
   std::fstream(find_table_file()) << "damage";
   store = open_rocksdb_store(path, {});
 
-  const auto reports_damage = [](const char* cause) {
+  const auto reports_corruption = [](const char* cause) {
     return testing::ThrowsMessage<SetupError>(testing::HasSubstr(cause));
   };
   EXPECT_THAT([&] { std::ignore = store->get(make_key(1)); },
-              reports_damage("get failed: Corruption"));
+              reports_corruption("get failed: Corruption"));
   EXPECT_THAT([&] { store->scan(make_key(0), make_key(2), [](auto, auto) { return true; }); },
-              reports_damage("scan failed: Corruption"));
+              reports_corruption("scan failed: Corruption"));
 }
 
 }  // namespace

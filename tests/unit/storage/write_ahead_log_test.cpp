@@ -193,32 +193,32 @@ TEST_F(WriteAheadLogTest, LaterWriteCannotCompleteADiscardedFrame) {
   EXPECT_THAT(log->take_recovered_log(kGroup).entries, IsEmpty());
 }
 
-TEST_F(WriteAheadLogTest, DamageBeforeALaterFrameIsRefused) {
+TEST_F(WriteAheadLogTest, CorruptionBeforeALaterFrameIsRefused) {
   append_entries(1, 3);
   overwrite_bytes(1, kFirstFrameOffset + kSectorBytes, std::string(kSectorBytes, '\0'));
   expect_start_error(1, "offset 1536");
 }
 
-TEST_F(WriteAheadLogTest, DamageToTheSyncedLastFrameIsRefused) {
+TEST_F(WriteAheadLogTest, CorruptionToTheSyncedLastFrameIsRefused) {
   append_entries(1, 2);
   overwrite_bytes(1, kFirstFrameOffset + kSectorBytes + 30, "damage");
   expect_start_error(1, "offset 1536");
 }
 
-TEST_F(WriteAheadLogTest, DamageToTheLastFrameIsRefusedAfterARestart) {
+TEST_F(WriteAheadLogTest, CorruptionToTheLastFrameIsRefusedAfterARestart) {
   append_entries(1, 2);
   restart_after_power_loss();
   overwrite_bytes(1, kFirstFrameOffset + kSectorBytes + 30, "damage");
   expect_start_error(1, "offset 1536");
 }
 
-TEST_F(WriteAheadLogTest, DamageAtTheEndOfASealedSegmentIsRefused) {
+TEST_F(WriteAheadLogTest, CorruptionAtTheEndOfASealedSegmentIsRefused) {
   append_entries(1, kFramesPerSegment + 1);
   overwrite_bytes(1, kOptions.segment_bytes - kSectorBytes + 30, "damage");
   expect_start_error(1, "offset 3584");
 }
 
-TEST_F(WriteAheadLogTest, DamagedCheckpointIsRefused) {
+TEST_F(WriteAheadLogTest, CorruptCheckpointIsRefused) {
   overwrite_bytes(1, kSectorBytes, "damage");
   expect_start_error(1, "offset 512");
 }
@@ -274,7 +274,7 @@ TEST_F(WriteAheadLogTest, NewerFormatIsRefused) {
   expect_start_error(1, "format version 2");
 }
 
-TEST_F(WriteAheadLogTest, ReadOfADamagedEntryEscapesToTheExecutor) {
+TEST_F(WriteAheadLogTest, ReadOfACorruptEntryEscapesToTheExecutor) {
   append_entries(1, 2);
   overwrite_bytes(1, kFirstFrameOffset + 30, "damage");
   EXPECT_THAT([&] { read_entries(kGroup, 1, 2); },

@@ -278,8 +278,8 @@ TEST_F(FsckTest, IgnoresEntryThatOnlyAPendingTransactionKeeps) {
 }
 
 TEST_F(FsckTest, ReportsOnlyTheRealDefectWhileDirectoriesKeepMoving) {
-  const ObjectId damaged = partitions_.create_object(outer_, "damaged", ObjectType::kFile, 2);
-  ++get_attributes(damaged).allocated_bytes;
+  const ObjectId corrupt = partitions_.create_object(outer_, "damaged", ObjectType::kFile, 2);
+  ++get_attributes(corrupt).allocated_bytes;
   // Alternates between /outer/inner and /inner/outer, which a scan can see as a cycle.
   std::pair upper(outer_, "outer");
   std::pair lower(inner_, "inner");
@@ -291,7 +291,7 @@ TEST_F(FsckTest, ReportsOnlyTheRealDefectWhileDirectoriesKeepMoving) {
     return true;
   };
   for (int run = 0; run < 50; ++run) {
-    ASSERT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kContentSizeMismatch, damaged)));
+    ASSERT_THAT(find_defects(), ElementsAre(Pair(DefectKind::kContentSizeMismatch, corrupt)));
   }
 }
 

@@ -9,11 +9,12 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "protocol/scan.pb.h"
 #include "rpc/routing/caller.h"
 
 namespace tetherfs::verify {
 
-// Answers scans and queries from records that a test may damage. Each page holds one object, one
+// Answers scans and queries from records that a test may corrupt. Each page holds one object, one
 // extent or one directory's entries.
 class MockPartitions : public rpc::Caller {
  public:

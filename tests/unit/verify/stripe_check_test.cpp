@@ -98,10 +98,10 @@ TEST_F(StripeCheckTest, FindsAWrongLiveLength) {
 TEST_F(StripeCheckTest, NamesOnlyTheFilesThatCannotBeDecoded) {
   for (const int index : {1, 2, 3}) {
     EXPECT_TRUE(run_check().is_consistent());
-    record_.mutable_fragments(index)->set_is_damaged(true);
+    record_.mutable_fragments(index)->set_is_corrupt(true);
   }
   EXPECT_THAT(run_check().unreadable_files, ElementsAre(ObjectId{2}));
-  decodable_bytes_ = 100;  // The damage is in different blocks.
+  decodable_bytes_ = 100;  // The corruption is in different blocks.
   EXPECT_TRUE(run_check().is_consistent());
 }
 

@@ -127,7 +127,7 @@ Task<void> AttemptRegistry::deliver_commit(proto::CommitRecord commit,
   }
   co_await runtime::when_all(shard.loop, std::move(deliveries));
   if (protocol::is_feature_active(shard.cluster_map, protocol::Feature::kParallelCommit)) {
-    co_return term_.settlements.add_forgotten_commit(commit.attempt());
+    co_return term_.resolution_queue.add_forgotten_commit(commit.attempt());
   }
   proto::PartitionCommand command;
   *command.mutable_forget_commits()->add_attempts() = commit.attempt();

@@ -24,7 +24,7 @@ class AttemptRegistry {
   // Call only when the plan's attempt is not staged and has no command pending in the log. Tells
   // its participants, of an abort even after the term has ended.
   void end_attempt(const proto::Plan& plan, std::optional<proto::CommitRecord> commit);
-  // Tells the participants of a commit that the SettlementQueue has accepted.
+  // Tells the participants of a commit that the ResolutionQueue has accepted.
   void end_staged_attempt(const proto::CommitRecord& commit);
 
   Task<Result<proto::InquireReply>> handle_inquire(const proto::InquireRequest& request);

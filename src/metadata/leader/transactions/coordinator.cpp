@@ -117,7 +117,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     if (!prerequisites.are_met()) {
       is_just_validated = prerequisites.unchecked_move.has_value();
       const std::string_view cause = describe_prerequisites(prerequisites);
-      const auto status = co_await meet_prerequisites(std::move(prerequisites));
+      const auto status = co_await satisfy_prerequisites(std::move(prerequisites));
       profile_.record_wait(cause);
       if (!status) co_return status.error();
       continue;
@@ -235,7 +235,7 @@ std::string_view Coordinator::describe_prerequisites(const Prerequisites& prereq
   return prerequisites.missing_steps.empty() ? "the cycle check" : "prepares";
 }
 
-Task<Result<void>> Coordinator::meet_prerequisites(Prerequisites prerequisites) {
+Task<Result<void>> Coordinator::satisfy_prerequisites(Prerequisites prerequisites) {
   if (prerequisites.unflushed_object) return flush_object(*prerequisites.unflushed_object);
   if (prerequisites.blocking_lock) {
     return term_.wait_for_lock(waiter_, std::move(*prerequisites.blocking_lock),

@@ -61,7 +61,7 @@ class Coordinator {
   void begin_staging_recall(Steps local_steps);
   void count_outdated_recall();
   [[nodiscard]] std::string_view describe_prerequisites(const Prerequisites& prerequisites) const;
-  Task<Result<void>> meet_prerequisites(Prerequisites prerequisites);
+  Task<Result<void>> satisfy_prerequisites(Prerequisites prerequisites);
   Task<Result<void>> flush_object(EntryTarget object);
   Task<Result<void>> acquire_move_slot();
   Task<Result<void>> prepare_steps(std::vector<Step> steps);

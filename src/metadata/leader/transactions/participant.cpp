@@ -13,8 +13,9 @@
 namespace tetherfs::metadata {
 namespace {
 
-// A receipt blocks nothing, and the next commit of its home partition usually erases it.
-constexpr int kIntentTimeoutsPerReceiptTimeout = 10;
+// A provisional commit record blocks nothing, and the next commit of its home partition usually
+// erases it.
+constexpr int kIntentTimeoutsPerProvisionalCommitTimeout = 10;
 
 }  // namespace
 
@@ -77,8 +78,8 @@ runtime::Future<Result<void>> Participant::queue_resolution(const proto::Resolve
   const AttemptId attempt = decode(request.attempt());
   const auto& indexes = request.decision().intent_indexes();
   if (indexes.empty()) {
-    auto applied = term_.settlements.add_abort(attempt);
-    if (term_.state.intents.contains(attempt)) term_.settlements.flush();
+    auto applied = term_.resolution_queue.add_abort(attempt);
+    if (term_.state.intents.contains(attempt)) term_.resolution_queue.flush();
     return applied;
   }
   Steps steps;
@@ -86,9 +87,9 @@ runtime::Future<Result<void>> Participant::queue_resolution(const proto::Resolve
     if (intent.step && absl::c_linear_search(indexes, intent.index)) steps.push_back(*intent.step);
   });
   SmallArena arena;
-  auto& resolution = arena.create_message<proto::Settlement::Resolution>();
+  auto& resolution = arena.create_message<proto::IntentResolutionBatch::Resolution>();
   resolution.unsafe_arena_set_allocated_request(borrow_message(request));
-  return term_.settlements.add_commit(resolution, std::move(steps));
+  return term_.resolution_queue.add_commit(resolution, std::move(steps));
 }
 
 Task<Result<proto::FenceAttemptReply>> Participant::handle_fence(
@@ -108,9 +109,10 @@ void Participant::watch_intents() {
   if (!term_.state.intents.is_empty() && !is_detecting_stalls_) {
     term_.spawn(detect_stalled_intents());
   }
-  if (!term_.state.receipts.is_empty() && !is_watching_receipts_) {
-    term_.spawn(inquire_periodically(
-        term_.state.receipts, kIntentTimeoutsPerReceiptTimeout * timeout, is_watching_receipts_));
+  if (!term_.state.provisional_commits.is_empty() && !is_watching_provisional_commits_) {
+    term_.spawn(inquire_periodically(term_.state.provisional_commits,
+                                     kIntentTimeoutsPerProvisionalCommitTimeout * timeout,
+                                     is_watching_provisional_commits_));
   }
 }
 

@@ -22,7 +22,7 @@ class Participant {
   Task<Result<proto::FenceAttemptReply>> handle_fence(const proto::FenceAttemptRequest& request);
 
   // Ensures that the home partition is asked about every intent that outlasts the intent timeout,
-  // and about every receipt that no later commit erases.
+  // and about every provisional commit record that no later commit erases.
   void watch_intents();
 
  private:
@@ -36,7 +36,7 @@ class Participant {
   LeaderTerm& term_;
   std::set<AttemptId> inquiries_in_progress_;
   bool is_watching_intents_ = false;
-  bool is_watching_receipts_ = false;
+  bool is_watching_provisional_commits_ = false;
   bool is_detecting_stalls_ = false;
 };
 

@@ -17,7 +17,7 @@ constexpr runtime::Duration kRetryDelay = std::chrono::milliseconds(10);
 // returns the reply. The coordinator and the recovery decide by this one function.
 std::optional<proto::ReplyRecord> evaluate_staged_attempt(
     const proto::Mutation& mutation, Execution& execution,
-    proto::Settlement::Resolution& resolution) {
+    proto::IntentResolutionBatch::Resolution& resolution) {
   const IntentTable& intents = execution.get_state().intents;
   const AttemptId attempt = *get_attempt(execution.get_plan());
   const Timestamp time = *intents.find_staging_record(attempt)->staged_commit_time;
@@ -26,7 +26,7 @@ std::optional<proto::ReplyRecord> evaluate_staged_attempt(
   const auto is_locked = [&](const Step& step) {
     return !step.is_retag() && intents.is_held_by(step.get_lock(), attempt);
   };
-  // An unused intent would be dropped without a receipt.
+  // An unused intent would be dropped without a provisional commit record.
   if (!result || !execution.uses_all_intents() ||
       !std::ranges::all_of(execution.get_local_steps(), is_locked)) {
     return std::nullopt;
@@ -46,8 +46,8 @@ std::optional<proto::ReplyRecord> evaluate_staged_attempt(
   return reply;
 }
 
-// Returns the intent or the receipt of `step`, if it exists. If not, its attempt's coordinator will
-// never learn of one that is not fenced.
+// Returns the intent or the provisional commit record of `step`, if it exists. If not, its
+// attempt's coordinator will never learn of one that is not fenced.
 Task<std::optional<proto::PreparedStep>> fence_step(ShardContext& shard, AttemptId attempt,
                                                     const Step& step) {
   proto::Request request = make_request(get_partition(step.object));
@@ -66,10 +66,10 @@ Task<std::optional<proto::PreparedStep>> fence_step(ShardContext& shard, Attempt
 }
 
 // Adds the steps that were prepared to the plan of `staged`, and returns the attempt's resolution.
-Task<proto::Settlement::Resolution> decide_staged_attempt(LeaderTerm& term,
-                                                          proto::MutateCommand& staged) {
+Task<proto::IntentResolutionBatch::Resolution> decide_staged_attempt(LeaderTerm& term,
+                                                                     proto::MutateCommand& staged) {
   const AttemptId attempt = *get_attempt(staged.plan());
-  proto::Settlement::Resolution resolution;
+  proto::IntentResolutionBatch::Resolution resolution;
   while (true) {
     Execution execution(term.state, staged.mutation().credentials(), staged.plan());
     if (evaluate_staged_attempt(staged.mutation(), execution, resolution)) {
@@ -90,9 +90,10 @@ Task<proto::Settlement::Resolution> decide_staged_attempt(LeaderTerm& term,
 // Another recovery may decide otherwise, so nobody learns of this decision before it is applied.
 Task<void> recover_staged_attempt(LeaderTerm& term, AttemptRegistry& registry,
                                   proto::MutateCommand staged) {
-  const proto::Settlement::Resolution resolution = co_await decide_staged_attempt(term, staged);
+  const proto::IntentResolutionBatch::Resolution resolution =
+      co_await decide_staged_attempt(term, staged);
   proto::PartitionCommand command;
-  *command.mutable_settlement()->add_resolutions() = resolution;
+  *command.mutable_resolution_batch()->add_resolutions() = resolution;
   while (!co_await term.propose(command)) co_await runtime::sleep_for(term.shard.loop, kRetryDelay);
   std::optional<proto::CommitRecord> commit;
   if (resolution.has_staged_commit()) commit = resolution.staged_commit().record();
@@ -116,20 +117,20 @@ std::optional<proto::ReplyRecord> StagedAttempt::try_commit(const proto::MutateC
   }
   Execution execution(term_.state, command.mutation().credentials(), command.plan());
   SmallArena arena;
-  auto& resolution = arena.create_message<proto::Settlement::Resolution>();
+  auto& resolution = arena.create_message<proto::IntentResolutionBatch::Resolution>();
   auto reply = evaluate_staged_attempt(command.mutation(), execution, resolution);
   if (!reply) return std::nullopt;
 
   timeout_.cancel();
-  std::ignore = term_.settlements.add_commit(resolution, execution.take_local_steps());
+  std::ignore = term_.resolution_queue.add_commit(resolution, execution.take_local_steps());
   registry_.end_staged_attempt(resolution.staged_commit().record());
   return reply;
 }
 
 void StagedAttempt::unstage() {
   if (unstaged_) return;
-  unstaged_.emplace(term_.settlements.add_abort(attempt_));
-  term_.settlements.flush();
+  unstaged_.emplace(term_.resolution_queue.add_abort(attempt_));
+  term_.resolution_queue.flush();
 }
 
 Task<Result<void>> StagedAttempt::wait_until_unstaged() {

@@ -10,7 +10,8 @@
 //
 // The leader then replies, and records the commit with a later command. If it fails before that,
 // its successor finds the staging record and computes the same result from the participants'
-// intents and receipts. No participant may therefore learn of an abort while the record exists.
+// intents and provisional commit records. No participant may therefore learn of an abort while the
+// record exists.
 namespace tetherfs::metadata {
 
 // An attempt of this term whose staging record has been applied. It is unstaged after

@@ -68,17 +68,17 @@ WaitQueue::Waiter::Decision WaitQueue::Waiter::get_decision() const {
   const bool is_claimed = is_claimed_by_older();
   if (is_claimed && !may_wait_for_claims()) return Decision::kDie;
   const auto is_older_obstacle = [this](const IntentTable::Intent& intent) {
-    return intent.priority < priority_ && is_obstacle(intent);
+    return intent.priority < priority_ && is_blocked_by(intent);
   };
   const bool is_locked = queue_.intents_.has_holder(
-      lock_, [this](const IntentTable::Intent& intent) { return is_obstacle(intent); });
+      lock_, [this](const IntentTable::Intent& intent) { return is_blocked_by(intent); });
   if (is_locked && use_.holds_locks && queue_.intents_.has_holder(lock_, is_older_obstacle)) {
     return Decision::kDie;
   }
   return is_claimed || is_locked ? Decision::kWait : Decision::kProceed;
 }
 
-bool WaitQueue::Waiter::is_obstacle(const IntentTable::Intent& intent) const {
+bool WaitQueue::Waiter::is_blocked_by(const IntentTable::Intent& intent) const {
   return intent.attempt != use_.attempt &&
          (use_.needs_resolution || queue_.pending_commits_.find(intent.attempt) == nullptr);
 }

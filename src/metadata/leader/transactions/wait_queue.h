@@ -14,10 +14,10 @@ namespace tetherfs::metadata {
 
 // How a request relates to other locks while it needs one.
 struct LockUse {
-  std::optional<AttemptId> attempt;  // Its intents are no obstacle.
+  std::optional<AttemptId> attempt;  // Its intents do not block it.
   bool holds_locks = false;          // The attempt holds or is requesting another lock.
   bool takes_lock = false;           // The request is a prepare.
-  bool needs_resolution = false;     // The intents of pending commits are obstacles too.
+  bool needs_resolution = false;     // The intents of pending commits block it too.
 
   // Such a request proceeds only as the oldest claimant. Any other stops waiting with the intent.
   [[nodiscard]] bool waits_for_claims() const { return takes_lock && !holds_locks; }
@@ -80,7 +80,7 @@ class WaitQueue {
     enum class Decision : std::uint8_t { kProceed, kWait, kDie };
 
     [[nodiscard]] Decision get_decision() const;
-    [[nodiscard]] bool is_obstacle(const IntentTable::Intent& intent) const;
+    [[nodiscard]] bool is_blocked_by(const IntentTable::Intent& intent) const;
     [[nodiscard]] bool is_claimed_by_older() const;
     [[nodiscard]] bool may_wait_for_claims() const;
     LockQueue& claim_lock();

@@ -48,7 +48,7 @@ TEST_F(ParallelCommitTest, RenamesOfAChainTakeOneLogEntryInEachPartition) {
   }
   EXPECT_EQ(replicas_[1].get_applied_index() + replicas_[2].get_applied_index() - index_sum,
             2 * kFileCount);
-  EXPECT_LE(count_cells(2, kReceiptRow), 2);
+  EXPECT_LE(count_cells(2, kProvisionalCommitRow), 2);
 }
 
 TEST_F(ParallelCommitTest, RetryTakesNoLockWhileAParticipantCanReadButNotCommit) {
@@ -119,7 +119,7 @@ TEST_F(ParallelCommitTest, BufferReportBelowAStagedDirectoryDoesNotChangeTheDeci
   EXPECT_FALSE(send(make_rename(local, "log", local, "published")));
 }
 
-TEST_F(ParallelCommitTest, NewLeaderCommitsFromAReceipt) {
+TEST_F(ParallelCommitTest, NewLeaderCommitsFromAProvisionalCommitRecord) {
   ASSERT_TRUE(send(make_rename(a_, "source", b_, "target")));
   create(make_create(b_, "carrier"));
   ASSERT_EQ(count_cells(2, kIntentRow), 0);
@@ -127,7 +127,7 @@ TEST_F(ParallelCommitTest, NewLeaderCommitsFromAReceipt) {
   is_held_ = [](const proto::Request& request) { return request.has_fence_attempt(); };
   replicas_[1].fail_over();
 
-  // Neither a later commit nor an inquiry erases the receipt.
+  // Neither a later commit nor an inquiry erases the provisional commit record.
   create(make_create(a_, "later"));
   ASSERT_TRUE(send(make_rename(a_, "later", b_, "later")));
   run_for(5s);

@@ -130,7 +130,7 @@ TEST_F(LostChunkTest, RemovedServerRestoresTheLastCopies) {
   EXPECT_EQ(count_chunk_files(3), 0);
 }
 
-TEST_F(LostChunkTest, RemovedServerDeletesADamageMarkerWithoutAChunkFile) {
+TEST_F(LostChunkTest, RemovedServerDeletesACorruptionMarkerWithoutAChunkFile) {
   const proto::GroupPlacement group = cluster_.get_map().chunk_groups(0);
   cluster_.stop_server(3);
   cluster_.add_server();
@@ -188,11 +188,11 @@ class PartialCopyTest : public LostChunkTest {
  protected:
   PartialCopyTest() {
     cluster_.stop_server(3);
-    damage_block({1, 2}, 0);
-    damage_block({3}, 1);
+    corrupt_block({1, 2}, 0);
+    corrupt_block({3}, 1);
   }
 
-  void damage_block(const std::vector<std::uint32_t>& servers, std::size_t block_index) {
+  void corrupt_block(const std::vector<std::uint32_t>& servers, std::size_t block_index) {
     const proto::ClusterMap map = cluster_.get_map();
     for (const std::uint32_t server : servers) {
       for (const proto::GroupPlacement& group : map.chunk_groups()) {
@@ -240,7 +240,7 @@ TEST_F(PartialCopyTest, RemovedServerCompletesTheChunk) {
 }
 
 TEST_F(PartialCopyTest, RemovedServerCannotSupplyUnverifiableBlocks) {
-  damage_block({1, 2, 3}, 2);
+  corrupt_block({1, 2, 3}, 2);
   cluster_.add_server();
   cluster_.remove_server(3);
   cluster_.get_simulation().run_for(5min);
@@ -273,7 +273,7 @@ TEST_F(PartialCopyTest, RemovedServerCannotSupplyUnverifiableBlocks) {
 }
 
 TEST_F(PartialCopyTest, LostServerSuppliesABlockOfAChunkThatRemainsLost) {
-  damage_block({1, 2, 3}, 2);
+  corrupt_block({1, 2, 3}, 2);
   cluster_.add_server();
   restart_after_replacement();
   const Result<FileContent> content = read_first_block();

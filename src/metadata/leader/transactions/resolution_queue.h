@@ -17,15 +17,15 @@ namespace tetherfs::metadata {
 //
 // Few requests wait for a queued commit: a read adds its effect (PendingCommits), and a command
 // follows it in the log.
-class SettlementQueue {
+class ResolutionQueue {
  public:
-  SettlementQueue(ShardContext& shard, replication::Replica& replica, Term term,
+  ResolutionQueue(ShardContext& shard, replication::Replica& replica, Term term,
                   PendingCommits& pending_commits, WaitQueue& wait_queue);
 
   // Each result is ready once the resolution is applied, or is Error::kInterrupted.
   // `steps` are those that `resolution` applies.
-  runtime::Future<Result<void>> add_commit(const proto::Settlement::Resolution& resolution,
-                                           Steps steps);
+  runtime::Future<Result<void>> add_commit(
+      const proto::IntentResolutionBatch::Resolution& resolution, Steps steps);
   // Drops whatever the attempt has in this partition. Its locks are held until the next command.
   runtime::Future<Result<void>> add_abort(AttemptId attempt);
   void add_forgotten_commit(const proto::AttemptId& attempt);
@@ -40,10 +40,11 @@ class SettlementQueue {
   void close();
 
  private:
-  runtime::Future<Result<void>> add_resolution(const proto::Settlement::Resolution& resolution);
-  void add_settlement(const proto::PartitionCommand& command, runtime::Duration max_delay);
+  runtime::Future<Result<void>> add_resolution(
+      const proto::IntentResolutionBatch::Resolution& resolution);
+  void add_to_batch(const proto::PartitionCommand& command, runtime::Duration max_delay);
   void schedule_flush(runtime::Duration max_delay);
-  Task<Result<std::any>> propose_with_settlement(std::string command);
+  Task<Result<std::any>> propose_with_resolutions(std::string command);
   Task<Result<std::any>> propose_with_first_batch(std::string command);
 
   ShardContext& shard_;
@@ -51,7 +52,7 @@ class SettlementQueue {
   Term term_;
   PendingCommits& pending_commits_;
   WaitQueue& wait_queue_;
-  // PartitionCommands that have only a settlement. A parser merges concatenated messages.
+  // PartitionCommands that have only a resolution batch. A parser merges concatenated messages.
   // There are several only after a refusal. Each fits into a command.
   std::deque<std::string> batches_;
   absl::btree_map<AttemptId, absl::InlinedVector<runtime::Promise<Result<void>>, 1>> waiters_;

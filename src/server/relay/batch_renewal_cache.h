@@ -14,10 +14,10 @@
 
 namespace tetherfs::server {
 
-// The lease certificates that one server holds, and the clients that have asked for them since the
+// The batch renewals that one server holds, and the clients that have asked for them since the
 // last fetch. All shards share it, so a leader answers each server and not each shard. It does no
 // I/O, and is thread-safe.
-class CertificateCache {
+class BatchRenewalCache {
  public:
   static constexpr runtime::Duration kFetchTimeout = std::chrono::milliseconds(200);
 
@@ -29,9 +29,9 @@ class CertificateCache {
 
   // Returns the relay_leases requests that are due. The caller sends them with kFetchTimeout.
   [[nodiscard]] std::vector<proto::Request> take_due_fetches(runtime::MonotonicTime now);
-  // `send_time` precedes the request that `certificate` answers.
-  void store_certificate(GroupId partition, const proto::LeaseCertificate& certificate,
-                         runtime::LeaseTime send_time);
+  // `send_time` precedes the request that `batch renewal` answers.
+  void store_batch_renewal(GroupId partition, const proto::BatchLeaseRenewal& batch_renewal,
+                           runtime::LeaseTime send_time);
 
  private:
   struct Entry {

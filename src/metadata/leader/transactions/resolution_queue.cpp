@@ -1,4 +1,4 @@
-#include "metadata/leader/transactions/settlement_queue.h"
+#include "metadata/leader/transactions/resolution_queue.h"
 
 #include <chrono>
 #include <utility>
@@ -16,7 +16,7 @@ Task<void> ignore_outcome(Task<Result<std::any>> proposal) { std::ignore = co_aw
 
 }  // namespace
 
-SettlementQueue::SettlementQueue(ShardContext& shard, replication::Replica& replica, Term term,
+ResolutionQueue::ResolutionQueue(ShardContext& shard, replication::Replica& replica, Term term,
                                  PendingCommits& pending_commits, WaitQueue& wait_queue)
     : shard_(shard),
       replica_(replica),
@@ -25,8 +25,8 @@ SettlementQueue::SettlementQueue(ShardContext& shard, replication::Replica& repl
       wait_queue_(wait_queue),
       flush_timer_(shard.loop) {}
 
-runtime::Future<Result<void>> SettlementQueue::add_commit(
-    const proto::Settlement::Resolution& resolution, Steps steps) {
+runtime::Future<Result<void>> ResolutionQueue::add_commit(
+    const proto::IntentResolutionBatch::Resolution& resolution, Steps steps) {
   const AttemptId attempt = decode(resolution.request().attempt());
   const Timestamp time = protocol::decode_time(resolution.request().decision().commit_time());
   shard_.clock.observe(time);
@@ -36,14 +36,14 @@ runtime::Future<Result<void>> SettlementQueue::add_commit(
 }
 
 // Reads do not pass a queued abort. A deposed leader gets one for a commit that has been forgotten.
-runtime::Future<Result<void>> SettlementQueue::add_abort(AttemptId attempt) {
-  proto::Settlement::Resolution resolution;
+runtime::Future<Result<void>> ResolutionQueue::add_abort(AttemptId attempt) {
+  proto::IntentResolutionBatch::Resolution resolution;
   encode(attempt, *resolution.mutable_request()->mutable_attempt());
   return add_resolution(resolution);
 }
 
-runtime::Future<Result<void>> SettlementQueue::add_resolution(
-    const proto::Settlement::Resolution& resolution) {
+runtime::Future<Result<void>> ResolutionQueue::add_resolution(
+    const proto::IntentResolutionBatch::Resolution& resolution) {
   const runtime::Promise<Result<void>> applied(shard_.loop);
   if (is_closed_) {
     applied.set_value(Error::kInterrupted);
@@ -52,45 +52,46 @@ runtime::Future<Result<void>> SettlementQueue::add_resolution(
   waiters_[decode(resolution.request().attempt())].push_back(applied);
   SmallArena arena;
   auto& command = arena.create_message<proto::PartitionCommand>();
-  command.mutable_settlement()->mutable_resolutions()->UnsafeArenaAddAllocated(
+  command.mutable_resolution_batch()->mutable_resolutions()->UnsafeArenaAddAllocated(
       borrow_message(resolution));
-  add_settlement(command, shard_.options.max_resolution_delay);
+  add_to_batch(command, shard_.options.max_resolution_delay);
   if (wait_queue_.is_resolution_awaited()) flush();
   return applied.get_future();
 }
 
-void SettlementQueue::add_forgotten_commit(const proto::AttemptId& attempt) {
+void ResolutionQueue::add_forgotten_commit(const proto::AttemptId& attempt) {
   SmallArena arena;
   auto& command = arena.create_message<proto::PartitionCommand>();
-  *command.mutable_settlement()->add_forgotten_commits() = attempt;
-  add_settlement(command, kMaxForgetDelay);
+  *command.mutable_resolution_batch()->add_forgotten_commits() = attempt;
+  add_to_batch(command, kMaxForgetDelay);
 }
 
-void SettlementQueue::add_settlement(const proto::PartitionCommand& command,
-                                     runtime::Duration max_delay) {
+void ResolutionQueue::add_to_batch(const proto::PartitionCommand& command,
+                                   runtime::Duration max_delay) {
   if (batches_.empty() || batches_.back().size() >= kMaxQueuedBytes) batches_.emplace_back();
   command.AppendToString(&batches_.back());
   if (batches_.back().size() >= kMaxQueuedBytes) return flush();
   schedule_flush(max_delay);
 }
 
-void SettlementQueue::schedule_flush(runtime::Duration max_delay) {
+void ResolutionQueue::schedule_flush(runtime::Duration max_delay) {
   const runtime::MonotonicTime time = shard_.loop.get_monotonic_time() + max_delay;
   if (is_closed_ || (flush_timer_.is_pending() && flush_time_ <= time)) return;
   flush_time_ = time;
   flush_timer_.start_at(time, [this] { flush(); });
 }
 
-void SettlementQueue::flush() {
-  if (!batches_.empty() && !is_closed_) flushes_.spawn(ignore_outcome(propose_with_settlement({})));
+void ResolutionQueue::flush() {
+  if (!batches_.empty() && !is_closed_)
+    flushes_.spawn(ignore_outcome(propose_with_resolutions({})));
 }
 
-Task<Result<std::any>> SettlementQueue::propose(std::string command) {
+Task<Result<std::any>> ResolutionQueue::propose(std::string command) {
   if (batches_.empty()) return replica_.propose(term_, std::move(command));
-  return propose_with_settlement(std::move(command));
+  return propose_with_resolutions(std::move(command));
 }
 
-Task<Result<std::any>> SettlementQueue::propose_with_settlement(std::string command) {
+Task<Result<std::any>> ResolutionQueue::propose_with_resolutions(std::string command) {
   // A refused batch is queued again before spawn returns. `command` must not precede it.
   for (std::size_t batch_count = batches_.size(); batch_count > 1; --batch_count) {
     flushes_.spawn(ignore_outcome(propose_with_first_batch({})));
@@ -100,29 +101,29 @@ Task<Result<std::any>> SettlementQueue::propose_with_settlement(std::string comm
   co_return co_await propose_with_first_batch(std::move(command));
 }
 
-Task<Result<std::any>> SettlementQueue::propose_with_first_batch(std::string command) {
+Task<Result<std::any>> ResolutionQueue::propose_with_first_batch(std::string command) {
   if (batches_.empty()) co_return co_await replica_.propose(term_, std::move(command));
   flush_timer_.cancel();
-  std::string settlement = std::move(batches_.front());
+  std::string resolution_batch = std::move(batches_.front());
   batches_.pop_front();
-  command += settlement;
+  command += resolution_batch;
   auto applied = co_await replica_.propose(term_, std::move(command));
   // The term may continue after a refusal, such as one during a transfer that then fails.
   if (!applied && !applied.has_error(Error::kInterrupted)) {
-    batches_.push_front(std::move(settlement));
+    batches_.push_front(std::move(resolution_batch));
     schedule_flush(shard_.options.max_resolution_delay);
   }
   co_return applied;
 }
 
-void SettlementQueue::on_resolved(AttemptId attempt) {
+void ResolutionQueue::on_resolved(AttemptId attempt) {
   pending_commits_.erase(attempt);
   if (const auto waiters = waiters_.extract(attempt)) {
     for (const auto& applied : waiters.mapped()) applied.set_value({});
   }
 }
 
-void SettlementQueue::close() {
+void ResolutionQueue::close() {
   is_closed_ = true;
   flush_timer_.cancel();
   flushes_.cancel_all();

@@ -1,4 +1,4 @@
-#include "server/relay/certificate_cache.h"
+#include "server/relay/batch_renewal_cache.h"
 
 #include <algorithm>
 #include <functional>
@@ -16,9 +16,9 @@ constexpr std::size_t kMaxReportedClientsPerInterval = 16384;
 
 }  // namespace
 
-runtime::Duration CertificateCache::extend_lease(const proto::LeaseRequest& lease,
-                                                 rpc::ConnectionId connection,
-                                                 runtime::LeaseTime now) {
+runtime::Duration BatchRenewalCache::extend_lease(const proto::LeaseRequest& lease,
+                                                  rpc::ConnectionId connection,
+                                                  runtime::LeaseTime now) {
   const GroupId partition{lease.partition()};
   const std::scoped_lock lock(mutex_);
   if (reported_client_count_ < kMaxReportedClientsPerInterval) {
@@ -37,7 +37,7 @@ runtime::Duration CertificateCache::extend_lease(const proto::LeaseRequest& leas
   return std::min(entry.expiry.monotonic - now.monotonic, entry.expiry.wall - now.wall);
 }
 
-std::vector<proto::Request> CertificateCache::take_due_fetches(runtime::MonotonicTime now) {
+std::vector<proto::Request> BatchRenewalCache::take_due_fetches(runtime::MonotonicTime now) {
   const std::scoped_lock lock(mutex_);
   if (now < next_fetch_time_) return {};
   next_fetch_time_ = now + kFetchInterval;
@@ -50,7 +50,7 @@ std::vector<proto::Request> CertificateCache::take_due_fetches(runtime::Monotoni
   for (auto& [partition, report] : std::exchange(reports_, {})) {
     const auto entry = entries_.find(partition);
     if (entry != entries_.end() && now < entry->second.fetch_deadline) continue;
-    report.set_requests_certificate(true);
+    report.set_requests_batch_renewal(true);
     fetches.emplace_back().set_group(to_underlying(partition));
     *fetches.back().mutable_relay_leases() = std::move(report);
   }
@@ -64,12 +64,12 @@ std::vector<proto::Request> CertificateCache::take_due_fetches(runtime::Monotoni
   return fetches;
 }
 
-void CertificateCache::store_certificate(GroupId partition,
-                                         const proto::LeaseCertificate& certificate,
-                                         runtime::LeaseTime send_time) {
-  Entry entry{.term = certificate.term(),
-              .expiry = send_time + std::chrono::microseconds(certificate.lease_microseconds())};
-  std::partial_sum(certificate.session_runs().begin(), certificate.session_runs().end(),
+void BatchRenewalCache::store_batch_renewal(GroupId partition,
+                                            const proto::BatchLeaseRenewal& batch_renewal,
+                                            runtime::LeaseTime send_time) {
+  Entry entry{.term = batch_renewal.term(),
+              .expiry = send_time + std::chrono::microseconds(batch_renewal.lease_microseconds())};
+  std::partial_sum(batch_renewal.session_runs().begin(), batch_renewal.session_runs().end(),
                    std::back_inserter(entry.run_bounds));
   const std::scoped_lock lock(mutex_);
   entries_[partition] = std::move(entry);

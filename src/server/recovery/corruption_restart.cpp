@@ -1,11 +1,11 @@
-#include "server/recovery/damage_restart.h"
+#include "server/recovery/corruption_restart.h"
 
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <utility>
 
-#include "base/damage.h"
+#include "base/corruption.h"
 #include "control/cluster_health.h"
 #include "protocol/cluster_map.h"
 #include "runtime/timer.h"
@@ -47,19 +47,19 @@ bool is_quarantine_redundant(const control::ClusterHealth& health, ServerId serv
   return !health.groups.empty() && health.map->recovery_epoch() == 0 &&
          std::ranges::all_of(health.groups, is_intact) &&
          std::ranges::none_of(health.servers, [](const control::ServerHealth& peer) {
-           return peer.status.has_store_damage();
+           return peer.status.has_store_corruption();
          });
 }
 
 }  // namespace
 
-Task<void> restart_after_latent_damage(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
-                                       rpc::Router& router, ServerId server) {
+Task<void> restart_after_latent_corruption(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
+                                           rpc::Router& router, ServerId server) {
   while (true) {
     const auto time = loop.get_wall_time().time_since_epoch();
     const std::uint64_t slot_index = time / kSlotDuration + 1;
     co_await runtime::sleep_for(loop, kSlotDuration - time % kSlotDuration);
-    if (!has_latent_damage()) continue;
+    if (!has_latent_corruption()) continue;
     rpc::SharedClusterMap map = router.get_cluster_map();
     const int server_index = static_cast<int>(slot_index % map->servers_size());
     if (ServerId{map->servers(server_index).id()} != server) continue;
@@ -67,7 +67,8 @@ Task<void> restart_after_latent_damage(runtime::EventLoop& loop, rpc::Connection
     if (std::ranges::all_of(health.groups, [&](const control::GroupHealth& group) {
           return can_rebuild_replica(health, group, server);
         })) {
-      report_damage("rebuilding the damaged store: its groups are in sync on the other servers");
+      report_corruption(
+          "rebuilding the damaged store: its groups are in sync on the other servers");
     }
   }
 }

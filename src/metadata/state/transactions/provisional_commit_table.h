@@ -12,22 +12,25 @@ namespace tetherfs::metadata {
 
 // What a participant keeps for the recovery of staged attempts.
 //
-// A *receipt* is the record of an intent that a provisional commit has resolved. It holds no lock,
-// and shows that the step was prepared until the home partition has recorded the commit.
-class ReceiptTable {
+// A *provisional commit record* is the record of an intent that a provisional commit has resolved.
+// It holds no lock, and shows that the step was prepared until the home partition has recorded the
+// commit.
+class ProvisionalCommitTable {
  public:
-  explicit ReceiptTable(storage::RowStore& store) : store_(store) {}
+  explicit ProvisionalCommitTable(storage::RowStore& store) : store_(store) {}
 
   void load();
 
   void insert(const IntentTable::Intent& intent);
   void erase(AttemptId attempt);
-  // Erases a bounded number of the receipts of end.home whose attempt precedes `end`.
+  // Erases a bounded number of the provisional commit records of end.home whose attempt precedes
+  // `end`.
   void erase_before(AttemptId end);
 
   [[nodiscard]] std::vector<std::pair<LogIndex, proto::IntentRecord>> list_records(
       AttemptId attempt) const;
-  // Returns the attempt of each receipt whose intent had an index of at most `max_index`.
+  // Returns the attempt of each provisional commit record whose intent had an index of at most
+  // `max_index`.
   [[nodiscard]] std::vector<AttemptId> list_attempts(LogIndex max_index) const;
   [[nodiscard]] bool is_empty() const { return keys_.empty(); }
 

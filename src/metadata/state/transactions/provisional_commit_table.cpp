@@ -1,4 +1,4 @@
-#include "metadata/state/transactions/receipt_table.h"
+#include "metadata/state/transactions/provisional_commit_table.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -7,9 +7,9 @@ constexpr int kMaxErasedCount = 64;
 
 }  // namespace
 
-void ReceiptTable::load() {
+void ProvisionalCommitTable::load() {
   keys_.clear();
-  store_.scan_row(kReceiptRow, {}, [&](std::string_view column, std::string_view value) {
+  store_.scan_row(kProvisionalCommitRow, {}, [&](std::string_view column, std::string_view value) {
     keys_.emplace(decode(parse_record<proto::IntentRecord>(value).attempt()),
                   read_big_endian(column));
     return true;
@@ -21,37 +21,38 @@ void ReceiptTable::load() {
   });
 }
 
-void ReceiptTable::insert(const IntentTable::Intent& intent) {
+void ProvisionalCommitTable::insert(const IntentTable::Intent& intent) {
   keys_.emplace(intent.attempt, intent.index);
-  store_.put(kReceiptRow, make_column({intent.index}), intent.record);
+  store_.put(kProvisionalCommitRow, make_column({intent.index}), intent.record);
 }
 
-void ReceiptTable::erase(AttemptId attempt) {
+void ProvisionalCommitTable::erase(AttemptId attempt) {
   erase_range(attempt, {attempt.home, attempt.term, attempt.counter + 1});
 }
 
-void ReceiptTable::erase_before(AttemptId end) { erase_range({.home = end.home}, end); }
+void ProvisionalCommitTable::erase_before(AttemptId end) { erase_range({.home = end.home}, end); }
 
-void ReceiptTable::erase_range(AttemptId begin, AttemptId end) {
+void ProvisionalCommitTable::erase_range(AttemptId begin, AttemptId end) {
   auto key = keys_.lower_bound({begin, 0});
   for (int count = 0; count < kMaxErasedCount && key != keys_.end() && key->first < end; ++count) {
-    store_.erase(kReceiptRow, make_column({key->second}));
+    store_.erase(kProvisionalCommitRow, make_column({key->second}));
     key = keys_.erase(key);
   }
 }
 
-std::vector<std::pair<LogIndex, proto::IntentRecord>> ReceiptTable::list_records(
+std::vector<std::pair<LogIndex, proto::IntentRecord>> ProvisionalCommitTable::list_records(
     AttemptId attempt) const {
   std::vector<std::pair<LogIndex, proto::IntentRecord>> records;
   for (auto key = keys_.lower_bound({attempt, 0}); key != keys_.end() && key->first == attempt;
        ++key) {
-    records.emplace_back(key->second, *find_record<proto::IntentRecord>(
-                                          store_, kReceiptRow, make_column({key->second})));
+    records.emplace_back(key->second,
+                         *find_record<proto::IntentRecord>(store_, kProvisionalCommitRow,
+                                                           make_column({key->second})));
   }
   return records;
 }
 
-std::vector<AttemptId> ReceiptTable::list_attempts(LogIndex max_index) const {
+std::vector<AttemptId> ProvisionalCommitTable::list_attempts(LogIndex max_index) const {
   std::vector<AttemptId> attempts;
   for (const auto& [attempt, index] : keys_) {
     if (index <= max_index) attempts.push_back(attempt);
@@ -59,14 +60,14 @@ std::vector<AttemptId> ReceiptTable::list_attempts(LogIndex max_index) const {
   return attempts;
 }
 
-void ReceiptTable::fence_term(AttemptId attempt) {
+void ProvisionalCommitTable::fence_term(AttemptId attempt) {
   if (is_fenced(attempt)) return;
   fenced_terms_[attempt.home] = attempt.term;
   store_.put(kFencedTermRow, make_column({to_underlying(attempt.home)}),
              make_column({attempt.term}));
 }
 
-bool ReceiptTable::is_fenced(AttemptId attempt) const {
+bool ProvisionalCommitTable::is_fenced(AttemptId attempt) const {
   const auto fenced_term = fenced_terms_.find(attempt.home);
   return fenced_term != fenced_terms_.end() && attempt.term <= fenced_term->second;
 }

@@ -1,4 +1,4 @@
-// Damage to any part of a table file is reported, and never looks like absent or older cells.
+// Corruption to any part of a table file is reported, and never looks like absent or older cells.
 #include <cstdint>
 #include <filesystem>
 #include <fstream>
@@ -47,7 +47,7 @@ std::unique_ptr<rocksdb::DB> open_database(const fs::path& path) {
   return std::unique_ptr<rocksdb::DB>(database);
 }
 
-class StoreDamageTest : public testing::Test {
+class StoreCorruptionTest : public testing::Test {
  protected:
   // Writes one table file of about three data blocks.
   void write_table(std::uint64_t first_row_id, std::uint64_t row_step, char filler) {
@@ -78,7 +78,7 @@ class StoreDamageTest : public testing::Test {
   }
 
   // Flips a bit at each multiple of `offset_step` in every table file, one at a time. Then
-  // `use_store` and a scan must either report damage or return every cell.
+  // `use_store` and a scan must either report corruption or return every cell.
   void expect_report_or_all_cells(std::uintmax_t offset_step,
                                   absl::FunctionRef<void(KeyValueStore&)> use_store) {
     write_levels();
@@ -119,11 +119,11 @@ class StoreDamageTest : public testing::Test {
   Contents expected_contents;
 };
 
-TEST_F(StoreDamageTest, ScanReportsAFlippedBitInAnyBlock) {
+TEST_F(StoreCorruptionTest, ScanReportsAFlippedBitInAnyBlock) {
   expect_report_or_all_cells(kMinBlockBytes, [](KeyValueStore&) {});
 }
 
-TEST_F(StoreDamageTest, PointAndRowReadsReportAFlippedBitInAnyBlock) {
+TEST_F(StoreCorruptionTest, PointAndRowReadsReportAFlippedBitInAnyBlock) {
   expect_report_or_all_cells(kMinBlockBytes, [&](KeyValueStore& store) {
     for (const auto& [key, value] : expected_contents) {
       int cell_count = 0;
@@ -135,7 +135,7 @@ TEST_F(StoreDamageTest, PointAndRowReadsReportAFlippedBitInAnyBlock) {
   });
 }
 
-TEST_F(StoreDamageTest, CompactionReportsAFlippedBit) {
+TEST_F(StoreCorruptionTest, CompactionReportsAFlippedBit) {
   expect_report_or_all_cells(3 * kMinBlockBytes, [](KeyValueStore& store) {
     store.purge_erased_ranges(kKeys.get_first_key(), kKeys.get_end_key());
   });

@@ -5,9 +5,9 @@
 namespace tetherfs::metadata {
 namespace {
 
-using SettlementBacklogTest = PartitionTest;
+using ResolutionBacklogTest = PartitionTest;
 
-TEST_F(SettlementBacklogTest, BacklogAboveTheCommandLimitIsAppendedAfterAnOverload) {
+TEST_F(ResolutionBacklogTest, BacklogAboveTheCommandLimitIsAppendedAfterAnOverload) {
   constexpr int kIndexCount = 1000;  // Each takes 9 bytes.
   replicas_[0].is_overloaded = true;
   std::vector<const Call*> resolutions;

@@ -10,11 +10,11 @@
 
 namespace tetherfs::server {
 
-// Calls report_damage once has_latent_damage() is true and the groups of `server` stay available
-// without it. The servers use successive slots of the wall time, so that they rebuild one at a time
-// if their clocks agree within about a second. Runs on one shard, and never returns.
-Task<void> restart_after_latent_damage(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
-                                       rpc::Router& router, ServerId server);
+// Calls report_corruption once has_latent_corruption() is true and the groups of `server` stay
+// available without it. The servers use successive slots of the wall time, so that they rebuild one
+// at a time if their clocks agree within about a second. Runs on one shard, and never returns.
+Task<void> restart_after_latent_corruption(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
+                                           rpc::Router& router, ServerId server);
 
 // Calls `remove_quarantine` and returns once `is_recovery_blocked` has held for some seconds, and
 // the other servers have every entry that the quarantined log and store of `server` had committed.
