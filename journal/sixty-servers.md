@@ -47,3 +47,10 @@ The median machine loses 0.1 to 0.2 cores to its host, and the worst over one.
 - **No history was checked on 60 servers.** The benchmark checks each answer. The black-box test did not start in two attempts: it
   lacked its binary in one, and in the other we killed a server while it waited for a healthy cluster.
 - **Not run:** 3, 15 and 180 servers; 2 billion files; faults near peak load; a second failure during a repair.
+
+## Questions for 800 mounts
+
+One machine cannot run 800 mount daemons at their real load, and has no network delay or power loss. Twelve servers and twenty hosts are a fifth of the target.
+
+- Why was the open-loop p99 of 400 mounts 1.1 s for `mix` and 3.9 s for `publish`, and at which load does it pass 100 ms?
+- How long do a kill, a power loss, a slow server and the loss of a failure domain stall calls at 70% of the peak, and do recorded histories keep the promises?
