@@ -60,3 +60,8 @@ docs/erasure-coding.md has the read and repair figures.
 - Nothing converts stripes back to copies.
 - No repair was measured for more than 5 s, on hard disks, or beside clients.
 - Under a load average of 145, conversion took 30 to 66 CPU seconds per GB instead of 16. Timed-out writes that abandon a stripe are the likely cause, which was not confirmed.
+
+## Question for many machines
+
+On one machine all servers share a disk, which also cannot hold millions of real chunks. Twenty servers are the fewest that rebuild 11+4 in 5 domains with a choice of targets.
+Do they convert and repair millions of small chunks, and which share of their throughput do clients keep during a repair?

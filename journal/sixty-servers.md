@@ -54,3 +54,7 @@ One machine cannot run 800 mount daemons at their real load, and has no network 
 
 - Why was the open-loop p99 of 400 mounts 1.1 s for `mix` and 3.9 s for `publish`, and at which load does it pass 100 ms?
 - How long do a kill, a power loss, a slow server and the loss of a failure domain stall calls at 70% of the peak, and do recorded histories keep the promises?
+
+## Question before 2 billion files
+
+Each of 60 servers would hold replicas of 100 million files. How long does that load take on these virtual machines, and does it fit their disks and memory? Three servers answer that.
