@@ -40,8 +40,11 @@ Statistics parse_statistics(const Json& report) {
                                 bucket.at(1));
   }
   for (const Json& interval : report.value("timeline", Json::array())) {
-    statistics.timeline.push_back({.operation_count = interval.at("operations"),
-                                   .max_latency = from_milliseconds(interval.at("max_ms"))});
+    statistics.timeline.push_back(
+        {.operation_count = interval.at("operations"),
+         .slow_operation_count = interval.at("operations_over_100_ms"),
+         .max_latency = from_milliseconds(interval.at("max_ms")),
+         .longest_stall = from_milliseconds(interval.at("longest_stall_ms"))});
   }
   return statistics;
 }

@@ -54,7 +54,9 @@ Json format_timeline(const Statistics& statistics) {
   for (const TimelineInterval& interval : statistics.timeline) {
     timeline.push_back({{"start_s", to_seconds(start)},
                         {"operations", interval.operation_count},
-                        {"max_ms", to_milliseconds(interval.max_latency)}});
+                        {"operations_over_100_ms", interval.slow_operation_count},
+                        {"max_ms", to_milliseconds(interval.max_latency)},
+                        {"longest_stall_ms", to_milliseconds(interval.longest_stall)}});
     start += statistics.timeline_interval;
   }
   return timeline;

@@ -17,8 +17,11 @@ void add_renames(RenameCounts& sum, const RenameCounts& addend) {
 void add_interval(std::vector<TimelineInterval>& timeline, std::size_t index,
                   const TimelineInterval& addend) {
   if (index >= timeline.size()) timeline.resize(index + 1);
-  timeline[index].operation_count += addend.operation_count;
-  timeline[index].max_latency = std::max(timeline[index].max_latency, addend.max_latency);
+  TimelineInterval& sum = timeline[index];
+  sum.operation_count += addend.operation_count;
+  sum.slow_operation_count += addend.slow_operation_count;
+  sum.max_latency = std::max(sum.max_latency, addend.max_latency);
+  sum.longest_stall = std::max(sum.longest_stall, addend.longest_stall);
 }
 
 void record_answer_time(Statistics& statistics, const OperationTimes& times) {
@@ -50,7 +53,10 @@ void Statistics::record_operation(std::string_view name, const std::optional<Ren
   }
   if (timeline_interval > runtime::Duration::zero()) {
     add_interval(timeline, times.finished / timeline_interval,
-                 {.operation_count = 1, .max_latency = latency});
+                 {.operation_count = 1,
+                  .slow_operation_count = latency > TimelineInterval::kLatencyTarget,
+                  .max_latency = latency,
+                  .longest_stall = times.finished - times.started});
   }
 }
 

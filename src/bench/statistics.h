@@ -31,8 +31,12 @@ struct RenameCounts {
 
 // The operations that finished in one interval of the timeline.
 struct TimelineInterval {
+  static constexpr std::chrono::milliseconds kLatencyTarget{100};
+
   std::uint64_t operation_count = 0;
+  std::uint64_t slow_operation_count = 0;  // With a latency above kLatencyTarget.
   runtime::Duration max_latency{};
+  runtime::Duration longest_stall{};
 };
 
 // What one thread, or after merging a whole run, has measured.

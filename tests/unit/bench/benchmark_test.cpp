@@ -173,5 +173,18 @@ TEST(ReportTest, JsonHasRatesLatenciesAndServerFigures) {
   EXPECT_EQ(report.at("timeline").at(1).at("max_ms"), 100);
 }
 
+TEST(ReportTest, TimelineSeparatesTheStallFromTheLatency) {
+  using std::chrono::milliseconds;
+  const LocalBenchmark benchmark("mix", 1, 1);
+  BenchmarkResult result{.statistics = {.timeline_interval = milliseconds(400)}};
+  result.statistics.record_operation("stat", {}, {{}, milliseconds(70), milliseconds(100)});
+  result.statistics.record_operation("stat", {}, {{}, milliseconds(100), milliseconds(101)});
+
+  const auto report = nlohmann::json::parse(format_json_report(benchmark.options, result));
+
+  EXPECT_EQ(report.at("timeline").at(0).at("operations_over_100_ms"), 1);
+  EXPECT_EQ(report.at("timeline").at(0).at("longest_stall_ms"), 30);
+}
+
 }  // namespace
 }  // namespace tetherfs::bench
