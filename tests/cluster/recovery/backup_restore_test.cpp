@@ -1,4 +1,4 @@
-// Each restore and recovery of docs/operations.md ends in a cluster that serves.
+// Each restore and recovery of docs/recovery.md ends in a cluster that serves.
 #include <chrono>
 #include <filesystem>
 #include <string>

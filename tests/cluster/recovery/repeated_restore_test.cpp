@@ -198,10 +198,10 @@ TEST_F(RepeatedRestoreTest, DocumentedCommandsRestoreALinkedDataDirectory) {
         R"sh(
       command=$(grep -o 'run `[^`]*BACKUP[^`]*' "$1" | sed -n "$2s/run .//p")
       cd "$0" && test -n "$command" && eval "${command//server-I/server-1}")sh";
-    EXPECT_THAT(run_command({"bash", "-c", script, cluster_.get_directory(),
-                             fs::path(kExamplesDirectory) / "../docs/operations.md",
-                             std::to_string(index)}),
-                has_exit_status(0));
+    EXPECT_THAT(
+        run_command({"bash", "-c", script, cluster_.get_directory(),
+                     fs::path(kExamplesDirectory) / "../docs/recovery.md", std::to_string(index)}),
+        has_exit_status(0));
   };
   const fs::path disk = cluster_.get_scratch_directory() / "disk";
   create_file("file");

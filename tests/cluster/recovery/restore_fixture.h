@@ -14,7 +14,7 @@ namespace tetherfs::cluster_test {
 // Fails the test if a partition at either id would reach the other within 100,000 objects.
 void expect_distant_ids(ObjectId first, ObjectId second);
 
-// A TestCluster with the steps of the backup and restore procedures in docs/operations.md.
+// A TestCluster with the steps of the backup and restore procedures in docs/recovery.md.
 class RestorableCluster : public TestCluster {
  public:
   using TestCluster::TestCluster;

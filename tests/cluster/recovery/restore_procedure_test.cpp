@@ -1,4 +1,4 @@
-// The steps of "Back up and restore the cluster" in docs/operations.md.
+// The steps of "Back up and restore the cluster" in docs/recovery.md.
 #include <filesystem>
 #include <string>
 
