@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted_bug.h"
+#include "vfs/cached_writes.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
@@ -51,7 +52,8 @@ void prepare_conditional_reply(Services& services, Inode& inode, Caller caller,
   if (inode.size.is_exact() && size == inode.size.get_recorded()) return;
   if (!caller.is_daemon && is_planted(PlantedBug::kNoReplyDiscard)) return;
   // The daemon's threads repeat their calls until the kernel accepts a reply.
-  if (!caller.is_daemon || (inode.size_mutex.is_locked() && !inode.is_lowering)) {
+  if (!caller.is_daemon || (inode.size_mutex.is_locked() && !inode.is_lowering) ||
+      may_have_cached_write(services, inode)) {
     services.kernel.discard_replies(inode.node);
   } else if (services.kernel.can_observe(caller.thread)) {
     record_return(inode, caller.thread);

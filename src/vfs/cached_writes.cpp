@@ -22,8 +22,9 @@ constexpr std::chrono::seconds kLockedPageTimeout{1};
 // No upcall follows the GETXATTR of a getxattr(2), or of a write from an unreadable buffer.
 // The writer may also wait for the READ, so this must end before a GETATTR's wait for the lock.
 constexpr std::chrono::milliseconds kAnnouncedWriteTimeout{80};
-// The lowering may wait for a READ, and that for the inode's lock, which the writer holds.
-constexpr std::chrono::milliseconds kLoweringTimeout{200};
+// The lowering may wait for a READ, and that for the inode's lock, which the writer holds. Such a
+// READ fails after about 500 ms, and the kernel repeats it once, so this timeout outlasts both.
+constexpr std::chrono::seconds kLoweringTimeout{5};
 
 bool can_write_through_pages(const Services& services, const Inode& inode) {
   return !services.has_direct_mmap() && inode.mappable_descriptor_count > 0;

@@ -36,7 +36,9 @@ bool has_padding(const Inode& inode, PageRange pages) {
 }
 
 // A page beyond the end can be left without data, as by Kernel::raise_size before a truncation.
-bool has_answerable_read_after(const Inode& inode, std::uint64_t index) {
+// A READ below the end may wait for Inode::size_mutex, and a cached write moves the end without it.
+bool has_answerable_read_after(const Services& services, const Inode& inode, std::uint64_t index) {
+  index = std::max(index, inode.size.get_recorded() / services.get_page_bytes());
   return inode.size.is_exact() && !inode.is_extending_through_pages &&
          std::ranges::any_of(inode.page_reads,
                              [=](const PendingRead& read) { return read.pages.begin > index; });
@@ -138,8 +140,7 @@ Task<bool> drain_padding(Services& services, InodePointer inode) {
     const std::uint64_t last_index = inode->size.get_recorded() / services.get_page_bytes();
     if (index == last_index || pages.upper_bound(index) == pages.end()) {
       co_await wait_for_readers(services, inode);
-      while (has_answerable_read_after(*inode, std::max(index, last_index)))
-        co_await inode->changed.wait();
+      while (has_answerable_read_after(services, *inode, index)) co_await inode->changed.wait();
     }
     page = pages.upper_bound(index);
   }
