@@ -15,11 +15,15 @@ TARGETS_tsan = unit_tests
 LABELS_tsan = unit
 # These also run with the servers and daemons of the asan preset.
 SANITIZED_MOUNT_TESTS = ^(Sizes/MountFileTest|Mount(Fallocate|KeyScope|PageCache|Trash)Test)[.]
-PRESET_TESTS = test-release test-planted test-asan test-tsan
+PRESETS = release planted asan tsan
+PRESET_BUILDS = $(PRESETS:%=build-%)
+PRESET_TESTS = $(PRESETS:%=test-%)
 
 # Each step uses JOBS cores by itself.
 .NOTPARALLEL:
-.PHONY: black-box build build-optimized check demo package test test-debian-kernel test-large-models test-upgrade lint format clean test-packages $(PRESET_TESTS)
+.PHONY: black-box build build-optimized build-previous-release check clean demo format lint package \
+        test test-debian-kernel test-demos test-large-models test-packages test-sanitized-mounts \
+        test-upgrade $(PRESET_BUILDS) $(PRESET_TESTS)
 
 build:
 	@scripts/install_packages.sh build
@@ -56,19 +60,25 @@ check: test-packages
 	ctest --test-dir build/release -j $(JOBS) -L unit --no-tests=error --output-on-failure --progress
 	build/release/tetherfs_simulator --seeds 200
 
-test: lint $(PRESET_TESTS)
-	TETHERFS_TEST_BINARY=$(CURDIR)/build/asan/tetherfs ctest --test-dir build/release -j $(JOBS) \
-	  -R '$(SANITIZED_MOUNT_TESTS)' --no-tests=error --output-on-failure
+test: test-packages
+	@MAKEFLAGS= $(MAKE) --no-print-directory --file scripts/test_schedule.mk
 	scripts/check_planted_bugs.sh build/release/tetherfs build/planted/tetherfs
-	scripts/demo.sh build/release/tetherfs
-	scripts/demo.sh build/release/tetherfs --library
 
-$(PRESET_TESTS): test-%: test-packages
+$(PRESET_BUILDS): build-%: test-packages
 	cmake --preset $* -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
 	cmake --build build/$* -j $(JOBS) --target $(TARGETS_$*)
+
+$(PRESET_TESTS): test-%: build-%
 	ctest --test-dir build/$* -j $(JOBS) -L '$(LABELS_$*)' --no-tests=error --output-on-failure \
 	  --output-junit $(CURDIR)/build/$*/results.xml
 	$(if $(FAILS_ON_SKIP),scripts/check_skipped_tests.sh build/$*/results.xml)
+
+test-sanitized-mounts: build-release build-asan
+	TETHERFS_TEST_BINARY=$(CURDIR)/build/asan/tetherfs ctest --test-dir build/release -j $(JOBS) \
+	  -R '$(SANITIZED_MOUNT_TESTS)' --no-tests=error --output-on-failure
+
+test-demos: demo
+	scripts/demo.sh build/release/tetherfs --library
 
 # The kernel contract tests and the main mount tests, on Debian's kernel under software emulation.
 test-debian-kernel:
@@ -81,10 +91,17 @@ test-debian-kernel:
 PREVIOUS_RELEASE = 42d504e
 PREVIOUS_SOURCE = build/$(PREVIOUS_RELEASE)
 PREVIOUS_BINARY = $(PREVIOUS_SOURCE)/build/release/tetherfs
+ifeq ($(shell git cat-file -t $(PREVIOUS_RELEASE) 2>/dev/null),commit)
+build-previous-release: $(PREVIOUS_BINARY)
 test-upgrade: test-packages build $(PREVIOUS_BINARY)
 	/usr/bin/python3 -B tests/upgrade/rolling_upgrade.py $(PREVIOUS_BINARY) build/release/tetherfs
+else
+build-previous-release test-upgrade:
+	@echo "SKIPPED $@: this checkout lacks commit $(PREVIOUS_RELEASE)." \
+	  "Use a full clone, or run 'git fetch --unshallow'." >&2
+endif
 
-$(PREVIOUS_SOURCE)/build/release/tetherfs:
+$(PREVIOUS_BINARY):
 	mkdir -p $(PREVIOUS_SOURCE)
 	git archive --output $(PREVIOUS_SOURCE)/source.tar $(PREVIOUS_RELEASE)
 	tar -x -f $(PREVIOUS_SOURCE)/source.tar -C $(PREVIOUS_SOURCE)

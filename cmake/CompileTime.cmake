@@ -1,5 +1,5 @@
-# Most of a source's compile time goes to the headers of other projects. ccache saves more than
-# precompiled headers do, and cannot cache their users.
+# Most of a source's compile time goes to its headers. ccache saves more than precompiled headers
+# do, and cannot cache their users.
 find_program(CCACHE_PROGRAM ccache)
 if(CCACHE_PROGRAM AND NOT DEFINED ENV{CCACHE_DISABLE})
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
@@ -7,7 +7,15 @@ if(CCACHE_PROGRAM AND NOT DEFINED ENV{CCACHE_DISABLE})
 endif()
 
 # Precompiles the common headers and those in ARGN, if `target` has enough sources to gain from it.
+# ARGN names the large headers that most sources of `target` include, as <header> or as a path below
+# the repository's root. A wrong path is an error also if precompiled headers are disabled.
 function(precompile_headers target)
+  list(TRANSFORM ARGN PREPEND ${PROJECT_SOURCE_DIR}/ REGEX "^[^<]")
+  foreach(header ${ARGN})
+    if(header MATCHES "^[^<]" AND NOT EXISTS ${header})
+      message(FATAL_ERROR "The precompiled header ${header} of ${target} does not exist")
+    endif()
+  endforeach()
   get_target_property(sources ${target} SOURCES)
   list(LENGTH sources source_count)
   if(source_count LESS 8)
@@ -25,6 +33,6 @@ endfunction()
 
 # For a test program, which spends its time in the libraries that it links.
 function(reduce_test_compile_time target)
-  precompile_headers(${target} <gmock/gmock.h>)
+  precompile_headers(${target} <gmock/gmock.h> ${ARGN})
   target_compile_options(${target} PRIVATE -O1 -fno-inline-functions)
 endfunction()

@@ -1,9 +1,21 @@
+# The largest header that most sources of a layer include.
+set(bench_precompiled_header src/bench/measurement.h)
+set(chunk_precompiled_header src/chunk/leader.h)
+set(client_precompiled_header src/client/session.h)
+set(control_precompiled_header src/control/cluster_health.h)
+set(metadata_precompiled_header src/metadata/leader/leader_term.h)
+set(mount_precompiled_header src/mount/upcall.h)
+set(replication_precompiled_header src/replication/replica_parts.h)
+set(rpc_precompiled_header src/rpc/envelope.h)
+set(server_precompiled_header src/server/server.h)
+set(vfs_precompiled_header src/vfs/services.h)
+
 # Builds the sources below `directory` as the library tetherfs_<directory>.
 function(add_layer directory)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
   add_library(tetherfs_${directory} STATIC ${sources})
   target_link_libraries(tetherfs_${directory} PUBLIC ${ARGN})
-  precompile_headers(tetherfs_${directory})
+  precompile_headers(tetherfs_${directory} ${${directory}_precompiled_header})
 endfunction()
 
 add_layer(base absl::any_invocable absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
@@ -50,7 +62,7 @@ set_target_properties(tetherfs_preload PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PRO
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(tetherfs ${cli_sources})
 add_dependencies(tetherfs tetherfs_preload)
-precompile_headers(tetherfs <CLI/CLI.hpp> <nlohmann/json.hpp>)
+precompile_headers(tetherfs <CLI/CLI.hpp> <nlohmann/json.hpp> src/cli/membership.h)
 # These archives precede the shared libraries, and so replace them. That saves an indirect call for
 # each field and allocation: see journal/request-path.md.
 find_library(PROTOBUF_ARCHIVE libprotobuf.a REQUIRED)

@@ -1,6 +1,6 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(tetherfs_black_box ${sources})
-precompile_headers(tetherfs_black_box)
+precompile_headers(tetherfs_black_box tests/black_box/mount/round.h)
 target_link_libraries(tetherfs_black_box PRIVATE tetherfs_cluster_support tetherfs_conflict_workload
                       tetherfs_verify)
 add_dependencies(tetherfs_black_box tetherfs skewed_clock)

@@ -14,7 +14,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
 list(FILTER sources EXCLUDE REGEX "^(planted|preload)/")
 list(REMOVE_ITEM sources ${support_sources})
 add_executable(cluster_test ${sources} ${PROJECT_SOURCE_DIR}/src/cli/loopback_ports.cpp)
-reduce_test_compile_time(cluster_test)
+reduce_test_compile_time(cluster_test tests/cluster/support/cluster_access.h <protocol/rpc.pb.h>)
 set_property(SOURCE cli/metrics_test.cpp PROPERTY COMPILE_DEFINITIONS
              MONITORING_DIRECTORY="${PROJECT_SOURCE_DIR}/packaging/monitoring")
 target_link_libraries(cluster_test PRIVATE tetherfs_bench tetherfs_server tetherfs_cluster_support

@@ -20,7 +20,7 @@ target_link_libraries(tetherfs_conflict_workload PUBLIC tetherfs_server)
 file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp nodes/*.cpp mounts/*.cpp projects/*.cpp restores/*.cpp writers/*.cpp)
 list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload|workload_files)[.]cpp$")
 add_executable(tetherfs_simulator ${simulator_sources})
-precompile_headers(tetherfs_simulator)
+precompile_headers(tetherfs_simulator tests/simulation/membership_faults.h)
 target_link_libraries(tetherfs_simulator PRIVATE tetherfs_conflict_workload
                       tetherfs_kernel_model tetherfs_verify tetherfs_vfs)
 if(NOT TETHERFS_SANITIZERS)

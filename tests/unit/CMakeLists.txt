@@ -2,10 +2,19 @@
 file(GLOB layers CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
 list(REMOVE_ITEM layers CMakeLists.txt)
 
+# The fixture that most tests of a layer include.
+set(chunk_precompiled_header tests/unit/chunk/chunk_fixture.h)
+set(client_precompiled_header tests/unit/client/client_fixture.h)
+set(control_precompiled_header tests/unit/control/model_cluster.h)
+set(metadata_precompiled_header tests/unit/metadata/partition_fixture.h)
+set(replication_precompiled_header tests/unit/replication/test_cluster.h)
+set(rpc_precompiled_header tests/unit/rpc/simulated_rpc.h)
+set(server_precompiled_header tests/unit/server/client/remote_client.h)
+
 foreach(layer ${layers})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
   add_executable(${layer}_test ${sources})
-  reduce_test_compile_time(${layer}_test)
+  reduce_test_compile_time(${layer}_test ${${layer}_precompiled_header})
   target_link_libraries(${layer}_test PRIVATE tetherfs_${layer} GTest::gmock GTest::gtest_main)
   if(TARGET tetherfs_simulated_runtime)
     target_link_libraries(${layer}_test PRIVATE tetherfs_simulated_runtime)
