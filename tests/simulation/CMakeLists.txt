@@ -27,11 +27,17 @@ if(NOT TETHERFS_SANITIZERS)
   target_link_libraries(tetherfs_simulator PRIVATE PkgConfig::jemalloc)
 endif()
 
-# The simulator uses every core by itself.
+# The simulator uses every core by itself. A search for a planted bug usually ends within its first
+# seeds, so it gets few cores.
 function(add_simulation_test name)
+  if(--planted-bug IN_LIST ARGN)
+    list(APPEND ARGN --jobs 4)
+    set(scheduling PROCESSORS 4)
+  else()
+    set(scheduling RUN_SERIAL ON)
+  endif()
   add_test(NAME simulation.${name} COMMAND ${ARGN})
-  set_tests_properties(simulation.${name} PROPERTIES LABELS simulation TIMEOUT 1800
-                       RUN_SERIAL ON)
+  set_tests_properties(simulation.${name} PROPERTIES LABELS simulation TIMEOUT 1800 ${scheduling})
 endfunction()
 
 if(TETHERFS_SANITIZERS)

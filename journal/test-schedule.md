@@ -1,0 +1,20 @@
+# The schedule of `make test`
+
+**Problem.** `.ci/run` took 2,050 s on a new machine with 32 cores, and did not yet run the upgrade test. Its budget is 1,800 s. The stages ran one after
+the other, in minutes: packages 2, linters 4, the release build 3.2 and its tests 7.3, `planted` 4.4, `asan` 7.2, `tsan` 5.3.
+
+The CPU times below are user plus system time, each from one run on a loaded machine.
+
+| Option | Measurement | Decision |
+| --- | --- | --- |
+| Run the linters and later builds beside the tests, with `SCHED_IDLE` | The release tests hold 14,000 core-seconds. The unit tests use 270, the models 110, and the cluster tests 1,700 without their detached servers | Chosen |
+| Precompile the largest project header of each target too | A typical source spends 2.5 s on instantiating the containers of classes such as `Session`. The release build now takes 3,780 CPU-seconds. It had held 32 cores for 190 s, which is 6,100 | Chosen |
+| Give each search for a planted bug 4 cores, and run several at once | The 94 searches took 3,300 CPU-seconds with 8 jobs. Most end within a few seeds, and then discard the seeds of the other jobs | Chosen |
+| Precompile only the generated protocol headers | Ten sources took 37 s instead of 44 | Included in the second option |
+| Precompiled headers for clang-tidy | Ten sources took 68 s instead of 64 | Rejected |
+| `-O0` for the sanitizers | Ten sources took 33 s instead of 55 | Rejected: the simulator and the unit tests are limited by CPU time |
+| Unity builds | Not measured | Rejected: equal names in two unnamed namespaces would break only that build |
+| More cluster tests at once | Not measured | Rejected: they would compete with each other, and idle-priority work already fills the cores |
+| Install the test packages during the first build | Not measured | Rejected: apt may replace a header that is being compiled |
+
+The linters are the first background step because they write nothing, and so delay no `fsync` of a cluster test.
