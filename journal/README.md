@@ -73,6 +73,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The parallel commit against the commit at the home partition](parallel-commit.md)
 - [Scrubs, partial failures and overload](partial-failures.md)
 - [Partitioning the namespace](partitioning.md)
+- [pjdfstest, fsx and fsstress](posix-test-suites.md)
 - [A preload library for renames and unlinks](preload-library.md)
 - [Projects and quotas](projects.md)
 - [The latency of a publication through a mount](publication-latency.md)
@@ -104,6 +105,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The store's share of an operation](store-hot-path.md)
 - [What the black-box test used to hide](stricter-black-box-test.md)
 - [Replacing a mount's daemon](takeover.md)
+- [The schedule of `make test`](test-schedule.md)
 - [Transactions across partitions](transactions.md)
 - [The trash](trash.md)
 - [Locks and stores that the kernel does not report](unreported-locks.md)

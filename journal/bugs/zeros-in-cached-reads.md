@@ -11,7 +11,7 @@ thread that had lowered the size also zeroed a page late, after the file had gro
 last page. Growth waits for every thread that may still drop pages. The reproduction then had no zeros in 341,823 reads.
 The split between cached and direct reads is unchanged.
 
-**Open.** By the source, [three windows](../../docs/posix.md#files-that-grow-while-they-are-read) remain. None was
+**Open.** By the source, [three windows](../../docs/mount-limits.md#files-that-grow-while-they-are-read) remain. None was
 reproduced. The second now needs an append during the `truncate`, because the size is refreshed in the upcall before it
 (`ExtensionEvictsAModifiedPageThatHidesARemoteAppend`). No further patch was built, for these reasons:
 
