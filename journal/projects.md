@@ -71,4 +71,4 @@ Six writers in six directories wrote 11.7 MiB/s against a limit of 60 MiB, and s
 
 After random operations under kills of mount daemons and servers, `usage` counted 1 and 3 more files in two projects than a walk found. `fsck` agreed with the counters, so these were
 removed files that counted as in use. A write after a concurrent removal can explain the three. The single file had been closed, and nine runs with daemon kills alone did not repeat it.
-An unverified guess is that a successor daemon still reported it as open, which makes a new leader charge it at once.
+[Four causes](bugs/removed-file-counts-again.md) were found later.

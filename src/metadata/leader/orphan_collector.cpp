@@ -109,11 +109,15 @@ Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
       auto& orphan = *command.mutable_collect_orphans()->add_orphans();
       orphan.set_queue_index(item.index);
       orphan.set_object(to_underlying(item.object));
-      orphan.set_is_open(open_objects_.is_open(orphan.object()) ||
+      orphan.set_is_open(open_objects_.is_protected(orphan.object()) ||
                          tree_purger_.start_purge(item.object) ||
                          (item.replacement != ObjectId{} &&
                           suspect_partitions.contains(get_partition(item.replacement))));
-      if (!orphan.is_open()) ++freed_count;
+      if (orphan.is_open()) {
+        orphan.set_is_in_use(open_objects_.is_in_use(orphan.object()));
+      } else {
+        ++freed_count;
+      }
     }
     if (!co_await term_.propose(command)) co_return false;
     last_collected_ = items.back();

@@ -77,7 +77,7 @@ void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex 
       hit_probe<"orphan.retained_by_report">();
       item.index = index;
       push(item);
-      mark_in_use(item.object);
+      if (orphan.has_is_in_use()) set_in_use(item.object, orphan.is_in_use());
     } else {
       writers_.remove_from_index(item.object);
       if (!move_to_trash(objects_, item.object)) trims_.delete_object(item.object, index);
@@ -85,10 +85,12 @@ void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex 
   }
 }
 
-void OrphanQueue::mark_in_use(ObjectId id) {
+// Other types have no content to charge, and a mount reports each FIFO that its kernel has cached.
+void OrphanQueue::set_in_use(ObjectId id, bool is_in_use) {
   if (!header_.has_feature(protocol::Feature::kProjects)) return;
   auto object = objects_.find(id);
-  if (object && !std::exchange(object->is_orphan_in_use, true)) objects_.put(*object);
+  if (!object || object->type != ObjectType::kFile) return;
+  if (std::exchange(object->is_orphan_in_use, is_in_use) != is_in_use) objects_.put(*object);
 }
 
 }  // namespace tetherfs::metadata

@@ -37,7 +37,7 @@ class OrphanQueue {
   void collect(const proto::CollectOrphansCommand& command, LogIndex index);
 
  private:
-  void mark_in_use(ObjectId id);
+  void set_in_use(ObjectId id, bool is_in_use);
 
   storage::RowStore& store_;
   const Header& header_;
