@@ -58,10 +58,15 @@ docs/erasure-coding.md has the read and repair figures.
 
 - A fragment does not name its stripe or its chunks. If every replica of a catalog is lost or restored, retained fragments cannot be turned back into files.
 - Nothing converts stripes back to copies.
-- No repair was measured for more than 5 s, on hard disks, or beside clients.
+- No repair was measured for more than 40 s, or on hard disks.
 - Under a load average of 145, conversion took 30 to 66 CPU seconds per GB instead of 16. Timed-out writes that abandon a stripe are the likely cause, which was not confirmed.
 
 ## Question for many machines
 
 On one machine all servers share a disk, which also cannot hold millions of real chunks. Twenty servers are the fewest that rebuild 11+4 in 5 domains with a choice of targets.
 Do they convert and repair millions of small chunks, and which share of their throughput do clients keep during a repair?
+
+They do: docs/erasure-coding.md has the figures. The 2,000,000 chunks became 2,296 stripes at 1.364 raw bytes per byte, and no server's memory passed 1.8 GiB.
+`fsck` took 1.7 s. The clients finished 5,737, 6,191, 7,458, 9,061, 8,469, 10,241, 9,397 and 9,161 operations in each 5 s of the repair, against a mean of 9,057 outside it.
+Their dip came first, while the server also fetched its replicated chunks again. The rebuild reached 125 MB/s, and spent its last 12 s on 13% of the fragments.
+During the import, `status` said `degraded` without a fault: a write needs a majority, and busy servers fetched up to 17 chunks afterwards.
