@@ -22,6 +22,8 @@ constexpr std::chrono::seconds kLockedPageTimeout{1};
 // No upcall follows the GETXATTR of a getxattr(2), or of a write from an unreadable buffer.
 // The writer may also wait for the READ, so this must end before a GETATTR's wait for the lock.
 constexpr std::chrono::milliseconds kAnnouncedWriteTimeout{80};
+// A writer that has waited for such a READ copies its bytes only then, so later READs wait too.
+constexpr std::chrono::seconds kMaxAnnouncementAge{1};
 // The lowering may wait for a READ, and that for the inode's lock, which the writer holds. Such a
 // READ fails after about 500 ms, and the kernel repeats it once, so this timeout outlasts both.
 constexpr std::chrono::seconds kLoweringTimeout{5};
@@ -30,9 +32,9 @@ bool can_write_through_pages(const Services& services, const Inode& inode) {
   return !services.has_direct_mmap() && inode.mappable_descriptor_count > 0;
 }
 
-bool has_announced_write(const Services& services, const Inode& inode) {
+bool has_announced_write(const Services& services, const Inode& inode, runtime::Duration max_age) {
   return can_write_through_pages(services, inode) && inode.has_capability_read &&
-         services.get_time() < inode.capability_read_time + kAnnouncedWriteTimeout;
+         services.get_time() < inode.capability_read_time + max_age;
 }
 
 Task<void> detach_and_notify(Services& services, InodePointer inode, std::uint64_t index,
@@ -131,14 +133,16 @@ void record_refill(const Services& services, Inode& inode, PageRange pages, Thre
 
 Task<void> wait_for_announced_write(Services& services, InodePointer inode) {
   if (is_planted(PlantedBug::kReadIgnoresAnnouncedWrite)) co_return;
-  const runtime::MonotonicTime deadline = inode->capability_read_time + kAnnouncedWriteTimeout;
-  while (has_announced_write(services, *inode) && services.get_time() < deadline)
-    co_await inode->changed.wait(deadline);
+  const runtime::MonotonicTime deadline = services.get_time() + kAnnouncedWriteTimeout;
+  while (has_announced_write(services, *inode, kMaxAnnouncementAge)) {
+    if (!co_await inode->changed.wait(deadline)) break;
+  }
 }
 
 bool may_have_cached_write(const Services& services, const Inode& inode) {
   if (is_planted(PlantedBug::kLoweringOverlapsCachedWrite)) return false;
-  return inode.is_writing_through_pages || has_announced_write(services, inode);
+  return inode.is_writing_through_pages ||
+         has_announced_write(services, inode, kAnnouncedWriteTimeout);
 }
 
 Task<void> prepare_announced_write(Services& services, InodePointer inode) {

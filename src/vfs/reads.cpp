@@ -102,6 +102,10 @@ class PageRead {
          index * page_bytes < end_offset_; ++index) {
       inode_->padded_pages.insert(index);
     }
+    // The caller of a truncation evicts all pages after it has set i_size.
+    if (inode_->size.is_set_by_lock_holder())
+      record_forced_eviction(services_, *inode_,
+                             services_.get_pages(request_.offset, request_.length));
     return true;
   }
 
@@ -144,13 +148,7 @@ class PageRead {
     start_confirmation(services_, inode_, size, request_.thread);
     const ResizeStatus status =
         co_await resize_inode(services_, inode_, size, request_.thread, guard);
-    if (try_fill(*data, can_pad())) {
-      // The caller of a truncation evicts all pages after it has set i_size.
-      if (inode_->size.is_set_by_lock_holder())
-        record_forced_eviction(services_, *inode_,
-                               services_.get_pages(request_.offset, request_.length));
-      co_return data;
-    }
+    if (try_fill(*data, can_pad())) co_return data;
     if (status != ResizeStatus::kUnreachable) co_return Error::kWouldBlock;
     inode_->failure_reason = "the daemon cannot reach the inode to lower its size";
     co_return Error::kUnavailable;
