@@ -49,7 +49,7 @@ first 32 KiB may be inline, which leaves one chunk short.
 | `check_faults.py` from release 42d504e: power loss with 1,143 chunk files left, 267 flipped bits, a domain plus a disk | Every byte verified, also by the old client. Clean `fsck`, no unlisted file, 1.394 raw bytes per byte |
 | `--workload coding` | 200 seeds passed, and 80 with the emptied server |
 | Seeds until two violations: commit before sync, deletion above the watermark, no collection, ignored loss | 5, 9, 2 and 5 |
-| Restart with 100,000 stripes of 2+2 | Healthy in 0.7 to 1.1 s, 43 MiB resident, a store of 20 MiB. A run with 1,000,000 gave no result, because another process took a stopped server's port. With that server down, the map reached version 679 in 11 minutes. That takes only one change: its version [skips to the seconds since the format](../docs/replication.md#undetected-rollbacks) |
+| Restart with 100,000 stripes of 2+2 | Healthy in 0.7 to 1.1 s, 43 MiB resident, a store of 20 MiB. A run with 1,000,000 gave no result, because another process took a stopped server's port. With that server down, the map reached version 679 in 11 minutes. That takes only one change: its version [skips to the seconds since the format](../docs/histories.md#undetected-rollbacks) |
 | A later run with 1,000,000, three restarts | Healthy in 1.5, 1.1 and 1.5 s, 70 to 74 MiB resident, a store of 192 MiB |
 
 docs/erasure-coding.md has the read and repair figures.

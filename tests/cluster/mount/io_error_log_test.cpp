@@ -27,7 +27,7 @@ std::vector<std::string> list_io_errors(TestMount& mount) {
   return lines;
 }
 
-// A remote append makes a buffered write at the end of the file fail. See docs/posix.md.
+// A remote append makes a buffered write at the end of the file fail. See docs/mount-limits.md.
 TEST_F(MountIoErrorLogTest, EachErrorHasOneLineWithTheFileAndTheReason) {
   std::filesystem::create_directory(a / "d");
   {
