@@ -140,7 +140,7 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       for (const auto& attempt : command.forget_commits().attempts()) state.commits.erase(attempt);
       break;
     case proto::PartitionCommand::kCollectOrphans:
-      state.orphans.collect(command.collect_orphans(), index);
+      state.orphans.collect(command.collect_orphans(), state.intents, index);
       if (command.collect_orphans().has_cohort()) {
         state.header.update([&](proto::PartitionHeader& header) {
           *header.mutable_orphan_cohort() = command.collect_orphans().cohort();

@@ -70,6 +70,19 @@ bool is_refused_acl_change(const proto::SetXattrRequest& request, const proto::C
           (!protocol::are_acls_enabled(map) && !request.value().empty()));
 }
 
+// Returns whether the sender of `mutation` must have a later cluster map than `map`.
+bool needs_inactive_feature(const proto::Mutation& mutation, const proto::ClusterMap& map) {
+  using protocol::Feature;
+  const std::pair<bool, Feature> requirements[] = {
+      {mutation.has_seal() || mutation.remove().is_sealed_tree(), Feature::kSealedTrees},
+      {mutation.has_purge_trash(), Feature::kTrash},
+      {mutation.create().naming() != to_underlying(FileNaming::kNamed), Feature::kUnnamedFiles},
+  };
+  return std::ranges::any_of(requirements, [&](const auto& requirement) {
+    return requirement.first && !protocol::is_feature_active(map, requirement.second);
+  });
+}
+
 class PartitionReplica final : public Partition {
  public:
   PartitionReplica(ShardContext& shard, ReadScheduler& forwarded_requests,
@@ -196,11 +209,8 @@ class PartitionReplica final : public Partition {
         !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kEntryRepair)) {
       status = Error::kUnsupported;
     }
-    if (status &&
-        (request.mutation().has_seal() || request.mutation().remove().is_sealed_tree() ||
-         request.mutation().has_purge_trash()) &&
-        !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kSealedTrees)) {
-      status = Error::kOverloaded;  // The sender has a later cluster map than this server.
+    if (status && needs_inactive_feature(request.mutation(), shard_.cluster_map)) {
+      status = Error::kOverloaded;
     }
     if (status && is_refused_acl_change(request.mutation().set_xattr(), shard_.cluster_map)) {
       status = Error::kUnsupported;

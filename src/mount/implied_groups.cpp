@@ -53,6 +53,7 @@ std::uint32_t get_checked_access_mask(std::uint32_t opcode) {
     case FUSE_REMOVEXATTR:
       return kAccessWrite;
     case FUSE_CREATE:
+    case FUSE_TMPFILE:
     case FUSE_MKNOD:
     case FUSE_MKDIR:
     case FUSE_SYMLINK:

@@ -45,6 +45,7 @@ constexpr auto kOperations = std::to_array<OperationRow>({
     {FUSE_LINK, "link"},
     {FUSE_OPEN, "open"},
     {FUSE_CREATE, "open", sizeof(fuse_create_in)},
+    {FUSE_TMPFILE, "open with O_TMPFILE"},
     {FUSE_READ, "read"},
     {FUSE_WRITE, "write"},
     {FUSE_FLUSH, "close"},

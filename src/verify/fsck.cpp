@@ -95,6 +95,8 @@ std::string_view get_name(DefectKind kind) {
       return "trash_mismatch";
     case DefectKind::kInvalidAcl:
       return "invalid_acl";
+    case DefectKind::kOrphanQueueMismatch:
+      return "orphan_queue_mismatch";
   }
   abort_process("invalid DefectKind");
 }

@@ -42,6 +42,7 @@ enum class DefectKind : std::uint8_t {
   kWrongUsage,      // A partition's usage counters disagree with its objects.
   kTrashMismatch,   // An object's trash entries disagree with its record or the index.
   kInvalidAcl,
+  kOrphanQueueMismatch,
 };
 
 // Returns the name used in reports, such as "dangling_entry".

@@ -70,6 +70,8 @@ void append_details(Fields& fields, const calls::CreateFile& call) {
   fields.push_back(
       fmt::format("{:04o}, {}", call.options.mode, quote_content(call.options.content)));
   if (!call.options.exclusive) fields.emplace_back("non-exclusive");
+  if (call.options.naming == FileNaming::kUnnamed) fields.emplace_back("unnamed");
+  if (call.options.naming == FileNaming::kNeverNamed) fields.emplace_back("never-named");
 }
 
 void append_details(Fields& fields, const calls::CreateDirectory& call) {

@@ -58,7 +58,7 @@ else()
   add_simulation_test(writers tetherfs_simulator --workload writers --seeds 100 --require-coverage
                       --coverage-prefix writers. client.writer_ subtree.file_flushed)
   add_simulation_test(projects tetherfs_simulator --workload projects --seeds 40 --require-coverage
-                      --coverage-prefix projects. trash.)
+                      --coverage-prefix projects. trash. orphan.linked)
   # The seeds of its planted bugs. docs/known-issues.md lists later ones that fail.
   add_simulation_test(resizes tetherfs_simulator --workload resizes --seeds 400)
   add_simulation_test(missed_probe_fails_the_run ${CMAKE_COMMAND}
@@ -92,7 +92,8 @@ if(TETHERFS_PLANTED_BUGS)
   foreach(bug rename-keeps-project promoted-link-keeps-project owner-change-keeps-charge
               remote-usage-ignored write-ignores-quota trashed-object-is-reachable
               trashed-object-is-freed trash-ignores-owner replaced-file-skips-trash
-              acl-mask-ignored acl-change-not-recalled default-acl-ignored)
+              acl-mask-ignored acl-change-not-recalled default-acl-ignored linked-file-stays-queued
+              collector-ignores-pending-link any-orphan-is-linkable)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload projects --planted-bug ${bug}
                         --seeds 400 --expect-violations 1)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)

@@ -191,6 +191,7 @@ Configuration generate_project_configuration(Random& random) {
   configuration.cluster_map.set_feature_version(protocol::kMaxFeatureVersion);
   configuration.cluster_map.set_are_acls_enabled(true);
   configuration.workload.uses_acls = true;
+  configuration.workload.uses_container_calls = true;
   configuration.workload.unprivileged_probability = 0.5;
   return configuration;
 }

@@ -20,6 +20,7 @@ struct WorkloadOptions {
   double short_timeout_probability = 0;
   double large_content_probability = 0;
   bool uses_acls = false;
+  bool uses_container_calls = false;  // Unnamed files, whiteouts and user namespaces.
   // The workload stays within this directory. The path has no trailing slash.
   ObjectId root_id = kRootId;
   std::string root_path;

@@ -30,6 +30,8 @@ Task<void> run_concurrently(runtime::EventLoop& loop, Task<void> first, Task<voi
 Workload::Workload(Random& random, const Configuration& configuration)
     : random_(random),
       options_(configuration.workload),
+      orphan_grace_period_(std::chrono::milliseconds(
+          configuration.cluster_map.parameters().orphan_grace_milliseconds())),
       hints_(random, options_.root_id, options_.name_count,
              configuration.cluster_map.parameters().object_number_bits()) {
   const std::pair<Scenario, int> base_weights[] = {
@@ -69,6 +71,8 @@ Workload::Workload(Random& random, const Configuration& configuration)
                       scenario);
   }
   if (options_.uses_acls) scenarios_.resize(scenarios_.size() * 9 / 8, &Workload::use_random_acl);
+  if (options_.uses_container_calls)
+    scenarios_.resize(scenarios_.size() * 17 / 16, &Workload::publish_unnamed_file);
 }
 
 Task<void> Workload::run_scenario(Session session) {

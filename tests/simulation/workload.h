@@ -74,6 +74,7 @@ class Workload {
   Task<void> race_renames_of_one_name(Session session);
   Task<void> race_removal_with_insertion(Session session);
   Task<void> use_unlinked_file(Session session);
+  Task<void> publish_unnamed_file(Session session);
   Task<void> list_during_renames(Session session);
   Task<void> write_fragments(Session session);
   Task<void> use_open_file(Session session);
@@ -107,6 +108,7 @@ class Workload {
 
   Random& random_;
   WorkloadOptions options_;
+  const Duration orphan_grace_period_;
   TreeHints hints_;
   std::vector<Scenario> scenarios_;  // Each is repeated in proportion to its probability.
   std::uint64_t content_count_ = 0;

@@ -90,6 +90,32 @@ Task<void> Workload::call_unbuffered_method(File& file) {
   }
 }
 
+// Nothing retains the file, so a late link races its collection.
+Task<void> Workload::publish_unnamed_file(Session session) {
+  if (is_tree_full()) co_return co_await unlink_random_entry(session);
+  Client& client = session.client;
+  const EntryKey key = hints_.choose_any_key();
+  const ObjectId directory = random_.generate_bool(0.3) ? key.directory : hints_.choose_directory();
+  const CreateOptions options{
+      .mode = choose_mode(),
+      .content = generate_content(),
+      .naming = random_.generate_bool(0.8) ? FileNaming::kUnnamed : FileNaming::kNeverNamed};
+  const auto created = co_await client.create_file(generate_context(), directory, "", options);
+  if (!created) co_return;
+  const ObjectId file = created->attributes.id;
+  co_await write_data(session, file, std::nullopt, generate_content());
+  const Duration delay =
+      random_.generate_duration({orphan_grace_period_ * 3 / 2, orphan_grace_period_ * 2});
+  const auto link_time =
+      session.loop.get_monotonic_time() + random_.choose_value({Duration(), delay});
+  while (session.loop.get_monotonic_time() < link_time) {
+    co_await runtime::sleep_for(session.loop, orphan_grace_period_ / 8);
+    co_await discard_result(client.get_attributes(generate_context(), file, Via::kDescriptor));
+  }
+  update_hint(key, co_await client.create_link(generate_context(), file, key.directory, key.name));
+  co_await discard_result(client.read_file(generate_context(), key.directory, key.name));
+}
+
 Task<void> Workload::use_random_xattr(Session session) {
   Client& client = session.client;
   const Context context = generate_context();

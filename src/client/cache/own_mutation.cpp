@@ -66,6 +66,7 @@ void OwnMutation::release_changed_entry(const Request& request, ListingChange ch
 void OwnMutation::release_items(const proto::Mutation& mutation) {
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate:
+      if (mutation.create().name().empty()) return;
       created_entry_ = {ObjectId{mutation.create().directory()},
                         protocol::compute_cookie(mutation.create().name(), cache_.name_hash_seed_)};
       return release_changed_entry(mutation.create(), ListingChange::kInsert);

@@ -236,7 +236,8 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
   }
   bool is_outcome_known = !update;
   const absl::Cleanup release_if_unknown = [&] {
-    if (!is_outcome_known)
+    // An unnamed file is collected with its registration.
+    if (!is_outcome_known && !name.empty())
       scope_.spawn(release_unknown_creation({directory, name}, call.credentials, *update));
   };
   const std::uint64_t start_sequence = get_sequence();

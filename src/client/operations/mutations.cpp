@@ -46,6 +46,12 @@ Task<Result<void>> mutate_directory(Session& session, const Call& call, ObjectId
   co_return {};
 }
 
+Task<Result<void>> require_feature(Session& session, const Call& call, protocol::Feature feature) {
+  const auto status = co_await session.load_cluster_map(call.deadline);
+  if (status && !session.is_feature_active(feature)) co_return Error::kUnsupported;
+  co_return status;
+}
+
 template <typename Request>
 void set_publisher(const Session& session, Request& request) {
   if (session.is_feature_active(protocol::Feature::kRegisteredWriters)) {
@@ -86,6 +92,11 @@ Task<Result<CreateResult>> create_file(Session& session, Call call, ObjectId dir
   proto::Mutation mutation = make_create(directory, std::move(name), ObjectType::kFile,
                                          options.mode, options.umask, std::move(options.content));
   if (writer != nullptr) *mutation.mutable_create()->mutable_writer() = *writer;
+  if (options.naming != FileNaming::kNamed) {
+    const auto status = co_await require_feature(session, call, protocol::Feature::kUnnamedFiles);
+    if (!status) co_return status.error();
+    mutation.mutable_create()->set_naming(to_underlying(options.naming));
+  }
   if (options.exclusive) {
     const auto attributes = co_await mutate_object(session, call, directory, std::move(mutation));
     if (!attributes) co_return attributes.error();

@@ -51,7 +51,7 @@ class GrantSelector {
   }
 
   void grant_mutation_items(const proto::Mutation& mutation, const proto::MutationReply& reply) {
-    if (mutation.has_create()) {
+    if (!mutation.create().name().empty()) {
       grant_changed_name(mutation.create().directory(), mutation.create().name());
       const bool is_directory = reply.attributes().type() == to_underlying(ObjectType::kDirectory);
       const auto directory = is_directory ? find_object(reply.attributes().id()) : Error::kStale;

@@ -45,6 +45,7 @@ LeaseItems list_changed_items(const View& view, const proto::Mutation& mutation,
                               proto::Plan::Recalled& recalled) {
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate: {
+      if (mutation.create().name().empty()) return {};
       const ObjectId directory{mutation.create().directory()};
       if (!is_repeated && view.find_entry(directory, mutation.create().name())) return {};
       recalled.set_includes_entries(true);

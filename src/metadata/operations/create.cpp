@@ -30,6 +30,16 @@ std::optional<MutationResult> check_name_is_free(const proto::CreateRequest& req
   return reply;
 }
 
+// Makes the new `file` an orphan that counts as usage from the start.
+void queue_unnamed_file(FileNaming naming, const LocalMutation& mutation, Object& file) {
+  file.first_link = {};
+  file.link_count = 0;
+  file.is_orphan_in_use = true;
+  if (naming == FileNaming::kUnnamed || is_planted(PlantedBug::kAnyOrphanIsLinkable))
+    file.linkable_queue_index = mutation.point.index;
+  mutation.state.orphans.push({mutation.point.index, file.id});
+}
+
 // Returns the new object without its id, times and content.
 Object make_object(const proto::CreateRequest& request, const proto::Credentials& caller,
                    const EntryState& entry) {
@@ -72,16 +82,22 @@ MutationResult apply_create(const proto::CreateRequest& request, const LocalMuta
   const auto admitted =
       state.usage.check_growth(get_usage_scope(object), {request.content().size(), 1});
   if (!admitted) return admitted.error();
-  if (!check_entries_recalled(execution.get_plan())) return Error::kConflict;
+  const auto naming = static_cast<FileNaming>(request.naming());
+  if (naming == FileNaming::kNamed && !check_entries_recalled(execution.get_plan()))
+    return Error::kConflict;
   const auto id = state.objects.allocate();
   if (!id) return id.error();
 
   object.id = *id;
   mark_created(object, mutation.point.time);
+  if (naming == FileNaming::kNamed) {
+    execution.set_entry(object.first_link, EntryTarget{object.id, object.type});
+  } else {
+    queue_unnamed_file(naming, mutation, object);
+  }
   state.extents.write_initial_content(object, request.content(), mutation.point.index);
   if (request.has_writer()) apply_writer_update(mutation, object, request.writer());
   state.writers.put_file(object);
-  execution.set_entry(object.first_link, EntryTarget{object.id, object.type});
   proto::MutationReply reply = make_attributes_reply(object);
   if (request.has_writer()) add_writer_reply(state, object, 0, reply);
   return reply;

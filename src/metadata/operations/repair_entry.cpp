@@ -61,10 +61,7 @@ MutationResult apply_relink_orphan(const proto::RelinkOrphanRequest& request,
   if (!object) return object.has_error(Error::kStale) ? Error::kWouldBlock : object.error();
   const auto item = state.orphans.take_replaced(object->id, request.min_queue_index());
   if (!item) return Error::kWouldBlock;
-  object->first_link = item->link;
-  object->link_count = 1;
-  object->is_orphan_in_use = false;
-  ++object->link_version;
+  object->set_only_link(item->link);
   state.objects.mark_metadata_changed(*object, mutation.point.time);
   state.objects.put(*object);
   return {};

@@ -85,6 +85,8 @@ class PageBuilder {
   void add_object() {
     trash_check_.add_object(owner_);
     if (!are_acls_valid(owner_)) page_.add_invalid_acls(to_underlying(owner_.id));
+    if (!state_.orphans.is_consistent(owner_))
+      page_.add_orphan_queue_mismatches(to_underlying(owner_.id));
     if (owner_.has_writer_state() || state_.writers.get_indexed_files().contains(owner_.id)) {
       add_writer_file();
     }

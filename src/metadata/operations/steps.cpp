@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/limits.h"
+#include "base/probe.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/projects/retag_steps.h"
 #include "metadata/writers/buffer_reports.h"
@@ -31,8 +32,9 @@ Result<StepResult> check_entry(View& view, ObjectId directory_id, const std::str
 }
 
 Result<StepResult> check_add_link(View& view, const Step& step) {
-  const auto object = view.read_object(step.get_lock(), Via::kHandle);
+  const auto object = view.read_object(step.get_lock(), Via::kDescriptor);
   if (!object) return object.error();
+  if (object->is_orphan() && !object->is_linkable_orphan()) return Error::kStale;
   if (object->is_directory()) return Error::kNotPermitted;
   if (object->is_sealed) return Error::kSealedLinkSource;
   if (object->link_count >= kMaxLinkCount) return Error::kTooManyLinks;
@@ -93,6 +95,7 @@ Result<StepResult> check_move_link(View& view, const Step& step, const Step::Mov
 // False only if a faulty coordinator has committed a step whose check failed.
 bool is_applicable(const PartitionState& state, const Step& step, const Object& object) {
   if (step.get_if<Step::CreateObject>() != nullptr) return true;
+  if (object.is_linkable_orphan()) return step.get_if<Step::AddLink>() != nullptr;
   if (object.is_orphan()) {
     const auto* purge = step.get_if<Step::SetEntry>();
     return object.is_sealed && object.is_directory() && purge != nullptr && !purge->target;
@@ -116,6 +119,14 @@ Object make_object(ObjectId id, const Step::CreateObject& creation, Timestamp ti
   object.set_acls(creation.access_acl, creation.default_acl);
   mark_created(object, time);
   return object;
+}
+
+// The project of a file is that of its first link.
+void add_link(PartitionState& state, const Step::AddLink& addition, Object& object) {
+  if (!object.is_orphan()) return state.objects.add_link(object, addition.link);
+  hit_probe<"orphan.linked">();
+  state.orphans.link_orphan(object, addition.link);
+  if (std::exchange(object.project, addition.project) != addition.project) count_retag(state);
 }
 
 }  // namespace
@@ -147,7 +158,7 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
   const std::uint64_t previous_link_version = object->link_version;
   const Link* removed_link = nullptr;
   if (const auto* addition = step.get_if<Step::AddLink>()) {
-    state.objects.add_link(*object, addition->link);
+    add_link(state, *addition, *object);
   } else if (const auto* move = step.get_if<Step::MoveLink>()) {
     removed_link = &move->old_link;
     state.objects.move_link(*object, move->old_link, move->new_link);

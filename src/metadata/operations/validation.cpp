@@ -132,7 +132,13 @@ class Validator {
   }
 
   void check_create(const proto::CreateRequest& request) {
-    check_entry(request);
+    if (request.naming() == to_underlying(FileNaming::kNamed)) {
+      check_entry(request);
+    } else {
+      check_local(request.directory());
+      require(request.naming() <= to_underlying(FileNaming::kNeverNamed) &&
+              request.name().empty() && request.type() == to_underlying(ObjectType::kFile));
+    }
     check_writer(request);
     require(!request.has_writer() || (request.type() == to_underlying(ObjectType::kFile) &&
                                       request.writer().action() == proto::WriterUpdate::REGISTER));

@@ -35,6 +35,11 @@ void preview_retag_step(const Step& step, Object& object) {
   if (object.is_project_root || object.id == kRootId) object.project = project;
 }
 
+void count_retag(PartitionState& state) {
+  state.header.update(
+      [](proto::PartitionHeader& header) { header.set_retag_count(header.retag_count() + 1); });
+}
+
 void apply_retag_step(PartitionState& state, const Step& step, Object object, LogIndex index) {
   const std::uint64_t previous_project = object.project;
   preview_retag_step(step, object);
@@ -42,8 +47,7 @@ void apply_retag_step(PartitionState& state, const Step& step, Object object, Lo
   if (!changes_root && object.project == previous_project) return;
 
   state.objects.put(object);
-  state.header.update(
-      [](proto::PartitionHeader& header) { header.set_retag_count(header.retag_count() + 1); });
+  count_retag(state);
   // The step's lock excludes a pending entry, so an empty directory has no outdated child.
   if (object.project != previous_project && object.is_directory() && object.size > 0) {
     state.retags.push({object.project, object.id}, index);

@@ -23,4 +23,7 @@ void on_first_link_replaced(PartitionState& state, const Object& object, LogInde
 [[nodiscard]] ProjectRoots list_project_roots(const PartitionState& state);
 [[nodiscard]] proto::ProjectTag make_project_tag(const PartitionState& state, const Object& object);
 
+// Call whenever an object changes its project.
+void count_retag(PartitionState& state);
+
 }  // namespace tetherfs::metadata

@@ -48,6 +48,9 @@ struct Object : Attributes {
   std::uint64_t project = 0;
   bool is_project_root = false;
   bool is_orphan_in_use = false;  // It has no link, and still counts as usage.
+  // If not 0, the file has never had a name and may get one. Its item in the orphan queue has this
+  // index.
+  std::uint64_t linkable_queue_index = 0;
   bool has_trash_entries = false;
   bool is_trashed = false;  // It has left the orphan queue, and is stale for all but a restore.
   // As in base/acl.h. Each is nonempty exactly if its flag in Attributes is set.
@@ -60,8 +63,16 @@ struct Object : Attributes {
     has_access_acl = !access_acl.empty();
     has_default_acl = !default_acl.empty();
   }
+  // For an orphan that has left the orphan queue.
+  void set_only_link(Link link) {
+    first_link = std::move(link);
+    link_count = 1;
+    is_orphan_in_use = false;
+    ++link_version;
+  }
   [[nodiscard]] bool is_directory() const { return type == ObjectType::kDirectory; }
   [[nodiscard]] bool is_orphan() const { return link_count == 0; }
+  [[nodiscard]] bool is_linkable_orphan() const { return linkable_queue_index != 0; }
   // Returns whether the file has a registration, a pending BufferReport or a mark.
   [[nodiscard]] bool has_writer_state() const {
     return registration_count != 0 || abandoned_count != 0 || has_lost_write ||

@@ -40,6 +40,19 @@ void OrphanQueue::push(const Item& item) {
   put_record(store_, kOrphanRow, column, record);
 }
 
+void OrphanQueue::link_orphan(Object& file, Link link) {
+  const LogIndex queue_index = std::exchange(file.linkable_queue_index, 0);
+  if (!is_planted(PlantedBug::kLinkedFileStaysQueued))
+    store_.erase(kOrphanRow, NumericColumn(queue_index, to_underlying(file.id)));
+  file.set_only_link(std::move(link));
+}
+
+bool OrphanQueue::is_consistent(const Object& object) const {
+  if (!object.is_linkable_orphan()) return true;
+  const NumericColumn column(object.linkable_queue_index, to_underlying(object.id));
+  return object.is_orphan() && store_.get(kOrphanRow, column);
+}
+
 std::optional<OrphanQueue::Item> OrphanQueue::take_replaced(ObjectId object, LogIndex min_index) {
   std::optional<Item> item;
   store_.scan_row(kOrphanRow, NumericColumn(min_index, to_underlying(object)),
@@ -66,14 +79,24 @@ std::vector<OrphanQueue::Item> OrphanQueue::list(const Item& after, LogIndex max
   return items;
 }
 
-void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex index) {
+void OrphanQueue::collect(const proto::CollectOrphansCommand& command, const IntentTable& intents,
+                          LogIndex index) {
   for (const auto& orphan : command.orphans()) {
     const NumericColumn column(orphan.queue_index(), orphan.object());
     const auto value = store_.get(kOrphanRow, column);
     if (!value) continue;
     Item item = decode_item(column, *value);
     store_.erase(kOrphanRow, column);
-    if (orphan.is_open()) {
+    auto object = objects_.find(item.object);
+    const bool is_linkable = object && object->is_linkable_orphan();
+    const bool has_pending_link =
+        is_linkable && intents.is_locked({item.object, Lock::Scope::kLinks, {}}, std::nullopt) &&
+        !is_planted(PlantedBug::kCollectorIgnoresPendingLink);
+    if (orphan.is_open() || has_pending_link) {
+      if (is_linkable) {
+        object->linkable_queue_index = index;
+        objects_.put(*object);
+      }
       hit_probe<"orphan.retained_by_report">();
       item.index = index;
       push(item);
@@ -86,10 +109,11 @@ void OrphanQueue::collect(const proto::CollectOrphansCommand& command, LogIndex 
 }
 
 // Other types have no content to charge, and a mount reports each FIFO that its kernel has cached.
+// A linkable file stays charged, because its link checks no quota within a project.
 void OrphanQueue::set_in_use(ObjectId id, bool is_in_use) {
   if (!header_.has_feature(protocol::Feature::kProjects)) return;
   auto object = objects_.find(id);
-  if (!object || object->type != ObjectType::kFile) return;
+  if (!object || object->type != ObjectType::kFile || object->is_linkable_orphan()) return;
   if (std::exchange(object->is_orphan_in_use, is_in_use) != is_in_use) objects_.put(*object);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "metadata/state/content/trim_queue.h"
+#include "metadata/state/transactions/intent_table.h"
 #include "metadata/writers/writer_table.h"
 
 namespace tetherfs::metadata {
@@ -26,6 +27,12 @@ class OrphanQueue {
 
   void push(const Item& item);
 
+  // Gives the linkable orphan `file` its first link, and removes its item. The caller stores
+  // `file`.
+  void link_orphan(Object& file, Link link);
+  // Returns false for a linkable file that has a link or no item.
+  [[nodiscard]] bool is_consistent(const Object& object) const;
+
   // Returns up to `max_count` items that follow `after` and whose index is at most `max_index`.
   [[nodiscard]] std::vector<Item> list(const Item& after, LogIndex max_index,
                                        std::size_t max_count) const;
@@ -33,8 +40,10 @@ class OrphanQueue {
   // Removes and returns the item of `object`, whose index is at least `min_index`.
   std::optional<Item> take_replaced(ObjectId object, LogIndex min_index);
 
-  // Frees the orphans of `command` and requeues the open ones at `index`.
-  void collect(const proto::CollectOrphansCommand& command, LogIndex index);
+  // Frees the orphans of `command` and requeues the open ones at `index`. A linkable file with an
+  // intent is requeued too, because the entry of its link may already be committed.
+  void collect(const proto::CollectOrphansCommand& command, const IntentTable& intents,
+               LogIndex index);
 
  private:
   void set_in_use(ObjectId id, bool is_in_use);

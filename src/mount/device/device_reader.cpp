@@ -27,6 +27,14 @@ bool has_waiting_caller(const fuse_in_header& header) {
          header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET;
 }
 
+// Changes a copy, because a successor repeats the upcall from its original bytes.
+void dispatch_as_create(MountState& state) {
+  std::vector<char> bytes(state.current_upcall.begin(), state.current_upcall.end());
+  reinterpret_cast<fuse_in_header*>(bytes.data())->opcode = FUSE_CREATE;
+  const fuse_buf upcall{.size = bytes.size(), .mem = bytes.data()};
+  fuse_session_process_buf(&state.session, &upcall);
+}
+
 }  // namespace
 
 DeviceReader::DeviceReader(runtime::EpollEventLoop& loop, MountState& state,
@@ -91,7 +99,12 @@ void DeviceReader::dispatch_upcall(const fuse_buf& upcall) {
   if (state_.upcall_recorder != nullptr)
     state_.current_header.arrival_time = state_.loop.get_monotonic_time();
   state_.current_upcall = {static_cast<const char*>(upcall.mem), header.len};
-  fuse_session_process_buf(&state_.session, &upcall);
+  // libfuse 3.14 lacks TMPFILE, which has the arguments and the reply of CREATE.
+  if (header.opcode == FUSE_TMPFILE) {
+    dispatch_as_create(state_);
+  } else {
+    fuse_session_process_buf(&state_.session, &upcall);
+  }
   state_.current_upcall = {};
 }
 

@@ -30,7 +30,8 @@ std::string get_operation_name(std::uint32_t opcode) {
       {FUSE_OPENDIR, "opendir"},     {FUSE_READDIR, "readdir"},
       {FUSE_READDIRPLUS, "readdir"}, {FUSE_GETLK, "getlk"},
       {FUSE_SETLK, "setlk"},         {FUSE_SETLKW, "setlkw"},
-      {FUSE_FALLOCATE, "fallocate"}, {FUSE_LSEEK, "lseek"}};
+      {FUSE_FALLOCATE, "fallocate"}, {FUSE_LSEEK, "lseek"},
+      {FUSE_TMPFILE, "create"}};
   const auto name = names.find(opcode);
   return name == names.end() ? "other" : name->second;
 }

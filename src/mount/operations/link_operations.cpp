@@ -34,7 +34,7 @@ Task<Result<Attributes>> link_node(const Upcall& upcall, fuse_ino_t node, Object
   const Context context = upcall.get_context();
   const ObjectId id = state.nodes.get_object(node);
   if (context.credentials.uid != 0) {
-    const auto object = co_await state.client.get_attributes(context, id, Via::kHandle);
+    const auto object = co_await state.client.get_attributes(context, id, Via::kDescriptor);
     if (!object) co_return object;
     // The kernel tests these two bits before its GETATTR.
     if ((object->mode & (S_ISUID | S_ISGID)) != 0 ||

@@ -130,17 +130,27 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
   co_return file;
 }
 
+FileNaming get_naming(const Upcall& upcall, int flags) {
+  if (upcall.get_header().opcode != FUSE_TMPFILE) return FileNaming::kNamed;
+  return (flags & O_EXCL) != 0 ? FileNaming::kNeverNamed : FileNaming::kUnnamed;
+}
+
 Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flags) {
   MountState& state = upcall.get_state();
   const ObjectId directory = get_directory(upcall, name);
   const Context context = upcall.get_context();
-  state.prefetcher.record_creation(context.credentials, upcall.get_thread(), directory, name.name);
+  const FileNaming naming = get_naming(upcall, flags);
+  const bool is_named = naming == FileNaming::kNamed;
+  if (is_named)
+    state.prefetcher.record_creation(context.credentials, upcall.get_thread(), directory,
+                                     name.name);
   const auto result = co_await upcall.get_client().create_file(
-      context, directory, name.name,
+      context, directory, is_named ? name.name : std::string(),
       {.mode = mode & ALLPERMS,
        .exclusive = (flags & O_EXCL) != 0,
        .prepares_writes = (flags & O_ACCMODE) != O_RDONLY && (flags & O_APPEND) == 0,
-       .umask = upcall.get_umask()});
+       .umask = upcall.get_umask(),
+       .naming = naming});
   if (!result) co_return to_entry_error(result.error());
   Result<Attributes> file = result->attributes;
   if (!result->created) file = co_await open_existing(upcall, *file, flags);
@@ -151,7 +161,7 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
   if (!descriptor) co_return descriptor.error();
   if (result->created) state.descriptors.record_creation(upcall.get_thread(), *file);
   // The file's other entries then get aliases, which this reply cannot resize.
-  if (upcall.get_thread() == kUnknownThread && !state.nodes.contains(entry.ino))
+  if (is_named && upcall.get_thread() == kUnknownThread && !state.nodes.contains(entry.ino))
     state.nodes.pin_node(entry.ino, name);
   entry.attr.st_size =
       static_cast<off_t>(state.files.create(upcall.get_caller(), entry.ino, *file, *descriptor));

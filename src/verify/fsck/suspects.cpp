@@ -101,6 +101,11 @@ class SummaryCollector {
           {DefectKind::kTrashMismatch, ObjectId{object},
            "its trash entries disagree with its record or the trash index"});
     }
+    for (const std::uint64_t file : page.orphan_queue_mismatches()) {
+      suspects_.report.defects.push_back(
+          {DefectKind::kOrphanQueueMismatch, ObjectId{file},
+           "it is marked as unnamed, but has a link or no item in the orphan queue"});
+    }
     for (const std::uint64_t object : page.invalid_acls()) {
       suspects_.report.defects.push_back(
           {DefectKind::kInvalidAcl, ObjectId{object}, "it has an invalid ACL"});

@@ -18,23 +18,44 @@ const Object* require_free_name(Step& step, ObjectId directory, const std::strin
   return parent;
 }
 
-// Assigns the owner and group of `inode`.
-StepReply create_object(Step& step, ObjectId directory, const std::string& name, Inode inode,
-                        std::uint32_t umask = 0) {
-  const Object* parent = require_free_name(step, directory, name);
-  if (step.errors.must_fail()) return std::nullopt;
-  const bool inherits_group = (parent->inode.mode & S_ISGID) != 0;
+// Assigns the owner and group of `inode`, and adds it without a name.
+const Object& add_object(Step& step, const Object& parent, Inode inode, std::uint32_t umask) {
+  const bool inherits_group = (parent.inode.mode & S_ISGID) != 0;
   inode.uid = step.user.uid;
-  inode.gid = inherits_group ? parent->inode.gid : step.user.gid;
+  inode.gid = inherits_group ? parent.inode.gid : step.user.gid;
   if (inode.type == ObjectType::kDirectory) {
     if (inherits_group) inode.mode |= S_ISGID;
   } else if (is_setgid_executable(inode.mode) && !acts_as_group_member(step.user, inode.gid)) {
     inode.mode &= ~S_ISGID;
   }
-  apply_default_acl_or_umask(parent->inode, umask, inode);
-  const Object& object = step.tree.add_object(step.new_id, std::move(inode));
+  apply_default_acl_or_umask(parent.inode, umask, inode);
+  return step.tree.add_object(step.new_id, std::move(inode));
+}
+
+StepReply create_object(Step& step, ObjectId directory, const std::string& name, Inode inode,
+                        std::uint32_t umask = 0) {
+  const Object* parent = require_free_name(step, directory, name);
+  if (step.errors.must_fail()) return std::nullopt;
+
+  const Object& object = add_object(step, *parent, std::move(inode), umask);
   step.tree.add_entry(*parent, name, object);
   return object.get_attributes();
+}
+
+StepReply create_file(Step& step, const calls::CreateFile& call) {
+  const CreateOptions& options = call.options;
+  Inode inode{.type = ObjectType::kFile,
+              .mode = options.mode & ALLPERMS,
+              .content = Content(options.content),
+              .is_linkable_orphan = options.naming == FileNaming::kUnnamed};
+  if (options.naming == FileNaming::kNamed)
+    return create_object(step, call.directory, call.name, std::move(inode), options.umask);
+
+  step.errors.require_if(!call.name.empty(), Error::kInvalidArgument);
+  const Object* parent = require_directory(step, call.directory, kAccessExecute);
+  if (parent) require_access(step, *parent, kAccessWrite);
+  if (step.errors.must_fail()) return std::nullopt;
+  return add_object(step, *parent, std::move(inode), options.umask).get_attributes();
 }
 
 bool is_protected_by_sticky_bit(const Credentials& user, const Object& parent,
@@ -122,11 +143,7 @@ StepReply execute(Step& step, const calls::CreateFile& call) {
     return continue_at(step, require_child(step, call.directory, call.name));
   }
   step.errors.require_if(is_too_large, Error::kFileTooLarge);
-  const StepReply created = create_object(step, call.directory, call.name,
-                                          {.type = ObjectType::kFile,
-                                           .mode = call.options.mode & ALLPERMS,
-                                           .content = Content(call.options.content)},
-                                          call.options.umask);
+  const StepReply created = create_file(step, call);
   if (!created) return std::nullopt;
   return CreateResult{std::get<Attributes>(*created), true};
 }
@@ -164,13 +181,22 @@ StepReply execute(Step& step, const calls::CreateSpecialFile& call) {
 
 StepReply execute(Step& step, const calls::CreateLink& call) {
   const Object* parent = require_free_name(step, call.directory, call.name);
-  const Object* object = require_object(step, call.object, Via::kHandle);
+  const Object* source = step.tree.find_object(call.object);
+  const bool is_first_link = source && source->inode.is_linkable_orphan;
+  const Object* object =
+      require_object(step, call.object, is_first_link ? Via::kDescriptor : Via::kHandle);
   if (!object) return std::nullopt;
+  if (!parent) step.used_orphan = nullptr;  // Error::kStale may be about the directory.
   check_lock_fence(step, call.object, LockFence::kAtInvocation);
   step.errors.require_if(object->is_directory(), Error::kNotPermitted);
   step.errors.require_if(object->links.size() >= kMaxLinkCount, Error::kTooManyLinks);
   if (step.errors.must_fail()) return std::nullopt;
   step.tree.add_entry(*parent, call.name, *object);
+  if (is_first_link) {
+    Inode inode = object->inode;
+    inode.is_linkable_orphan = false;
+    step.tree.set_inode(*object, std::move(inode));
+  }
   return object->get_attributes();
 }
 

@@ -28,7 +28,7 @@ std::uint64_t hash_object(const Object& object) {
   if (!object.has_name() && (inode.is_retired || is_anonymous)) return 0;
   return hash_fields({}, inode.is_retired ? 0 : hash_details(inode), object.id, inode.mode,
                      inode.uid, inode.gid, inode.content.get_size(), inode.is_collected,
-                     inode.bound_id.value_or(ObjectId{}));
+                     inode.is_linkable_orphan, inode.bound_id.value_or(ObjectId{}));
 }
 
 }  // namespace

@@ -52,6 +52,7 @@ struct Inode {
   Xattrs xattrs;
   std::vector<HeldLock> locks;
   bool is_collected = false;
+  bool is_linkable_orphan = false;
   // The server's id for a placeholder, once a result has shown it.
   std::optional<ObjectId> bound_id;
   // No remaining operation mentions the object. What can no longer be observed is left out of the
