@@ -21,18 +21,17 @@ TEST(KnownIssueHandshakeTest, FloodFromTheSameAddressEvictsAPendingConnection) {
   ASSERT_EQ(prlimit(cluster.get_pid(1), RLIMIT_NOFILE, &limit, nullptr), 0);
   const auto options = runtime::ListenerOptions().clamp_to_descriptor_limit(kDescriptorLimit);
 
-  const auto start_time = std::chrono::steady_clock::now();
-  RawConnection client(cluster);
-  std::deque<RawConnection> connections;
-  while (connections.size() < 2 * options.max_pending_connections)
-    connections.emplace_back(cluster);
-  client.wait_for_close();
-  const auto duration = std::chrono::steady_clock::now() - start_time;
-
-  connections.clear();
+  expect_known_issue_in_any_round(
+      "a flood closes a connection before its timeout", [&](const std::string& /*name*/) {
+        const auto start_time = std::chrono::steady_clock::now();
+        RawConnection client(cluster);
+        std::deque<RawConnection> connections;
+        while (connections.size() < 2 * options.max_pending_connections)
+          connections.emplace_back(cluster);
+        client.wait_for_close();
+        return std::chrono::steady_clock::now() - start_time < options.authentication_timeout / 2;
+      });
   get_value(create_client(cluster)->create_file(kRootId, "file"));
-  expect_known_race(duration < options.authentication_timeout / 2,
-                    "a flood from a client's address closes its connection before the timeout");
 }
 
 }  // namespace

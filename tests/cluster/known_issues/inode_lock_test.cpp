@@ -16,14 +16,15 @@ class KnownIssueInodeLockTest : public MountTest {
 };
 
 TEST_F(KnownIssueInodeLockTest, SetxattrIsDelayedAfterChmodAndARemoteAppend) {
-  const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
-  const FileDescriptor file = open_file(b / "f", O_WRONLY);
-  ASSERT_EQ(get_errno(fchmod(file.get(), 0644)), 0);
-  ASSERT_EQ(try_write(appender, "x"), 0);
-  const auto start_time = std::chrono::steady_clock::now();
-  ASSERT_EQ(get_errno(fsetxattr(file.get(), "user.a", "1", 1, 0)), 0);
-  expect_known_race(std::chrono::steady_clock::now() - start_time >= std::chrono::milliseconds(100),
-                    "fsetxattr takes 100 ms");
+  expect_known_issue_in_any_round("fsetxattr takes 100 ms", [&](const std::string& name) {
+    const FileDescriptor appender = open_file(a / name, O_CREAT | O_WRONLY | O_APPEND);
+    const FileDescriptor file = open_file(b / name, O_WRONLY);
+    EXPECT_EQ(get_errno(fchmod(file.get(), 0644)), 0);
+    EXPECT_EQ(try_write(appender, "x"), 0);
+    const auto start_time = std::chrono::steady_clock::now();
+    EXPECT_EQ(get_errno(fsetxattr(file.get(), "user.a", "1", 1, 0)), 0);
+    return std::chrono::steady_clock::now() - start_time >= std::chrono::milliseconds(100);
+  });
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <string>
 #include <string_view>
 
 namespace tetherfs::cluster_test {
@@ -11,6 +13,11 @@ namespace tetherfs::cluster_test {
 // For a deterministic trigger. Fails the test unless `is_observed`, so that a fix also replaces the
 // test and removes the README's entry.
 void expect_known_issue(bool is_observed, std::string_view description);
+
+// For a trigger that a timer of the product or the scheduler can defeat. Repeats `run_trigger` with
+// a new `name` for its files until it returns `is_observed`. Fails the test after kDefaultTimeout.
+void expect_known_issue_in_any_round(
+    std::string_view description, const std::function<bool(const std::string& name)>& run_trigger);
 
 // For a race. Skips the test unless `is_observed`.
 void expect_known_race(bool is_observed, std::string_view description);

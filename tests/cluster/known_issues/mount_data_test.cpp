@@ -12,12 +12,11 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
 #include "cluster/known_issues/known_issue.h"
-#include "cluster/mount/support/io_uring_calls.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
+#include "cluster/support/process_pause.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -31,66 +30,30 @@ std::size_t get_kernel_size(const FileDescriptor& file) {
   return byte_count;
 }
 
-class KnownIssueMountDataTest : public MountTest {
- protected:
-  // Opens "f" on the mount `b` while it has "a". The mount `a` then appends "b".
-  [[nodiscard]] FileDescriptor open_before_append() const {
-    write_text_file(a / "f", "a");
-    FileDescriptor file = open_file(b / "f", O_RDWR);
-    EXPECT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
-    return file;
-  }
-};
+// A stopped daemon cannot poll the size, and shows that a call sends no upcall.
+using KnownIssueMountDataTest = MountTest;
 
 TEST_F(KnownIssueMountDataTest, CallsWithoutAnUpcallStopAtAnOldSize) {
-  const FileDescriptor file = open_before_append();
-  int available_count = 0;
-  ASSERT_EQ(get_errno(ioctl(file.get(), FIONREAD, &available_count)), 0);
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_RDONLY);
   const FileDescriptor copy = open_file(b / "copy", O_CREAT | O_WRONLY);
-  const ssize_t copied_count = copy_file_range(file.get(), nullptr, copy.get(), nullptr, 2, 0);
-  expect_known_race(available_count == 1 && copied_count == 1,
-                    "FIONREAD and copy_file_range miss a remote append");
+  const auto pause = pause_process_in_scope(mount_b->get_pid());
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
+  off_t offset = 1;
+  expect_known_issue(get_kernel_size(file) == 1 &&
+                         copy_file_range(file.get(), &offset, copy.get(), nullptr, 1, 0) == 0,
+                     "FIONREAD and copy_file_range miss a remote append");
 }
 
 TEST_F(KnownIssueMountDataTest, AsyncReadEndsBeforeARemoteAppend) {
-  if (!has_direct_mmap()) GTEST_SKIP() << "O_RDWR descriptors use the page cache";
+  if (!has_direct_mmap()) GTEST_SKIP() << "descriptors use the page cache";
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_RDONLY);
+  const auto pause = pause_process_in_scope(mount_b->get_pid());
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
   std::vector<char> buffer(1);
-  const auto results = run_async_io(IOCB_CMD_PREAD, open_before_append(), buffer, {1});
-  expect_known_race(results.at(0) == 0, "an AIO read misses a remote append");
-}
-
-TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain) {
-  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
-  const std::string expected(4 * kMebibyte, 'x');
-  write_text_file(a / "input", expected);
-  write_text_file(a / "output", std::string(expected.size(), '.'));
-  const SharedMapping mapping(open_file(a / "output", O_RDWR), expected.size());
-  const std::jthread opener = start_mapping_loop(a / "output");
-  ASSERT_EQ(run_io_uring(IORING_OP_READ, open_file(a / "input", O_RDONLY), mapping.get_bytes()),
-            expected.size());
-  expect_known_race(mapping.get_bytes().find('.') != std::string_view::npos,
-                    "an io_uring read into a shared mapping leaves old bytes");
-}
-
-TEST_F(KnownIssueMountDataTest, IoUringReadIntoAMappingIsLostAtAStatAfterARemoteAppend) {
-  if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
-  const std::string expected(16 * kMebibyte, 'x');
-  write_text_file(a / "input", expected);
-  write_text_file(a / "output", std::string(expected.size(), '.'));
-  const FileDescriptor input = open_file(a / "input", O_RDONLY);
-  const FileDescriptor output = open_file(a / "output", O_RDWR);
-  const SharedMapping mapping(output, expected.size());
-  ASSERT_EQ(mapping.get_bytes().find('x'), std::string_view::npos);
-  ASSERT_EQ(try_write(open_file(b / "output", O_WRONLY | O_APPEND), "b"), 0);
-  // A poll raises the size, and defers the eviction.
-  ASSERT_TRUE(wait_until([&] { return get_kernel_size(output) > expected.size(); }));
-  const std::jthread observer([&] {
-    usleep(2000);
-    EXPECT_EQ(fs::file_size(a / "output"), expected.size() + 1);
-  });
-  ASSERT_EQ(run_io_uring(IORING_OP_READ, input, mapping.get_bytes()), expected.size());
-  expect_known_race(mapping.get_bytes().find('.') != std::string_view::npos,
-                    "an io_uring read into a shared mapping leaves old bytes");
+  expect_known_issue(run_async_io(IOCB_CMD_PREAD, file, buffer, {1}).at(0) == 0,
+                     "an AIO read misses a remote append");
 }
 
 TEST_F(KnownIssueMountDataTest, PageFaultFailsAfterARemoteTruncationAndExtension) {
@@ -99,10 +62,11 @@ TEST_F(KnownIssueMountDataTest, PageFaultFailsAfterARemoteTruncationAndExtension
   const SharedMapping mapping(file, 1);
   fs::resize_file(b / "f", 0);
   ASSERT_TRUE(wait_until([&] { return get_kernel_size(file) == 0; }));
+  const auto pause = pause_process_in_scope(mount_a->get_pid());
   fs::resize_file(b / "f", 1);
   // A system call gets EFAULT where a store gets SIGBUS.
-  expect_known_race(get_errno(syscall(SYS_getrandom, mapping.get_address(), 1, 0)) == EFAULT,
-                    "a mapping ends at the size that the last poll has seen");
+  expect_known_issue(get_errno(syscall(SYS_getrandom, mapping.get_address(), 1, 0)) == EFAULT,
+                     "a mapping ends at the size that the last poll has seen");
 }
 
 using MountConcurrentResizeTest = MountTest;
@@ -143,18 +107,21 @@ TEST_F(KnownIssueMountDataTest, PageFaultInAnUnlinkedFileFailsWithoutCapDacReadS
     ASSERT_EQ(prctl(PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH), 0);
     remount_b();
   }).join();
-  write_text_file(a / "f", std::string(kInitialSize, 'x'));
-  auto* address = static_cast<char*>(
-      mmap(nullptr, kInitialSize, PROT_READ, MAP_SHARED, open_file(b / "f", O_RDONLY).get(), 0));
-  ASSERT_NE(address, MAP_FAILED);
-  const FileDescriptor remote_file = open_file(a / "f", O_WRONLY);
-  std::filesystem::remove(a / "f");
-  EXPECT_EQ(get_errno(ftruncate(remote_file.get(), kTruncatedSize)), 0);
-  // A system call gives EFAULT where a load would raise SIGBUS.
-  const FileDescriptor output(memfd_create("output", 0));
-  const int error = get_errno(write(output.get(), address + kTruncatedSize - 1, 1));
-  munmap(address, kInitialSize);
-  expect_known_race(error == EFAULT, "a page fault below the end of the file fails");
+  expect_known_issue_in_any_round(
+      "a page fault below the end of the file fails", [&](const std::string& name) {
+        write_text_file(a / name, std::string(kInitialSize, 'x'));
+        auto* address = static_cast<char*>(mmap(nullptr, kInitialSize, PROT_READ, MAP_SHARED,
+                                                open_file(b / name, O_RDONLY).get(), 0));
+        EXPECT_NE(address, MAP_FAILED);
+        const FileDescriptor remote_file = open_file(a / name, O_WRONLY);
+        std::filesystem::remove(a / name);
+        EXPECT_EQ(get_errno(ftruncate(remote_file.get(), kTruncatedSize)), 0);
+        // A system call gives EFAULT where a load would raise SIGBUS.
+        const FileDescriptor output(memfd_create("output", 0));
+        const int error = get_errno(write(output.get(), address + kTruncatedSize - 1, 1));
+        munmap(address, kInitialSize);
+        return error == EFAULT;
+      });
 }
 
 TEST_F(KnownIssueMountDataTest, SyncfsStoresNothing) {

@@ -4,6 +4,7 @@
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_name_fixture.h"
+#include "cluster/support/process_pause.h"
 #include "cluster/support/run_as.h"
 
 namespace tetherfs::cluster_test {
@@ -18,18 +19,22 @@ class KnownIssueNameTest : public MountNameTest {};
 TEST_F(KnownIssueNameTest, GetcwdGivesTheOldPathAfterARemoteMove) {
   create_directories({"old"});
   run_in_directory(a / "old", [&] {
+    const auto pause = pause_process_in_scope(mount_a->get_pid());
     fs::rename(b / "old", b / "new");
-    expect_known_race(get_working_directory() == a / "old", "getcwd gives the old path");
+    expect_known_issue(get_working_directory() == a / "old", "getcwd gives the old path");
   });
 }
 
 TEST_F(KnownIssueNameTest, LookupOfAnOldNameDetachesTheMountsInside) {
-  create_directories({"old/scratch", "source"});
-  const auto scratch = create_bind_mount(b / "source", a / "old/scratch");
-  fs::rename(b / "old", b / "new");
-  ASSERT_EQ(try_stat(a / "old"), ENOENT);
-  ASSERT_EQ(try_stat(a / "new/scratch"), 0);
-  expect_known_race(!is_mounted(a / "new/scratch"), "the mount is detached");
+  create_directories({"old", "new", "source"});
+  expect_known_issue_in_any_round("the mount is detached", [&](const std::string& name) {
+    fs::create_directories(b / "old" / name / "scratch");
+    const auto scratch = create_bind_mount(b / "source", a / "old" / name / "scratch");
+    fs::rename(b / "old" / name, b / "new" / name);
+    EXPECT_EQ(try_stat(a / "old" / name), ENOENT);
+    // EINVAL means that the directory exists and is no mount point.
+    return get_errno(umount2((a / "new" / name / "scratch").c_str(), MNT_DETACH)) == EINVAL;
+  });
 }
 
 TEST_F(KnownIssueNameTest, SecondInodeMakesGetcwdFailInTheFirst) {
@@ -44,9 +49,10 @@ TEST_F(KnownIssueNameTest, SecondInodeMakesGetcwdFailInTheFirst) {
 TEST_F(KnownIssueNameTest, NewOwnerCannotFchmodAnEarlierDescriptor) {
   write_text_file(b / "file", "");
   const FileDescriptor file = open_file(a / "file", O_RDONLY);
+  const auto pause = pause_process_in_scope(mount_a->get_pid());
   ASSERT_EQ(get_errno(chown((b / "file").c_str(), kUser.uid, kUser.gid)), 0);
   run_as(kUser, [&] {
-    expect_known_race(get_errno(fchmod(file.get(), 0600)) == EPERM, "fchmod gives EPERM");
+    expect_known_issue(get_errno(fchmod(file.get(), 0600)) == EPERM, "fchmod gives EPERM");
   });
 }
 
@@ -56,19 +62,19 @@ class KnownIssuePidNamespaceTest : public MountNameTest {
 };
 
 TEST_F(KnownIssuePidNamespaceTest, SigkillDoesNotEndABlockedCall) {
-  cluster->pause_server(1);
-  // The creation needs the server even if the cache answers the upcalls before it.
-  Process caller({"mkdir", a / "blocked"});
-  const fs::path wait_channel = fmt::format("/proc/{}/wchan", caller.get_pid());
-  std::ignore = wait_until([&] { return read_text_file(wait_channel) == "request_wait_answer"; },
-                           std::chrono::seconds(5));
-  // The kernel would cancel an upcall that the daemon has not read.
-  std::this_thread::sleep_for(std::chrono::milliseconds(500));
-  kill(caller.get_pid(), SIGKILL);
-  const bool has_exited =
-      wait_until([&] { return !is_process_running(caller.get_pid()); }, std::chrono::seconds(7));
-  cluster->resume_server(1);
-  expect_known_race(!has_exited, "the killed caller stays blocked");
+  expect_known_issue_in_any_round("the killed caller stays blocked", [&](const std::string& name) {
+    cluster->pause_server(1);
+    // The creation needs the server even if the cache answers the upcalls before it.
+    Process caller({"mkdir", a / name});
+    EXPECT_TRUE(wait_until([&] { return is_waiting_for_daemon(caller.get_pid()); }));
+    // The kernel would cancel an upcall that the daemon has not read.
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    kill(caller.get_pid(), SIGKILL);
+    const bool has_exited =
+        wait_until([&] { return !is_process_running(caller.get_pid()); }, std::chrono::seconds(7));
+    cluster->resume_server(1);
+    return !has_exited;
+  });
 }
 
 }  // namespace

@@ -11,20 +11,27 @@ using std::filesystem::last_write_time;
 using KnownIssueWriteTimeTest = MountTest;
 
 TEST_F(KnownIssueWriteTimeTest, OpenOutputIsNewerThanAnInputThatIsWrittenAfterIt) {
-  write_text_file(a / "input", "old");
-  const FileDescriptor output = open_file(a / "output", O_WRONLY | O_CREAT);
-  ASSERT_EQ(try_write(output, read_content(a / "input")), 0);
-  write_text_file(a / "input", "new");
-  expect_known_race(last_write_time(a / "output") > last_write_time(a / "input"),
-                    "the modification time of a buffered write is that of its commit");
+  expect_known_issue_in_any_round(
+      "a buffered write gets the time of its commit", [&](const std::string& name) {
+        write_text_file(a / "input", "old");
+        const FileDescriptor output = open_file(a / name, O_WRONLY | O_CREAT);
+        EXPECT_EQ(try_write(output, read_content(a / "input")), 0);
+        write_text_file(a / "input", "new");
+        return last_write_time(a / name) > last_write_time(a / "input");
+      });
 }
 
 TEST_F(MountTest, BufferedInputIsNewerThanAnOutputOfItsOldContent) {
-  write_text_file(a / "input", "old");
-  const FileDescriptor input = open_file(a / "input", O_WRONLY);
-  ASSERT_EQ(try_write(input, "new"), 0);
-  write_text_file(b / "output", read_content(b / "input"));
-  if (read_content(b / "input") != "old") GTEST_SKIP() << "the input was committed too early";
+  FileDescriptor input;
+  // The round is repeated if the commit timer has stored the input before the output.
+  ASSERT_TRUE(wait_until([&] {
+    input = {};
+    write_text_file(a / "input", "old");
+    input = open_file(a / "input", O_WRONLY);
+    EXPECT_EQ(try_write(input, "new"), 0);
+    write_text_file(b / "output", read_content(b / "input"));
+    return read_content(b / "input") == "old";
+  }));
   EXPECT_GT(last_write_time(a / "input"), last_write_time(a / "output"));
 }
 

@@ -131,15 +131,20 @@ class KnownIssueHiddenRootTest : public MountNameTest {
 };
 
 TEST_F(KnownIssueHiddenRootTest, PathLeavesASecondInodeThroughADirectoryThatIsOpenBelowTheFirst) {
-  create_directories({"queue/job/work", "running"});
-  write_text_file(b / "queue/job/input", "inside");
+  create_directories({"running"});
   write_text_file(b / "running/input", "outside");
-  const FileDescriptor first_inode = open_file(a / "queue/job", O_PATH);
-  const FileDescriptor work = open_file(a / "queue/job/work", O_RDONLY);
-  move_to_second_inode("queue/job", "running/job");
-  run_in_directory(a / "running/job", [&] {
-    ASSERT_EQ(get_errno(chroot(".")), 0);
-    expect_known_race(read_content("work/../../input") == "outside", "\"..\" leaves the root");
+  expect_known_issue_in_any_round("\"..\" leaves the root", [&](const std::string& name) {
+    std::filesystem::create_directories(b / "queue" / name / "work");
+    write_text_file(b / "queue" / name / "input", "inside");
+    const FileDescriptor first_inode = open_file(a / "queue" / name, O_PATH);
+    const FileDescriptor work = open_file(a / "queue" / name / "work", O_RDONLY);
+    move_to_second_inode("queue/" + name, "running/" + name);
+    std::string content;
+    run_in_directory(a / "running" / name, [&] {
+      ASSERT_EQ(get_errno(chroot(".")), 0);
+      content = read_content("work/../../input");
+    });
+    return content == "outside";
   });
 }
 

@@ -91,17 +91,19 @@ TEST_F(KnownIssueRootOutageTest, DaemonWithoutCapDacReadSearchBlocksACallOnAnoth
 
 TEST_F(KnownIssueRootOutageTest, OutputIsOlderThanBufferedBytesOfAnUnavailablePartition) {
   const FileDescriptor directory = open_file(a / "directory", O_RDONLY);
-  const FileDescriptor input = open_file(a / "input", O_RDWR | O_CREAT);
-  ASSERT_EQ(try_write(input, "input"), 0);
-  ASSERT_EQ(read_content(input), "input");
-  cluster->pause_server(root_server);
-  write_text_file(make_relative_path(directory, "output"), "output");
-  cluster->resume_server(root_server);
-  ASSERT_EQ(get_errno(fsync(input.get())), 0);
   // The input may be committed before the pause.
-  expect_known_race(std::filesystem::last_write_time(b / "directory/output") <
-                        std::filesystem::last_write_time(b / "input"),
-                    "an output is older than the input that its writer read");
+  expect_known_issue_in_any_round(
+      "an output is older than its input", [&](const std::string& name) {
+        const FileDescriptor input = open_file(a / name, O_RDWR | O_CREAT);
+        EXPECT_EQ(try_write(input, "input"), 0);
+        EXPECT_EQ(read_content(input), "input");
+        cluster->pause_server(root_server);
+        write_text_file(make_relative_path(directory, name), "output");
+        cluster->resume_server(root_server);
+        EXPECT_EQ(get_errno(fsync(input.get())), 0);
+        return std::filesystem::last_write_time(b / "directory" / name) <
+               std::filesystem::last_write_time(b / name);
+      });
 }
 
 }  // namespace

@@ -402,8 +402,11 @@ TEST_F(KnownIssueOldSizeTest, DelayedCallerOfUtimensatRestoresAnOldSizeInACovere
   ASSERT_EQ(get_errno(mount("cover", b.c_str(), "tmpfs", 0, nullptr)), 0);
   const absl::Cleanup remove_cover = [&] { umount2(b.c_str(), MNT_DETACH); };
   const std::filesystem::path covered_path = "/proc/self/fd/" + std::to_string(root.get());
-  expect_known_race(is_old_size_restored(a, covered_path),
-                    "the kernel's size is below the result of an earlier fstat");
+  expect_known_issue_in_any_round("the kernel's size is below the result of an earlier fstat",
+                                  [&](const std::string& name) {
+                                    std::filesystem::create_directory(a / name);
+                                    return is_old_size_restored(a / name, covered_path / name);
+                                  });
 }
 
 using KnownIssuePaddingTest = MountUnnamedCallerSizeTest;

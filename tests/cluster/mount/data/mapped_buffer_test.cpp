@@ -5,8 +5,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
-#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
@@ -18,7 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 class MountMappedBufferTest : public MountTest {};
-class KnownIssueMappedBufferTest : public MountTest {};
 
 bool wait_until_blocked(const std::atomic<pid_t>& thread) {
   return wait_until([&] {
@@ -93,28 +90,6 @@ TEST_F(MountMappedBufferTest, BlockedPageFaultDelaysNoLinkedFileThatHasPageReads
   const std::jthread writer([&] { is_written = pwrite(file.get(), "x", 1, size) == 1; });
   EXPECT_TRUE(wait_until([&] { return is_written.load(); }, std::chrono::seconds(30)));
   for (const int server : {1, 2, 3}) cluster->resume_server(server);
-}
-
-TEST_F(KnownIssueMappedBufferTest, DirectReadOfALocalFileIsLostWhenTheOutputIsMappedAgain) {
-  const std::string expected(4 * kMebibyte, 'x');
-  const fs::path input_path = a.parent_path() / "local_input";
-  write_text_file(input_path, expected);
-  const FileDescriptor input(open(input_path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
-  if (input.get() < 0 && errno == EINVAL)
-    GTEST_SKIP() << input_path << " does not support O_DIRECT";
-  write_text_file(a / "output", std::string(expected.size(), '.'));
-  const SharedMapping mapping(open_file(a / "output", O_RDWR), expected.size());
-  bool has_old_bytes = false;
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
-  while (!has_old_bytes && std::chrono::steady_clock::now() < deadline) {
-    mapping.store(std::string(expected.size(), '.'));
-    ASSERT_EQ(mapping.sync(), 0);
-    const std::jthread opener = start_mapping_loop(a / "output");
-    ASSERT_EQ(pread(input.get(), mapping.get_address(), expected.size(), 0), expected.size());
-    has_old_bytes = mapping.get_bytes().find('.') != std::string_view::npos;
-  }
-  expect_known_race(has_old_bytes,
-                    "an O_DIRECT read of a local file into a shared mapping leaves old bytes");
 }
 
 }  // namespace

@@ -32,40 +32,47 @@ TEST_F(KnownIssueMapperStallTest, KilledProcessWithAModifiedMappingWaitsForServe
   expect_known_issue(!has_exited, "SIGKILL does not end a process with a modified mapping");
 }
 
+// Stops `daemon`, which serves `mapped_path`. Exits with status 1 if a read of `input_path` takes
+// over 2 s.
+void read_during_blocked_mmap(const std::filesystem::path& mapped_path,
+                              const std::filesystem::path& input_path, pid_t daemon) {
+  const FileDescriptor file = open_file(mapped_path, O_RDWR);
+  const FileDescriptor input = open_file(input_path, O_RDONLY);
+  const SharedMapping mapping(file, 1);
+  mapping.store("b");
+  const std::jthread reader([&] {
+    for (int round = 0; round < 50; ++round) {
+      char byte = 0;
+      const auto start_time = std::chrono::steady_clock::now();
+      if (pread(input.get(), &byte, 1, 0) != 1) _exit(2);
+      if (std::chrono::steady_clock::now() - start_time > std::chrono::seconds(2)) _exit(1);
+      usleep(10'000);
+    }
+    _exit(0);
+  });
+  kill(daemon, SIGSTOP);
+  usleep(100'000);
+  const SharedMapping blocked_mapping(file, 1);
+}
+
 TEST_F(KnownIssueMapperStallTest, DirectReadWaitsForABlockedMmapOfItsProcess) {
   if (geteuid() != 0 || !has_direct_mmap()) GTEST_SKIP() << "requires root and Linux 6.6";
   write_text_file(a / "f", "a");
   write_text_file(b / "input", "x");
-  const pid_t child = fork();
-  if (child == 0) {
-    const FileDescriptor file = open_file(a / "f", O_RDWR);
-    const FileDescriptor input = open_file(b / "input", O_RDONLY);
-    const SharedMapping mapping(file, 1);
-    mapping.store("b");
-    const std::jthread reader([&] {
-      for (int round = 0; round < 50; ++round) {
-        char byte = 0;
-        const auto start_time = std::chrono::steady_clock::now();
-        if (pread(input.get(), &byte, 1, 0) != 1) _exit(2);
-        if (std::chrono::steady_clock::now() - start_time > std::chrono::seconds(2)) _exit(1);
-        usleep(10'000);
-      }
-      _exit(0);
-    });
-    kill(mount_a->get_pid(), SIGSTOP);
-    usleep(100'000);
-    const SharedMapping blocked_mapping(file, 1);
-  }
-  ASSERT_GT(child, 0);
-  const std::string status_path = "/proc/" + std::to_string(mount_a->get_pid()) + "/status";
-  EXPECT_TRUE(
-      wait_until([&] { return read_content(status_path).find("State:\tT") != std::string::npos; }));
-  sleep(3);
-  kill(mount_a->get_pid(), SIGCONT);
-  int status = 0;
-  ASSERT_EQ(waitpid(child, &status, 0), child);
-  ASSERT_TRUE(WIFEXITED(status) && WEXITSTATUS(status) <= 1) << status;
-  expect_known_race(WEXITSTATUS(status) == 1, "a read of an available file waits for an mmap");
+  expect_known_issue_in_any_round(
+      "a read of an available file waits for an mmap", [&](const std::string& /*name*/) {
+        const pid_t child = fork();
+        if (child == 0) read_during_blocked_mmap(a / "f", b / "input", mount_a->get_pid());
+        const std::string status_path = "/proc/" + std::to_string(mount_a->get_pid()) + "/status";
+        EXPECT_TRUE(wait_until(
+            [&] { return read_content(status_path).find("State:\tT") != std::string::npos; }));
+        sleep(3);
+        kill(mount_a->get_pid(), SIGCONT);
+        int status = 0;
+        EXPECT_EQ(waitpid(child, &status, 0), child);
+        EXPECT_TRUE(WIFEXITED(status) && WEXITSTATUS(status) <= 1) << status;
+        return WEXITSTATUS(status) == 1;
+      });
 }
 
 }  // namespace

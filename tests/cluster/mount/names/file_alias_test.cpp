@@ -28,14 +28,19 @@ TEST_F(MountFileAliasTest, HandleOfASecondNameOpensOnAnotherMountUntilTheRemoval
 using KnownIssueFileAliasTest = MountFileAliasTest;
 
 TEST_F(KnownIssueFileAliasTest, MappingThroughTheHandleOfASecondLinkIsNotCoherent) {
-  write_text_file(b / "first", "old");
-  std::filesystem::create_hard_link(b / "first", b / "second");
-  const SharedMapping first(open_file(a / "first", O_RDWR), 3);
-  const SharedMapping second(KernelHandle(a / "second").open_on(open_file(a, O_RDONLY), O_RDWR), 3);
-  ASSERT_EQ(second.get_bytes(), "old");
-  first.store("new");
   // The kernel may write back and drop both pages at any time.
-  expect_known_race(second.get_bytes() == "old", "a mapping misses a store on the same mount");
+  expect_known_issue_in_any_round(
+      "a mapping misses a store on the same mount", [&](const std::string& name) {
+        const std::string link = name + "-link";
+        write_text_file(b / name, "old");
+        std::filesystem::create_hard_link(b / name, b / link);
+        const SharedMapping first(open_file(a / name, O_RDWR), 3);
+        const SharedMapping second(KernelHandle(a / link).open_on(open_file(a, O_RDONLY), O_RDWR),
+                                   3);
+        EXPECT_EQ(second.get_bytes(), "old");
+        first.store("new");
+        return second.get_bytes() == "old";
+      });
 }
 
 }  // namespace

@@ -54,8 +54,11 @@ TEST_F(MountOrphanOpenTest, ConcurrentOpensSucceedWhileTheNameIsReplaced) {
 using KnownIssueOrphanOpenTest = MountOrphanOpenTest;
 
 TEST_F(KnownIssueOrphanOpenTest, HandleOpensARemovedFileAfterARefusalForTheSameName) {
-  ASSERT_EQ(try_open_removed_file("file"), ESTALE);
-  expect_known_race(try_open_removed_file("file") == 0, "the handle opens the removed file");
+  expect_known_issue_in_any_round("the handle opens the removed file",
+                                  [&](const std::string& name) {
+                                    EXPECT_EQ(try_open_removed_file(name.c_str()), ESTALE);
+                                    return try_open_removed_file(name.c_str()) == 0;
+                                  });
 }
 
 }  // namespace

@@ -29,6 +29,7 @@ class MountRenameTypeTest : public ProxiedMountTest {
   // while the proxy delays one lookup of these names, from the second lookup on.
   int rename_during_changes(const std::string& target,
                             const std::vector<std::function<void()>>& changes) {
+    lookup_count_ = 0;
     proxy->delay_frames([this, target](const ClusterProxy::Frame& frame) {
       const std::string& name = frame.envelope.request().query().lookup().name();
       if (frame.opener != 0 || (name != "source" && name != target)) return 0ms;
@@ -93,9 +94,15 @@ class KnownIssueUnidentifiedRenameTest : public MountRenameTypeTest {
 };
 
 TEST_F(KnownIssueUnidentifiedRenameTest, RenameOfANameToItselfGivesEisdir) {
-  const int error = rename_during_replacement();
-  ASSERT_THAT(error, testing::AnyOf(0, ENOENT, EISDIR));
-  expect_known_race(error == EISDIR, "rename of a name to itself gives EISDIR");
+  expect_known_issue_in_any_round("rename of a name to itself gives EISDIR",
+                                  [&](const std::string& name) {
+                                    const int error = rename_during_replacement();
+                                    EXPECT_THAT(error, testing::AnyOf(0, ENOENT, EISDIR));
+                                    proxy->heal();
+                                    std::filesystem::rename(a / "source", a / name);
+                                    EXPECT_TRUE(client->create_file(kRootId, "source"));
+                                    return error == EISDIR;
+                                  });
 }
 
 }  // namespace

@@ -1,0 +1,100 @@
+// A read loses the bytes for a mapped page that is evicted while the read has pinned it. See
+// journal/limit-pinned-pages.md.
+#include <linux/magic.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
+#include <sys/vfs.h>
+
+#include <array>
+#include <future>
+
+#include "cluster/known_issues/known_issue.h"
+#include "cluster/mount/support/io_uring_calls.h"
+#include "cluster/mount/support/mount_data_calls.h"
+#include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/shared_mapping.h"
+#include "cluster/support/process_pause.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class KnownIssuePinnedPageTest : public MountTest {
+ protected:
+  void SetUp() override {
+    if (!has_direct_mmap()) GTEST_SKIP() << "O_RDWR descriptors use the page cache";
+    MountTest::SetUp();
+    if (IsSkipped()) return;
+    write_text_file(a / "output", old_page);
+    output = open_file(a / "output", O_RDWR);
+    mapping.emplace(output, page_size);
+  }
+
+  // `read_page` must pin the mapped page, and then send an upcall to the mount `b`. Its daemon
+  // stays stopped until `evict_page` has returned.
+  void expect_lost_read(const std::function<void()>& read_page,
+                        const std::function<void()>& evict_page) {
+    mapping->store(old_page);  // Pinning the page then needs no upcall.
+    std::future<void> reader;
+    {
+      const auto pause = pause_process_in_scope(mount_b->get_pid());
+      reader = std::async(std::launch::async, read_page);
+      ASSERT_TRUE(wait_until([] { return is_waiting_for_daemon(getpid()); }));
+      evict_page();
+    }
+    reader.get();
+    ASSERT_EQ(mapping->sync(), 0);
+    expect_known_issue(read_content(b / "output").starts_with(old_page),
+                       "a read into a shared mapping leaves the old bytes");
+  }
+
+  void expect_lost_io_uring_read(const std::function<void()>& evict_page) {
+    if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+    write_text_file(b / "input", std::string(page_size, 'x'));
+    const FileDescriptor input = open_file(b / "input", O_RDONLY);
+    expect_lost_read(
+        [&] { EXPECT_EQ(run_io_uring(IORING_OP_READ, input, mapping->get_bytes()), page_size); },
+        evict_page);
+  }
+
+  void map_output_again() const { const SharedMapping second_mapping(output, 1); }
+
+  const std::size_t page_size = getpagesize();
+  const std::string old_page = std::string(page_size, '.');
+  FileDescriptor output;
+  std::optional<SharedMapping> mapping;
+};
+
+TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain) {
+  expect_lost_io_uring_read([&] { map_output_again(); });
+}
+
+TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostAtAStatAfterARemoteAppend) {
+  ASSERT_EQ(mapping->get_bytes(), old_page);
+  ASSERT_EQ(try_write(open_file(b / "output", O_WRONLY | O_APPEND), "b"), 0);
+  // A poll raises the size, and defers the eviction.
+  ASSERT_TRUE(wait_until([&] {
+    int byte_count = 0;
+    return ioctl(output.get(), FIONREAD, &byte_count) == 0 && byte_count > getpagesize();
+  }));
+  expect_lost_io_uring_read([&] { EXPECT_EQ(fs::file_size(a / "output"), page_size + 1); });
+}
+
+TEST_F(KnownIssuePinnedPageTest, DirectReadOfALocalFileIsLostWhenTheOutputIsMappedAgain) {
+  const fs::path input_path = cluster->get_scratch_directory() / "local_input";
+  write_text_file(input_path, std::string(2 * page_size, 'x'));
+  const FileDescriptor input(open(input_path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  struct statfs file_system{};
+  if (fstatfs(input.get(), &file_system) != 0 || file_system.f_type == TMPFS_MAGIC)
+    GTEST_SKIP() << input_path << " does not support direct I/O";
+  write_text_file(b / "blocker", old_page);
+  const SharedMapping blocker(open_file(b / "blocker", O_RDWR), page_size);
+  const std::array parts{iovec{mapping->get_address(), page_size},
+                         iovec{blocker.get_address(), page_size}};
+  expect_lost_read([&] { EXPECT_EQ(readv(input.get(), parts.data(), 2), 2 * page_size); },
+                   [&] { map_output_again(); });
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
