@@ -447,14 +447,23 @@ TEST_F(LargeStoreFullDiskTest, DeletingHalfOfTheInlineFilesReturnsSpace) {
 
 using KnownIssueLargeStoreFullDiskTest = LargeStoreFullDiskTest;
 
-TEST_F(KnownIssueLargeStoreFullDiskTest, DeletionAfterRepeatedFillsReturnsTooLittleSpace) {
+TEST_F(KnownIssueLargeStoreFullDiskTest, DeletionReturnsTooLittleSpaceOnceTheBallastIsTaken) {
+  constexpr std::uintmax_t kRemainingBallastBytes = 4 * kMebibyte;  // Only the log may use these.
   ASSERT_NO_FATAL_FAILURE(create_inline_files());
   const auto client = create_client(*cluster, kAnyServer, std::chrono::seconds(30));
-  ASSERT_TRUE(wait_until([&] {
-    fill_disk();
-    return create_probe(*client).has_error(Error::kNoSpace);
-  }));
+  // The state after another program has taken each byte that a ballast released for the store.
   fill_disk();
+  ASSERT_TRUE(wait_until([&] {
+    bool is_unchanged = true;
+    for (int server = 1; server <= 3; ++server) {
+      const fs::path ballast = cluster->get_server_directory(server) / "data" / "ballast";
+      if (fs::file_size(ballast) <= kRemainingBallastBytes) continue;
+      fs::resize_file(ballast, kRemainingBallastBytes);
+      fill_disk();
+      is_unchanged = false;
+    }
+    return is_unchanged;
+  }));
   for (int index = 0; index < kFileCount; index += 2)
     get_value(client->unlink(kRootId, std::to_string(index)));
   const bool is_observed = !wait_until(
@@ -462,8 +471,7 @@ TEST_F(KnownIssueLargeStoreFullDiskTest, DeletionAfterRepeatedFillsReturnsTooLit
 
   fs::remove(disk_ / "filler");
   ASSERT_TRUE(wait_until([&] { return create_probe(*client).has_value(); }));
-  expect_known_race(is_observed,
-                    "after repeated fills, deleted files' space does not become available");
+  expect_known_issue(is_observed, "deleted files' space does not become available");
 }
 
 TEST_F(FullDiskTest, RestartsWithRepeatedFillsKeepTheBallast) {
@@ -533,8 +541,7 @@ TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantineBlocksARecoveryAfterAForcedRe
   const bool is_blocked = !wait_until(is_recovered, std::chrono::seconds(20));
   const bool is_kept = fs::remove_all(cluster->get_server_directory(3) / "data/damaged-1") > 0;
   expect_known_issue(is_blocked && is_kept, "server 3 keeps damaged-1 and does not recover");
-  // The disk can stay full after the removal. See the known issue in README.md.
-  expect_known_race(wait_until(is_recovered), "server 3 recovers once damaged-1 is removed");
+  EXPECT_TRUE(wait_until(is_recovered)) << run_command({"du", "-ak", disk_}).output;
 }
 
 using KnownIssueFullDiskTest = FullDiskTest;
@@ -584,20 +591,21 @@ TEST_F(FullDiskTest, LossOfAShortWriteReachesALaterDescriptor) {
 TEST_F(KnownIssueFullDiskTest, WriterDuringEachStartTakesTheBallast) {
   cluster->stop();
   const fs::path ballast = cluster->get_server_directory(1) / "data" / "ballast";
-  std::vector<std::uintmax_t> sizes;
   fill_disk();
   {
     const auto filler = runtime::open_path(disk_ / "filler", O_WRONLY | O_APPEND);
     const std::string block(4 * kKibibyte, 'x');
     const std::jthread writer = start_loop([&] { std::ignore = try_write(filler, block); });
-    for (int index = 0; index < 6; ++index) {
-      ASSERT_NO_FATAL_FAILURE(run_first_server([&] { sizes.push_back(fs::file_size(ballast)); }));
-    }
+    expect_known_issue_in_any_round(
+        "each start leaves a smaller ballast", [&](const std::string& /*name*/) {
+          std::vector<std::uintmax_t> sizes(4);
+          for (std::uintmax_t& size : sizes)
+            run_first_server([&] { size = fs::file_size(ballast); });
+          return std::ranges::adjacent_find(sizes, std::less_equal()) == sizes.end();
+        });
   }
   fs::remove(disk_ / "filler");
   cluster->start();
-  expect_known_race(std::ranges::adjacent_find(sizes, std::less_equal()) == sizes.end(),
-                    "each start leaves a smaller ballast");
 }
 
 class FewInodesTest : public FullDiskTest {
