@@ -53,6 +53,8 @@ class KnownIssuePinnedPageTest : public MountTest {
     if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
     write_text_file(b / "input", std::string(page_size, 'x'));
     const FileDescriptor input = open_file(b / "input", O_RDONLY);
+    // The first request on a mount sends a POLL before it pins its buffer.
+    ASSERT_EQ(run_io_uring(IORING_OP_READ, input, std::vector<char>(1)), 1);
     expect_lost_read(
         [&] { EXPECT_EQ(run_io_uring(IORING_OP_READ, input, mapping->get_bytes()), page_size); },
         evict_page);
@@ -88,6 +90,7 @@ TEST_F(KnownIssuePinnedPageTest, DirectReadOfALocalFileIsLostWhenTheOutputIsMapp
   struct statfs file_system{};
   if (fstatfs(input.get(), &file_system) != 0 || file_system.f_type == TMPFS_MAGIC)
     GTEST_SKIP() << input_path << " does not support direct I/O";
+  ASSERT_EQ(get_errno(fsync(input.get())), 0);  // The read must wait for no other page.
   write_text_file(b / "blocker", old_page);
   const SharedMapping blocker(open_file(b / "blocker", O_RDWR), page_size);
   const std::array parts{iovec{mapping->get_address(), page_size},
