@@ -13,10 +13,10 @@
 #include <gtest/gtest.h>
 
 #include "cluster/known_issues/known_issue.h"
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
-#include "cluster/support/process_pause.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -37,7 +37,7 @@ TEST_F(KnownIssueMountDataTest, CallsWithoutAnUpcallStopAtAnOldSize) {
   write_text_file(a / "f", "a");
   const FileDescriptor file = open_file(b / "f", O_RDONLY);
   const FileDescriptor copy = open_file(b / "copy", O_CREAT | O_WRONLY);
-  const auto pause = pause_process_in_scope(mount_b->get_pid());
+  const auto pause = pause_daemon(mount_b->get_pid());
   ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
   off_t offset = 1;
   expect_known_issue(get_kernel_size(file) == 1 &&
@@ -49,7 +49,7 @@ TEST_F(KnownIssueMountDataTest, AsyncReadEndsBeforeARemoteAppend) {
   if (!has_direct_mmap()) GTEST_SKIP() << "descriptors use the page cache";
   write_text_file(a / "f", "a");
   const FileDescriptor file = open_file(b / "f", O_RDONLY);
-  const auto pause = pause_process_in_scope(mount_b->get_pid());
+  const auto pause = pause_daemon(mount_b->get_pid());
   ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
   std::vector<char> buffer(1);
   expect_known_issue(run_async_io(IOCB_CMD_PREAD, file, buffer, {1}).at(0) == 0,
@@ -62,7 +62,7 @@ TEST_F(KnownIssueMountDataTest, PageFaultFailsAfterARemoteTruncationAndExtension
   const SharedMapping mapping(file, 1);
   fs::resize_file(b / "f", 0);
   ASSERT_TRUE(wait_until([&] { return get_kernel_size(file) == 0; }));
-  const auto pause = pause_process_in_scope(mount_a->get_pid());
+  const auto pause = pause_daemon(mount_a->get_pid());
   fs::resize_file(b / "f", 1);
   // A system call gets EFAULT where a store gets SIGBUS.
   expect_known_issue(get_errno(syscall(SYS_getrandom, mapping.get_address(), 1, 0)) == EFAULT,

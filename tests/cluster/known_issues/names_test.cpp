@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "cluster/known_issues/known_issue.h"
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_name_fixture.h"
-#include "cluster/support/process_pause.h"
 #include "cluster/support/run_as.h"
 
 namespace tetherfs::cluster_test {
@@ -19,7 +19,7 @@ class KnownIssueNameTest : public MountNameTest {};
 TEST_F(KnownIssueNameTest, GetcwdGivesTheOldPathAfterARemoteMove) {
   create_directories({"old"});
   run_in_directory(a / "old", [&] {
-    const auto pause = pause_process_in_scope(mount_a->get_pid());
+    const auto pause = pause_daemon(mount_a->get_pid());
     fs::rename(b / "old", b / "new");
     expect_known_issue(get_working_directory() == a / "old", "getcwd gives the old path");
   });
@@ -49,7 +49,7 @@ TEST_F(KnownIssueNameTest, SecondInodeMakesGetcwdFailInTheFirst) {
 TEST_F(KnownIssueNameTest, NewOwnerCannotFchmodAnEarlierDescriptor) {
   write_text_file(b / "file", "");
   const FileDescriptor file = open_file(a / "file", O_RDONLY);
-  const auto pause = pause_process_in_scope(mount_a->get_pid());
+  const auto pause = pause_daemon(mount_a->get_pid());
   ASSERT_EQ(get_errno(chown((b / "file").c_str(), kUser.uid, kUser.gid)), 0);
   run_as(kUser, [&] {
     expect_known_issue(get_errno(fchmod(file.get(), 0600)) == EPERM, "fchmod gives EPERM");

@@ -9,11 +9,11 @@
 #include <future>
 
 #include "cluster/known_issues/known_issue.h"
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/io_uring_calls.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
-#include "cluster/support/process_pause.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -38,7 +38,7 @@ class KnownIssuePinnedPageTest : public MountTest {
     mapping->store(old_page);  // Pinning the page then needs no upcall.
     std::future<void> reader;
     {
-      const auto pause = pause_process_in_scope(mount_b->get_pid());
+      const auto pause = pause_daemon(mount_b->get_pid());
       reader = std::async(std::launch::async, read_page);
       ASSERT_TRUE(wait_until([] { return is_waiting_for_daemon(getpid()); }));
       evict_page();

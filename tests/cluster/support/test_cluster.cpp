@@ -17,7 +17,6 @@
 #include <gtest/gtest.h>
 
 #include "cluster/support/build_paths.h"
-#include "cluster/support/process_pause.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::cluster_test {
@@ -42,6 +41,13 @@ void require(bool condition, const std::string& message) {
 void require_success(const CommandResult& result, std::string_view command) {
   require(result.exit_status == 0,
           fmt::format("{} failed: {}", command, testing::PrintToString(result)));
+}
+
+bool are_all_threads_stopped(pid_t pid) {
+  return std::ranges::all_of(
+      fs::directory_iterator(fmt::format("/proc/{}/task", pid)), [](const fs::path& thread) {
+        return read_text_file(thread / "status").find("State:\tT") != std::string::npos;
+      });
 }
 
 }  // namespace
@@ -142,7 +148,12 @@ void TestCluster::kill_server(int server) const {
           fmt::format("server {} did not exit after SIGKILL", server));
 }
 
-void TestCluster::pause_server(int server) const { pause_process(get_pid(server)); }
+void TestCluster::pause_server(int server) const {
+  const pid_t pid = get_pid(server);
+  send_signal(server, SIGSTOP);
+  require(wait_until([pid] { return are_all_threads_stopped(pid); }),
+          fmt::format("server {} did not stop after SIGSTOP", server));
+}
 
 void TestCluster::resume_server(int server) const { send_signal(server, SIGCONT); }
 
