@@ -15,4 +15,4 @@ The others then have every committed entry. After a forced recovery the director
 **Cost.** One timer per server.
 
 **Open.** In one run of `QuarantineBlocksARecoveryAfterAForcedRecovery`, the disk stayed full and the server did not recover after `damaged-1` was removed.
-It was not traced whether the test left too little space or the server failed to resume. The test reports a skip in that case.
+It was not traced whether the test left too little space or the server failed to resume. It did not recur in 27 runs on a loaded machine, and the test now fails in that case.
