@@ -58,3 +58,12 @@ One machine cannot run 800 mount daemons at their real load, and has no network 
 ## Question before 2 billion files
 
 Each of 60 servers would hold replicas of 100 million files. How long does that load take on these virtual machines, and does it fit their disks and memory? Three servers answer that.
+
+At `9ec26998` they loaded 112.5 million objects in 21 minutes, into a store of 5.3 GiB and 7.0 GiB of memory each. `fsck` took 23 s.
+After a kill of all three, they were healthy 2.6 s after their start.
+
+## Questions for the full size
+
+- Do 60 servers hold 2 billion files evenly, and does `fsck` finish within 15 minutes? Three servers show neither the balance nor the work of its one client.
+- The start from idle collapsed, and all hosts stalled without a fault, only with 4,000 mounts. Is that gone? So did the repair of a failure domain only with 60 servers.
+- What stops 10,000 mounts?
