@@ -130,6 +130,8 @@ time_data_programs() {
   compare_command awk_new "$awk_command" reads.sam
   INPUT_TIME='1 hour ago' compare_command sed_old "$sed_command" reads.sam
   compare_command sed_new "$sed_command" reads.sam
+  compare_command awk_write "awk '{ print }' $PWD/reads.sam >written; wc -c <written"
+  compare_command awk_append "awk '{ print }' $PWD/reads.sam >>appended; wc -c <appended"
   compare_command while_read "while read -r line; do echo \"\$line\"; done <input" lines
   compare_command static_link "g++ -static -o program $PWD/main.cpp -Wl,--whole-archive -lstdc++ \
     -Wl,--no-whole-archive -Wl,--allow-multiple-definition; cat program"
