@@ -28,3 +28,16 @@ before the fault. A run at 70% of the peak was not possible on that machine.
 
 A context that follows a request through all coroutines would need a change to every awaiter. Instead, the coordinator, a read, a prepare and the client's router each
 divide their own time by cause, at one clock reading per wait. From 50 ms on, the response carries that text, so one line in a mount's log has both sides.
+
+## On twelve servers
+
+One of twelve servers, under 800 mounts, was throttled one second after its neighbor had restarted.
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| The mounts' logs seemed to show it leading 6 s later | A wrong reading. The slowest call of an interval is logged at the end of that interval, 5 s later | Such a line now says so |
+| Two of its groups gave no answer for up to 1.2 s, and stayed slow | They went to the neighbor, whose loops were themselves 41 to 47% late while it caught up. Against a delay of 69%, no voter counts as slow | A much faster voter is preferred, and then one that is not catching up. The second preference has no test |
+| By reading: with one follower down or slow, it would have kept its groups | The rule needed a faster majority, which among three is both followers | One faster voter suffices |
+
+On one machine at 70% of the peak, the backlog grew for 2 to 2.5 s although detection takes 0.5 s. The server had got its groups back just before the fault, so it was
+probably within the 5 s in which a new leader blames the group's load. A leader whose predecessor has just carried that load no longer waits.

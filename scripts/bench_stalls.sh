@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Measures the slowest `mix` operation through each fault of one of three local servers, and through
-# its return, at 70% of the peak load of the other two. Needs root, for a private network namespace.
-# Usage: [RATE=N] [CLIENTS=N] [OUTAGE_SECONDS=N] bench_stalls.sh TETHERFS [kill|pause|cut-off|drain|slow...]
+# its return, at $LOAD_PERCENT (70) of the peak load of the other two. Needs root, for a private
+# network namespace.
+# Usage: [LOAD_PERCENT=N | RATE=N] [CLIENTS=N] [OUTAGE_SECONDS=N] bench_stalls.sh TETHERFS [kill|pause|cut-off|drain|slow...]
 set -euo pipefail
 
 [[ -v IS_NETWORK_PRIVATE ]] || IS_NETWORK_PRIVATE=1 exec unshare --net "$0" "$@"
@@ -128,7 +129,8 @@ ip rule delete priority 0
 trap clean_up EXIT
 if [[ ! -v RATE ]]; then
   start_cluster
-  RATE=$(run_mix --seconds 6 | perl -MJSON::PP -0777 -ne 'print int 0.7 * decode_json($_)->{ops_per_s}')
+  RATE=$(run_mix --seconds 6 | perl -MJSON::PP -0777 -ne 'print int decode_json($_)->{ops_per_s}')
+  RATE=$((RATE * ${LOAD_PERCENT:-70} / 100))
   stop_cluster
 fi
 echo "load: $RATE operations/s"

@@ -25,7 +25,11 @@ void SlowCallLog::record_call(std::size_t operation, std::uint32_t group,
   slowest_call_ =
       fmt::format("{} in group {} has taken {} ms: {}", get_operation_names()[operation], group,
                   duration / std::chrono::milliseconds(1), describe_waits());
-  if (!timer_.is_pending()) write_line();
+  if (timer_.is_pending()) {
+    slowest_call_ += fmt::format(" (logged up to {} s late)", kInterval / std::chrono::seconds(1));
+  } else {
+    write_line();
+  }
 }
 
 void SlowCallLog::write_line() {

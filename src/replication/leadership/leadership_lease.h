@@ -49,6 +49,8 @@ class LeadershipLease {
   [[nodiscard]] bool end_leases(StateMachine& state_machine);
   // Returns the time of the first call of end_leases in this term.
   [[nodiscard]] std::optional<runtime::MonotonicTime> get_end_time() const { return end_time_; }
+  // Returns whether this term began with a leadership transfer.
+  [[nodiscard]] bool is_handed_over() const { return is_handed_over_; }
   [[nodiscard]] bool is_enabled() const;
 
  private:

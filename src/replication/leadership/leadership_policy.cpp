@@ -23,8 +23,14 @@ constexpr std::uint64_t kTicksPerDrainStep = 4;
 // Exceeds the time for ending the leases and for one transfer.
 constexpr runtime::Duration kLeaseResumptionDelay = std::chrono::seconds(1);
 // A loop that is slow this soon after an election may be so because of the group's own load, which
-// would slow down the next leader too.
+// would slow down the next leader too. A preferred leader that has got its group back does not
+// wait, because its predecessor has carried that load.
 constexpr runtime::Duration kSlowLoopGracePeriod = std::chrono::seconds(5);
+
+void remove_unless_all(raft::ServerList& servers, const auto& predicate) {
+  if (absl::c_all_of(servers, predicate)) return;
+  servers.erase(std::remove_if(servers.begin(), servers.end(), predicate), servers.end());
+}
 
 }  // namespace
 
@@ -39,7 +45,10 @@ std::optional<ServerId> LeadershipPolicy::find_preferred_leader() const {
 
 void LeadershipPolicy::begin_term() {
   slow_loop_grace_time_ = replica_.shard.loop.get_monotonic_time();
-  if (replica_.shard.loop_monitor.is_healthy()) slow_loop_grace_time_ += kSlowLoopGracePeriod;
+  const bool is_returned =
+      lease_.is_handed_over() && find_preferred_leader() == replica_.shard.server;
+  if (replica_.shard.loop_monitor.is_healthy() && !is_returned)
+    slow_loop_grace_time_ += kSlowLoopGracePeriod;
   const std::optional<runtime::MonotonicTime> return_time = std::exchange(return_time_, {});
   if (!return_time) return;
   const bool is_flapping = replica_.shard.loop.get_monotonic_time() - *return_time <
@@ -131,15 +140,20 @@ bool LeadershipPolicy::is_member_slow(ServerId member) const {
              shard.links.get_loop_delay_percent(member, replica_.group));
 }
 
+bool LeadershipPolicy::is_member_much_faster(ServerId member) const {
+  const ShardContext& shard = replica_.shard;
+  return !is_member_slow(member) && shard.loop_monitor.is_slower_than(
+                                        shard.links.get_loop_delay_percent(member, replica_.group));
+}
+
+// One faster voter suffices. Even if commits then need this loop, reads do not, and a follower has
+// a fraction of a leader's work.
 bool LeadershipPolicy::is_loop_too_slow() const {
   const ShardContext& shard = replica_.shard;
   if (!shard.loop_monitor.is_slow() || shard.loop.get_monotonic_time() < slow_loop_grace_time_)
     return false;
-  return raft::has_majority(replica_.node.get_log().get_membership(), [&](ServerId voter) {
-    return can_take_over(voter) && !is_member_slow(voter) &&
-           shard.loop_monitor.is_slower_than(
-               shard.links.get_loop_delay_percent(voter, replica_.group));
-  });
+  return absl::c_any_of(list_successors(),
+                        [&](ServerId server) { return is_member_much_faster(server); });
 }
 
 // Without such a majority, another leader would wait for a slow disk too. This server counts if
@@ -184,11 +198,11 @@ raft::ServerList LeadershipPolicy::list_successors() const {
   const bool accepts_inactive = is_being_removed() || replica_.shard.disk_monitor.is_stalled();
   raft::ServerList successors =
       active_servers.empty() && accepts_inactive ? inactive_servers : active_servers;
-  const auto is_slow = [&](ServerId server) { return is_member_slow(server); };
-  if (!absl::c_all_of(successors, is_slow)) {
-    successors.erase(std::remove_if(successors.begin(), successors.end(), is_slow),
-                     successors.end());
-  }
+  remove_unless_all(successors, [&](ServerId server) { return is_member_slow(server); });
+  remove_unless_all(successors, [&](ServerId server) { return !is_member_much_faster(server); });
+  remove_unless_all(successors, [&](ServerId server) {
+    return replica_.shard.links.is_catching_up(server, replica_.group);
+  });
   return successors;
 }
 

@@ -37,6 +37,7 @@ class LeadershipPolicy {
   [[nodiscard]] bool must_leave() const;
   [[nodiscard]] bool can_take_over(ServerId member) const;
   [[nodiscard]] bool is_member_slow(ServerId member) const;
+  [[nodiscard]] bool is_member_much_faster(ServerId member) const;
   [[nodiscard]] bool is_loop_too_slow() const;
   [[nodiscard]] bool has_healthy_majority() const;
   [[nodiscard]] bool can_return_leadership() const;

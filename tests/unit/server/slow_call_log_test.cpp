@@ -67,6 +67,7 @@ TEST_F(SlowCallLogTest, ClientNamesASilentServerInTwoLinesForManyCalls) {
   }
   EXPECT_EQ(line_count, 2) << log_.str();
   EXPECT_THAT(log_.str(), testing::HasSubstr("the slowest of 19"));
+  EXPECT_THAT(log_.str(), testing::HasSubstr("logged up to 5 s late"));
 }
 
 }  // namespace

@@ -94,6 +94,27 @@ TEST_P(SlowServerTest, LeadershipsLeaveWithinTwoSecondsAndReturnAfterTheRecovery
   EXPECT_EQ(count_leaderships(1), leadership_count);
 }
 
+TEST_P(SlowServerTest, LeadershipsLeaveWhileAnotherServerIsDown) {
+  cluster_.stop_server(3);
+  measure_latency(7s);
+  ASSERT_GT(count_leaderships(1), 0);
+  tasks_.spawn(throttle_server(1));
+  measure_latency(2s);
+  EXPECT_EQ(count_leaderships(1), 0);
+}
+
+TEST_P(SlowServerTest, LeadershipsLeaveDirectlyAfterTheirReturn) {
+  const std::int64_t leadership_count = count_leaderships(1);
+  cluster_.get_process(1).pause();
+  measure_latency(2s);
+  cluster_.get_process(1).resume();
+  measure_latency(5s);
+  ASSERT_EQ(count_leaderships(1), leadership_count);
+  tasks_.spawn(throttle_server(1));
+  measure_latency(2s);
+  EXPECT_EQ(count_leaderships(1), 0);
+}
+
 TEST_P(SlowServerTest, NoLeadershipMovesIfAllServersAreSlow) {
   const auto count_transfers = [this] {
     std::uint64_t count = 0;
