@@ -36,6 +36,7 @@ and the pages that the reply would destroy are not filled. Their `READ`s wait, a
 | K9 | An unidentified write at such a size may be `RWF_APPEND`, so the file must have that size | `fuse_write_flags` | `write_storage` |
 | K10 | A `CREATE` that finds an inode which the kernel has gives `ESTALE`, unless `/proc` shows its caller | `fuse_create_open` | `file_system` |
 | K11 | A write through the page cache evicts each of its pages that may have been refilled or zeroed since the kernel copied the bytes. From its `GETXATTR` on, it excludes a lowering and a `READ` of the last page | `fuse_fill_write_pages` | `cached_writes` |
+| K12 | While a descriptor reads through the page cache, `i_size` is lowered only under a [size lease](size-leases.md) | `fuse_cache_read_iter` | `resize`, `truncation` |
 
 ## Options that were rejected
 

@@ -77,6 +77,8 @@ enum class PlantedBug : std::uint8_t {
   kCachedWriteKeepsStalePages,
   kLoweringOverlapsCachedWrite,
   kNoDetachBeforeShrink,
+  kLoweringWithoutSizeLease,
+  kTruncationWithoutSizeLease,
   kNoReplyBarrier,
   kOpenKeepsOldSize,
   kOpenKeepsOldPages,

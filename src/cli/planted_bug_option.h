@@ -72,6 +72,8 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"loss-reported-late", PlantedBug::kLossReportedLate},
       {"failed-job-publishes-rerun", PlantedBug::kFailedJobPublishesRerun},
       {"no-reply-discard", PlantedBug::kNoReplyDiscard},
+      {"lowering-without-size-lease", PlantedBug::kLoweringWithoutSizeLease},
+      {"truncation-without-size-lease", PlantedBug::kTruncationWithoutSizeLease},
       {"no-padding-drain", PlantedBug::kNoPaddingDrain},
       {"no-reader-wait", PlantedBug::kNoReaderWait},
       {"no-unobservable-reader-wait", PlantedBug::kNoUnobservableReaderWait},

@@ -7,6 +7,7 @@
 
 #include "client/extended_file.h"
 #include "client/locks/lock_fence.h"
+#include "client/size_lease.h"
 #include "protocol/features.h"
 #include "tetherfs/client.h"
 
@@ -50,6 +51,14 @@ class ExtendedClient : public Client {
   // Await this in a read-only open of a file that has writers. Returns the attributes after each
   // reachable mount has stored the pages that were unmapped before the call.
   virtual Task<Result<Attributes>> wait_for_unmapped_pages(Context context, ObjectId file) = 0;
+
+  // Size leases require Feature::kRegisteredWriters. While the result is valid, other clients
+  // cannot extend `file` beyond the size that a later query returns. Waits without limit for
+  // servers.
+  virtual Task<Result<SizeLeasePointer>> acquire_size_lease(ObjectId file) = 0;
+  // Makes the next truncation of `file` acquire the result atomically. The client does not learn
+  // its duration, so SizeLease::is_valid is false.
+  [[nodiscard]] virtual SizeLeasePointer prepare_truncation_lease(ObjectId file) = 0;
 
   // Each grant of a lock waits for a Task of `listener`, unless that is empty.
   virtual void set_lock_listener(std::function<Task<void>()> listener) = 0;

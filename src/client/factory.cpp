@@ -305,6 +305,12 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<Attributes>> wait_for_unmapped_pages(Context context, ObjectId file) override {
     return files_.wait_for_unmapped_pages(start_call(context), file);
   }
+  Task<Result<SizeLeasePointer>> acquire_size_lease(ObjectId file) override {
+    return session_.get_size_leases().acquire_lease(file);
+  }
+  [[nodiscard]] SizeLeasePointer prepare_truncation_lease(ObjectId file) override {
+    return session_.get_size_leases().prepare_truncation_lease(file);
+  }
   [[nodiscard]] std::unique_ptr<ExtendedFile> open_descriptor(const Attributes& file,
                                                               DescriptorOptions options) override {
     return client::open_descriptor(session_, files_, content_, file, std::move(options));

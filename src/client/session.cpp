@@ -196,6 +196,7 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   request.set_group(to_underlying(partition));
   request.set_accepts_quota_error(true);
   *request.mutable_mutation() = std::move(mutation);
+  size_leases_.add_lease_id(request);
   auto response = co_await (fence_.has_dependency(call.sequence)
                                 ? send_fenced_mutation(call, std::move(request))
                                 : leases_.send_mutation(std::move(request), call.deadline));

@@ -11,6 +11,7 @@
 #include "client/cache/lease_client.h"
 #include "client/cache/pending_misses.h"
 #include "client/cache/prefetch_policy.h"
+#include "client/cache/size_lease_client.h"
 #include "client/config.h"
 #include "client/data/transfer_window.h"
 #include "client/extended_client.h"
@@ -133,6 +134,7 @@ class Session {
   Task<Result<proto::MutationReply>> send_mutation(const Call& call, GroupId partition,
                                                    proto::Mutation mutation);
 
+  [[nodiscard]] SizeLeaseClient& get_size_leases() { return size_leases_; }
   [[nodiscard]] LockLeases& get_lock_leases() { return lock_leases_; }
   [[nodiscard]] LockFence& get_lock_fence() { return fence_; }
 
@@ -180,6 +182,7 @@ class Session {
   runtime::Notifier map_fetch_ended_{loop_};
   std::size_t listing_byte_count_ = 0;
   bool is_fetching_map_ = false;
+  SizeLeaseClient size_leases_{*this};
 };
 
 }  // namespace tetherfs::client

@@ -52,8 +52,9 @@ void clear_mount_conditions(proto::Mutation& mutation) {
 // Checks the requests that name an object and have no credentials. View checks the others.
 Result<void> check_key_scope(const PartitionState& state, const proto::Request& request) {
   if (!request.has_key_scope()) return {};
-  for (const std::uint64_t id : {request.flush_writers().file(), request.get_project().object(),
-                                 request.list_writers().first_file()}) {
+  for (const std::uint64_t id :
+       {request.flush_writers().file(), request.get_project().object(),
+        request.list_writers().first_file(), request.update_size_lease().file()}) {
     if (id == 0 || !state.is_local(ObjectId{id})) continue;
     const auto object = state.objects.find(ObjectId{id});
     if (object && !protocol::is_in_scope(request.key_scope(), object->project)) {

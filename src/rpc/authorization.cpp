@@ -24,6 +24,7 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kReportOpenBatch:
     case Request::kRenewLease:
     case Request::kUpdateLease:
+    case Request::kUpdateSizeLease:
     case Request::kPollWriterCallbacks:
     case Request::kFlushWriters:
     case Request::kGetSpace:

@@ -47,17 +47,20 @@ Task<void> wait_for_append_beyond_end(Services& services, InodePointer inode, Th
 
 }  // namespace
 
-void prepare_conditional_reply(Services& services, Inode& inode, Caller caller,
+void prepare_conditional_reply(Services& services, const InodePointer& inode, Caller caller,
                                std::uint64_t size) {
-  if (inode.size.is_exact() && size == inode.size.get_recorded()) return;
+  if (inode->size.is_exact() && size == inode->size.get_recorded()) return;
   if (!caller.is_daemon && is_planted(PlantedBug::kNoReplyDiscard)) return;
   // The daemon's threads repeat their calls until the kernel accepts a reply.
-  if (!caller.is_daemon || (inode.size_mutex.is_locked() && !inode.is_lowering) ||
-      may_have_cached_write(services, inode)) {
-    services.kernel.discard_replies(inode.node);
+  if (!caller.is_daemon || (inode->size_mutex.is_locked() && !inode->is_lowering) ||
+      may_have_cached_write(services, *inode)) {
+    services.kernel.discard_replies(inode->node);
+  } else if (!can_install_size(services, *inode)) {
+    services.kernel.discard_replies(inode->node);
+    start_synchronization(services, inode, size);
   } else if (services.kernel.can_observe(caller.thread)) {
-    record_return(inode, caller.thread);
-    inode.size.add_reply(
+    record_return(*inode, caller.thread);
+    inode->size.add_reply(
         {.type = PendingReply::Type::kGetAttributes, .size = size, .thread = caller.thread});
   }
 }
@@ -68,11 +71,14 @@ Task<std::uint64_t> prepare_locked_reply(Services& services, InodePointer inode,
   if (is_planted(PlantedBug::kLockedReplySkipsResize)) co_return file_size;
   if (file_size != inode->size.get_recorded() || inode->size_mutex.is_locked())
     std::ignore = co_await synchronize_size(services, inode, file_size, thread);
-  inode->size.clear_replaced_sizes();
-  inode->size.add_reply({.type = PendingReply::Type::kSetAttributes,
-                         .size = inode->size.get_recorded(),
-                         .thread = thread,
-                         .descriptor = descriptor});
+  Result<LeasedSize> current = LeasedSize{};
+  // This reply itself lowers the size of an unreachable inode.
+  if (needs_size_lease(services, *inode, inode->size.get_recorded())) {
+    const runtime::FifoMutex::Guard guard = co_await inode->size_mutex.lock();
+    current = co_await query_size(services, inode);
+    if (current) co_await resize_inode(services, inode, current->size, thread, guard);
+  }
+  record_locked_reply(services, inode, thread, descriptor, current ? current->lease : nullptr);
   co_return inode->size.get_recorded();
 }
 
@@ -80,7 +86,7 @@ Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer i
                                               Attributes file, const OpenFile* descriptor) {
   if (caller.is_daemon) {
     file.size = inode->size.get_recorded();
-    prepare_conditional_reply(services, *inode, caller, file.size);
+    prepare_conditional_reply(services, inode, caller, file.size);
     co_return file;
   }
   record_return(*inode, caller.thread);
@@ -107,7 +113,7 @@ Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer i
   // tar(1) takes a file without blocks for a hole, but a mapping may have stores.
   if (file.allocated_bytes == 0 && may_be_modified(*inode))
     file.allocated_bytes = std::min<std::uint64_t>(file.size, 1);
-  prepare_conditional_reply(services, *inode, caller, file.size);
+  prepare_conditional_reply(services, inode, caller, file.size);
   co_return file;
 }
 

@@ -10,7 +10,8 @@ namespace tetherfs::vfs {
 
 // Must be the last step before the reply to a LOOKUP, a GETATTR or a READDIRPLUS that has `size`.
 // Makes the kernel discard the attributes if they could change i_size.
-void prepare_conditional_reply(Services& services, Inode& inode, Caller caller, std::uint64_t size);
+void prepare_conditional_reply(Services& services, const InodePointer& inode, Caller caller,
+                               std::uint64_t size);
 
 // Must be the last step before the reply to a LINK, or to a SETATTR without a size. The kernel
 // never discards those. Returns the size that it must have.

@@ -45,7 +45,7 @@ std::uint64_t FileSystem::look_up(Caller caller, NodeId node, const Attributes& 
   inode->is_forgotten = false;
   record_return(*inode, caller.thread);
   if (is_planted(PlantedBug::kNoReplyDiscard) && !caller.is_daemon) return file.size;
-  prepare_conditional_reply(parts_->services, *inode, caller, inode->size.get_recorded());
+  prepare_conditional_reply(parts_->services, inode, caller, inode->size.get_recorded());
   return inode->size.get_recorded();
 }
 

@@ -90,7 +90,8 @@ struct Inode {
   runtime::FifoMutex size_mutex;
   std::uint64_t query_count = 0;
   std::uint64_t applied_query_number = 0;
-  std::uint64_t cached_write_end_offset = 0;  // Of such writes since the last query began.
+  std::uint64_t cached_write_end_offset = 0;    // Of such writes since the last query began.
+  std::weak_ptr<client::SizeLease> size_lease;  // That of the last query_size.
   bool is_lowering = false;
   bool is_synchronizing_in_background = false;
 

@@ -67,6 +67,7 @@ void KernelSize::finish_raise(std::uint64_t min_size) {
 
 void KernelSize::finish_lowering(std::uint64_t max_size) {
   max_size_ = std::min(max_size_, std::max(max_size, get_max_after_lowering()));
+  for (PendingReply& reply : replies_) reply.size_lease.reset();
 }
 
 std::uint64_t KernelSize::add_reply(PendingReply reply) {
@@ -121,7 +122,9 @@ void KernelSize::confirm_replies(Predicate is_applied) {
 
 void KernelSize::record_page_wait(std::uint64_t sequence) {
   const auto reply = std::ranges::find(replies_, sequence, &PendingReply::sequence);
-  if (reply != replies_.end() && reply->type != Type::kWrite) reply->has_set_size = true;
+  if (reply == replies_.end() || reply->type == Type::kWrite) return;
+  reply->has_set_size = true;
+  reply->size_lease.reset();
 }
 
 void KernelSize::confirm_reply(std::uint64_t sequence) {
@@ -139,10 +142,7 @@ void KernelSize::confirm_descriptor(const OpenFile& descriptor, Type type) {
   });
 }
 
-void KernelSize::confirm_lock_release(std::uint64_t sequence) {
-  confirm_replies([=](const PendingReply& reply) {
-    return reply.has_inode_lock() && reply.sequence <= sequence;
-  });
+void KernelSize::retire_replaced_sizes(std::uint64_t sequence) {
   std::erase_if(replaced_sizes_, [=](const auto& size) { return size.sequence <= sequence; });
 }
 

@@ -4,6 +4,7 @@
 #include <list>
 #include <vector>
 
+#include "client/size_lease.h"
 #include "vfs/kernel.h"
 
 namespace tetherfs::proto {
@@ -41,11 +42,12 @@ struct PendingReply {
   Type type = Type::kSetAttributes;
   std::uint64_t size = 0;
   ThreadId thread = 0;
-  const OpenFile* descriptor = nullptr;  // That of the call. It is only compared.
-  std::uint64_t sequence = 0;            // Set by KernelSize.
-  bool is_superseded = false;            // The recorded size has changed since.
-  bool has_set_size = false;             // The caller may still be dropping pages.
-  bool is_watched = false;               // A task waits for `thread`.
+  const OpenFile* descriptor = nullptr;   // That of the call. It is only compared.
+  std::uint64_t sequence = 0;             // Set by KernelSize.
+  bool is_superseded = false;             // The recorded size has changed since.
+  bool has_set_size = false;              // The caller may still be dropping pages.
+  bool is_watched = false;                // A task waits for `thread`.
+  client::SizeLeasePointer size_lease{};  // Held while the reply may lower i_size.
 };
 
 // What the daemon knows of one inode's i_size. It performs no I/O.
@@ -105,10 +107,7 @@ class KernelSize {
   void confirm_reply(std::uint64_t sequence);
   void confirm_thread(ThreadId thread);
   void confirm_descriptor(const OpenFile& descriptor, PendingReply::Type type);
-  // The inode's lock has been free at some time after get_sequence returned `sequence`.
-  void confirm_lock_release(std::uint64_t sequence);
-  // An upcall's caller holds the inode's lock. Unlike the function above, this keeps the replaced
-  // sizes, which that caller may have read.
+  // An upcall's caller holds the inode's lock. Keeps the replaced sizes, which it may have read.
   void confirm_lock_holder();
   // Like confirm_lock_holder for a WRITE, which may continue the write(2) of a pending reply. That
   // call raises i_size only after its last WRITE. Returns the size of such a reply, or 0.
@@ -129,6 +128,8 @@ class KernelSize {
     return !replaced_sizes_.empty() && replaced_sizes_.front().sequence <= sequence;
   }
   void clear_replaced_sizes();
+  // The inode's lock has been free at some time after get_sequence returned `sequence`.
+  void retire_replaced_sizes(std::uint64_t sequence);
 
   // In saved_inodes.cpp.
   void encode(proto::SavedInode& saved) const;

@@ -133,22 +133,27 @@ class PageRead {
     co_return is_mapping && inode_->size.get_min() == inode_->size.get_recorded();
   }
 
-  // Fails with Error::kWouldBlock if the size is still inexact or too large. The size never grows
+  // Fails with Error::kWouldBlock if the size is still inexact or too large. i_size never grows
   // here, so that a steady appender cannot starve the READ.
   Task<Result<std::string>> read_and_resize(Guard guard, bool may_pad_anyway) {
     inode_->cached_write_end_offset = 0;
     auto data = co_await read_range();
     if (!data || try_fill(*data, can_pad() || may_pad_anyway)) co_return data;
-    std::uint64_t size = inode_->size.get_recorded();
-    if (data->size() < get_required_byte_count()) {
-      const auto file_size = co_await query_size(services_, inode_);
-      if (!file_size) co_return file_size.error();
-      size = std::min(inode_->size.get_recorded(), *file_size);
-    }
+    Result<LeasedSize> current = LeasedSize{inode_->size.get_recorded()};
+    if (data->size() < get_required_byte_count() || !can_install_size(services_, *inode_))
+      current = co_await query_size(services_, inode_);
+    if (!current) co_return current.error();
+    const std::uint64_t size = std::min(inode_->size.get_max(), current->size);
+    const std::uint64_t drain_count = inode_->drain_count;
     start_confirmation(services_, inode_, size, request_.thread);
+    // A lowering waits for this READ's pages and excludes a growth meanwhile, so it must be final.
+    if (!may_pad_anyway && inode_->size.has_conflict(size) &&
+        needs_size_lease(services_, *inode_, size)) {
+      co_return Error::kWouldBlock;
+    }
     const ResizeStatus status =
         co_await resize_inode(services_, inode_, size, request_.thread, guard);
-    if (try_fill(*data, can_pad())) co_return data;
+    if (inode_->drain_count == drain_count && try_fill(*data, can_pad())) co_return data;
     if (status != ResizeStatus::kUnreachable) co_return Error::kWouldBlock;
     inode_->failure_reason = "the daemon cannot reach the inode to lower its size";
     co_return Error::kUnavailable;

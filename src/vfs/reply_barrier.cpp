@@ -20,7 +20,8 @@ Task<void> run_lock_barrier(Services& services, InodePointer inode, ThreadId cal
   const std::uint64_t sequence = inode->size.get_sequence();
   const std::unique_ptr<InodeLock> lock = co_await services.kernel.lock_inode(inode->node, caller);
   if (lock) {
-    inode->size.confirm_lock_release(sequence);
+    inode->size.confirm_lock_holder();
+    inode->size.retire_replaced_sizes(sequence);
   } else {
     ++inode->failed_lock_barrier_count;
   }
@@ -92,6 +93,17 @@ void record_lock_holder(Inode& inode) {
 void record_return(Inode& inode, ThreadId thread) {
   inode.size.confirm_thread(thread);
   inode.changed.notify_all();
+}
+
+void record_locked_reply(Services& services, const InodePointer& inode, ThreadId thread,
+                         const OpenFile* descriptor, const client::SizeLeasePointer& lease) {
+  inode->size.clear_replaced_sizes();
+  inode->size.add_reply({.type = PendingReply::Type::kSetAttributes,
+                         .size = inode->size.get_recorded(),
+                         .thread = thread,
+                         .descriptor = descriptor,
+                         .size_lease = lease});
+  if (lease) start_confirmation(services, inode, inode->size.get_recorded() + 1, thread);
 }
 
 void start_confirmation(Services& services, const InodePointer& inode, std::uint64_t size,

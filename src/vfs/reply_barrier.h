@@ -17,6 +17,10 @@ void record_lock_holder(Inode& inode);
 // Call for an upcall that `thread` cannot send before it has applied its earlier replies.
 void record_return(Inode& inode, ThreadId thread);
 
+// Records a SETATTR or LINK reply with the recorded size. Keeps `lease` until it has been applied.
+void record_locked_reply(Services& services, const InodePointer& inode, ThreadId thread,
+                         const OpenFile* descriptor, const client::SizeLeasePointer& lease);
+
 // Starts to confirm the pending replies that would undo `size`. The daemon may reach the inode
 // through `caller`.
 void start_confirmation(Services& services, const InodePointer& inode, std::uint64_t size,

@@ -15,13 +15,20 @@ using Guard = runtime::FifoMutex::Guard;
 
 constexpr std::chrono::milliseconds kWatchInterval{100};
 
+client::SizeLeasePointer find_valid_lease(const Inode& inode) {
+  client::SizeLeasePointer lease = inode.size_lease.lock();
+  return lease && lease->is_valid() ? lease : nullptr;
+}
+
 Task<ResizeStatus> lower_size(Services& services, InodePointer inode, ThreadId caller) {
-  if (inode->is_truncating || may_have_cached_write(services, *inode))
+  if (inode->is_truncating || may_have_cached_write(services, *inode) ||
+      !can_install_size(services, *inode))
     co_return ResizeStatus::kBlocked;
   const std::uint64_t size = inode->size.get_recorded();
   const std::uint64_t max_size = inode->size.get_max_after_lowering();
-  const std::uint64_t sequence =
-      inode->size.add_reply({.type = PendingReply::Type::kGetAttributes, .size = size});
+  const std::uint64_t sequence = inode->size.add_reply({.type = PendingReply::Type::kGetAttributes,
+                                                        .size = size,
+                                                        .size_lease = inode->size_lease.lock()});
   runtime::Callback on_finished = [inode, sequence] {
     inode->size.confirm_reply(sequence);
     inode->changed.notify_all();
@@ -65,6 +72,7 @@ Task<bool> record_size(Services& services, InodePointer inode, std::uint64_t siz
 
 Task<ResizeStatus> run_resize(Services& services, InodePointer inode, std::uint64_t size,
                               ThreadId caller) {
+  const client::SizeLeasePointer lease = inode->size_lease.lock();  // The upcall may be cancelled.
   if (!co_await record_size(services, inode, size, caller)) co_return ResizeStatus::kBlocked;
   KernelSize& sizes = inode->size;
   ResizeStatus status = ResizeStatus::kDone;
@@ -116,11 +124,35 @@ Task<Guard> lock_for_growth(Services& services, InodePointer inode, std::uint64_
   }
 }
 
-Task<Result<std::uint64_t>> query_size(Services& services, InodePointer inode) {
-  inode->cached_write_end_offset = 0;
-  const auto file = co_await services.query_attributes(inode->file);
-  if (!file) co_return file.error();
-  co_return std::max(file->size, inode->cached_write_end_offset);
+bool needs_size_lease(const Services& services, const Inode& inode, std::uint64_t size) {
+  return size < inode.size.get_max() && inode.cached_descriptor_count > 0 &&
+         services.client.is_feature_active(protocol::Feature::kRegisteredWriters);
+}
+
+bool can_install_size(const Services& services, const Inode& inode) {
+  return !needs_size_lease(services, inode, inode.size.get_recorded()) || find_valid_lease(inode) ||
+         is_planted(PlantedBug::kLoweringWithoutSizeLease);
+}
+
+Task<Result<LeasedSize>> query_size(Services& services, InodePointer inode) {
+  for (client::SizeLeasePointer lease = find_valid_lease(*inode);;) {
+    inode->cached_write_end_offset = 0;
+    const auto file = co_await services.query_attributes(inode->file);
+    if (!file) co_return file.error();
+    const std::uint64_t size = std::max(file->size, inode->cached_write_end_offset);
+    if (!needs_size_lease(services, *inode, size) ||
+        is_planted(PlantedBug::kLoweringWithoutSizeLease)) {
+      co_return LeasedSize{size};
+    }
+    if (lease) {
+      inode->size_lease = lease;
+      const LeasedSize result{size, lease};
+      co_return result;
+    }
+    const auto acquired = co_await services.client.acquire_size_lease(inode->file);
+    if (!acquired) co_return acquired.error();
+    lease = *acquired;
+  }
 }
 
 Task<Result<void>> synchronize_size(Services& services, InodePointer inode, std::uint64_t file_size,
@@ -137,32 +169,35 @@ Task<Result<void>> synchronize_size(Services& services, InodePointer inode, std:
     if (is_synchronized()) co_return {};
     // `file_size` may be older than the last change of the recorded size.
     const std::uint64_t query_number = ++inode->query_count;
-    const auto size = co_await query_size(services, inode);
-    if (!size) co_return size.error();
-    if (can_wait && sizes.has_conflict(*size)) {
+    auto current = co_await query_size(services, inode);
+    if (!current) co_return current.error();
+    auto& [size, lease] = *current;
+    if (can_wait && sizes.has_conflict(size)) {
       guard.reset();
-      can_wait = co_await wait_for_replies(services, inode, *size, caller, deadline);
+      lease.reset();
+      can_wait = co_await wait_for_replies(services, inode, size, caller, deadline);
       // A watch needs no lock, so it ends once the reply's caller gets a processor.
-      if (!can_wait && sizes.are_conflicts_watched(*size)) {
+      if (!can_wait && sizes.are_conflicts_watched(size)) {
         can_wait = true;
         deadline = services.get_time() + kWatchInterval;
       }
       continue;
     }
-    if (*size > sizes.get_recorded() && inode->may_have_pages) inode->has_grown = true;
-    const ResizeStatus status = co_await resize_inode(services, inode, *size, caller, guard);
+    if (size > sizes.get_recorded() && inode->may_have_pages) inode->has_grown = true;
+    const ResizeStatus status = co_await resize_inode(services, inode, size, caller, guard);
     if (status == ResizeStatus::kUnreachable) {
       inode->failure_reason = "the daemon cannot reach the inode to lower its size";
       co_return Error::kUnavailable;
     }
     if (status == ResizeStatus::kDone) {
-      if (sizes.get_min() >= *size && sizes.get_max() == sizes.get_recorded()) {
+      if (sizes.get_min() >= size && sizes.get_max() == sizes.get_recorded()) {
         inode->applied_query_number = query_number;
         co_return {};
       }
       if (!can_wait) break;
     }
     guard.reset();
+    lease.reset();
     co_await runtime::sleep_for(services.loop, kRetryInterval);
   }
   start_synchronization(services, inode, sizes.get_recorded());

@@ -8,11 +8,14 @@
 //
 // A resize is safe while a reply is pending that would undo it. The size then stays inexact, so the
 // pages that the reply would destroy are not filled, and the resize is repeated afterwards.
+//
+// Rule K12: a cached read(2) that has started below i_size stops at a lower one without an upcall.
+// So i_size is lowered only under a size lease, while the file cannot be larger.
 namespace tetherfs::vfs {
 
 enum class ResizeStatus : std::uint8_t {
   kDone,
-  kBlocked,      // By a truncation or an fallocate on this mount. Release the mutex and retry.
+  kBlocked,      // By a call on this mount, or for lack of a lease. Release the mutex and retry.
   kUnreachable,  // i_size stays too large.
 };
 
@@ -27,8 +30,19 @@ Task<runtime::FifoMutex::Guard> lock_for_growth(Services& services, InodePointer
                                                 std::uint64_t size,
                                                 runtime::MonotonicTime deadline);
 
-// Returns the file's size, for resize_inode. Requires Inode::size_mutex.
-Task<Result<std::uint64_t>> query_size(Services& services, InodePointer inode);
+// Returns whether a lowering of i_size to `size` requires a size lease.
+[[nodiscard]] bool needs_size_lease(const Services& services, const Inode& inode,
+                                    std::uint64_t size);
+// Returns whether a reply may install the recorded size now.
+[[nodiscard]] bool can_install_size(const Services& services, const Inode& inode);
+
+struct LeasedSize {
+  std::uint64_t size = 0;
+  client::SizeLeasePointer lease{};  // Keep it until i_size is lowered, and no longer.
+};
+// Returns the file's size, for resize_inode, with a lease if that needs one. Requires
+// Inode::size_mutex.
+Task<Result<LeasedSize>> query_size(Services& services, InodePointer inode);
 
 // Gives the inode `file_size`, which the file had during the upcall of `caller`, or a newer size.
 // Waits for the pending replies of callers that /proc does not show until `deadline`, which must be

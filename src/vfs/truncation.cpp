@@ -160,12 +160,14 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   inode->is_truncating = true;
   inode->changed.notify_all();
   const absl::Cleanup finish_truncation = [&] { inode->is_truncating = false; };
+  bool keeps_size = false;
   if (descriptor != nullptr) {
     const auto prepared = co_await descriptor->get_file().prepare_truncation(context);
     if (!prepared) co_return prepared.error();
     const auto action = co_await choose_action(services, inode, thread, size);
     if (!action) co_return action.error();
-    if (*action != Action::kTruncate)
+    keeps_size = *action != Action::kTruncate;
+    if (keeps_size)
       truncation = keep_size(services, inode, std::move(context), *descriptor, *action);
   }
   inode->has_capability_read = false;
@@ -173,15 +175,23 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   absl::Cleanup record_failure = [&] { reset_page_version(*inode); };
   const Guard guard =
       co_await lock_for_growth(services, inode, size, services.get_time() + kPendingReplyTimeout);
-  const auto file = co_await truncation;
+  // A growth before the reply must be excluded, since only a smaller size drops modified pages.
+  client::SizeLeasePointer lease;
+  if (!keeps_size && needs_size_lease(services, *inode, size) &&
+      !is_planted(PlantedBug::kTruncationWithoutSizeLease)) {
+    lease = services.client.prepare_truncation_lease(inode->file);
+  }
+  auto file = co_await truncation;
   if (!file) co_return file;
+  if (keeps_size && needs_size_lease(services, *inode, file->size)) {
+    const auto current = co_await query_size(services, inode);
+    if (!current) co_return current.error();
+    file->size = std::min(current->size, inode->size.get_max());
+    lease = current->lease;
+  }
   co_await prepare_reply(services, inode, *file, thread, guard);
   std::move(record_failure).Cancel();
-  inode->size.clear_replaced_sizes();
-  inode->size.add_reply({.type = PendingReply::Type::kSetAttributes,
-                         .size = file->size,
-                         .thread = thread,
-                         .descriptor = descriptor});
+  record_locked_reply(services, inode, thread, descriptor, lease);
   co_return file;
 }
 

@@ -223,6 +223,8 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kRenewLease:
       return store_reply(file_lock_monitor_.handle_renewal(request.renew_lease()),
                          *response.mutable_renew_lease());
+    case proto::Request::kUpdateSizeLease:
+      return handle_size_lease(request, response);
     case proto::Request::kPollWriterCallbacks:
       return store_reply(writer_monitor_.handle_poll(request.poll_writer_callbacks()),
                          *response.mutable_poll_writer_callbacks());
@@ -398,6 +400,22 @@ Task<Result<void>> Leader::handle_fence_chunks(const proto::FenceChunksRequest& 
   auto applied = co_await term_.propose(command);
   if (!applied) co_return applied.error();
   *response.mutable_fence_chunks() = std::any_cast<proto::FenceChunksReply>(std::move(*applied));
+  co_return {};
+}
+
+Task<Result<void>> Leader::handle_size_lease(const proto::Request& request,
+                                             proto::Response& response) {
+  if (request.update_size_lease().is_release()) {
+    term_.size_leases.release_lease(request);
+    co_return {};
+  }
+  const runtime::EventLoop& loop = term_.shard.loop;
+  const runtime::MonotonicTime arrival_time = loop.get_monotonic_time();
+  SizeLeases::Admission admission(term_.size_leases, request);
+  if (const auto status = co_await admission.wait_until_ready(); !status) co_return status;
+  if (const auto status = co_await term_.wait_for_read_barrier(); !status) co_return status;
+  response.set_size_lease_microseconds(
+      encode_lease_duration(loop.get_monotonic_time() + SizeLeases::kDuration, arrival_time));
   co_return {};
 }
 

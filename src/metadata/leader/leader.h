@@ -24,8 +24,12 @@ class Leader {
 
   void start();
   void stop();
-  runtime::MonotonicTime end_leases() { return term_.leases.end_leases(); }
-  [[nodiscard]] bool hands_over_leases() const { return term_.leases.hands_over_leases(); }
+  runtime::MonotonicTime end_leases() {
+    return std::max(term_.leases.end_leases(), term_.size_leases.end_leases());
+  }
+  [[nodiscard]] bool hands_over_leases() const {
+    return term_.leases.hands_over_leases() && !term_.size_leases.has_leases();
+  }
   runtime::Future<std::monostate> wait_for_prefetches() { return term_.wait_for_prefetches(); }
 
   void on_command_applied(const AppliedCommand& applied);
@@ -53,6 +57,7 @@ class Leader {
                                         proto::Response& response);
   Task<Result<void>> handle_fence_chunks(const proto::FenceChunksRequest& request,
                                          proto::Response& response);
+  Task<Result<void>> handle_size_lease(const proto::Request& request, proto::Response& response);
   Task<Result<void>> handle_get_load(proto::Response& response);
 
   LeaderTerm term_;

@@ -11,6 +11,7 @@
 #include "metadata/leader/expiring_proposals.h"
 #include "metadata/leader/transactions/resolution_queue.h"
 #include "metadata/leases/lease_issuer.h"
+#include "metadata/leases/size_leases.h"
 #include "metadata/state/partition_state.h"
 #include "protocol/features.h"
 #include "rpc/wire_clock.h"
@@ -102,6 +103,7 @@ class LeaderTerm {
     wait_queue.close();
     resolution_queue.close();
     leases.stop();
+    size_leases.stop();
     background_tasks_.cancel_all();
   }
 
@@ -111,6 +113,7 @@ class LeaderTerm {
   WaitQueue wait_queue;
   ResolutionQueue resolution_queue;
   LeaseIssuer leases;
+  SizeLeases size_leases{shard.loop, state};
   ExpiringProposals expiring_proposals{shard.loop};
   IdentifierSkipPolicy skip_policy;
   // By file of which a read has started again: until when its replaced chunks are not deleted.

@@ -38,6 +38,10 @@ class Validator {
     if (request.has_read_subtree()) check_subtree_read(request.read_subtree());
     if (request.has_scan()) check_scan(request.scan());
     if (request.has_get_project()) check_local(request.get_project().object());
+    if (request.has_update_size_lease()) {
+      check_local(request.update_size_lease().file());
+      require(request.size_lease().number() != 0);
+    }
     if (request.has_prepare()) check_local(request.prepare().step().object());
     if (request.has_flush_writers()) {
       check_local(request.flush_writers().file());

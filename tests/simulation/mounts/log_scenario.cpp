@@ -79,10 +79,7 @@ Task<void> LogScenario::append_records(Application application) {
   }
   const auto status = co_await application.close_file(**file);
   if (is_expected_loss(status) || !check_status(application, "close", status)) co_return;
-  for (const std::string& data : written_records) {
-    records_.at(data).is_stored = true;
-    stored_byte_count_ += data.size();
-  }
+  for (const std::string& data : written_records) records_.at(data).is_stored = true;
 }
 
 Task<void> LogScenario::follow_file(Application application) {
@@ -95,10 +92,8 @@ Task<void> LogScenario::follow_file(Application application) {
     co_await application.sleep_for(generate_pause());
     if (has_truncations_ && random.generate_bool(0.3)) offset = random.generate_below(offset + 1);
     const std::uint64_t length = random.generate_between<std::uint64_t>(1, 2 * get_page_size());
-    // A lost write lowers i_size as a truncation does, and a cached read below it sends no GETATTR.
-    const bool may_race_loss =
-        may_lose_writes_ && !(*file)->uses_direct_io && offset + length <= (*file)->inode->size;
-    const std::uint64_t min_size = has_truncations_ || may_race_loss ? 0 : stored_byte_count_;
+    const std::uint64_t min_size = count_stored_bytes();
+    const int truncation_count = started_truncation_count_;
     spdlog::debug("{}: read of {}+{}", application.format_name(), offset, length);
     const auto result = co_await application.read_file(**file, offset, length);
     if (!check_read_status(application, (*file)->uses_direct_io ? "direct_read" : "cached_read",
@@ -110,7 +105,8 @@ Task<void> LogScenario::follow_file(Application application) {
       spdlog::info("possible violation in {}: {} reads a zero at the offset {}", get_name(),
                    application.format_name(), *zero_offset_);
     }
-    if (data.size() < length && offset + data.size() < min_size) {
+    if (data.size() < length && offset + data.size() < min_size &&
+        started_truncation_count_ == truncation_count) {
       report_violation(application, fmt::format("read ends at {}, but {} bytes were stored",
                                                 offset + data.size(), min_size));
     }
@@ -122,6 +118,7 @@ Task<void> LogScenario::follow_file(Application application) {
 }
 
 Task<void> LogScenario::truncate_file(Application application) {
+  ++started_truncation_count_;
   ++running_truncation_count_;
   record_truncation();
   const auto file = co_await application.open_file(get_name(), O_WRONLY | O_CREAT | O_TRUNC);
@@ -130,6 +127,17 @@ Task<void> LogScenario::truncate_file(Application application) {
   last_truncation_at_ = record_event();
   const auto status = co_await application.close_file(**file);
   if (!is_expected_loss(status)) check_status(application, "close", status);
+}
+
+std::uint64_t LogScenario::count_stored_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [data, record] : records_) byte_count += is_in_file(record) ? data.size() : 0;
+  return byte_count;
+}
+
+bool LogScenario::is_in_file(const Record& record) const {
+  return record.is_stored && running_truncation_count_ == 0 &&
+         record.started_at > last_truncation_at_;
 }
 
 // Rule K9 fails a buffered append of an unidentified call rather than overwrite another host's.
@@ -149,10 +157,8 @@ void LogScenario::check_records(const Application& application, std::string_view
     }
     offset += data.size();
   }
-  if (running_truncation_count_ > 0) return;
   for (const auto& [data, record] : records_) {
-    if (record.is_stored && record.started_at > last_truncation_at_ &&
-        !found_records.contains(data))
+    if (is_in_file(record) && !found_records.contains(data))
       report_violation(application,
                        fmt::format("a stored record of {} bytes is lost", data.size()));
   }

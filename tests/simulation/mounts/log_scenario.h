@@ -32,6 +32,9 @@ class LogScenario final : public Scenario {
   Task<void> append_records(Application application);
   Task<void> follow_file(Application application);
   Task<void> truncate_file(Application application);
+  // Returns whether `record` is stored, and no truncation can have followed it.
+  [[nodiscard]] bool is_in_file(const Record& record) const;
+  [[nodiscard]] std::uint64_t count_stored_bytes() const;
   [[nodiscard]] bool is_expected_loss(const Result<void>& status);
   void check_records(const Application& application, std::string_view content);
 
@@ -42,7 +45,7 @@ class LogScenario final : public Scenario {
   int remaining_record_count_;
   int remaining_read_count_ = 400;
   std::map<std::string, Record> records_;  // By their bytes, of which the first is the length.
-  std::uint64_t stored_byte_count_ = 0;
+  int started_truncation_count_ = 0;
   int running_truncation_count_ = 0;  // Includes those with an unknown outcome.
   EventIndex last_truncation_at_ = 0;
   std::vector<Observation> observations_;

@@ -37,7 +37,7 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMoni
       registry_(registry),
       command_(arena_.create_message<proto::PartitionCommand>()),
       mutation_(keep_known_fields(request.mutation(), arena_)),
-      leases_(request.leases()),
+      request_(request),
       plan_(*command_.mutable_mutate()->mutable_plan()),
       barrier_(term, writers, subtrees, mutation_),
       deadline_(term.shard.make_deadline()),
@@ -64,6 +64,8 @@ Task<Result<void>> Coordinator::run_if_authorized(Task<Result<void>> barrier) {
 
 Task<Result<proto::ReplyRecord>> Coordinator::run() {
   if (barrier_.has_unflushed_operand()) {
+    // The size lease of an earlier transmission would delay the commits of the writers.
+    term_.size_leases.release_lease(request_);
     const auto status = co_await run_if_authorized(barrier_.flush_operand());
     profile_.record_wait(kWriterWait);
     if (!status) co_return status.error();
@@ -123,6 +125,12 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
       continue;
     }
     if (staged_attempt_) staged_attempt_->unstage();
+    SizeLeases::Admission admission(term_.size_leases, request_);
+    if (!admission.is_ready()) {
+      const auto status = co_await admission.wait_until_ready();
+      profile_.record_wait("size leases");
+      if (!status) co_return status.error();
+    }
     if (!mutation_.has_set_file_lock() && !change_.is_ready()) {
       const auto status = co_await change_.wait_until_ready();
       profile_.record_wait("lease recalls");
@@ -341,7 +349,7 @@ Task<Result<void>> Coordinator::prepare_step(const Step& step, bool is_only_lock
   request.set_requires_writer_barrier(barrier_.is_publication() && step.is_publication() &&
                                       find_flushed_object(plan_, step.object) == nullptr &&
                                       !is_planted(PlantedBug::kNoRemoteWriterBarrier));
-  for (const proto::LeaseRequest& lease : leases_) {
+  for (const proto::LeaseRequest& lease : request_.leases()) {
     if (lease.partition() == request.group()) *request.add_leases() = lease;
   }
 

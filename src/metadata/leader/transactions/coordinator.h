@@ -74,7 +74,7 @@ class Coordinator {
   SmallArena arena_;
   proto::PartitionCommand& command_;
   const proto::Mutation& mutation_;
-  const google::protobuf::RepeatedPtrField<proto::LeaseRequest>& leases_;
+  const proto::Request& request_;
   proto::Plan& plan_;  // Part of command_.
   MutationBarrier barrier_;
   std::optional<EntryTarget> unflushed_object_;  // Its leader has refused a prepare.
