@@ -101,10 +101,6 @@ std::uint64_t ConfigTable::get_id(std::string_view key) const {
   return *id;
 }
 
-ConfigTable ConfigTable::get_table(std::string_view key, Keys known_keys) const {
-  return {{table_, get_node(key, toml::node_type::table).as_table()}, known_keys};
-}
-
 std::vector<ConfigTable> ConfigTable::get_tables(std::string_view key, Keys known_keys) const {
   const toml::array& array = *get_node(key, toml::node_type::array).as_array();
   if (!array.is_array_of_tables()) throw_error(key, "expected a non-empty array of tables");

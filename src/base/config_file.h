@@ -49,7 +49,6 @@ class ConfigTable {
         get_int64(key, static_cast<std::int64_t>(minimum), static_cast<std::int64_t>(maximum)));
   }
 
-  [[nodiscard]] ConfigTable get_table(std::string_view key, Keys known_keys) const;
   // Returns the elements of a non-empty array of tables.
   [[nodiscard]] std::vector<ConfigTable> get_tables(std::string_view key, Keys known_keys) const;
 

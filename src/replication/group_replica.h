@@ -71,7 +71,6 @@ class GroupReplica final : public Replica {
   // As in raft::Node, with the state machine's recovery command.
   Result<void> force_recovery(const proto::ForceRecoveryRequest& request);
 
-  [[nodiscard]] StateMachine& get_state_machine() { return *state_machine_; }
   [[nodiscard]] bool is_recovering() const { return node_.is_recovering(); }
   [[nodiscard]] bool is_comparing_logs() const { return node_.is_comparing_logs(); }
   [[nodiscard]] bool has_diverged() const { return node_.has_diverged(); }

@@ -66,42 +66,26 @@ void MetadataCache::apply_update(const proto::LeaseUpdate& update,
                                  std::optional<LeaseTime> send_time, std::uint64_t name_hash_seed) {
   if (!is_enabled_) return;
   name_hash_seed_ = name_hash_seed;
-  const Effects effects = update_session(update, send_time);
-  if (observer_ == nullptr) return;
-  const GroupId partition{update.partition()};
-  if (effects.is_partition_dropped) observer_->on_partition_dropped(partition);
-  for (const protocol::LeaseItem item : effects.dropped_items) observer_->on_item_dropped(item);
-  if (effects.expiry) observer_->on_lease_extended(partition, *effects.expiry);
-}
-
-MetadataCache::Effects MetadataCache::update_session(const proto::LeaseUpdate& update,
-                                                     std::optional<LeaseTime> send_time) {
-  Effects effects;
   LeaseSession& session = sessions_[GroupId{update.partition()}];
   const LeaseSession::Id id = LeaseSession::decode_id(update.session());
   if (id > session.id) {
-    effects.is_partition_dropped = session.epoch > 0;
-    if (effects.is_partition_dropped) hit_probe<"cache.session_replaced">();
+    if (session.epoch > 0) hit_probe<"cache.session_replaced">();
     session = {.id = id,
                .epoch = session.epoch + 1,
                .use_time = session.use_time,
                .is_renewing = session.is_renewing};
   }
-  if (id < session.id || session.is_closed) return effects;
-  if (update.closes_session()) {
-    close_session(session);
-    effects.is_partition_dropped = true;
-    return effects;
-  }
+  if (id < session.id || session.is_closed) return;
+  if (update.closes_session()) return close_session(session);
   // A notification was lost. The response to the acknowledgement has its recalls.
-  if (update.base_sequence() > session.applied_sequence) return effects;
+  if (update.base_sequence() > session.applied_sequence) return;
 
   if (update.sequence() > session.applied_sequence) {
     for (const proto::Recall& recall : update.recalls()) {
       if (recall.sequence() <= session.applied_sequence) continue;
       ++recall_count_;
       release_policy_.record_recall(ObjectId{recall.item().object()});
-      drop_item(effects.dropped_items.emplace_back(protocol::decode(recall.item())));
+      drop_item(protocol::decode(recall.item()));
     }
     install_grants(update, session.epoch);
     session.applied_sequence = update.sequence();
@@ -113,9 +97,7 @@ MetadataCache::Effects MetadataCache::update_session(const proto::LeaseUpdate& u
   if (update.lease_microseconds() > 0) session.is_hot = update.is_hot();
   if (send_time && send_time->monotonic + duration > session.expiry.monotonic) {
     session.expiry = *send_time + duration;
-    effects.expiry = session.expiry.monotonic;
   }
-  return effects;
 }
 
 void MetadataCache::install_grants(const proto::LeaseUpdate& update, std::uint64_t epoch) {
@@ -154,9 +136,6 @@ std::vector<GroupId> MetadataCache::close_sessions() {
     close_session(session);
   }
   std::ranges::sort(partitions);  // The order of the map differs between runs of the simulator.
-  for (const GroupId partition : partitions) {
-    if (observer_ != nullptr) observer_->on_partition_dropped(partition);
-  }
   return partitions;
 }
 
@@ -164,13 +143,7 @@ void MetadataCache::release_unused_items(proto::LeaseRequest& request) {
   for (const protocol::LeaseItem item : release_policy_.take_items(GroupId{request.partition()})) {
     if (!drop_item(item)) continue;
     protocol::encode(item, *request.add_released_items());
-    if (observer_ != nullptr) observer_->on_item_dropped(item);
   }
-}
-
-void MetadataCache::request_renewal(GroupId partition) {
-  const auto session = sessions_.find(partition);
-  if (session != sessions_.end()) start_renewal(partition, session->second);
 }
 
 void MetadataCache::start_renewal(GroupId partition, LeaseSession& session) {

@@ -8,7 +8,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "client/cache/cache_observer.h"
 #include "client/cache/lease_session.h"
 #include "client/cache/object_cache.h"
 #include "client/cache/release_policy.h"
@@ -32,7 +31,6 @@ class MetadataCache {
 
   // Returns whether requests should ask for grants.
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
-  void set_observer(CacheObserver* observer) { observer_ = observer; }
   void add_counters(ClientCounters& counters) const;
 
   // Sessions
@@ -54,8 +52,7 @@ class MetadataCache {
   // Drops the items that the policy has chosen in the partition of `request`, and lists them there.
   void release_unused_items(proto::LeaseRequest& request);
 
-  // Calls the RenewalHandler, unless finish_renewal has not followed its last call.
-  void request_renewal(GroupId partition);
+  // Permits the next call of the RenewalHandler for `partition`.
   void finish_renewal(GroupId partition);
 
   // Sealed trees
@@ -80,18 +77,9 @@ class MetadataCache {
   friend class CacheView;
   friend class OwnMutation;
 
-  // What the observer must be told.
-  struct Effects {
-    bool is_partition_dropped = false;
-    std::vector<protocol::LeaseItem> dropped_items;
-    std::optional<runtime::MonotonicTime> expiry;
-  };
-
   void store_content(ObjectId id, std::optional<Timestamp> change_time,
                      const proto::ExtentPage& page);
 
-  [[nodiscard]] Effects update_session(const proto::LeaseUpdate& update,
-                                       std::optional<LeaseTime> send_time);
   void install_grants(const proto::LeaseUpdate& update, std::uint64_t epoch);
   [[nodiscard]] CachedObject* find_object(ObjectId id);  // Also during a lapse of the lease.
   bool drop_item(protocol::LeaseItem item);
@@ -101,7 +89,6 @@ class MetadataCache {
   const RenewalHandler start_renewal_;
   bool is_enabled_;
   bool accepts_sealed_grants_ = false;
-  CacheObserver* observer_ = nullptr;
 
   absl::flat_hash_map<GroupId, LeaseSession> sessions_;
   const std::size_t max_listing_entries_;  // For a listing of several pages.

@@ -27,8 +27,6 @@ OwnMutation::OwnMutation(MetadataCache& cache, const proto::Mutation& mutation) 
     written_prefix_ = protocol::make_inline_page(content);
   }
   release_items(mutation);
-  if (cache_.observer_ == nullptr) return;
-  for (const LeaseItem item : released_items_) cache_.observer_->on_item_dropped(item);
 }
 
 OwnMutation::~OwnMutation() {
