@@ -132,7 +132,7 @@ void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, Format
       servers, *options.replica_count, *options.partition_count, generate_parameters(options));
   map.mutable_policy()->set_lost_server_seconds(*options.lost_server_seconds);
   // The servers may run an earlier release than this command, or have feature_version configured.
-  map.set_feature_version(protocol::kMinFeatureVersion);
+  map.set_feature_version(protocol::kInitialFeatureVersion);
   map.set_awaits_feature_version(true);
 
   discard_interrupted_format();

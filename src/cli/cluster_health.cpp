@@ -242,7 +242,8 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
   }
   if (health.groups.empty()) problems.emplace_back("no server supplied the cluster map");
   if (health.has_pending_feature_version()) {
-    problems.emplace_back("the new cluster has not chosen its feature version yet");
+    problems.emplace_back(
+        "no client is served until a control leader of this release sets the feature version");
   }
   if (std::string shortage = describe_space_shortage(health); !shortage.empty()) {
     problems.push_back(std::move(shortage));

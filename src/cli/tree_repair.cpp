@@ -8,7 +8,6 @@
 #include "cli/admin_connection.h"
 #include "cli/membership.h"
 #include "cli/options.h"
-#include "protocol/features.h"
 #include "protocol/history.h"
 #include "verify/fsck/tree_repair.h"
 
@@ -45,12 +44,6 @@ void repair_tree(const client::ClientConfig& config, const rpc::SharedClusterMap
   const verify::RepairReport report =
       connection.run_task(verify::repair_tree(connection.loop, router, *map, options));
   print_changes(report, output);
-  if (report.status.has_error(Error::kUnsupported)) {
-    throw SetupError(fmt::format(
-        "the groups serve, but the repair of half-applied operations needs feature version {}; "
-        "remove the lost servers, finish the upgrade, and run the command again",
-        to_underlying(protocol::Feature::kEntryRepair)));
-  }
   if (!report.status) {
     const std::string message =
         fmt::format("cannot repair half-applied operations: {}; run the command again",

@@ -21,8 +21,7 @@ struct EntryOperand {
   ObjectId directory{};
   std::string name;
   // Only for the entry that rmdir removes or that a rename replaces. The mutation fails with
-  // Error::kWouldBlock if it would succeed without removing this object. Servers ignore the
-  // condition until Feature::kMountConditions is active.
+  // Error::kWouldBlock if it would succeed without removing this object.
   std::optional<ObjectId> required_object{};
 };
 
@@ -91,8 +90,7 @@ class ExtendedClient : public Client {
   virtual Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) = 0;
 
   // Client::write with Via::kDescriptor. Fails with Error::kWouldBlock unless the file still has
-  // `file.size`, or before Feature::kExpectedSize `file.change_time`. The condition is omitted
-  // until Feature::kConditionalWrite is active.
+  // `file.size`.
   virtual Task<Result<Attributes>> write_if_unchanged(Context context, Attributes file,
                                                       std::uint64_t offset, std::string data) = 0;
   // Truncates an empty file to zero, which clears its lost and abandoned writes. From

@@ -176,11 +176,7 @@ class ClusterClient final : public ExtendedClient {
                                               std::uint64_t offset, std::string data) override {
     const Call call = start_call(context);
     WriteTarget target{.file = file.id, .lease = files_.get_lock_leases().get_write_lease(file.id)};
-    if (session_.is_feature_active(protocol::Feature::kExpectedSize)) {
-      target.expected_size = file.size;
-    } else if (session_.is_feature_active(protocol::Feature::kConditionalWrite)) {
-      target.expected_change_time = file.change_time;
-    }
+    target.expected_size = file.size;
     co_return co_await files_.mutate(
         call, file.id, client::write(session_, call, target, offset, std::move(data)));
   }

@@ -92,7 +92,7 @@ Task<void> OpenReporter::report_to_server(ServerId server, std::vector<GroupId> 
                                           runtime::MonotonicTime deadline) {
   runtime::EventLoop& loop = session_.get_loop();
   co_await runtime::sleep_for(loop, delay);
-  if (partitions.size() > 1 && session_.is_feature_active(protocol::Feature::kOpenReportBatches)) {
+  if (partitions.size() > 1) {
     const runtime::MonotonicTime now = loop.get_monotonic_time();
     while (co_await send_batch(server, partitions, now + (deadline - now) / 4)) {
     }

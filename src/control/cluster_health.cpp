@@ -156,12 +156,8 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
 
 }  // namespace
 
-// Servers of an earlier release ignore awaits_feature_version, and their maps retain it.
 bool ClusterHealth::has_pending_feature_version() const {
-  return map && protocol::is_feature_version_pending(*map) &&
-         std::ranges::all_of(servers, [](const ServerHealth& server) {
-           return server.error || server.status.feature_version() >= protocol::kMaxFeatureVersion;
-         });
+  return map && protocol::is_feature_version_pending(*map);
 }
 
 bool ClusterHealth::is_available() const {

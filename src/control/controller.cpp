@@ -40,8 +40,7 @@ std::uint64_t compute_base_version(const proto::ClusterMap& map,
   const auto is_reachable = [&](std::uint32_t id) {
     return observation.get_server(id).is_reachable;
   };
-  if (!protocol::is_feature_active(map, protocol::Feature::kIdentifierSkip) ||
-      has_unnamed_recovery(map) ||
+  if (has_unnamed_recovery(map) ||
       std::ranges::all_of(map.control_group().servers(), is_reachable)) {
     return map.version();
   }
@@ -131,9 +130,7 @@ Task<Result<bool>> Controller::run_round() {
   }
 
   proto::ClusterMap& header = *update->mutable_header();
-  if (protocol::is_feature_active(*map, protocol::Feature::kIdentifierSkip)) {
-    header.set_version(std::max(header.version(), get_first_version(header)));
-  }
+  header.set_version(std::max(header.version(), get_first_version(header)));
   update->set_skipped_version_count(header.version() - map->version() - 1);
   proto::ControlCommand command;
   *command.mutable_update_map() = *update;

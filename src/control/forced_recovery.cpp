@@ -45,12 +45,6 @@ Replicas list_replicas(const ClusterHealth& health, const proto::GroupPlacement&
   return replicas;
 }
 
-// Any server may lead the control group, which has to list a retained survivor again.
-bool supports_retained_survivor(const ServerHealth& server) {
-  return server.error ||
-         server.status.feature_version() >= to_underlying(protocol::Feature::kRetainedSurvivor);
-}
-
 // Adds the replicas that restored servers retain although `placement` does not list them.
 void add_retained_replicas(const std::vector<ServerHealth>& servers,
                            const proto::GroupPlacement& placement, Replicas& replicas) {
@@ -222,8 +216,6 @@ ForcedRecoveryPlan plan_forced_recovery(const ClusterHealth& health,
     if (replicas.empty()) {
       plan.groups_without_replica.push_back(GroupId{group.placement.group()});
     } else if (!has_intact_majority(replicas, *replicas.at(choose_survivor(replicas)))) {
-      plan.needs_upgrade |= !protocol::has_replica_on(group.placement, choose_survivor(replicas)) &&
-                            !std::ranges::all_of(health.servers, supports_retained_survivor);
       plan.recoveries.push_back(make_recovery(group.placement, replicas, health.map->version()));
     }
   }

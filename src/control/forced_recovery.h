@@ -39,8 +39,6 @@ struct ForcedRecoveryPlan {
   std::vector<GroupId> groups_without_replica;
   // Unavailable groups whose hosts all run, but have not yet opened and compared their logs.
   int undecided_group_count = 0;
-  // Some server lacks protocol::Feature::kRetainedSurvivor, which one of `recoveries` requires.
-  bool needs_upgrade = false;
 };
 
 // Returns a server that does not adopt `health.map` because it has a conflicting one, or null.

@@ -12,7 +12,6 @@
 #include "base/ids.h"
 #include "control/coding_policy.h"
 #include "control/disk_states.h"
-#include "control/lease_setting.h"
 #include "control/placement/placement.h"
 #include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
@@ -299,7 +298,7 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
       map.set_are_acls_enabled(request.are_acls_enabled());
       return std::nullopt;
     case proto::MembershipRequest::kAreLeasesDisabled:
-      set_leases_disabled(map, request.are_leases_disabled());
+      map.set_are_leases_disabled(request.are_leases_disabled());
       return std::nullopt;
     case proto::MembershipRequest::kMinLastServerId:
       // Server ids index tables.

@@ -40,15 +40,6 @@ void finish_response(ShardContext& shard, const proto::Request& request, const R
   response.set_time(std::max(response.time(), protocol::encode_time(shard.clock.get_time())));
 }
 
-// Replicas of an earlier release ignore these fields, so the others must not apply them either.
-void clear_mount_conditions(proto::Mutation& mutation) {
-  if (mutation.has_remove()) mutation.mutable_remove()->clear_required_object();
-  if (mutation.has_rename()) mutation.mutable_rename()->clear_required_target();
-  if (mutation.has_set_attributes()) {
-    mutation.mutable_set_attributes()->clear_clears_privilege_bits();
-  }
-}
-
 // Checks the requests that name an object and have no credentials. View checks the others.
 Result<void> check_key_scope(const PartitionState& state, const proto::Request& request) {
   if (!request.has_key_scope()) return {};
@@ -172,8 +163,7 @@ class PartitionReplica final : public Partition {
       const proto::ForceRecoveryRequest& request) const override {
     proto::PartitionCommand command;
     command.mutable_recover()->set_format_version(kPartitionFormatVersion);
-    command.mutable_recover()->set_defers_lock_erasure(
-        protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kBoundedLockExpiry));
+    command.mutable_recover()->set_defers_lock_erasure(true);
     // Otherwise the first mutation of the new term selects a serial range.
     if (!protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kHistoryIds)) {
       command.mutable_recover()->set_recovery_epoch(protocol::advance_recovery_epoch(
@@ -199,24 +189,12 @@ class PartitionReplica final : public Partition {
       co_return response;
     }
     auto status = leader ? validate_request(request, state_.partition) : Error::kNotLeader;
-    std::optional<proto::Request> downgraded;
-    if (request.has_mutation() &&
-        !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kMountConditions)) {
-      clear_mount_conditions(*downgraded.emplace(request).mutable_mutation());
-      if (status && request.mutation().write().has_attribute_changes())
-        status = Error::kUnsupported;
-    }
-    if (status && request.mutation().has_repair_entry() &&
-        !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kEntryRepair)) {
-      status = Error::kUnsupported;
-    }
     if (status && needs_inactive_feature(request.mutation(), shard_.cluster_map)) {
       status = Error::kOverloaded;
     }
     if (status && is_refused_acl_change(request.mutation().set_xattr(), shard_.cluster_map)) {
       status = Error::kUnsupported;
     }
-    const proto::Request& effective_request = downgraded ? *downgraded : request;
     for (int round = 0;
          status && round < kMaxPreloadRounds && !metadata::preload_rows(state_, request); ++round) {
       const runtime::MonotonicTime start_time = shard_.loop.get_monotonic_time();
@@ -226,7 +204,7 @@ class PartitionReplica final : public Partition {
       if (leader != leader_) status = Error::kNotLeader;
     }
     if (status) status = check_key_scope(state_, request);
-    if (status) status = co_await leader->handle_request(effective_request, response);
+    if (status) status = co_await leader->handle_request(request, response);
     // Clients learned these errors in the same release.
     if ((status.has_error(Error::kSealed) || status.has_error(Error::kSealedLinkSource)) &&
         !request.accepts_quota_error()) {

@@ -9,32 +9,10 @@ namespace tetherfs::protocol {
 // Whatever a server of an earlier release could not apply, such as a new command type or a new
 // field of a command. The value is the feature version that introduced it.
 enum class Feature : std::uint32_t {
-  kExtentCompaction = 2,  // ReplaceExtentsCommand and ClearWindowMarksCommand.
-  kIdentifierSkip = 3,    // PartitionCommand.identifier_skip and MapUpdate.skipped_version_count.
-  kLeases = 3,  // A new leader waits for the leases of earlier terms, and Plan.recalled is checked.
-  kOpenReportBatches = 3,  // ReportOpenBatchRequest.
-  kCycleProof = 3,         // Plan.cyclic_directory.
-  // ExpireLeaseCommand.max_lock_count and InitializeCommand.defers_lock_erasure.
-  kBoundedLockExpiry = 3,
-  // RemoveRequest.required_object, RenameRequest.required_target and
-  // SetAttributesRequest.clears_privilege_bits.
-  kMountConditions = 3,
-  kConditionalWrite = 3,     // The change times in WriteRequest and RenameRequest.
-  kWriteWithAttributes = 3,  // WriteRequest.attribute_changes.
-  // PartitionCommand.resolution_batch, MutateCommand.staging_priority and FenceAttemptRequest.
-  kParallelCommit = 3,
-  kRetainedSurvivor = 4,      // A forced recovery from a replica that the placement does not list.
-  kVersionedBatches = 4,      // PeerBatch.feature_version.
-  kEntryRepair = 4,           // RepairEntryRequest.
-  kRecoveryVersion = 4,       // ClusterMap.recovery_version.
-  kInitialRecoveryTerm = 4,   // GroupPlacement.initial_recovery_term.
-  kExpectedSize = 4,          // WriteRequest.expected_size.
-  kLoggedFeatureVersion = 4,  // PartitionCommand.feature_version, which enables the next two.
-  kStoredUndoRecords = 4,     // EntryUndoRecord.
-  kSquashedLockCheck = 4,     // A root-squashed caller cannot lock what only root may open.
-  kBufferReports = 4,         // WriteRequest.buffer_report, and write_barrier_time.
-  kForwardedExpiry = 4,       // A forwarding server converts Request.expiry_milliseconds.
-  kCheckedNamedRead = 4,      // A ReadRequest that requires a name always checks permission.
+  // Only the replay of a log from before version 4 checks the first four.
+  kStoredUndoRecords = 4,       // EntryUndoRecord.
+  kSquashedLockCheck = 4,       // A root-squashed caller cannot lock what only root may open.
+  kBufferReports = 4,           // WriteRequest.buffer_report, and write_barrier_time.
   kRemovedDirectoryParent = 4,  // A removed directory keeps ObjectRecord.parent.
   kRegisteredWriters = 5,       // writer.proto, and the content versions of files.
   kLockExpiryOnConflict = 5,    // A lapsed lock lease ends only when another client needs it.
@@ -56,8 +34,10 @@ enum class Feature : std::uint32_t {
   kUserNamespaces = 5,          // Credentials.user_namespace.
 };
 
-// The range of ClusterMap.feature_version that this release supports.
-inline constexpr std::uint32_t kMinFeatureVersion = 1;
+// ClusterMap.feature_version from the format until the control group has chosen one.
+inline constexpr std::uint32_t kInitialFeatureVersion = 1;
+// The range of ClusterMap.feature_version in which this release serves clients.
+inline constexpr std::uint32_t kMinFeatureVersion = 4;
 inline constexpr std::uint32_t kMaxFeatureVersion = 5;
 
 // A leader checks this before it proposes a command that needs `feature`. The result never changes
@@ -66,15 +46,15 @@ inline constexpr std::uint32_t kMaxFeatureVersion = 5;
   return map.feature_version() >= static_cast<std::uint32_t>(feature);
 }
 
-// True while a new cluster must serve no client. A control leader of an earlier release raises the
-// version without clearing ClusterMap.awaits_feature_version.
+// True while a cluster must serve no client, because it is new or has data from before
+// kMinFeatureVersion. The control leader then raises the version.
 [[nodiscard]] inline bool is_feature_version_pending(const proto::ClusterMap& map) {
-  return map.awaits_feature_version() && map.feature_version() == kMinFeatureVersion;
+  return map.feature_version() < kMinFeatureVersion;
 }
 
 // Returns whether leaders may rely on leases, their own and those of clients.
 [[nodiscard]] inline bool are_leases_enabled(const proto::ClusterMap& map) {
-  return is_feature_active(map, Feature::kLeases) && !map.are_leases_disabled();
+  return !is_feature_version_pending(map) && !map.are_leases_disabled();
 }
 
 }  // namespace tetherfs::protocol

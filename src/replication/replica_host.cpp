@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "protocol/features.h"
 #include "protocol/history.h"
 #include "raft/validation.h"
 
@@ -84,9 +85,16 @@ GroupReplica* ReplicaHost::find_replica(GroupId group) {
 bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) {
   if (!inbound_batch_.ParseFromArray(payload.data(), static_cast<int>(payload.size())))
     return false;
-  if (inbound_batch_.feature_version() != 0) {
-    inbound_batch_.mutable_messages()->Swap(inbound_batch_.mutable_versioned_messages());
+  if (inbound_batch_.feature_version() < protocol::kMinFeatureVersion) {
+    if (old_peer_log_throttle_.try_acquire(shard_.loop.get_monotonic_time())) {
+      spdlog::error(
+          "refusing the Raft messages of server {}: its feature version is below {}; restart every "
+          "server with this release",
+          to_underlying(sender.server), protocol::kMinFeatureVersion);
+    }
+    return true;
   }
+  inbound_batch_.mutable_messages()->Swap(inbound_batch_.mutable_versioned_messages());
   if (!std::ranges::all_of(inbound_batch_.messages(), raft::is_well_formed)) return false;
   if (!shard_.links.accept_batch(sender, inbound_batch_, shard_.loop.get_monotonic_time()))
     return true;

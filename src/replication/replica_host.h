@@ -115,6 +115,7 @@ class ReplicaHost {
   std::size_t replaying_count_ = 0;  // The slots that resume_applying scheduled for the next flush.
   bool is_flush_scheduled_ = false;
   proto::PeerBatch inbound_batch_;
+  runtime::LogThrottle old_peer_log_throttle_;
   runtime::MonotonicTime last_tick_time_;
   std::uint32_t skipped_tick_count_ = 0;  // Before the tick of `tick_timer_`.
   bool has_ticked_since_flush_ = false;

@@ -43,7 +43,8 @@ ReplicaManager::ReplicaManager(ReplicaHost& host, ReplicaOwner& owner,
 
 void ReplicaManager::follow_cluster_map() {
   host_.get_context().links.set_history(cluster_map_.history());
-  host_.get_context().links.set_feature_version(cluster_map_.feature_version());
+  host_.get_context().links.set_feature_version(
+      std::max(cluster_map_.feature_version(), protocol::kMinFeatureVersion));
   // A forced recovery of the control group can lose groups, and later groups get their numbers.
   std::vector<GroupId> lost_groups;
   for (const auto& [group, state] : groups_) {

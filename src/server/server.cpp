@@ -6,7 +6,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "protocol/features.h"
 #include "protocol/history.h"
 #include "server/disks/disk_registry.h"
 #include "server/message_file.h"
@@ -21,11 +20,6 @@ void validate_feature_version(const proto::ClusterMap& map, std::uint32_t suppor
       fmt::format("the cluster uses feature version {}, but this server supports only version {}; "
                   "run a later release, or raise feature_version in its config",
                   map.feature_version(), supported_version));
-}
-
-// Shard::poll_initial_map clears awaits_feature_version without changing the version.
-std::pair<std::uint64_t, bool> get_map_rank(const proto::ClusterMap& map) {
-  return {map.version(), !protocol::is_feature_version_pending(map)};
 }
 
 chunk::DiskRuntime open_builtin_disk(const ServerRuntime& runtime, chunk::Executors executors) {
@@ -52,7 +46,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
                     executors_.snapshot_reader ? &*executors_.snapshot_reader : nullptr),
       commit_policy_(options.replication.commits),
       snapshot_limiters_(options.replication),
-      stored_map_rank_(get_map_rank(cluster_map)),
+      stored_map_version_(cluster_map.version()),
       stored_history_(cluster_map.history()),
       feature_version_(options.feature_version) {
   validate_feature_version(cluster_map, feature_version_);
@@ -123,7 +117,7 @@ void Server::adopt_cluster_map(rpc::SharedClusterMap cluster_map) {
     if (protocol::are_siblings(stored_history_, map->history())) {
       return switch_to_sibling_history(*map);
     }
-    if (get_map_rank(*map) <= stored_map_rank_) return;
+    if (map->version() <= stored_map_version_) return;
     if (disk_state_.get_boot_state().is_old() &&
         protocol::get_history_id(map->history()) != protocol::get_history_id(stored_history_)) {
       disk_state_.forget_peer_versions();
@@ -138,7 +132,7 @@ void Server::adopt_cluster_map(rpc::SharedClusterMap cluster_map) {
 }
 
 void Server::store_cluster_map(const proto::ClusterMap& map) {
-  stored_map_rank_ = get_map_rank(map);
+  stored_map_version_ = map.version();
   stored_history_ = map.history();
   spdlog::info("adopting version {} of the cluster map", map.version());
   write_message_file(runtime_.disk, kClusterMapFileName, map);

@@ -133,7 +133,7 @@ class Server {
   chunk::FetchWindow fetch_window_;
   BatchRenewalCache batch_renewals_;
   // These two are used only on the log's executor.
-  std::pair<std::uint64_t, bool> stored_map_rank_;
+  std::uint64_t stored_map_version_;
   proto::History stored_history_;
   std::uint32_t feature_version_;
   std::vector<std::unique_ptr<Shard>> shards_;

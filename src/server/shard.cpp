@@ -143,34 +143,6 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
           runtime.remove_quarantine));
     }
   }
-  if (protocol::is_feature_version_pending(cluster_map_)) tasks_.spawn(poll_initial_map());
-}
-
-// A control leader of an earlier release never clears awaits_feature_version in a new map. It
-// either commits the first map without the field, or takes over a map that has it.
-Task<void> Shard::poll_initial_map() {
-  constexpr std::chrono::milliseconds kPollInterval(100);
-  constexpr std::chrono::seconds kRequestTimeout(1);
-  // A leader of this release chooses the version in about 5 s.
-  constexpr std::int64_t kMaxResponseCount = std::chrono::seconds(15) / kPollInterval;
-  proto::Request request;
-  request.set_group(to_underlying(kControlGroup));
-  request.mutable_get_cluster_map()->set_from_control_group(true);
-  request.mutable_get_cluster_map()->set_accepts_pending_feature_version(true);
-  for (int response_count = 0;;) {
-    co_await runtime::sleep_for(loop_, kPollInterval);
-    if (!protocol::is_feature_version_pending(cluster_map_)) co_return;
-    const Result<proto::Response> response =
-        co_await router_.call(request, loop_.get_monotonic_time() + kRequestTimeout);
-    if (!response || response->cluster_map().version() != cluster_map_.version()) continue;
-    if (!response->cluster_map().awaits_feature_version() ||
-        ++response_count == kMaxResponseCount) {
-      break;
-    }
-  }
-  auto map = std::make_shared<proto::ClusterMap>(cluster_map_);
-  map->clear_awaits_feature_version();
-  shared_.adopt_cluster_map(std::move(map));
 }
 
 std::unique_ptr<replication::StateMachine> Shard::create_state_machine(

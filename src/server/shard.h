@@ -102,7 +102,6 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   void offer_applied_map(const proto::ClusterMap& cluster_map);
   Task<proto::Response> handle_with_lease_extensions(proto::Request& request);
   Task<proto::Response> start_scrub(GroupId group);
-  Task<void> poll_initial_map();
   Task<proto::Response> answer_locally(const proto::Request& request);
 
   const ServerRuntime& runtime_;

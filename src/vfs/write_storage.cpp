@@ -12,7 +12,6 @@
 namespace tetherfs::vfs {
 namespace {
 
-// Before Feature::kExpectedSize, an overwrite of another part of the file is a conflict too.
 constexpr int kMaxConditionalWriteAttempts = 64;
 
 // O_SYNC includes the bit of O_DSYNC.

@@ -18,7 +18,6 @@
 #include "control/forced_recovery.h"
 #include "control/membership_change.h"
 #include "protocol/cluster_map.h"
-#include "protocol/features.h"
 #include "protocol/history.h"
 #include "runtime/timer.h"
 
@@ -172,12 +171,6 @@ std::vector<ForcedRecovery> plan_recoveries(const ClusterHealth& health,
         fmt::format("every server of {} is lost or of another history; start one of them with an "
                     "empty data directory and the server.backup of a server that is not",
                     control::describe_group(to_underlying(plan.groups_without_replica.front()))));
-  }
-  if (plan.needs_upgrade) {
-    throw SetupError(fmt::format(
-        "a group must resume from a replica that was moved away, which needs feature version {}; "
-        "upgrade every running server, and delete feature_version from its config",
-        to_underlying(protocol::Feature::kRetainedSurvivor)));
   }
   return std::move(plan.recoveries);
 }

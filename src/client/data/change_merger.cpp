@@ -92,11 +92,7 @@ std::vector<WriteBlock::Range> find_changes(std::string_view baseline, std::stri
 Task<Result<FileChange>> commit_changes(Session& session, ContentReader& content, const Call& call,
                                         WriteTarget target, const WriteBlock& block,
                                         std::string_view baseline) {
-  if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded) {
-    co_return loaded.error();
-  }
   const bool should_merge =
-      session.is_feature_active(protocol::Feature::kConditionalWrite) &&
       find_changes(baseline, block.data.get_view(), kMaxUnmergedRuns + 1).size() > kMaxUnmergedRuns;
   WriteBlock merged{.ranges = block.ranges};
   for (int attempt = 0; should_merge && attempt < kMaxMergeAttempts; ++attempt) {

@@ -260,8 +260,7 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
     const TruncationOptions options{.lease = get_lock_leases().get_write_lease(object)};
     co_return co_await mutate(call, object, resize(call, object, changes, via, options));
   }
-  const auto state = find(object);
-  if (state && session_.is_feature_active(protocol::Feature::kWriteWithAttributes)) {
+  if (const auto state = find(object)) {
     const auto drained = co_await state->writer.drain_with_changes(
         call, make_attribute_request(object, changes, via));
     if (!drained) co_return drained.error();

@@ -317,8 +317,7 @@ Task<Result<void>> FileWriter::write_through(const Call& call, std::uint64_t off
     WriteBlock block{.ranges = {{offset, static_cast<std::uint32_t>(part.size())}},
                      .data = SharedBytes(std::string(part))};
     const std::array blocks{&block};
-    if (session_.is_feature_active(protocol::Feature::kBufferReports))
-      target.max_truncation_time = cache_.get_attributes().change_time;
+    target.max_truncation_time = cache_.get_attributes().change_time;
     const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
     const std::uint64_t start_sequence = services_.history.get_sequence();
     const auto change =

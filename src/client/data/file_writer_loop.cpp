@@ -226,11 +226,8 @@ Task<void> FileWriter::report_loss() {
   }
   // The registration has ended before a loss that happened meanwhile.
   if (errors_.get_count() != error_count) co_return;
-  if (session_.is_feature_active(protocol::Feature::kBufferReports)) {
-    services_.lost_writes.record_report(file_, can_register()
-                                                   ? registration_.get_truncation_time()
-                                                   : cache_.get_attributes().change_time);
-  }
+  services_.lost_writes.record_report(file_, can_register() ? registration_.get_truncation_time()
+                                                            : cache_.get_attributes().change_time);
   unreported_loss_.reset();
   has_unordered_bytes_ = false;
 }

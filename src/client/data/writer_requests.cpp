@@ -52,7 +52,6 @@ Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
 
 Task<Result<void>> send_buffer_report(Session& session, Credentials credentials, ObjectId file,
                                       proto::BufferReport::State state, Timestamp change_time) {
-  if (!session.is_feature_active(protocol::Feature::kBufferReports)) co_return {};
   proto::Mutation mutation = make_empty_write(file);
   proto::BufferReport& report = *mutation.mutable_write()->mutable_buffer_report();
   report.set_client(session.get_client_id());

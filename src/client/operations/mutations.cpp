@@ -56,7 +56,7 @@ template <typename Request>
 void set_publisher(const Session& session, Request& request) {
   if (session.is_feature_active(protocol::Feature::kRegisteredWriters)) {
     *request.mutable_host() = session.get_host();
-  } else if (session.is_feature_active(protocol::Feature::kBufferReports)) {
+  } else {
     request.set_write_barrier_time(protocol::encode_time(Timestamp::max()));
   }
 }

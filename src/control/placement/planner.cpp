@@ -40,9 +40,7 @@ void follow_memberships(proto::ClusterMap& map, const ClusterObservation& observ
     proto::GroupPlacement& placement = *protocol::find_group(map, GroupId{group->group()});
     if (observed.forced_membership) {
       protocol::follow_forced_recovery(placement, *observed.forced_membership, map.version());
-      if (protocol::is_feature_active(map, protocol::Feature::kRecoveryVersion)) {
-        map.set_recovery_version(map.version());
-      }
+      map.set_recovery_version(map.version());
     } else if (placement.has_move() &&
                placement.move().version() == observed.completed_move_version) {
       finish_move(placement, map.version());
@@ -81,14 +79,19 @@ void rebuild_diverged_replicas(proto::ClusterMap& map, const ClusterObservation&
 }
 
 // An unreachable server may still run an earlier release, so it blocks the rise. A JOINING server
-// does not: it has no replicas, and refuses to run with a map that it does not support.
+// does not: it has no replicas, and refuses to run with a map that it does not support. A server
+// below kMinFeatureVersion does not either: it exchanges no Raft message with this release.
 void raise_feature_version(proto::ClusterMap& map, const ClusterObservation& observation) {
   std::uint32_t version = std::numeric_limits<std::uint32_t>::max();
   for (const std::uint32_t id : map.ring()) {
     const ServerObservation& server = observation.get_server(id);
     version = std::min(version, server.is_reachable ? server.feature_version : 0);
   }
-  map.set_feature_version(std::max(version, map.feature_version()));
+  map.set_feature_version(std::max({version, map.feature_version(), protocol::kMinFeatureVersion}));
+}
+
+bool is_new_cluster(const proto::ClusterMap& map) {
+  return map.awaits_feature_version() && protocol::is_feature_version_pending(map);
 }
 
 // A new cluster has no data that an earlier release must open, so a server that stays unreachable
@@ -156,9 +159,11 @@ proto::ClusterMap plan_next_map(const proto::ClusterMap& map, const ClusterObser
   next.set_version(map.version() + 1);
   follow_memberships(next, observation);
   update_server_states(next, observation, options);
-  if (protocol::is_feature_version_pending(next)) choose_initial_feature_version(next, observation);
-  raise_feature_version(next, observation);
-  restore_lease_setting(next);
+  if (is_new_cluster(next)) choose_initial_feature_version(next, observation);
+  if (!is_new_cluster(next)) raise_feature_version(next, observation);
+  if (next.has_trust_policy() && remove_lease_marker(*next.mutable_trust_policy())) {
+    next.set_are_leases_disabled(true);
+  }
   follow_disks(next, observation);
   rebuild_diverged_replicas(next, observation);
 

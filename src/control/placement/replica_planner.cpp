@@ -15,7 +15,6 @@
 #include "control/cluster_monitor.h"
 #include "control/placement/load_table.h"
 #include "protocol/cluster_map.h"
-#include "protocol/features.h"
 #include "protocol/group_placement.h"
 #include "storage/store/rocksdb_store.h"
 
@@ -411,10 +410,7 @@ int plan_replicas(proto::ClusterMap& map, const Topology& topology,
   };
   if (std::ranges::none_of(map.servers(), is_recovering)) {
     const auto server_count = std::ranges::count_if(map.servers(), is_permanent);
-    const Term recovery_term =
-        protocol::is_feature_active(map, protocol::Feature::kInitialRecoveryTerm)
-            ? protocol::get_last_recovery_term(map)
-            : 0;
+    const Term recovery_term = protocol::get_last_recovery_term(map);
     metadata.add_groups(*map.mutable_partitions(), kRootPartition,
                         get_partition_count(map, server_count), recovery_term);
     chunks.add_groups(*map.mutable_chunk_groups(), kFirstChunkGroup,

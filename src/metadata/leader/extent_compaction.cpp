@@ -10,7 +10,6 @@
 
 #include "base/probe.h"
 #include "protocol/extent.h"
-#include "protocol/features.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -247,10 +246,8 @@ Task<void> compact_extents_periodically(LeaderTerm& term) {
     const LogIndex old_index = term.get_applied_index();
     const std::size_t old_backlog_bytes = term.inline_backlog_bytes;
     co_await runtime::sleep_for(term.shard.loop, term.shard.options.compaction_delay);
-    if (protocol::is_feature_active(term.shard.cluster_map, protocol::Feature::kExtentCompaction)) {
-      const bool is_complete = co_await compact_marked_windows(term, old_index);
-      if (is_complete) term.inline_backlog_bytes -= old_backlog_bytes;
-    }
+    const bool is_complete = co_await compact_marked_windows(term, old_index);
+    if (is_complete) term.inline_backlog_bytes -= old_backlog_bytes;
   }
 }
 

@@ -251,9 +251,7 @@ Task<void> FileLockMonitor::expire_lease(std::uint64_t client, LogIndex lease) {
   proto::PartitionCommand command;
   command.mutable_expire_lease()->set_client(client);
   command.mutable_expire_lease()->set_lease(lease);
-  if (protocol::is_feature_active(term_.shard.cluster_map, protocol::Feature::kBoundedLockExpiry)) {
-    command.mutable_expire_lease()->set_max_lock_count(term_.shard.options.max_locks_per_expiry);
-  }
+  command.mutable_expire_lease()->set_max_lock_count(term_.shard.options.max_locks_per_expiry);
   if (lease != 0 && co_await term_.propose(command)) {
     hit_probe<"metadata.lease_expired">();
     ++term_.shard.counters.leases_expired;

@@ -324,8 +324,8 @@ Task<Result<void>> Leader::handle_seal(proto::Request request, proto::Response& 
 Task<Result<void>> Leader::handle_prepare(const proto::Request& request,
                                           proto::Response& response) {
   rpc::WaitProfile profile(term_.shard.loop);
-  auto reply = co_await participant_.handle_prepare(request.prepare(),
-                                                    term_.get_expiry_time(request), profile);
+  auto reply = co_await participant_.handle_prepare(
+      request.prepare(), rpc::decode_deadline(request.expiry_milliseconds()), profile);
   profile.add_to_report(response);
   co_return store_reply(std::move(reply), *response.mutable_prepare());
 }

@@ -41,20 +41,10 @@ class LeaderTerm {
   Task<Result<std::any>> propose(proto::PartitionCommand& command) {
     command.set_time(protocol::encode_time(shard.clock.get_time()));
     add_identifier_skip(command);
-    if (protocol::is_feature_active(shard.cluster_map, protocol::Feature::kLoggedFeatureVersion) &&
-        state.header->feature_version() < shard.cluster_map.feature_version()) {
+    if (state.header->feature_version() < shard.cluster_map.feature_version()) {
       command.set_feature_version(shard.cluster_map.feature_version());
     }
     return resolution_queue.propose(command.SerializeAsString());
-  }
-
-  // Returns Request.expiry_milliseconds on this server's clock, or kNoDeadline.
-  [[nodiscard]] runtime::MonotonicTime get_expiry_time(const proto::Request& request) const {
-    const bool is_on_local_clock =
-        request.forwarding_server() == 0 ||
-        protocol::is_feature_active(shard.cluster_map, protocol::Feature::kForwardedExpiry);
-    return is_on_local_clock ? rpc::decode_deadline(request.expiry_milliseconds())
-                             : runtime::kNoDeadline;
   }
 
   // Like propose, but `command` takes effect before every request that starts after `expiry_time`,
@@ -133,7 +123,6 @@ class LeaderTerm {
 
   void add_identifier_skip(proto::PartitionCommand& command) {
     command.clear_identifier_skip();
-    if (!protocol::is_feature_active(shard.cluster_map, protocol::Feature::kIdentifierSkip)) return;
     const Timestamp now = protocol::decode_time(command.time());
     skip_policy.observe_remote_time(shard.clock.get_latest_peer_time(), now);
     if (protocol::is_feature_active(shard.cluster_map, protocol::Feature::kHistoryIds)) {

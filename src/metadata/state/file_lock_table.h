@@ -45,7 +45,7 @@ class FileLockTable {
 
   // Returns the files whose cells it erased.
   std::vector<ObjectId> expire(const proto::ExpireLeaseCommand& command);
-  // Takes unbounded time. Only for commands of feature versions below kBoundedLockExpiry.
+  // Takes unbounded time. Only for the replay of commands from before feature version 3.
   void expire_all();
   // Changes no cell, so it must be repeated after each load.
   void end_leases_below(LogIndex min_lease);

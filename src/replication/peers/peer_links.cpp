@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/limits.h"
-#include "protocol/features.h"
 #include "protocol/history.h"
 
 namespace tetherfs::replication {
@@ -270,10 +269,8 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
     link.has_sent_since_tick = true;
     link.unanswered_ticks = link.unanswered_ticks.value_or(0);
   }
-  if (feature_version_ >= to_underlying(protocol::Feature::kVersionedBatches)) {
-    link.batch.set_feature_version(feature_version_);
-    link.batch.mutable_versioned_messages()->Swap(link.batch.mutable_messages());
-  }
+  link.batch.set_feature_version(feature_version_);
+  link.batch.mutable_versioned_messages()->Swap(link.batch.mutable_messages());
   link.batch.set_history_id(protocol::get_history_id(history_));
   link.batch.SerializeToString(&buffer_);
   transport_.send_batch(endpoint, buffer_);

@@ -12,6 +12,7 @@
 
 #include "base/ids.h"
 #include "protocol/cluster.pb.h"
+#include "protocol/features.h"
 #include "protocol/raft.pb.h"
 #include "replication/counters.h"
 #include "replication/disk_versions.h"
@@ -67,7 +68,7 @@ class PeerLinks {
   void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
   // Returns the loop delay in that batch.
   [[nodiscard]] std::uint32_t get_loop_delay_percent(ServerId server, GroupId group) const;
-  // The active feature version of the server's stored map.
+  // The feature version of the server's stored map, and at least protocol::kMinFeatureVersion.
   void set_feature_version(std::uint32_t version) { feature_version_ = version; }
   [[nodiscard]] std::uint32_t get_feature_version() const { return feature_version_; }
   // The history of that map.
@@ -149,7 +150,7 @@ class PeerLinks {
   std::string buffer_;
   bool is_disk_slow_ = false;
   bool is_catching_up_ = false;
-  std::uint32_t feature_version_ = 0;
+  std::uint32_t feature_version_ = protocol::kMinFeatureVersion;
   proto::History history_;
 };
 

@@ -125,7 +125,6 @@ void Channel::complete_handshake(const proto::HelloReply& reply) {
   refusal_.clear();
   reconnect_backoff_.reset();
   server_.shard_count = reply.shard_count();
-  server_.relays_requests = reply.relays_requests();
   const MonotonicTime now = loop_.get_monotonic_time();
   server_clock_ = {reply.clock_milliseconds(), now};
   window_.reset();

@@ -149,7 +149,6 @@ Channel* ConnectionPool::choose_channel(Endpoint endpoint) {
   if (direct->is_established()) return direct;
   const Server& server = servers_.at(endpoint.server);
   if (server.shard_count && shared_shard_ % *server.shard_count != endpoint.shard) {
-    if (!server.relays_requests) return direct;
     direct->record_relayed_call();
   }
   return find_or_create_channel({endpoint.server, shared_shard_});

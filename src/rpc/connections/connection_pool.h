@@ -163,7 +163,6 @@ class ConnectionPool {
     runtime::MonotonicTime silence_time = runtime::MonotonicTime::min();  // Its latest observation.
     runtime::MonotonicTime suspicion_end_time = runtime::MonotonicTime::min();
     runtime::MonotonicTime input_time = runtime::MonotonicTime::min();
-    bool relays_requests = false;
     // The shard that has last set Response.prefers_relay, and when that expires.
     ShardIndex saturated_shard = 0;
     runtime::MonotonicTime saturation_end_time = runtime::MonotonicTime::min();

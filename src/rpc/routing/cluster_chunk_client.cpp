@@ -181,8 +181,7 @@ Task<Result<proto::Response>> ClusterChunkClient::send_write(ServerId server,
     admission.set_group(request.group());
     admission.mutable_admit_chunk()->set_length(data.size());
     const Result<proto::Response> response = co_await call_replica(server, admission, deadline);
-    // A server of release 0.1.0 does not know the request.
-    if (!response && response.error() != Error::kUnsupported) co_return response.error();
+    if (!response) co_return response.error();
   }
   if (proto::WriteChunkRequest& write = *request.mutable_write_chunk(); write.data().empty()) {
     write.set_checksum(protocol::compute_data_checksum(data));

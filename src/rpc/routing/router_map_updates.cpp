@@ -6,6 +6,7 @@
 
 #include "base/logger.h"
 #include "protocol/cluster_map.h"
+#include "protocol/features.h"
 #include "protocol/history.h"
 #include "protocol/map_consistency.h"
 #include "protocol/map_update.h"
@@ -79,6 +80,13 @@ Result<void> Router::adopt_cluster_map(proto::Response& response) {
   if (has_groups && (!admit_history(map) || map.version() <= cluster_map_->version())) return {};
   if (!(options_.is_map_valid ? options_.is_map_valid(map) : protocol::is_map_consistent(map))) {
     get_logger().error("a server returned an inconsistent cluster map, version {}", map.version());
+    return Error::kIncompatible;
+  }
+  // A server of this release withholds a first map until the version has risen.
+  if (!has_groups && protocol::is_feature_version_pending(map)) {
+    get_logger().error(
+        "the cluster has feature version {}, and this client needs {}; upgrade the servers first",
+        map.feature_version(), protocol::kMinFeatureVersion);
     return Error::kIncompatible;
   }
   set_cluster_map(

@@ -24,8 +24,7 @@ struct RepairReport {
   std::string lost_and_found_name;  // The new directory in the root, if one was needed.
   // Directories appear to form a cycle, but clients keep renaming them, so it is not repaired.
   bool has_unconfirmed_cycle = false;
-  // The first failure. It is Error::kUnsupported if a repair needs protocol::Feature::kEntryRepair.
-  Result<void> status;
+  Result<void> status;  // The first failure.
 };
 
 // Completes or undoes each operation that a forced recovery has left half applied. An operation

@@ -1,4 +1,5 @@
 // `tetherfs fsck` on real servers whose replicated state has a planted defect.
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -12,7 +13,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/options.h"
+#include "cluster/mount/support/mount_fixture.h"
 #include "cluster/support/cluster_access.h"
+#include "cluster/support/command_matchers.h"
 #include "cluster/support/raw_connection.h"
 #include "metadata/state/transactions/step.h"
 
@@ -23,6 +26,8 @@ using metadata::EntryTarget;
 using metadata::Link;
 using metadata::Step;
 using testing::UnorderedElementsAreArray;
+
+constexpr std::chrono::seconds kCommandTimeout(30);
 
 // The tree /first/file and /second, with the directories in different partitions.
 class FsckDefectTest : public testing::Test {
@@ -126,6 +131,28 @@ TEST_F(FsckDefectTest, FindsAWrongParentLink) {
   move_link({file_, ObjectType::kFile}, {first_, "file"}, {second_, "file"});
   // The entry lacks its link, and the link its entry.
   expect_defects({{"link_mismatch", file_}, {"link_mismatch", file_}});
+}
+
+TEST_F(FsckDefectTest, CreateOnADanglingEntryFailsAndDoesNotBlockItsDirectory) {
+  if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
+  const ObjectId absent_file = make_object_id(get_partition(first_), 1000);
+  commit_step({kRootId, Step::SetEntry{"output", EntryTarget{absent_file, ObjectType::kFile}}});
+
+  const TestMount mount(cluster_, "mount");
+  EXPECT_THAT(run_command({"touch", mount.get_path() / "output"}, kCommandTimeout),
+              has_exit_status(1));
+  EXPECT_THAT(run_command({"touch", mount.get_path() / "other"}, kCommandTimeout),
+              has_exit_status(0));
+}
+
+TEST_F(FsckDefectTest, HalfMovedDirectoryWithARemovedParentIsListed) {
+  if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
+  ASSERT_TRUE(client_->remove_directory(kRootId, "second"));
+  move_link({first_, ObjectType::kDirectory}, {kRootId, "first"}, {second_, "first"});
+
+  const TestMount mount(cluster_, "mount");
+  EXPECT_THAT(run_command({"ls", mount.get_path() / "first"}, kCommandTimeout),
+              has_output("file\n"));
 }
 
 TEST_F(FsckDefectTest, FindsAWrongLinkCount) {

@@ -73,46 +73,11 @@ TEST_F(InitialFeatureVersionTest, DataDiskStaysEmptyWhileADowngradeIsPossible) {
 }
 
 TEST_F(InitialFeatureVersionTest, PinnedServersServeAndKeepTheirVersion) {
-  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "3");
+  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "4");
   ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2}));
-  EXPECT_LE(get_version_after_first_request(), 3);
+  EXPECT_EQ(get_version_after_first_request(), 4);
   ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({3}));
-  EXPECT_TRUE(wait_until([&] { return get_status(cluster_)["feature_version"] == 3; }));
-}
-
-// A control leader of an earlier release leaves the field in the stored maps, but not in its group.
-TEST(StalePendingVersionTest, ServersServeAndClearTheField) {
-  const TestCluster cluster(3, {"--partitions=3"});
-  Arguments format = {"cluster", "format", cluster.get_directory(), "--cores=2", "--partitions=3"};
-  for (const int server : {1, 2, 3}) format.push_back("--address=" + get_address(cluster, server));
-  cluster.stop();
-  std::filesystem::remove_all(cluster.get_directory());
-  ASSERT_THAT(run_tetherfs(format), has_exit_status(0));
-  std::deque<Process> servers;
-  const auto is_field_cleared = [&] {
-    return std::ranges::none_of(std::array{1, 2, 3}, [&](int server) {
-      return read_stored_map(cluster, server).awaits_feature_version();
-    });
-  };
-  for (const int server : {1, 2, 3}) {
-    set_config_value(cluster, server, "feature_version", "1");
-    servers.emplace_back(make_server_command(cluster, server));
-  }
-  get_value(create_client(cluster)->create_file(kRootId, "file"));
-  ASSERT_TRUE(wait_until(is_field_cleared));
-  servers.clear();
-
-  for (const int server : {1, 2, 3}) {
-    proto::ClusterMap map = read_stored_map(cluster, server);
-    map.set_awaits_feature_version(true);
-    ASSERT_TRUE(protocol::is_feature_version_pending(map));
-    server::write_message_file(
-        *runtime::open_posix_disk(cluster.get_server_directory(server) / "data"),
-        server::kClusterMapFileName, map);
-    servers.emplace_back(make_server_command(cluster, server));
-  }
-  ASSERT_TRUE(wait_until(is_field_cleared));
-  EXPECT_EQ(describe_result(create_client(cluster)->lookup(kRootId, "file")), "success");
+  EXPECT_TRUE(wait_until([&] { return get_status(cluster_)["feature_version"] == 4; }));
 }
 
 }  // namespace

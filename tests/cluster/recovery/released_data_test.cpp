@@ -124,16 +124,36 @@ void convert_to_stripes(const RestorableCluster& cluster, const SavedFiles& new_
 }
 
 // The parameter is the name of an archive in fixtures/.
-class ReleasedDataTest : public testing::TestWithParam<const char*> {};
+class ReleasedDataTest : public testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
+    ASSERT_EQ(flock(lock_.get(), LOCK_EX), 0);
+  }
+
+  const fs::path archive_ = fs::path(kFixturesDirectory) / GetParam();
+
+ private:
+  // The servers' loopback addresses are part of their data, so this serializes concurrent runs.
+  const runtime::FileDescriptor lock_ =
+      runtime::open_path("/tmp/tetherfs-released-data.lock", O_RDONLY | O_CREAT);
+};
+
+// No control leader can raise the feature version before the recovery.
+TEST_P(ReleasedDataTest, BackupIsRestoredWithoutAnUpgrade) {
+  RestorableCluster cluster(kServerCount, {}, std::bind_front(extract_fixture, archive_));
+  cluster.stop();
+  fs::remove_all(cluster.get_directory());
+  extract_fixture(archive_, cluster.get_directory());
+  for (const int id : {1, 2, 3}) server::mark_data_directory_old(cluster.get_data_path(id));
+  cluster.start_servers({1, 2, 3});
+  cluster.expect_success({"force-recovery", "--accept-data-loss"});
+  cluster.wait_until_settled();
+  expect_saved_state(cluster, TestMount(cluster, "mount"));
+}
 
 TEST_P(ReleasedDataTest, KilledClusterOpensWholeAndSurvivesAForcedRecovery) {
-  if (const auto error = find_fuse_error()) GTEST_SKIP() << *error;
-  const fs::path archive = fs::path(kFixturesDirectory) / GetParam();
-  // The servers' loopback addresses are part of their data, so concurrent runs take turns.
-  const auto lock = runtime::open_path("/tmp/tetherfs-released-data.lock", O_RDONLY | O_CREAT);
-  ASSERT_EQ(flock(lock.get(), LOCK_EX), 0);
-
-  RestorableCluster cluster(kServerCount, {}, std::bind_front(extract_fixture, archive));
+  RestorableCluster cluster(kServerCount, {}, std::bind_front(extract_fixture, archive_));
   ASSERT_TRUE(wait_until(
       [&] { return get_status(cluster)["feature_version"] == protocol::kMaxFeatureVersion; }));
   add_data_disks(cluster);

@@ -96,18 +96,16 @@ class RepeatedRestoreTest : public testing::Test {
 };
 
 TEST_F(RepeatedRestoreTest, BackupOfAPinnedFeatureVersionRepeatsNoId) {
-  for (const std::uint32_t feature_version : {2, 4}) {
-    cluster_.reformat_cluster({1}, {"--partitions=1"});
-    cluster_.set_feature_version({1}, feature_version);
-    create_file("initial");
-    restore_backup(create_backup());
-    const fs::path backup = create_backup();
-    restore_backup(backup);
-    const ObjectId discarded = create_file("discarded");
-    restore_backup(backup, kWholeDirectory);
-    expect_stale_id(discarded);
-    EXPECT_EQ(read_stored_map(cluster_, 1).feature_version(), feature_version);
-  }
+  cluster_.reformat_cluster({1}, {"--partitions=1"});
+  cluster_.set_feature_version({1}, 4);
+  create_file("initial");
+  restore_backup(create_backup());
+  const fs::path backup = create_backup();
+  restore_backup(backup);
+  const ObjectId discarded = create_file("discarded");
+  restore_backup(backup, kWholeDirectory);
+  expect_stale_id(discarded);
+  EXPECT_EQ(read_stored_map(cluster_, 1).feature_version(), 4);
 }
 
 TEST_F(RepeatedRestoreTest, NewerBackupRepeatsNoIdOfARestoredOlderOne) {

@@ -192,15 +192,6 @@ TEST_F(BufferedFileTest, ScatteredWritesShareOneChunkAndOneCommit) {
   EXPECT_THAT(extents, SizeIs(100));
 }
 
-TEST_F(BufferedFileTest, ChangesBecomeSeparateExtentsWithoutConditionalWrites) {
-  feature_version = 1;
-  ASSERT_TRUE(write_alternating_changes(600));
-  EXPECT_TRUE(flush(*file));
-  ASSERT_THAT(extents, SizeIs(300));
-  EXPECT_EQ(extents.back().offset(), 598);
-  EXPECT_EQ(extents.back().data(), "c");
-}
-
 TEST_F(BufferedFileTest, ManyChangesAreMergedIntoTheCurrentBytesAndRepeatedAfterAConflict) {
   ASSERT_TRUE(write(*file, 0, 600));
   ASSERT_TRUE(flush(*file));

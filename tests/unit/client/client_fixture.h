@@ -8,6 +8,7 @@
 
 #include "client/factory.h"
 #include "protocol/conversions.h"
+#include "protocol/features.h"
 #include "rpc/rpc_server.h"
 #include "simulation/runtime/process.h"
 #include "unit/rpc/consistent_map.h"
@@ -79,7 +80,7 @@ class ClientTest : public testing::Test, public rpc::InboundHandler {
   }
 
   std::vector<proto::Request> requests;
-  std::uint32_t feature_version = 0;
+  std::uint32_t feature_version = protocol::kMinFeatureVersion;
   std::size_t map_request_count = 0;
   std::deque<proto::Response> script;
   std::function<proto::Response(const proto::Request&)> answer = [](const proto::Request&) {

@@ -58,6 +58,15 @@ TEST_F(ClientMapValidationTest, WriteFailsIfNoServerHasAConsistentMap) {
   }
 }
 
+TEST_F(ClientMapValidationTest, ClusterBelowTheMinimumFeatureVersionIsRefused) {
+  valid_map_.set_feature_version(protocol::kMinFeatureVersion - 1);
+  set_map(first_server_, valid_map_);
+  set_map(second_server_, valid_map_);
+  const auto client = create_test_client();
+  EXPECT_TRUE(simulation_.run_task(client->get_attributes({}, kRootId, Via::kHandle))
+                  .has_error(Error::kIncompatible));
+}
+
 TEST_F(ClientMapValidationTest, ClientStartsWithTheMapOfAnotherServer) {
   set_map(second_server_, valid_map_);
   proto::ClusterMap map = valid_map_;

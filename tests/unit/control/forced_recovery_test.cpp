@@ -154,18 +154,14 @@ TEST_F(ForcedRecoveryPlanTest, UndeclaredStoppedServerPreventsTheRecovery) {
   EXPECT_THAT(plan.awaited_servers, ElementsAre(3));
 }
 
-TEST_F(ForcedRecoveryPlanTest, RetainedSurvivorNeedsFeatureVersion4OnEveryServer) {
+TEST_F(ForcedRecoveryPlanTest, ReplicaThatThePlacementOmitsCanSurvive) {
   const std::vector<std::uint32_t> listed_servers = {2, 3, 4, 5};
   health_.groups.front().placement = protocol::make_placement(GroupId{}, listed_servers);
   health_.servers.front().status.set_is_recovering(true);
   get_replica(1).set_last_index(20);
-  for (ServerHealth& server : health_.servers) server.status.set_feature_version(4);
   const ForcedRecoveryPlan plan = plan_without({3, 4, 5});
   ASSERT_EQ(plan.recoveries.size(), 1);
   EXPECT_EQ(plan.recoveries.front().survivor, ServerId{1});
-  EXPECT_FALSE(plan.needs_upgrade);
-  health_.servers[1].status.set_feature_version(3);
-  EXPECT_TRUE(plan_without({3, 4, 5}).needs_upgrade);
 }
 
 TEST_F(ForcedRecoveryPlanTest, GroupWithoutAnyReplicaIsReported) {

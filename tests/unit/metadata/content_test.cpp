@@ -132,20 +132,6 @@ TEST_F(ContentTest, SmallAppendsBecomeOneChunk) {
   EXPECT_EQ(count_file_cells(), 3);  // The record, the extent and the chunk's use count.
 }
 
-TEST_F(ContentTest, CompactionWaitsForItsFeatureVersion) {
-  cluster_map_.set_feature_version(protocol::kMinFeatureVersion);
-  for (int index = 0; index < 4; ++index) {
-    ASSERT_TRUE(send(make_write(index * kMaxInlineBytes, std::string(kMaxInlineBytes, 'a'))));
-  }
-  const LogIndex applied_index = replicas_[0].get_applied_index();
-  run_for(kSettleTime);
-  EXPECT_EQ(replicas_[0].get_applied_index(), applied_index);
-
-  cluster_map_.set_feature_version(protocol::kMaxFeatureVersion);
-  run_for(kSettleTime);
-  EXPECT_EQ(get_counter("windows_compacted"), 1);
-}
-
 TEST_F(ContentTest, UnknownFieldsOfARequestDoNotReachTheLog) {
   const std::string marker = "a field of a newer client";
   proto::Request request = make_write(0, "data");

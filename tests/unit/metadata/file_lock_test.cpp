@@ -222,13 +222,6 @@ TEST_F(FileLockTest, ForcedRecoveryReleasesAllLocksAtOnceAndErasesThemInBatches)
   EXPECT_GT(renew_lease(1), lease);
 }
 
-TEST_F(FileLockTest, ForcedRecoveryAtFeatureVersion2ErasesLocksAsReleasedReplicasDo) {
-  cluster_map_.set_feature_version(2);
-  ASSERT_TRUE(set_lock(1, make_range(Range::EXCLUSIVE)));
-  replicas_[0].force_recovery(replicas_[0].capture_image(), 1);
-  EXPECT_EQ(count_lease_cells(), 0);
-}
-
 TEST_F(FileLockTest, WaitingTestReturnsAtTheRelease) {
   ASSERT_TRUE(set_lock(1, make_range(Range::EXCLUSIVE)));
   const Call& waiting = start_waiting(make_range(Range::SHARED));

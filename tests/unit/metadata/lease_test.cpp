@@ -372,10 +372,10 @@ TEST_F(LeaseTest, FirstSessionGetsNoGrantOnAnItemOfAnEarlierProposal) {
   EXPECT_FALSE(reader_.has_grant(make_entry_item(kRootId, "f")));
 }
 
-TEST_F(LeaseTest, GrantsNothingUntilTheFeatureIsActiveOrAfterLeasesAreTurnedOff) {
+TEST_F(LeaseTest, GrantsNothingWhileTheFeatureVersionIsPendingOrAfterLeasesAreTurnedOff) {
   cluster_map_.set_feature_version(2);
   EXPECT_FALSE(send_as(reader_, make_stat(kRootId))->has_lease());
-  cluster_map_.set_feature_version(3);
+  cluster_map_.set_feature_version(protocol::kMinFeatureVersion);
   EXPECT_TRUE(send_as(reader_, make_stat(kRootId))->has_lease());
   cluster_map_.set_are_leases_disabled(true);
   create(make_create(kRootId, "f"));

@@ -96,8 +96,6 @@ TEST_F(OperationsTest, RemovalRequiresItsObjectOnceTheFeatureIsActive) {
   EXPECT_TRUE(rename_first("absent", second).has_error(Error::kWouldBlock));
   EXPECT_TRUE(rename_first("first", first).has_error(Error::kWouldBlock));
   EXPECT_TRUE(rename_first("second", second));
-  cluster_map_.set_feature_version(2);
-  EXPECT_TRUE(remove("second", second));
   EXPECT_EQ(count_transaction_records(), 0);
 }
 

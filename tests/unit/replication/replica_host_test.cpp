@@ -1,3 +1,5 @@
+#include <limits>
+
 #include "cluster_fixture.h"
 
 namespace tetherfs::replication {
@@ -101,11 +103,30 @@ TEST_F(ReplicaHostTest, ReportsMalformedBatches) {
   EXPECT_FALSE(host.deliver_batch({kServer1}, "\xff\xff\xff"));
 
   proto::PeerBatch batch;
-  proto::RaftMessage& message = *batch.add_messages();
+  batch.set_feature_version(protocol::kMaxFeatureVersion);
+  proto::RaftMessage& message = *batch.add_versioned_messages();
   message.set_term(7);
   message.mutable_append_request()->add_entries()->set_term(8);
   EXPECT_FALSE(host.deliver_batch({kServer1}, batch.SerializeAsString()));
   EXPECT_EQ(cluster->get_replica(kServer2).get_status().term(), 1);
+}
+
+TEST_F(ReplicaHostTest, IgnoresAServerBelowTheMinimumFeatureVersion) {
+  start_cluster();
+  proto::PeerBatch batch;
+  batch.mutable_sender_version()->set_epoch(std::numeric_limits<std::uint64_t>::max());
+  proto::RaftMessage& message = *batch.add_messages();
+  message.set_group(cluster->get_replica(kServer2).get_status().group());
+  message.set_term(7);
+  message.mutable_heartbeat_request();
+  ReplicaHost& host = cluster->get_host(kServer2);
+  EXPECT_TRUE(host.deliver_batch({kServer1}, batch.SerializeAsString()));
+  EXPECT_EQ(cluster->get_replica(kServer2).get_status().term(), 1);
+
+  batch.set_feature_version(protocol::kMinFeatureVersion);
+  batch.mutable_versioned_messages()->Swap(batch.mutable_messages());
+  EXPECT_TRUE(host.deliver_batch({kServer1}, batch.SerializeAsString()));
+  EXPECT_EQ(cluster->get_replica(kServer2).get_status().term(), 7);
 }
 
 TEST_F(ReplicaHostTest, RestartedFollowerOfIdleGroupCatchesUpFromEvictedEntries) {

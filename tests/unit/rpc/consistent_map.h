@@ -1,15 +1,18 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/ids.h"
 #include "protocol/cluster.pb.h"
+#include "protocol/features.h"
 
 namespace tetherfs::rpc {
 
 // Derives the fields that protocol::is_map_consistent requires from map.servers, in ascending order
 // of id, and from the servers of each partition. The other groups are placed like partition 0.
 inline void complete_cluster_map(proto::ClusterMap& map) {
+  map.set_feature_version(std::max(map.feature_version(), protocol::kMinFeatureVersion));
   map.clear_ring();
   for (const proto::ServerInfo& server : map.servers()) {
     map.add_ring(server.id());

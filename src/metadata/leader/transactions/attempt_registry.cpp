@@ -126,12 +126,7 @@ Task<void> AttemptRegistry::deliver_commit(proto::CommitRecord commit,
     deliveries.push_back(deliver_decision(shard, commit.attempt(), participant, oldest_unrecorded));
   }
   co_await runtime::when_all(shard.loop, std::move(deliveries));
-  if (protocol::is_feature_active(shard.cluster_map, protocol::Feature::kParallelCommit)) {
-    co_return term_.resolution_queue.add_forgotten_commit(commit.attempt());
-  }
-  proto::PartitionCommand command;
-  *command.mutable_forget_commits()->add_attempts() = commit.attempt();
-  while (!co_await term_.propose(command)) co_await runtime::sleep_for(shard.loop, kRetryDelay);
+  term_.resolution_queue.add_forgotten_commit(commit.attempt());
 }
 
 }  // namespace tetherfs::metadata

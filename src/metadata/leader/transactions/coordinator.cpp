@@ -41,7 +41,7 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMoni
       plan_(*command_.mutable_mutate()->mutable_plan()),
       barrier_(term, writers, subtrees, mutation_),
       deadline_(term.shard.make_deadline()),
-      expiry_time_(term.get_expiry_time(request)),
+      expiry_time_(rpc::decode_deadline(request.expiry_milliseconds())),
       priority_(priority),
       waiter_(term.wait_queue, priority_, deadline_),
       cycle_detector_(term.shard, priority_),
@@ -151,7 +151,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
 }
 
 void Coordinator::extend_expiry(const proto::Request& retry) {
-  expiry_time_ = std::max(expiry_time_, term_.get_expiry_time(retry));
+  expiry_time_ = std::max(expiry_time_, rpc::decode_deadline(retry.expiry_milliseconds()));
 }
 
 bool Coordinator::is_expired() const {
@@ -213,7 +213,6 @@ bool Coordinator::can_stage(const Steps& local_steps) const {
   const ShardContext& shard = term_.shard;
   return shard.options.commits_in_parallel && is_first_attempt_ && !plan_.has_attempt() &&
          !mutation_.has_retag() && !plan_.locks_home_entries() && !move_slot_.is_acquired() &&
-         protocol::is_feature_active(shard.cluster_map, protocol::Feature::kParallelCommit) &&
          std::ranges::none_of(
              local_steps, [this](const Step& step) { return term_.wait_queue.is_claimed(step); });
 }

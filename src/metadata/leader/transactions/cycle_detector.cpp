@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "protocol/features.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -30,8 +29,7 @@ Task<bool> CycleDetector::prove_cycle(const proto::Mutation& mutation, const Ste
   if (move != nullptr) route->push_back(directory);
   const auto links = co_await make_collector(std::nullopt).read_links(*route);
   if (!links || move == nullptr ||
-      mutation.rename().mode() == to_underlying(RenameMode::kExchange) ||
-      !protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kCycleProof)) {
+      mutation.rename().mode() == to_underlying(RenameMode::kExchange)) {
     co_return false;
   }
 

@@ -64,14 +64,7 @@ Task<Result<proto::PrepareReply>> Participant::handle_prepare(const proto::Prepa
 }
 
 Task<Result<void>> Participant::handle_resolve(const proto::ResolveRequest& request) {
-  if (protocol::is_feature_active(term_.shard.cluster_map, protocol::Feature::kParallelCommit)) {
-    co_return co_await queue_resolution(request);
-  }
-  proto::PartitionCommand command;
-  *command.mutable_resolve() = request;
-  const auto applied = co_await term_.propose(command);
-  if (!applied) co_return applied.error();
-  co_return {};
+  co_return co_await queue_resolution(request);
 }
 
 runtime::Future<Result<void>> Participant::queue_resolution(const proto::ResolveRequest& request) {

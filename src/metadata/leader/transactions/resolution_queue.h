@@ -13,7 +13,7 @@
 namespace tetherfs::metadata {
 
 // The resolutions and forgotten commits that a leader has not appended yet. The next command
-// carries them, so that they cost no message and no sync. Needs Feature::kParallelCommit.
+// carries them, so that they cost no message and no sync.
 //
 // Few requests wait for a queued commit: a read adds its effect (PendingCommits), and a command
 // follows it in the log.
