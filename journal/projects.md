@@ -24,8 +24,23 @@ in its prepare, whose result is stored, and a rename that retags an object of it
 The first design gave `EXDEV` for a link between projects "unless either is being retagged". No partition knows that, so a link inside a tree that had just been
 moved could fail. It also let a file leave its project for good: link it, rename the link out, and remove that link.
 
-A file now belongs to the project of its first link, and the removal of that link queues the file. `link` never gives `EXDEV`, and neither `fsck` nor the
+A file now belongs to the project of its first link, and the removal of that link queues the file. Neither `fsck` nor the
 simulator's model exempts files with several links.
+
+## Usage that enters without a write
+
+At first no call gave `EXDEV`. Any user could then pass a limit by any amount in four ways: link an empty file into the project, fill it and remove its first name; rename a
+second link in; rename a first link out and let it return; or rename a directory in.
+
+| Option | Result |
+| --- | --- |
+| Charge a file to every project that has a link | Not built. Each link would need a project that retagging maintains, and directories would still pass |
+| A retag skips what does not fit | Not built. The tree would hold more than `usage` shows, and keys of the old project would keep their access |
+| Sum a tree before its rename | Not built. The tree keeps growing until its retagging ends |
+| `EXDEV` between all projects, as on ext4 | Not built. Projects that only have a trash or keys would lose atomic renames, and every new project would give `EXDEV` while it is retagged |
+| **`EXDEV` at a project with a quota, unless the same commit charges all that moves** | One check in the object's partition, which has the quotas already |
+
+The error of an incomplete file precedes `EXDEV`, because `mv` would otherwise publish a copy of it.
 
 ## Removed files
 

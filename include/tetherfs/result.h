@@ -43,6 +43,9 @@ enum class Error : std::uint32_t {
   kTooManyWriters = 29,  // The file has the maximum number of registered and revoked writers.
   kSealed = 30,          // The object or its directory is sealed, and so immutable.
   kQuotaExceeded = 31,   // The change would exceed a quota of the project or of the owner.
+  kCrossesQuota =
+      32,          // The link or rename would bypass a project's quota. Copy the object instead.
+  kDeadlock = 33,  // The wait for a file lock is part of a cycle of waits.
   kSealedLinkSource = 35,  // A sealed object can get no further link.
   kAclTooLarge = 40,       // The ACL has more than 64 entries.
 

@@ -20,6 +20,8 @@ enum class PlantedBug : std::uint8_t {
   kNoLockFence,
   kRenameKeepsProject,
   kPromotedLinkKeepsProject,
+  kLinkCrossesQuota,
+  kUnconfirmedDeadlock,
   kOwnerChangeKeepsCharge,
   kRemoteUsageIgnored,
   kWriteIgnoresQuota,

@@ -27,6 +27,8 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"no-lock-fence", PlantedBug::kNoLockFence},
       {"rename-keeps-project", PlantedBug::kRenameKeepsProject},
       {"promoted-link-keeps-project", PlantedBug::kPromotedLinkKeepsProject},
+      {"link-crosses-quota", PlantedBug::kLinkCrossesQuota},
+      {"unconfirmed-deadlock", PlantedBug::kUnconfirmedDeadlock},
       {"owner-change-keeps-charge", PlantedBug::kOwnerChangeKeepsCharge},
       {"remote-usage-ignored", PlantedBug::kRemoteUsageIgnored},
       {"write-ignores-quota", PlantedBug::kWriteIgnoresQuota},

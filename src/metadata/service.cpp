@@ -206,7 +206,8 @@ class PartitionReplica final : public Partition {
     if (status) status = check_key_scope(state_, request);
     if (status) status = co_await leader->handle_request(request, response);
     // Clients learned these errors in the same release.
-    if ((status.has_error(Error::kSealed) || status.has_error(Error::kSealedLinkSource)) &&
+    if ((status.has_error(Error::kSealed) || status.has_error(Error::kSealedLinkSource) ||
+         status.has_error(Error::kCrossesQuota)) &&
         !request.accepts_quota_error()) {
       status = Error::kNotPermitted;
     }

@@ -21,6 +21,12 @@ bool is_device(const Attributes& object) {
   return object.type == ObjectType::kCharacterDevice || object.type == ObjectType::kBlockDevice;
 }
 
+// Returns whether a link has failed for a reason that does not prevent a copy.
+bool needs_copy(const Result<void>& link_status) {
+  return link_status.has_error(Error::kStale) || link_status.has_error(Error::kSealedLinkSource) ||
+         link_status.has_error(Error::kCrossesQuota);
+}
+
 }  // namespace
 
 TreeRestorer::TreeRestorer(Session& session, ContentReader& content, const Context& context,
@@ -154,8 +160,7 @@ Task<Result<void>> TreeRestorer::restore_file(const Node& node, ObjectId directo
   }
   if (source.attributes.link_count > 0 && source.status) {
     const auto status = co_await link_file(node, source.attributes.id, directory);
-    if (!status.has_error(Error::kStale) && !status.has_error(Error::kSealedLinkSource))
-      co_return status;
+    if (!needs_copy(status)) co_return status;
   }
   runtime::FifoMutex::Guard guard;
   LinkedFile* file = nullptr;
@@ -171,7 +176,8 @@ Task<Result<void>> TreeRestorer::restore_file(const Node& node, ObjectId directo
     if (file->copy) {
       if (const auto status = co_await remove_partial_copy(node, directory); !status)
         co_return status;
-      co_return co_await link_file(node, *file->copy, directory);
+      const auto status = co_await link_file(node, *file->copy, directory);
+      if (!needs_copy(status)) co_return status;
     }
   }
   const auto copy = co_await copy_file(node, directory);

@@ -63,6 +63,12 @@ Result<void> check_subtree(Execution& execution, const EntryState& entry) {
   return execution.require_flush(*entry.target);
 }
 
+// mv(1) answers EXDEV with a copy, which would publish the incomplete files of a directory.
+Error select_error(Error retag_error, const Result<void>& subtree_status) {
+  return retag_error == Error::kCrossesQuota && !subtree_status ? subtree_status.error()
+                                                                : retag_error;
+}
+
 Result<void> replace_target(Execution& execution, EntryTarget moved, const EntryState& target_entry,
                             const Link& target, bool records_replacement) {
   const auto replaced = target_entry.target;
@@ -133,22 +139,22 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   if (const auto status = move.check_step_result(); !status) return status.error();
 
   // Its result is used later, so that it is prepared in one round with the next step.
-  const auto retagged = move.inherit_project(target_entry.project);
+  auto retagged = move.inherit_project(target_entry.project);
   if (mode == RenameMode::kExchange) {
     if (const auto status = check_subtree(execution, target_entry); !status) return status.error();
     const LinkMove reverse_move(execution, target_entry, target, source,
                                 get_step_barrier_time(request));
     if (const auto status = reverse_move.check_step_result(); !status) return status.error();
     const auto reverse_retagged = reverse_move.inherit_project(source_entry->project);
-    if (!retagged) return retagged.error();
-    if (!reverse_retagged) return reverse_retagged.error();
+    if (retagged) retagged = reverse_retagged;
+    if (!retagged) return select_error(retagged.error(), subtree_status);
     if (const auto status = reverse_move.check_no_cycle(); !status) return status.error();
     execution.set_entry(source, displaced);
   } else {
     // A host implies feature version 5. The partition's own version may rise during an attempt.
     const auto status = replace_target(execution, *moved, target_entry, target, request.has_host());
     if (!status) return status.error();
-    if (!retagged) return retagged.error();
+    if (!retagged) return select_error(retagged.error(), subtree_status);
     execution.set_entry(source, std::nullopt);
   }
   if (const auto status = move.check_no_cycle(); !status) return status.error();

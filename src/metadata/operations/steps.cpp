@@ -42,7 +42,7 @@ Result<StepResult> check_add_link(View& view, const Step& step) {
                                           step.get_if<Step::AddLink>()->write_barrier_time);
   if (!stored) return stored.error();
   const auto admitted =
-      view.get_state().usage.check_transfer(*object, step.get_if<Step::AddLink>()->project);
+      view.get_state().usage.check_boundary(*object, step.get_if<Step::AddLink>()->project);
   if (!admitted) return admitted.error();
   return StepResult{{}, static_cast<const Attributes&>(*object)};
 }

@@ -17,8 +17,7 @@ Result<StepResult> check_retag_step(View& view, const Step& step) {
   if (!object) return object.error();
   const auto* inheritance = step.get_if<Step::InheritProject>();
   if (inheritance == nullptr && !object->is_directory()) return Error::kNotDirectory;
-  if (inheritance != nullptr && inheritance->checks_quota &&
-      follows_parent(*object, *inheritance)) {
+  if (inheritance != nullptr && inheritance->checks_quota && !object->is_project_root) {
     const auto status = view.get_state().usage.check_transfer(*object, inheritance->project);
     if (!status) return status.error();
   }

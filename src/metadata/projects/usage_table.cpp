@@ -97,13 +97,31 @@ Result<void> UsageTable::check_growth(UsageScope scope, Usage growth) const {
 
 Result<void> UsageTable::check_transfer(const Object& object, std::uint64_t project) const {
   if (project == object.project) return {};
-  Usage growth = get_charge(object);
-  // The size of the subtree is unknown, so any free byte admits it.
-  if (object.is_directory() && object.size > 0) growth.byte_count = 1;
+  if (object.is_directory() ? object.size > 0 : object.link_count > 1)
+    return check_boundary(object, project);
+  const Usage growth = get_charge(object);
   if (exceeds_quota({.project = project}, growth) || exceeds_quota({project, object.uid}, growth)) {
     return Error::kQuotaExceeded;
   }
   return {};
+}
+
+// A name that leaves counts too: its file could grow outside and return through a remaining link.
+Result<void> UsageTable::check_boundary(const Object& object, std::uint64_t project) const {
+  if (project == object.project || is_planted(PlantedBug::kLinkCrossesQuota)) return {};
+  if (has_quota(project) || has_quota(object.project)) return Error::kCrossesQuota;
+  return {};
+}
+
+bool UsageTable::has_quota(std::uint64_t project) const {
+  if (header_->quota_count() == 0) return false;
+  bool is_found = false;
+  store_.scan_row(kQuotaRow, make_scope_column({project, 0}),
+                  [&](std::string_view column, std::string_view /*value*/) {
+                    is_found = parse_scope(column).project == project;
+                    return false;
+                  });
+  return is_found;
 }
 
 bool UsageTable::exceeds_quota(UsageScope scope, Usage growth) const {

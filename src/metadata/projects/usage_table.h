@@ -47,8 +47,12 @@ class UsageTable {
 
   // Returns Error::kQuotaExceeded if a nonzero part of `growth` exceeds a quota over `scope`.
   Result<void> check_growth(UsageScope scope, Usage growth) const;
-  // The same for giving `object` a name in `project`, which its owner's total does not depend on.
+  // The same for renaming `object` into `project`, which its owner's total does not depend on. If
+  // it has other links or children, this is check_boundary.
   Result<void> check_transfer(const Object& object, std::uint64_t project) const;
+  // For a name in `project` whose usage cannot be charged there in the same commit. Returns
+  // Error::kCrossesQuota if that is not the project of `object`, and either of them has a quota.
+  Result<void> check_boundary(const Object& object, std::uint64_t project) const;
 
   [[nodiscard]] std::optional<Quota> find_quota(UsageScope scope) const;
   [[nodiscard]] std::map<UsageScope, Quota> list_quotas() const;
@@ -60,6 +64,8 @@ class UsageTable {
  private:
   void visit_counters(UsageScope first_scope,
                       absl::FunctionRef<bool(UsageScope, Usage)> visitor) const;
+  // Includes the quotas of users within `project`.
+  [[nodiscard]] bool has_quota(std::uint64_t project) const;
   [[nodiscard]] bool exceeds_quota(UsageScope scope, Usage growth) const;
   void put_quota(UsageScope scope, const Quota& quota);
 

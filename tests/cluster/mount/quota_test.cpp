@@ -87,6 +87,22 @@ TEST_F(MountQuotaTest, RefusedWriteBlocksPublicationWithEachOpenFlag) {
   }
 }
 
+TEST_F(MountQuotaTest, MvCopiesATreeOutOfAProjectWithAQuotaUnlessAFileIsIncomplete) {
+  fs::create_directories(a / "lab/run");
+  ASSERT_THAT(run_as_admin({"project", "create", "/lab", "lab", "--wait"}), has_exit_status(0));
+  ASSERT_THAT(run_as_admin({"quota", "set", "--project", "lab", "--bytes", "5"}),
+              has_exit_status(0));
+  ASSERT_EQ(try_write(open_file(a / "lab/run/output", O_CREAT | O_WRONLY | O_APPEND), "too large"),
+            EDQUOT);
+  EXPECT_EQ(try_rename(b / "lab/run", b / "run"), EIO);
+
+  write_text_file(a / "lab/run/output", "fits");
+  EXPECT_EQ(get_errno(link((b / "lab/run/output").c_str(), (b / "link").c_str())), EXDEV);
+  EXPECT_EQ(try_rename(b / "lab/run", b / "run"), EXDEV);
+  EXPECT_THAT(run_command({"mv", b / "lab/run", b / "run"}), has_exit_status(0));
+  EXPECT_EQ(read_content(a / "run/output"), "fits");
+}
+
 TEST_F(MountQuotaTest, CommandsNameTheCauseOfBadInputAndChangeNothing) {
   write_text_file(a / "file", "");
   EXPECT_THAT(run_as_admin({"project", "create", "/file", "lab"}),

@@ -38,6 +38,7 @@ QuotaWorkload::QuotaWorkload(Testbed& testbed, ProjectAdmin& admin, ObjectId par
   const std::uint64_t project = admin.apply_change(make_project_creation(root_, "limited"));
   const UsageScope scope =
       UsageScope{project, kUid}.list_quota_scopes().at(testbed.random.generate_below(3U));
+  has_project_quota_ = scope.project == project;
   const std::uint64_t directory_count = scope.has_uid() ? 0 : kDirectoryCount + 1;
   admin.apply_change(make_quota_change(scope, Usage{kMaxBytes, kMaxFiles + directory_count}));
 }
@@ -76,6 +77,7 @@ void QuotaWorkload::check_enforcement() {
         get_client().create_file(context_, directory, "full",
                                  {.content = std::string(kMaxBytes / kDirectoryCount, 'x')}));
   }
+  if (has_project_quota_) check_boundary();
   simulation_.run_for(kPropagationTime);
   restart_leader(kControlGroup);
   restart_leader(get_partition(directories_.front()));
@@ -126,6 +128,23 @@ void QuotaWorkload::check_refusals(ObjectId directory) {
                  client.write(context_, file.id, file.size - 1, "yy", Via::kHandle));
   std::ignore = expect_result(simulation_, "an overwrite at the limit",
                               client.write(context_, file.id, 0, "xx", Via::kHandle));
+}
+
+void QuotaWorkload::check_boundary() {
+  Client& client = get_client();
+  const auto expect_refusal = [&](std::string_view call_name, auto call) {
+    std::ignore = expect_result(simulation_, call_name, std::move(call), Error::kCrossesQuota);
+  };
+  const ObjectId file =
+      expect_result(simulation_, "lookup", client.lookup({}, directories_[0], "full"))->id;
+  expect_refusal("a link out of the project", client.create_link({}, file, parent_, "outside"));
+  std::ignore = expect_result(simulation_, "a link within the project",
+                              client.create_link({}, file, root_, "link"));
+  for (const char* name : {"link", "0"}) {
+    expect_refusal("a rename of a link or a tree out of the project",
+                   client.rename({}, root_, name, parent_, "outside", RenameMode::kReplace));
+  }
+  std::ignore = expect_result(simulation_, "unlink", client.unlink({}, root_, "link"));
 }
 
 void QuotaWorkload::check_buffered_write(ObjectId directory) {

@@ -27,6 +27,7 @@ class QuotaWorkload {
   // Also checks the usage of each partition.
   void remove_files();
   void check_refusals(ObjectId directory);
+  void check_boundary();
   void check_buffered_write(ObjectId directory);
   void restart_leader(GroupId group);
   [[nodiscard]] Client& get_client() {
@@ -38,6 +39,7 @@ class QuotaWorkload {
   Context context_;
   ObjectId parent_;
   ObjectId root_{};
+  bool has_project_quota_ = false;
   std::vector<ObjectId> directories_;
 };
 

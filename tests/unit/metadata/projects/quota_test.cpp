@@ -22,6 +22,10 @@ class QuotaTest : public ProjectTest {
     return send(request).has_error(Error::kQuotaExceeded);
   }
 
+  bool crosses_quota(const proto::Request& request) {
+    return send(request).has_error(Error::kCrossesQuota);
+  }
+
   proto::Request make_attribute_change(ObjectId object, proto::SetAttributesRequest changes) {
     changes.set_object(to_underlying(object));
     proto::Request request = make_mutation(object);
@@ -88,11 +92,54 @@ TEST_F(QuotaTest, RenameAndLinkIntoAFullProjectChangeNothing) {
   run_for(kPropagationTime);
   EXPECT_TRUE(is_refused(make_rename(directory, "file", root_, "target")));
   EXPECT_TRUE(is_refused(make_rename(root_, "target", directory, "file", RenameMode::kExchange)));
-  EXPECT_TRUE(is_refused(make_link(file, root_, "link")));
-  EXPECT_TRUE(is_refused(make_rename(kRootId, "directory", root_, "directory")));
+  EXPECT_TRUE(crosses_quota(make_link(file, root_, "link")));
+  EXPECT_TRUE(crosses_quota(make_rename(kRootId, "directory", root_, "directory")));
   EXPECT_EQ(lookup(root_, "target"), target);
   EXPECT_EQ(resolve_path(file), "/directory/file");
   EXPECT_EQ(count_transaction_records(), 0);
+}
+
+TEST_F(QuotaTest, UsageEntersAProjectOnlyIfItIsChargedAtOnce) {
+  const ObjectId directory = create(make_mkdir(kRootId, "directory", 3));
+  const ObjectId file = create(make_create(directory, "first", "12345"));
+  ASSERT_TRUE(send(make_link(file, kRootId, "second")));
+  for (const UsageScope scope : {scope_, UsageScope{scope_.project, 7}}) {
+    set_quota(scope, 100, {});
+    EXPECT_TRUE(crosses_quota(make_link(file, root_, "link")));
+    EXPECT_TRUE(crosses_quota(make_rename(directory, "first", root_, "link")));
+    EXPECT_TRUE(crosses_quota(make_rename(kRootId, "second", root_, "link")));
+    EXPECT_TRUE(crosses_quota(make_rename(kRootId, "directory", root_, "directory")));
+    EXPECT_TRUE(
+        crosses_quota(make_rename(root_, "remote", kRootId, "directory", RenameMode::kExchange)));
+    set_quota(scope, {}, {});
+  }
+  set_quota(scope_, 100, {});
+  ASSERT_TRUE(send(make_remove(directory, "first")));
+  EXPECT_TRUE(send(make_rename(kRootId, "second", root_, "file")));
+  EXPECT_TRUE(send(make_rename(kRootId, "directory", root_, "empty")));
+  EXPECT_EQ(get_usage(scope_), (Usage{5, 4}));
+}
+
+TEST_F(QuotaTest, FileCannotLeaveAProjectInWhichItKeepsALink) {
+  set_quota(scope_, 100, {});
+  const ObjectId file = create(make_create(remote_, "first"));
+  ASSERT_TRUE(send(make_link(file, root_, "second")));
+  EXPECT_TRUE(crosses_quota(make_rename(remote_, "first", kRootId, "outside")));
+  EXPECT_TRUE(crosses_quota(make_rename(root_, "remote", kRootId, "outside")));
+  EXPECT_TRUE(crosses_quota(make_link(file, kRootId, "outside")));
+  accepts_quota_error_ = false;
+  EXPECT_TRUE(send(make_link(file, kRootId, "outside")).has_error(Error::kNotPermitted));
+}
+
+TEST_F(QuotaTest, ProjectRootsAndProjectsWithoutAQuotaHaveNoBoundary) {
+  set_quota(scope_, 100, {});
+  set_quota({.uid = 0}, 100, {});
+  const ObjectId unlimited = create(make_mkdir(kRootId, "unlimited", 3));
+  create_project(unlimited, "unlimited");
+  const ObjectId file = create(make_create(create(make_mkdir(kRootId, "tree", 2)), "file"));
+  EXPECT_TRUE(send(make_link(file, unlimited, "link")));
+  EXPECT_TRUE(send(make_rename(kRootId, "tree", unlimited, "tree")));
+  EXPECT_TRUE(send(make_rename(kRootId, "unlimited", root_, "unlimited")));
 }
 
 TEST_F(QuotaTest, UserQuotaCoversAllProjectsAndFollowsTheOwner) {
