@@ -57,3 +57,8 @@ The simulator found that the validation of snapshots refused the cell of a trash
 It also found that a resumed restore left a staged file behind if it reached another link of that file first.
 
 A tester (a model) found that a key limited to one project could list and purge an entry of another, for a file whose remaining link was in its own. The entry's project is now checked too.
+
+A default ACL such as `user::r` made each staged file read-only, so a restore by its owner failed with `EACCES` at the first write. Staged files now get their mode back, as directories did.
+
+Compaction took a trashed file for a deleted one and dropped its marks. If it was behind by more than the orphan grace period, the file's inline bytes and mostly overwritten chunks stayed
+until the entry expired. It now compacts trashed files too.

@@ -42,7 +42,7 @@ class Applier {
 
   // Leaves the bytes and the attributes as they were, so no intent conflicts with it.
   bool replace_extents(const proto::ReplaceExtentsCommand& command) {
-    auto file = state_.objects.find(ObjectId{command.object()});
+    auto file = state_.objects.find_including_trashed(ObjectId{command.object()});
     const auto is_unchanged = [&](const auto& old) { return state_.extents.contains(*file, old); };
     const auto is_fenced = [&](const auto& extent) { return state_.chunks.is_fenced(extent); };
     if (!file || !std::ranges::all_of(command.old_extents(), is_unchanged) ||

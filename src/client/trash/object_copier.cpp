@@ -73,12 +73,14 @@ Task<Result<Attributes>> ObjectCopier::copy_file(const TrashItem& source, Object
                                             std::move(options), /*writer=*/nullptr);
   if (!created) co_return created.error();
   copied_byte_count_ += created->attributes.size;
-  if (!is_inline) {
-    const auto status = co_await visit_blocks(
-        source, std::bind_front(&ObjectCopier::write_block, this, created->attributes.id));
+  // A default ACL can withhold permissions from the owner.
+  const auto copy = co_await make_private(created->attributes);
+  if (copy && !is_inline) {
+    const auto status =
+        co_await visit_blocks(source, std::bind_front(&ObjectCopier::write_block, this, copy->id));
     if (!status) co_return status.error();
   }
-  co_return created->attributes;
+  co_return copy;
 }
 
 Task<Result<void>> ObjectCopier::visit_blocks(const TrashItem& source, BlockVisitor visitor) {
@@ -164,9 +166,10 @@ Task<Result<Attributes>> ObjectCopier::make_private(Attributes copy) {
     if (const auto status = co_await store_xattr(copy.id, kDefaultAclName, ""); !status)
       co_return status.error();
   }
-  if ((copy.mode & ACCESSPERMS) == S_IRWXU) co_return copy;
-  const auto change = co_await set_attributes(
-      session_, start_call(), copy.id, {.mode = S_IRWXU | (copy.mode & S_ISGID)}, Via::kHandle);
+  const std::uint32_t mode = copy.type == ObjectType::kDirectory ? S_IRWXU : kPrivateFileMode;
+  if ((copy.mode & ACCESSPERMS) == mode) co_return copy;
+  const auto change = co_await set_attributes(session_, start_call(), copy.id,
+                                              {.mode = mode | (copy.mode & S_ISGID)}, Via::kHandle);
   if (!change) co_return change.error();
   co_return change->attributes;
 }

@@ -21,7 +21,7 @@ class ObjectCopier {
   // Creates an object with the content of `source`, to which only the caller has access.
   Task<Result<Attributes>> create_copy(const TrashItem& source, ObjectId directory,
                                        const std::string& name);
-  // Gives only the caller access to the directory `copy`, and keeps it from passing on an ACL.
+  // Gives only the caller access to `copy`, and keeps a directory from passing on an ACL.
   Task<Result<Attributes>> make_private(Attributes copy);
   // Returns false if the caller cannot set the group, and only the owner got permissions.
   Task<Result<bool>> copy_attributes(const TrashItem& source, const Attributes& copy);

@@ -206,7 +206,7 @@ struct RepackBatch {
 
 // Returns false if the window needs no compaction.
 bool add_repack(LeaderTerm& term, WindowMark mark, RepackBatch& batch) {
-  const auto file = term.state.objects.find(mark.object);
+  const auto file = term.state.objects.find_including_trashed(mark.object);
   if (!file) return false;
   std::vector<Fragment> fragments = select_fragments(term.state, *file, mark.window);
   if (!is_worth_repacking(fragments)) return false;

@@ -67,6 +67,12 @@ Result<Object> ObjectTable::find_including_deleted(ObjectId id) const {
   return object;
 }
 
+Result<Object> ObjectTable::find_including_trashed(ObjectId id) const {
+  Result<Object> object = find_including_deleted(id);
+  if (object && object->is_deleted) object = Error::kStale;
+  return object;
+}
+
 void ObjectTable::replace_charge(ObjectId id, UsageScope scope, Usage charge) {
   if (!is_counted(id)) return;
   if (const auto stored = find_including_deleted(id)) {

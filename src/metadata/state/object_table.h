@@ -26,6 +26,7 @@ class ObjectTable {
 
   // Returns Error::kStale if the number of `id` is free or has another generation. Finds orphans.
   Result<Object> find(ObjectId id) const;
+  Result<Object> find_including_trashed(ObjectId id) const;
   // As find, but also finds an object that is trashed, or deleted and not yet erased.
   Result<Object> find_including_deleted(ObjectId id) const;
   // This and `erase` also update the usage counters.

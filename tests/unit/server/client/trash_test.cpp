@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "protocol/usage.h"
+#include "tetherfs/acl.h"
 #include "unit/server/client/remote_client.h"
 #include "verify/fsck.h"
 
@@ -23,6 +24,8 @@ constexpr std::uint32_t kOtherUser = 1001;
 // The tree /lab/run/deep spans all partitions, and /lab is a project.
 class TrashTest : public testing::Test {
  protected:
+  explicit TrashTest(const ServerOptions& options = {}) : cluster_(1, options) {}
+
   template <typename T>
   T run(Task<T> task) {
     return cluster_.get_simulation().run_task(std::move(task));
@@ -253,6 +256,60 @@ TEST_F(TrashTest, UsersReachOnlyTheirOwnFilesBelowDirectoriesThatTheyMaySearch) 
   EXPECT_EQ(run(client_->purge_trash(make_context(kOwner), {"/"})).value(), 1);
   EXPECT_THAT(list_paths({"/"}),
               ElementsAre("/lab/run", "/lab/run/deep", "/lab/run/deep/hidden", "/lab/run/foreign"));
+}
+
+TEST_F(TrashTest, OwnerRestoresUnderADefaultAclThatMakesNewFilesReadOnly) {
+  const std::string content(kMebibyte, 'x');
+  create_file(run_, "large", content, kOwner);
+  ASSERT_TRUE(run(client_->set_xattr({}, create_file(run_, "small", "x", kOwner), "user.origin",
+                                     "lab", XattrCondition::kNone, Via::kHandle)));
+  const Attributes original = lookup_path("/lab/run/large");
+  const Acl acl{{AclTag::kOwner, 0, 4},
+                {AclTag::kOwningGroup, 0, 4},
+                {AclTag::kGroup, 5, 4},
+                {AclTag::kMask, 0, 4},
+                {AclTag::kOther, 0, 0}};
+  ASSERT_TRUE(run(client_->set_xattr({}, run_, std::string(kDefaultAclName), encode_acl(acl),
+                                     XattrCondition::kNone, Via::kHandle)));
+  for (const char* name : {"large", "small"}) remove_tree(run_, name);
+  ASSERT_TRUE(restore_paths({"/lab/run"}, {}, kOwner));
+  EXPECT_THAT(list_names(run_), ElementsAre("deep", "large", "small"));
+  EXPECT_EQ(read_path("/lab/run/large"), content);
+  const Attributes copy = lookup_path("/lab/run/large");
+  EXPECT_EQ(std::pair(copy.mode, copy.has_access_acl), std::pair(original.mode, false));
+}
+
+TEST_F(TrashTest, RemovedLinkIsCopiedIfItsFileIsBeyondAQuota) {
+  const ObjectId file = create_file(kRootId, "outside", "content");
+  ASSERT_TRUE(run(client_->create_link({}, file, deep_, "link")));
+  remove_tree(deep_, "link");
+  proto::ChangeProjectsRequest change;
+  change.mutable_set_quota()->mutable_quota()->mutable_scope()->set_project(project_);
+  change.mutable_set_quota()->mutable_quota()->set_max_bytes(15);
+  apply_change(change);
+  ASSERT_TRUE(restore_paths({"/lab"}));
+  EXPECT_EQ(read_path("/lab/run/deep/link"), "content");
+  EXPECT_EQ(get_usage().byte_count, 7);
+}
+
+class LateCompactionTrashTest : public TrashTest {
+ protected:
+  LateCompactionTrashTest() : TrashTest({.metadata = {.compaction_delay = kCompactionDelay}}) {}
+
+  static constexpr auto kCompactionDelay = 5min;
+};
+
+TEST_F(LateCompactionTrashTest, InlineBytesOfATrashedFileMoveToAChunk) {
+  const std::string block(kMaxInlineBytes, 'x');
+  ASSERT_TRUE(
+      run(client_->write({}, create_file(run_, "file", block), block.size(), block, Via::kHandle)));
+  remove_tree(run_, "file");
+  wait_for_collection();
+  ASSERT_EQ(check_tree().chunk_count, 0);
+  run_for(2 * kCompactionDelay);
+  EXPECT_EQ(check_tree().chunk_count, 1);
+  ASSERT_TRUE(restore_paths({"/lab"}));
+  EXPECT_EQ(read_path("/lab/run/file"), block + block);
 }
 
 TEST_F(TrashTest, FileOfADeadWriterIsRestoredOnlyOnRequest) {
