@@ -266,8 +266,9 @@ Task<Result<void>> FileWriter::wait_for_admission(const Call& call, Descriptor d
 
 void FileWriter::record_arrival() {
   if (is_planted(PlantedBug::kTruncationSupersedesLaterLoss)) return;
-  has_unordered_bytes_ |= !registration_.is_held() || registration_.is_expired() ||
-                          services_.poller.has_overdue_callback(file_);
+  const bool is_stalled = services_.poller.has_overdue_callback(file_);
+  if (is_stalled) registration_.record_uncovered_write();
+  has_unordered_bytes_ |= !registration_.is_held() || registration_.is_expired() || is_stalled;
   if (has_unordered_bytes_) mark_changed();
 }
 

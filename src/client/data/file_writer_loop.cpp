@@ -146,7 +146,10 @@ Task<void> FileWriter::commit_batch() {
 
 Task<Result<FileChange>> FileWriter::send_update(Update::Action action,
                                                  Update::Exclusivity exclusivity) {
+  const bool follows_revocation = action == Update::REPORT_LOSS && unreported_loss_ &&
+                                  registration_.follows_revocation(*unreported_loss_);
   Update update = registration_.start_update(action);
+  update.set_follows_revocation(follows_revocation);
   update.set_exclusivity(exclusivity);
   const std::uint64_t start_sequence = services_.history.get_sequence();
   const auto result = co_await send_writer_update(session_, get_credentials(), file_, update);

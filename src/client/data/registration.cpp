@@ -30,6 +30,8 @@ void Registration::finish_update(const Update& update, const Result<FileChange>&
   number_ = update.registration();
   const bool keeps_registration =
       update.action() == Update::REGISTER || update.action() == Update::KEEP;
+  if (result ? update.action() != Update::REPORT_LOSS : update.action() == Update::REGISTER)
+    covers_all_writes_ = result && keeps_registration;
   if (result && keeps_registration) {
     truncation_time_ = result->truncation_time;
     confirmation_time_ = loop_.get_monotonic_time();

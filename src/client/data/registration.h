@@ -55,6 +55,15 @@ class Registration {
   [[nodiscard]] Timestamp get_truncation_time() const { return truncation_time_; }
   void set_truncation_time(Timestamp time) { truncation_time_ = time; }
 
+  // Returns WriterUpdate.follows_revocation for a loss whose cause is `error`.
+  [[nodiscard]] bool follows_revocation(Error error) const {
+    return covers_all_writes_ &&
+           (state_ == State::kHeld || state_ == State::kRevoked || error == Error::kWriterRevoked ||
+            (state_ == State::kUnknown && error == Error::kOutcomeUnknown));
+  }
+  // Call for a write that may come from a File that was opened after an unnoticed revocation.
+  void record_uncovered_write() { covers_all_writes_ = false; }
+
   [[nodiscard]] proto::WriterUpdate start_update(proto::WriterUpdate::Action action);
   // Call with the outcome of each update, and with Error::kOutcomeUnknown if it is cancelled. Also
   // accepts a REGISTER from CallbackPoller::make_registration.
@@ -78,6 +87,8 @@ class Registration {
   std::uint64_t number_ = 0;
   Timestamp truncation_time_;
   runtime::MonotonicTime confirmation_time_;
+  // The servers have confirmed the latest registration, and it has not been released.
+  bool covers_all_writes_ = false;
   bool is_polled_ = false;
 };
 

@@ -60,6 +60,7 @@ void Registration::restore(const proto::SavedFile& saved) {
   confirmation_time_ = loop_.get_monotonic_time() - kUnconfirmedAge;
   if (saved.registration_state() == proto::SavedFile::HELD) set_state(State::kHeld);
   if (saved.registration_state() == proto::SavedFile::REVOKED) set_state(State::kRevoked);
+  covers_all_writes_ = state_ == State::kHeld || state_ == State::kRevoked;
   if (saved.registration_state() == proto::SavedFile::UNKNOWN) set_state(State::kUnknown);
 }
 

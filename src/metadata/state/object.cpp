@@ -71,6 +71,8 @@ void encode_record(const Object& object, unsigned number_bits,
   record.add_varint(Record::kIsExclusivitySuspendedFieldNumber,
                     object.is_exclusivity_suspended ? 1 : 0);
   record.add_varint(Record::kLinkableQueueIndexFieldNumber, object.linkable_queue_index);
+  record.add_varint(Record::kHasDeclaredDeadWriterFieldNumber,
+                    object.has_declared_dead_writer ? 1 : 0);
   record.add_varint(Record::kHasTrashEntriesFieldNumber, object.has_trash_entries ? 1 : 0);
   record.add_varint(Record::kIsTrashedFieldNumber, object.is_trashed ? 1 : 0);
   record.add_bytes(Record::kAccessAclFieldNumber, object.access_acl);
@@ -123,6 +125,8 @@ namespace {
   object.is_exclusivity_suspended =
       record.read_varint(Record::kIsExclusivitySuspendedFieldNumber) != 0;
   object.linkable_queue_index = record.read_varint(Record::kLinkableQueueIndexFieldNumber);
+  object.has_declared_dead_writer =
+      record.read_varint(Record::kHasDeclaredDeadWriterFieldNumber) != 0;
   object.has_trash_entries = record.read_varint(Record::kHasTrashEntriesFieldNumber) != 0;
   object.is_trashed = record.read_varint(Record::kIsTrashedFieldNumber) != 0;
   const std::string_view access_acl = record.read_bytes(Record::kAccessAclFieldNumber);

@@ -37,6 +37,7 @@ struct Object : Attributes {
   // As in ObjectRecord.
   bool has_lost_write = false;
   bool is_published = false;
+  bool has_declared_dead_writer = false;
   Timestamp truncation_time{};
   std::string pending_writers{};
   // The file's cells in WriterTable, which alone changes these.

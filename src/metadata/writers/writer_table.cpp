@@ -138,7 +138,7 @@ void WriterTable::clear_marks(Object& file) {
   if (file.has_lost_write && store_.get(row, kLossColumn)) columns.emplace_back(kLossColumn);
   for (const std::string& column : columns) store_.erase(row, column);
   file.abandoned_count = 0;
-  file.has_lost_write = false;
+  file.has_lost_write = file.has_declared_dead_writer = false;
   file.pending_writers.clear();
 }
 

@@ -27,12 +27,15 @@ std::optional<proto::WriterRecord> end_registration(WriterTable& writers, Object
 }
 
 // A truncation to zero that followed the revocation has removed the mark, and replaced the bytes
-// that the writer lost.
+// that the writer lost. After an acceptance, or the publication of that rerun, it no longer matters
+// when those bytes were written.
 void report_loss(WriterTable& writers, Object& file, const Update& update) {
   const auto record = end_registration(writers, file, update.session(), update.registration());
   if (is_planted(PlantedBug::kLossReportIgnored)) return;
-  if (record || update.truncation_version() == get_truncation_version(file) ||
-      is_planted(PlantedBug::kLateLossBlocksRerun)) {
+  const bool is_superseded =
+      update.truncation_version() != get_truncation_version(file) ||
+      (update.follows_revocation() && file.is_published && !file.has_declared_dead_writer);
+  if (record || !is_superseded || is_planted(PlantedBug::kLateLossBlocksRerun)) {
     writers.mark_incomplete(file, record ? record->host() : update.host());
   }
 }
@@ -137,6 +140,7 @@ bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& 
     }
     const auto record =
         end_registration(state.writers, *file, writer.session(), writer.registration());
+    file->has_declared_dead_writer |= record && command.is_host_dead();
     if (record && !command.is_host_dead() && !is_planted(PlantedBug::kNoAbandonedMark)) {
       state.writers.put_abandoned_mark(*file, writer.session(), *record);
     }

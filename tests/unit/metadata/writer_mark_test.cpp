@@ -117,6 +117,16 @@ TEST_F(WriterMarkTest, LossReportOfAHostThatWasDeclaredDeadCounts) {
   EXPECT_EQ(send(make_publication()).error(), Error::kWriteLost);
 }
 
+TEST_F(WriterMarkTest, LossReportOfAHostThatWasDeclaredDeadMarksAPublishedFile) {
+  abandon_file();
+  EXPECT_EQ(declare_dead("writer id").removed_count(), 1);
+  ASSERT_TRUE(send(make_link(file_, kRootId, "link")));
+  Update update = make_update(Update::REPORT_LOSS);
+  update.set_follows_revocation(true);
+  ASSERT_TRUE(send(make_write(update, "")));
+  EXPECT_EQ(send(make_publication()).error(), Error::kWriteLost);
+}
+
 TEST_F(WriterMarkTest, DeclaredDeathRemovesOnlySilentRegistrationsOfThatHost) {
   ASSERT_TRUE(send_update(Update::REGISTER));
   EXPECT_EQ(declare_dead("writer").live_count(), 1);

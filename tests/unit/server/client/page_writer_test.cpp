@@ -94,6 +94,10 @@ class PageWriterTest : public testing::Test {
     ASSERT_TRUE(run_task(other_->write({}, file_.id, 0, "rerun", Via::kHandle)));
   }
 
+  void accept_file() {
+    ASSERT_TRUE(run_task(dynamic_cast<client::ExtendedClient&>(*other_).accept_file({}, file_.id)));
+  }
+
   FileContent read_file(ObjectId file) {
     return run_task(other_->read({}, file, 0, 100, Via::kHandle)).value();
   }
@@ -222,6 +226,52 @@ TEST_F(PageWriterTest, StoreThatPrecedesTheExpiryDoesNotBlockTheRerun) {
   EXPECT_TRUE(run_task(descriptor_->commit_writes({})).has_error(Error::kWriterRevoked));
   EXPECT_EQ(read_file(file_.id).data, "rerun");
   EXPECT_TRUE(publish_file());
+}
+
+TEST_F(PageWriterTest, ReturningWriterDoesNotMarkAnAcceptedFile) {
+  modify_page();
+  ASSERT_TRUE(run_task(descriptor_->write({}, 5, "buffered")));
+  disconnect_mount();
+  accept_file();
+  page_ = "later";
+  reconnect_mount();
+  page_ = "again";
+  run_task(write_back_page());
+  EXPECT_TRUE(run_task(descriptor_->commit_writes({})).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(PageWriterTest, CloseThatOutlastsAnOutageDoesNotMarkAnAcceptedFile) {
+  ASSERT_TRUE(run_task(descriptor_->write({}, 5, "buffered")));
+  disconnect_mount();
+  ASSERT_FALSE(run_task(descriptor_->commit_writes({.timeout = 1s})));
+  accept_file();
+  simulation_.run_for(20min);
+  reconnect_mount();
+  EXPECT_FALSE(run_task(descriptor_->commit_writes({})));
+  EXPECT_TRUE(publish_file());
+}
+
+TEST_F(PageWriterTest, ReturningWriterDoesNotMarkAPublishedRerun) {
+  modify_page();
+  disconnect_mount();
+  simulation_.run_for(20s);
+  page_ = "later";
+  rerun_job();
+  ASSERT_TRUE(publish_file());
+  reconnect_mount();
+  EXPECT_TRUE(run_task(descriptor_->commit_writes({})).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(run_task(other_->create_link({}, file_.id, kRootId, "link")));
+}
+
+TEST_F(PageWriterTest, AcceptanceDoesNotCoverALaterRevocation) {
+  modify_page();
+  accept_file();
+  page_ = "later";
+  disconnect_mount();
+  revoke_mount();
+  reconnect_mount();
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
 }
 
 TEST_F(PageWriterTest, OutageOfUnderTenSecondsRevokesAtNoPhaseOfThePoll) {
