@@ -21,6 +21,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Contention for one name or one lock](contention.md)
 - [Polling in the mount daemon](daemon-polling.md)
 - [Several data disks per server](data-disks.md)
+- [Detecting deadlocks of file locks](deadlock-detection.md)
 - [The kernel's dentry tree after another client moves a directory](dentry-tree.md)
 - [The writer barrier of a directory](directory-barrier.md)
 - [Returning with an empty, old or damaged disk](disk-recovery.md)

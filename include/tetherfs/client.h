@@ -204,7 +204,7 @@ class Client {
   // A request for a lock that fails or whose Task is destroyed leaves `owner` with no more than it
   // held, though others may see the lock briefly. An unlock that times out completes in the
   // background, and so may a downgrade that gives Error::kOutcomeUnknown.
-  // Waiting is not fair and detects no deadlock; at the timeout it returns kWouldBlock.
+  // Waiting is not fair. At the timeout it returns kWouldBlock.
   virtual Task<Result<void>> set_lock(Context context, ObjectId file, LockOwner owner,
                                       LockRange range, OnLockConflict on_conflict) = 0;
   // Returns a lock that would make the same set_lock fail, if there is one.

@@ -36,6 +36,10 @@ struct LockRange {
 };
 
 // What set_lock does while another owner holds a conflicting lock.
-enum class OnLockConflict : std::uint8_t { kFail, kWait };
+enum class OnLockConflict : std::uint8_t {
+  kFail,
+  kWait,  // Gives Error::kDeadlock to one owner in each cycle of such waits on one file.
+  kWaitWithoutDetection,  // For an owner that may unlock on another thread while it waits.
+};
 
 }  // namespace tetherfs

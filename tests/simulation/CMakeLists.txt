@@ -92,7 +92,8 @@ if(TETHERFS_PLANTED_BUGS)
   foreach(bug rename-keeps-project promoted-link-keeps-project owner-change-keeps-charge
               remote-usage-ignored write-ignores-quota trashed-object-is-reachable
               trashed-object-is-freed trash-ignores-owner replaced-file-skips-trash
-              acl-mask-ignored acl-change-not-recalled default-acl-ignored linked-file-stays-queued
+              acl-mask-ignored acl-change-not-recalled default-acl-ignored
+              link-crosses-quota unconfirmed-deadlock linked-file-stays-queued
               collector-ignores-pending-link any-orphan-is-linkable)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload projects --planted-bug ${bug}
                         --seeds 400 --expect-violations 1)

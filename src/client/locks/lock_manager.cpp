@@ -72,12 +72,29 @@ Task<Result<void>> LockManager::set_lock(Call call, ObjectId file, LockOwner own
     const auto status = co_await submit_change(call, file, owner, range);
     if (!status.has_error(Error::kWouldBlock) || on_conflict == OnLockConflict::kFail)
       co_return status;
-    Result<std::optional<LockRange>> conflict = range;
-    while (conflict && conflict->has_value()) {
-      conflict = co_await find_conflict(call, file, owner, range, /*waits=*/true);
-    }
-    if (conflict.has_error(Error::kUnavailable)) co_return Error::kWouldBlock;
-    if (!conflict) co_return conflict.error();
+    const auto released = co_await wait_for_release(call, file, owner, range, on_conflict);
+    if (released.has_error(Error::kUnavailable)) co_return Error::kWouldBlock;
+    if (!released) co_return released;
+  }
+}
+
+Task<Result<void>> LockManager::wait_for_release(const Call& call, ObjectId file, LockOwner owner,
+                                                 LockRange range, OnLockConflict on_conflict) {
+  proto::Query query;
+  proto::TestFileLockRequest& request = *query.mutable_test_file_lock();
+  encode_request(session_, file, owner, range, request);
+  request.set_waits(true);
+  while (true) {
+    // An owner without a lock on the file is in no cycle, which spares the leader a search.
+    const LockedFile* locked = find_file(file);
+    request.set_detects_deadlock(on_conflict == OnLockConflict::kWait && locked != nullptr &&
+                                 locked->held_ranges.contains(owner) &&
+                                 !locked->is_unlocking(owner));
+    const auto reply = co_await session_.send_query(call, get_partition(file), query);
+    if (!reply) co_return reply.error();
+    if (!reply->test_file_lock().has_conflict()) co_return {};
+    if (reply->test_file_lock().is_deadlock()) co_return Error::kDeadlock;
+    request.set_challenge(reply->test_file_lock().challenge());
   }
 }
 
@@ -89,7 +106,7 @@ Task<Result<std::optional<LockRange>>> LockManager::test_lock(Call call, ObjectI
     const Result<void> status = co_await enqueue_change(call, file, owner, std::nullopt);
     if (!status) co_return status.error();
   }
-  co_return co_await find_conflict(call, file, owner, range, /*waits=*/false);
+  co_return co_await find_conflict(call, file, owner, range);
 }
 
 Task<void> LockManager::announce_unlock(ObjectId file, LockOwner owner) {
@@ -326,14 +343,13 @@ Task<Result<std::uint64_t>> LockManager::send_range(ObjectId file, LockOwner own
 }
 
 Task<Result<std::optional<LockRange>>> LockManager::find_conflict(const Call& call, ObjectId file,
-                                                                  LockOwner owner, LockRange range,
-                                                                  bool waits) {
+                                                                  LockOwner owner,
+                                                                  LockRange range) {
   proto::Query query;
   encode_request(session_, file, owner, range, *query.mutable_test_file_lock());
-  query.mutable_test_file_lock()->set_waits(waits);
   auto reply = co_await session_.send_query(call, get_partition(file), query);
   query.mutable_test_file_lock()->set_waits(true);
-  while (!waits && call.deadline == runtime::kNoDeadline && reply &&
+  while (call.deadline == runtime::kNoDeadline && reply &&
          reply->test_file_lock().is_unlock_announced()) {
     reply = co_await session_.send_query(call, get_partition(file), query);
   }

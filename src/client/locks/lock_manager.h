@@ -101,8 +101,10 @@ class LockManager {
   Task<Result<void>> store_range(LockedFile& file, LockOwner owner, LockRange range);
   Task<Result<std::uint64_t>> send_range(ObjectId file, LockOwner owner, LockRange range);
   Task<Result<std::optional<LockRange>>> find_conflict(const Call& call, ObjectId file,
-                                                       LockOwner owner, LockRange range,
-                                                       bool waits);
+                                                       LockOwner owner, LockRange range);
+  // Returns once `range` has no conflict, which does not reserve it.
+  Task<Result<void>> wait_for_release(const Call& call, ObjectId file, LockOwner owner,
+                                      LockRange range, OnLockConflict on_conflict);
   void record_range(LockedFile& file, LockOwner owner, const LockRange& range, bool has_expired);
   void update_unlocking(const LockedFile& file);
   void set_lease(LockedFile& file, std::uint64_t lease);

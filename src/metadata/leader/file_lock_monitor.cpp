@@ -60,7 +60,7 @@ void FileLockMonitor::stop() {
   is_stopped_ = true;
   expiry_applied_.notify_all();
   handoff_timers_.clear();
-  for (const auto& [file, waiting] : waiting_requests_) waiting.wakeup.set_value(true);
+  for (const auto& [file, waiting] : waiting_requests_) waiting->wakeup.set_value(true);
 }
 
 void FileLockMonitor::renew_lease(std::uint64_t client) { missed_check_counts_.erase(client); }
@@ -153,15 +153,21 @@ Task<Result<void>> FileLockMonitor::expire_conflicts(const proto::TestFileLockRe
   co_return {};
 }
 
-Task<void> FileLockMonitor::wait_for_release(const proto::TestFileLockRequest& request) {
-  if (!find_conflict(request).has_conflict() || has_lapsed_conflict(request)) co_return;
-  const runtime::Promise<bool> wakeup(term_.shard.loop);
-  const auto position =
-      waiting_requests_.emplace(ObjectId{request.object()}, WaitingRequest{&request, wakeup});
-  const absl::Cleanup stop_waiting = [&] { waiting_requests_.erase(position); };
+Task<proto::TestFileLockReply> FileLockMonitor::wait_for_release(
+    const proto::TestFileLockRequest& request) {
+  if (!find_conflict(request).has_conflict() || has_lapsed_conflict(request))
+    co_return proto::TestFileLockReply();
+  LockPoll poll{request, runtime::Promise<bool>(term_.shard.loop)};
+  const auto position = waiting_requests_.emplace(ObjectId{request.object()}, &poll);
+  deadlocks_.add_poll(poll);
+  const absl::Cleanup stop_waiting = [&] {
+    waiting_requests_.erase(position);
+    deadlocks_.remove_poll(poll);
+  };
   runtime::Timer timeout(term_.shard.loop);
-  timeout.start_after(kMaxWait, [&] { wakeup.set_value(false); });
-  co_await wakeup.get_future();
+  timeout.start_after(kMaxWait, [&] { poll.wakeup.set_value(false); });
+  co_await poll.wakeup.get_future();
+  co_return poll.verdict;
 }
 
 // All commands of one apply batch share one pass over the waiting requests.
@@ -180,15 +186,15 @@ void FileLockMonitor::wake_requests(ObjectId file) {
   bool has_woken_request = false;
   const auto [begin, end] = waiting_requests_.equal_range(file);
   for (auto position = begin; position != end; ++position) {
-    const auto& [request, wakeup] = position->second;
-    if (known_locks.has_conflict(*request)) continue;
-    const bool is_flock = request->owner().is_flock();
-    if (const auto held = find_conflict(*request); held.has_conflict()) {
+    const proto::TestFileLockRequest& request = position->second->request;
+    if (known_locks.has_conflict(request)) continue;
+    const bool is_flock = request.owner().is_flock();
+    if (const auto held = find_conflict(request); held.has_conflict()) {
       known_locks.add_lock({held.conflict(), is_flock, held.conflict_client()});
       continue;
     }
-    known_locks.add_lock({request->range(), is_flock, std::nullopt});
-    wakeup.set_value(true);
+    known_locks.add_lock({request.range(), is_flock, std::nullopt});
+    position->second->wakeup.set_value(true);
     has_woken_request = true;
   }
   if (has_woken_request) schedule_wakeups(file, kHandoffTimeout);
@@ -238,7 +244,7 @@ void FileLockMonitor::check_leases() {
   for (const std::uint64_t client : ended_clients) start_expiry(client);
   if (!has_new_lapse) return;
   for (const auto& [file, waiting] : waiting_requests_) {
-    if (has_lapsed_conflict(*waiting.request)) waiting.wakeup.set_value(true);
+    if (has_lapsed_conflict(waiting->request)) waiting->wakeup.set_value(true);
   }
 }
 

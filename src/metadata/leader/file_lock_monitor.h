@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "metadata/leader/deadlock_detector.h"
 #include "metadata/leader/leader_term.h"
 #include "runtime/threads/notifier.h"
 #include "runtime/timer.h"
@@ -41,8 +42,9 @@ class FileLockMonitor {
   Task<Result<void>> expire_conflicts(const proto::TestFileLockRequest& request);
   Task<Result<void>> expire_conflicts(const proto::SetFileLockRequest& request);
 
-  // Returns when `request` seems to have no conflict, or after about a second.
-  Task<void> wait_for_release(const proto::TestFileLockRequest& request);
+  // Returns when `request` seems to have no conflict, when it has a LockPoll::verdict, or after
+  // about a second.
+  Task<proto::TestFileLockReply> wait_for_release(const proto::TestFileLockRequest& request);
   // Wakes, in order of arrival, the waiting requests that conflict with no lock and not with each
   // other. Repeats that after a short time, in case a woken client does not take its lock.
   void notify_changed(ObjectId file);
@@ -51,11 +53,6 @@ class FileLockMonitor {
   using OwnerKey = std::pair<std::uint64_t, bool>;  // FileLockOwner.token and is_flock.
   // The file, the client, and one of its owners or all.
   using Announcement = std::tuple<std::uint64_t, std::uint64_t, std::optional<OwnerKey>>;
-
-  struct WaitingRequest {
-    const proto::TestFileLockRequest* request;
-    runtime::Promise<bool> wakeup;
-  };
 
   [[nodiscard]] proto::TestFileLockReply find_conflict(
       const proto::TestFileLockRequest& request) const;
@@ -75,7 +72,8 @@ class FileLockMonitor {
   absl::flat_hash_set<std::uint64_t> expiring_clients_;
   runtime::Notifier expiry_applied_{term_.shard.loop};  // Also after a failure.
   std::map<Announcement, runtime::MonotonicTime> announcement_expiry_times_;
-  std::multimap<ObjectId, WaitingRequest> waiting_requests_;
+  std::multimap<ObjectId, const LockPoll*> waiting_requests_;
+  DeadlockDetector deadlocks_{term_.shard.loop, term_.state.file_locks};
   std::map<ObjectId, runtime::Timer> handoff_timers_;
   bool is_stopped_ = false;
 };

@@ -45,12 +45,13 @@ Task<Result<void>> store_reply(Task<Result<Reply>> task, Reply& body) {
 Task<Result<void>> run_lock_test(FileLockMonitor& monitor,
                                  const proto::TestFileLockRequest& request, Task<Result<void>> read,
                                  proto::Response& response) {
-  if (request.waits()) co_await monitor.wait_for_release(request);
+  proto::TestFileLockReply verdict;
+  if (request.waits()) verdict = co_await monitor.wait_for_release(request);
   if (const auto expired = co_await monitor.expire_conflicts(request); !expired) co_return expired;
-  const auto status = co_await read;
-  if (status && monitor.is_unlock_announced(request))
-    response.mutable_query()->mutable_test_file_lock()->set_is_unlock_announced(true);
-  co_return status;
+  if (const auto status = co_await read; !status) co_return status;
+  verdict.set_is_unlock_announced(monitor.is_unlock_announced(request));
+  response.mutable_query()->mutable_test_file_lock()->MergeFrom(verdict);
+  co_return {};
 }
 
 bool needs_feature_version_5(const proto::Request& request) {

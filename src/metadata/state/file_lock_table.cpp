@@ -57,7 +57,8 @@ bool FileLockTable::may_have_locks(std::uint64_t client) const {
 
 proto::TestFileLockReply FileLockTable::find_conflict(ObjectId file,
                                                       const proto::FileLockOwner& owner,
-                                                      const proto::FileLockRange& range) const {
+                                                      const proto::FileLockRange& range,
+                                                      LockHolderPredicate is_match) const {
   if (!objects_.find(file)) return {};
   const storage::RowKey row = objects_.get_row(file);
   auto indexed = indexed_files_.find(row.id);
@@ -74,7 +75,9 @@ proto::TestFileLockReply FileLockTable::find_conflict(ObjectId file,
     indexed = indexed_files_.insert_or_assign(row.id, IndexedFile{file, std::move(ranges)}).first;
   }
   return indexed->second.ranges.find_conflict(
-      owner, range, [this](std::uint64_t client) { return get_lease(client) != 0; });
+      owner, range, [&](std::uint64_t client, std::uint64_t token) {
+        return get_lease(client) != 0 && is_match(client, token);
+      });
 }
 
 void FileLockTable::replace_record(storage::RowKey file_row, std::string_view column,

@@ -36,7 +36,14 @@ class FileLockTable {
 
   [[nodiscard]] proto::TestFileLockReply find_conflict(ObjectId file,
                                                        const proto::FileLockOwner& owner,
-                                                       const proto::FileLockRange& range) const;
+                                                       const proto::FileLockRange& range) const {
+    return find_conflict(file, owner, range, [](auto /*client*/, auto /*token*/) { return true; });
+  }
+  // Skips each conflicting lock whose holder `is_match` rejects.
+  [[nodiscard]] proto::TestFileLockReply find_conflict(ObjectId file,
+                                                       const proto::FileLockOwner& owner,
+                                                       const proto::FileLockRange& range,
+                                                       LockHolderPredicate is_match) const;
 
   // Begins the lease `new_lease` if the owner's client needs one. Does not check for conflicts.
   // Returns Error::kConflict while cells of the client's previous lease remain.

@@ -26,9 +26,9 @@ void LockRangeIndex::remove_ranges(const proto::FileLockRecord& record) {
   for (const auto& range : record.ranges()) ranges_.erase(make_range(record.owner(), range));
 }
 
-proto::TestFileLockReply LockRangeIndex::find_conflict(
-    const proto::FileLockOwner& owner, const FileLockRange& range,
-    absl::FunctionRef<bool(std::uint64_t client)> has_lease) const {
+proto::TestFileLockReply LockRangeIndex::find_conflict(const proto::FileLockOwner& owner,
+                                                       const FileLockRange& range,
+                                                       LockHolderPredicate is_match) const {
   proto::TestFileLockReply reply;
   if (range.mode() == FileLockRange::UNLOCKED) return reply;
   // Shared ranges precede exclusive ones.
@@ -42,7 +42,8 @@ proto::TestFileLockReply LockRangeIndex::find_conflict(
     for (; held != ranges_.end() && held->bucket == bucket && held->first_byte <= range.last_byte();
          ++held) {
       const bool is_own = held->client == owner.client() && held->token == owner.token();
-      if (is_own || held->last_byte < range.first_byte() || !has_lease(held->client)) continue;
+      if (is_own || held->last_byte < range.first_byte() || !is_match(held->client, held->token))
+        continue;
       reply.set_conflict_client(held->client);
       reply.set_conflict_token(held->token);
       FileLockRange& conflict = *reply.mutable_conflict();

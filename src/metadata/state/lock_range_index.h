@@ -10,6 +10,8 @@
 
 namespace tetherfs::metadata {
 
+using LockHolderPredicate = absl::FunctionRef<bool(std::uint64_t client, std::uint64_t token)>;
+
 // The locked ranges of one file, ordered so that a search visits few ranges without a conflict.
 class LockRangeIndex {
  public:
@@ -17,10 +19,10 @@ class LockRangeIndex {
   void remove_ranges(const proto::FileLockRecord& record);
   [[nodiscard]] bool is_empty() const { return ranges_.empty(); }
 
-  // Ignores the ranges of each client for which `has_lease` returns false.
-  [[nodiscard]] proto::TestFileLockReply find_conflict(
-      const proto::FileLockOwner& owner, const proto::FileLockRange& range,
-      absl::FunctionRef<bool(std::uint64_t client)> has_lease) const;
+  // Returns the first conflicting range whose holder `is_match` accepts.
+  [[nodiscard]] proto::TestFileLockReply find_conflict(const proto::FileLockOwner& owner,
+                                                       const proto::FileLockRange& range,
+                                                       LockHolderPredicate is_match) const;
 
  private:
   // Ranges of one kind whose lengths are within a factor of two.

@@ -229,7 +229,7 @@ Task<Result<void>> KernelLocks::try_lock(ObjectId file, LockOwner owner, LockRan
   if (!status.has_error(Error::kWouldBlock)) co_return status;
   co_await wait_for_closed_descriptors(file, runtime::kNoDeadline);
   if (co_await client_.set_lock({.timeout = kReleaseDelay}, file, owner, range,
-                                OnLockConflict::kWait)) {
+                                OnLockConflict::kWaitWithoutDetection)) {
     co_return {};
   }
   // Waits for an announced unlock.

@@ -58,6 +58,9 @@ class KernelLocks {
                                     OnLockConflict on_conflict);
   Task<Result<std::optional<LockRange>>> test_fcntl_lock(ObjectId file, std::uint64_t owner,
                                                          LockRange range);
+  [[nodiscard]] bool may_hold_fcntl_lock(ObjectId file, std::uint64_t owner) const {
+    return latest_descriptors_.contains({file, owner});
+  }
 
   // For FLUSH and RELEASE. Neither sends a request unless a lock is held. The second only starts
   // the unlocks, because the kernel limits the number of unanswered RELEASEs.

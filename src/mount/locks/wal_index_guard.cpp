@@ -79,8 +79,9 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
   if (!status) co_return status;
   // SQLite takes no lock on the log. This one fences its writes if the mount's locks expire.
   for (const ObjectId log : std::span(*database_files).subspan(1)) {
-    const auto fenced = co_await client_.set_lock(kRootContext, log, kMountOwner,
-                                                  {LockMode::kExclusive}, OnLockConflict::kWait);
+    const auto fenced =
+        co_await client_.set_lock(kRootContext, log, kMountOwner, {LockMode::kExclusive},
+                                  OnLockConflict::kWaitWithoutDetection);
     if (!fenced) co_return fenced;
   }
   for (const ObjectId database_file : *database_files) {
@@ -220,7 +221,7 @@ Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descri
 Task<Result<void>> WalIndexGuard::lock_last_byte(ObjectId file, LockOwner owner) {
   const LockRange range{.mode = LockMode::kExclusive, .first_byte = kLastLockByte};
   const auto status = co_await client_.set_lock({.timeout = kReleaseTimeout}, file, owner, range,
-                                                OnLockConflict::kWait);
+                                                OnLockConflict::kWaitWithoutDetection);
   if (status) co_return status;
   co_return co_await client_.set_lock(kRootContext, file, owner, range, OnLockConflict::kFail);
 }

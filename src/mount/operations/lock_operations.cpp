@@ -1,8 +1,10 @@
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
 
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
+#include "mount/threads/current_call.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -40,6 +42,13 @@ Task<Reply> test_lock(Upcall upcall, ObjectId file, std::uint64_t owner, LockRan
   co_return to_flock(conflict->value_or(LockRange()));
 }
 
+// Linux detects no deadlock of OFD locks, which several processes may share. The upcall does not
+// tell them from a process's locks.
+Task<bool> is_process_lock_wait(const Upcall& upcall) {
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  co_return call.number == SYS_fcntl&& static_cast<int>(call.arguments[1]) == F_SETLKW;
+}
+
 Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info file, LockRange range,
                                   OnLockConflict on_conflict) {
   MountState& state = upcall.get_state();
@@ -67,6 +76,10 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
         co_await state.wal_indexes.admit_lmdb_user(upcall.get_context(), id, file.fh, range.mode);
     if (!admitted) co_return admitted;
   }
+  if (on_conflict != OnLockConflict::kFail && range.mode != LockMode::kUnlocked &&
+      state.locks.may_hold_fcntl_lock(id, file.lock_owner)) {
+    if (co_await is_process_lock_wait(upcall)) on_conflict = OnLockConflict::kWait;
+  }
   const auto status =
       co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
   if (!status) co_return status;
@@ -93,7 +106,7 @@ Task<Reply> await_change(Task<Result<void>> change) { co_return make_empty_reply
 // Any signal ends a wait for a lock. The client reverts a grant that crosses with the signal.
 void serve_change(const Upcall& upcall, Task<Result<void>> change, LockMode mode,
                   OnLockConflict on_conflict) {
-  const bool may_wait = on_conflict == OnLockConflict::kWait && mode != LockMode::kUnlocked;
+  const bool may_wait = on_conflict != OnLockConflict::kFail && mode != LockMode::kUnlocked;
   upcall.spawn(await_change(std::move(change)),
                may_wait ? CancelOn::kAnySignal : CancelOn::kFatalSignal);
 }
@@ -110,7 +123,8 @@ void add_lock_operations(fuse_lowlevel_ops& operations) {
                         struct flock* lock, int waits) {
     const Upcall upcall(request);
     const LockRange range = to_lock_range(*lock);
-    const OnLockConflict on_conflict = waits != 0 ? OnLockConflict::kWait : OnLockConflict::kFail;
+    const OnLockConflict on_conflict =
+        waits != 0 ? OnLockConflict::kWaitWithoutDetection : OnLockConflict::kFail;
     const ObjectId id = get_object(request, node);
     serve_change(upcall, set_fcntl_lock(upcall, id, *file, range, on_conflict), range.mode,
                  on_conflict);

@@ -45,6 +45,7 @@ void ProjectWorkload::prepare_trees() {
   if (!directory || parameters.object_number_bits() < kDefaultObjectNumberBits) return;
   quota_workload_.emplace(testbed_, admin_, *directory);
   trash_workload_.emplace(testbed_, admin_, *directory);
+  deadlock_workload_.emplace(testbed_, *directory);
   first_project_id_ += 2;
 }
 
@@ -52,6 +53,7 @@ void ProjectWorkload::start_change() {
   Random& random = testbed_.random;
   if (quota_workload_) quota_workload_->start_calls();
   if (trash_workload_ && random.generate_bool(0.3)) trash_workload_->start_tree();
+  if (deadlock_workload_) deadlock_workload_->start_transactions();
   if (creation_count_ == 0 || random.generate_bool(0.6)) {
     const auto directories = testbed_.workload.get_hints().list_entries(ObjectType::kDirectory);
     const bool uses_root = directories.empty() || random.generate_bool(0.1);
@@ -64,6 +66,8 @@ void ProjectWorkload::start_change() {
 }
 
 void ProjectWorkload::check_settled_tree() {
+  if (deadlock_workload_) deadlock_workload_->check_reports();
+  deadlock_workload_.reset();
   admin_.wait_until_settled();
   move_files_by_links(testbed_);
   simulation_.run_for(2s);  // Each partition reports its new retags.

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "simulation/deadlock_workload.h"
 #include "simulation/projects/quota_workload.h"
 #include "simulation/projects/trash_workload.h"
 
@@ -41,6 +42,7 @@ class ProjectWorkload {
   ProjectAdmin admin_;
   std::optional<QuotaWorkload> quota_workload_;
   std::optional<TrashWorkload> trash_workload_;
+  std::optional<DeadlockWorkload> deadlock_workload_;
   std::uint64_t first_project_id_ = 1;  // Of those that start_change creates.
   std::uint64_t creation_count_ = 0;
 };

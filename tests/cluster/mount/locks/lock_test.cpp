@@ -286,6 +286,38 @@ TEST_F(MountLockTest, TwoFlockUpgradesDoNotDeadlock) {
   });
 }
 
+TEST_F(MountLockTest, OneOfTwoFcntlUpgradesGetsEdeadlkAfterAFailover) {
+  ASSERT_EQ(try_fcntl(file_a, F_SETLK, make_range(F_RDLCK)), 0);
+  ASSERT_EQ(try_fcntl(file_b, F_SETLK, make_range(F_RDLCK)), 0);
+  const auto upgrade_and_unlock = [](const FileDescriptor& file) {
+    const int error = try_fcntl(file, F_SETLKW, make_range(F_WRLCK));
+    EXPECT_EQ(try_fcntl(file, F_SETLK, make_range(F_UNLCK)), 0);
+    return error;
+  };
+  auto first = std::async(std::launch::async, upgrade_and_unlock, std::cref(file_a));
+  EXPECT_EQ(first.wait_for(200ms), std::future_status::timeout);
+  const GroupId partition = get_partition(ObjectId{get_stat(a / "f").st_ino});
+  cluster->kill_server(find_leader(*cluster, static_cast<int>(to_underlying(partition))));
+  const std::array errors{upgrade_and_unlock(file_b), first.get()};
+  EXPECT_THAT(errors, testing::UnorderedElementsAre(0, EDEADLK));
+}
+
+TEST_F(MountLockTest, NonblockingRequestsAndOfdLocksCauseNoEdeadlk) {
+  ASSERT_EQ(try_fcntl(file_a, F_SETLK, make_range(F_RDLCK)), 0);
+  ASSERT_EQ(try_fcntl(file_b, F_OFD_SETLK, make_range(F_RDLCK)), 0);
+  auto first =
+      std::async(std::launch::async, try_fcntl, std::cref(file_a), F_SETLKW, make_range(F_WRLCK));
+  EXPECT_EQ(first.wait_for(200ms), std::future_status::timeout);
+  EXPECT_EQ(try_fcntl(file_b, F_OFD_SETLK, make_range(F_WRLCK)), EAGAIN);
+  auto second = std::async(std::launch::async, try_fcntl, std::cref(file_b), F_OFD_SETLKW,
+                           make_range(F_WRLCK));
+  EXPECT_EQ(second.wait_for(1200ms), std::future_status::timeout);
+  EXPECT_EQ(try_fcntl(file_b, F_OFD_SETLK, make_range(F_UNLCK)), 0);
+  EXPECT_EQ(first.get(), 0);
+  EXPECT_EQ(try_fcntl(file_a, F_SETLK, make_range(F_UNLCK)), 0);
+  EXPECT_EQ(second.get(), 0);
+}
+
 TEST_F(MountLockTest, LocksOrderStoresThroughSharedMappings) {
   constexpr int kIncrementCount = 50;
   ASSERT_EQ(get_errno(ftruncate(file_a.get(), sizeof(int))), 0);
