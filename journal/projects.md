@@ -87,3 +87,11 @@ Six writers in six directories wrote 11.7 MiB/s against a limit of 60 MiB, and s
 After random operations under kills of mount daemons and servers, `usage` counted 1 and 3 more files in two projects than a walk found. `fsck` agreed with the counters, so these were
 removed files that counted as in use. A write after a concurrent removal can explain the three. The single file had been closed, and nine runs with daemon kills alone did not repeat it.
 [Four causes](bugs/removed-file-counts-again.md) were found later.
+
+## A trial on upgraded data
+
+A model followed the manual as an administrator would. Release 42d504e wrote 36,000 objects on 3 servers, which were then upgraded one at a time. While `bench publish` ran on two mounts
+through two server kills, it created projects and quotas, exceeded a quota, set ACLs, removed a tree, restored it as its owner with a project's key, and mounted with that key and a read-only one.
+
+Each command gave the documented result. `usage` equalled a count by `find`, the restored tree had the same bytes, times, links and ACLs, and its old handle stayed stale.
+`publish` checked 42,441 operations without a violation, its longest stall was 481 ms, and `fsck` found no defect.

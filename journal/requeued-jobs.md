@@ -48,3 +48,19 @@ A program that is run unchanged still gets `EIO`, unless the scheduler's requeue
 
 Two parts of those refusals were not needed, and are gone. A file with several links had blocked every directory of the failed mount, and now blocks those above its links.
 A store that [precedes the expiry](loss-after-truncation.md) of the registration no longer marks the rerun.
+
+## Why no rule exists
+
+Take any design in which `write` can return before the servers have its bytes or their range, and in which a job can exit with status 0 while its host is cut off. Linux gives the second
+to every FUSE file system, because `exit` ignores the result of its closes and an abort of the connection ends them.
+
+Cut host A off after its job's last stored write, and let one more `write` return. In history 1, A then crashes. In history 2, the job exits, the connection is aborted, and A then crashes.
+No message leaves A after the cut, and its disk need not return. So the servers and B have equal states in both, and give B's equal calls equal results. A rule that publishes the first
+file publishes the second, which lacks bytes of a job that succeeded.
+
+| Attempt to escape the premises | Result |
+| --- | --- |
+| Clear the mark once B has overwritten every offset that A could have buffered | B starts at the stored size in both histories, so a long append of the next step passes too |
+| Clear it only if B writes without `O_APPEND` | `tar -r` and SQLite add to a file in that way, and `wget -c` uses `O_APPEND` |
+| Report each `close` to the servers before it stores the bytes | The cut precedes that report |
+| Commit each `write`, or log its range first | Safe, and no mark is needed. Each `write` then waits for a log sync |

@@ -24,6 +24,10 @@ and three requests without credentials. A grant also carried the name and the pa
 A writer whose file is moved out of its project must be able to report that it lost a write. Otherwise its registration stays, and nothing marks the file as
 incomplete. A write that only ends an existing registration is therefore exempt.
 
+A writer without a registration holds no bytes, and gets `EACCES` from `write` itself. It cannot mark the file: no server knows that it had the file open, so the same request would let a key
+block the renames of any file. Storing the previous project would narrow that to moved files, but would leave the old keys that power for ever. A tester (a model) found that the
+documents had promised a mark there too.
+
 Open reports are not checked. That would read the record of each of millions of open files, and a forged report only delays the freeing of an orphan.
 
 ## What a review found
