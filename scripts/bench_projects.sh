@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures what ACLs and the trash cost, on new local clusters. Run it as root, alternately with both
+# Measures the cost of ACLs, the trash, quotas and project keys. Run it as root, alternately with both
 # settings. DURATION sets the seconds of each case.
 # Usage: bench_projects.sh TETHERFS_BINARY on|off
 set -euo pipefail
@@ -8,6 +8,15 @@ binary=$(realpath "${1:?usage: bench_projects.sh TETHERFS_BINARY on|off}")
 setting=${2:?usage: bench_projects.sh TETHERFS_BINARY on|off}
 work_directory=$(mktemp -d)
 mountpoints=()
+
+# mount_all CONFIG_FILE
+mount_all() {
+  for mountpoint in m0 m1 m2 m3; do
+    mkdir -p "$mountpoint"
+    ./tetherfs mount --config "$1" "$mountpoint"
+    mountpoints+=("$mountpoint")
+  done
+}
 
 unmount_all() {
   for mountpoint in "${mountpoints[@]}"; do umount "$mountpoint"; done
@@ -40,11 +49,7 @@ trap clean_up EXIT
 ./tetherfs configure --config cluster/admin.toml --acls "$setting" --trash-purge-percent 100 >/dev/null
 
 # Root owns the first `depth` directories of each path, and another user publishes.
-for mountpoint in m0 m1 m2 m3; do
-  mkdir "$mountpoint"
-  ./tetherfs mount --config cluster/client.toml "$mountpoint"
-  mountpoints+=("$mountpoint")
-done
+mount_all cluster/client.toml
 for directory in 1: 4:/labs/oncology/results; do
   install --directory --mode=777 "m0${directory#*:}"
   options=()
@@ -60,3 +65,19 @@ unmount_all
 for workload in publish:512 rename-over:8; do
   run_case "trash $setting, ${workload%:*}" ./tetherfs bench "${workload%:*}" --config cluster/client.toml --clients "${workload#*:}"
 done
+
+./tetherfs project set --config cluster/admin.toml all --trash-days 0 >/dev/null
+./tetherfs trash purge --config cluster/admin.toml / --since 1d >/dev/null
+cp cluster/client.toml cluster/mount.toml
+if [[ $setting == on ]]; then
+  limits=(--config cluster/admin.toml --bytes 1P --files 1G)
+  ./tetherfs quota set "${limits[@]}" --project all >/dev/null
+  ./tetherfs quota set "${limits[@]}" --uid 0 >/dev/null
+  ./tetherfs quota set "${limits[@]}" --project all --uid 0 >/dev/null
+  ./tetherfs key issue --config cluster/admin.toml --project all cluster/project.key >/dev/null
+  sed -i s/client.key/project.key/ cluster/mount.toml
+fi
+sleep 3 # The servers free the purged files.
+run_case "quotas $setting, publish" ./tetherfs bench publish --config cluster/client.toml --clients 512
+mount_all cluster/mount.toml
+run_case "quotas and project key $setting, 64 clients" ./tetherfs bench publish --clients 64 "${mountpoints[@]/#/--mount=}"
