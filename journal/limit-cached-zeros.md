@@ -31,4 +31,4 @@ a descriptor or sent an upcall through one. From Linux 6.6, `read` bypasses the 
 A wait for every runnable thread of the host would also cover a thread that only shares a descriptor. But one throttled job would then stall each growth, and other PID namespaces
 and local truncations would remain.
 
-**Tests.** `SpliceGetsZerosDuringAppendsAndRemoteTruncations`, and in `tests/kernel_contract`, `ShrinkingDropsReferencedPagesBeyondSize`.
+**Tests.** `ReaderThatIsBlockedDuringATruncationGetsZeros`, and in `tests/kernel_contract`, `ShrinkingDropsReferencedPagesBeyondSize`.

@@ -19,9 +19,4 @@ void expect_known_issue_in_any_round(
   expect_known_issue(is_observed, fmt::format("{} (after {} rounds)", description, round_count));
 }
 
-void expect_known_race(bool is_observed, std::string_view description) {
-  if (!is_observed) GTEST_SKIP() << "the known race did not occur: " << description;
-  expect_known_issue(is_observed, description);
-}
-
 }  // namespace tetherfs::cluster_test

@@ -19,7 +19,4 @@ void expect_known_issue(bool is_observed, std::string_view description);
 void expect_known_issue_in_any_round(
     std::string_view description, const std::function<bool(const std::string& name)>& run_trigger);
 
-// For a race. Skips the test unless `is_observed`.
-void expect_known_race(bool is_observed, std::string_view description);
-
 }  // namespace tetherfs::cluster_test

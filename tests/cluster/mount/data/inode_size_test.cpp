@@ -10,11 +10,13 @@
 
 #include <array>
 #include <atomic>
+#include <future>
 
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include "cluster/known_issues/known_issue.h"
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
@@ -409,22 +411,30 @@ TEST_F(KnownIssueOldSizeTest, DelayedCallerOfUtimensatRestoresAnOldSizeInACovere
                                   });
 }
 
-using KnownIssuePaddingTest = MountUnnamedCallerSizeTest;
+using KnownIssuePaddingTest = MountTest;
 
-TEST_F(KnownIssuePaddingTest, SpliceGetsZerosDuringAppendsAndRemoteTruncations) {
-  std::atomic<bool> has_zeros = false;
-  run_appends_and_remote_truncations(a, b, [&](const FileDescriptor& file, off_t offset) {
-    std::array<int, 2> descriptors{};
-    ASSERT_EQ(get_errno(pipe2(descriptors.data(), O_CLOEXEC)), 0);
-    const FileDescriptor pipe_reader(descriptors[0]);
-    const FileDescriptor pipe_writer(descriptors[1]);
-    const ssize_t length = splice(file.get(), &offset, pipe_writer.get(), nullptr, 60'000, 0);
-    ASSERT_GT(length, 0);
-    std::string data(length, '.');
-    ASSERT_EQ(read(pipe_reader.get(), data.data(), data.size()), length);
-    if (data.find('\0') != std::string::npos) has_zeros = true;
-  });
-  expect_known_race(has_zeros, "splice returns zeros that no caller has written");
+// A page fault on a stopped mount blocks the reader after it has compared its range with i_size.
+TEST_F(KnownIssuePaddingTest, ReaderThatIsBlockedDuringATruncationGetsZeros) {
+  const std::string content(100, 'x');
+  write_text_file(a / "f", content);
+  write_text_file(b / "buffer", content);
+  const FileDescriptor reader = open_cached_reader(a / "f");
+  const FileDescriptor writer = open_file(a / "f", O_RDWR);
+  const SharedMapping mapping(writer, 1);
+  const SharedMapping buffer(open_file(b / "buffer", O_RDWR), content.size());
+  mapping.store("x");
+  std::future<ssize_t> byte_count;
+  {
+    const auto pause = pause_daemon(mount_b->get_pid());
+    byte_count = std::async(std::launch::async, [&] {
+      return pread(reader.get(), buffer.get_address(), content.size(), 0);
+    });
+    ASSERT_TRUE(wait_until([] { return is_waiting_for_daemon(getpid()); }));
+    ASSERT_EQ(get_errno(ftruncate(writer.get(), 50)), 0);
+  }
+  ASSERT_EQ(byte_count.get(), content.size());
+  expect_known_issue(buffer.get_bytes().back() == '\0',
+                     "pread returns zeros that no caller has written");
 }
 
 // The servers and the daemons inherit the test's processor affinity.
