@@ -10,7 +10,7 @@ packages=(
   libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libisal-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
 )
-packaging_packages=(debhelper dpkg-dev python3-pip python3-setuptools python3-wheel)
+packaging_packages=(build-essential debhelper python3-pip python3-setuptools python3-wheel)
 case "${1:-}" in
   build) ;;
   profile) packages+=(libclang-rt-19-dev llvm-19) ;;
