@@ -21,7 +21,7 @@ are limited to 128 MiB/s, so the goal of 15 s probably needs a higher limit.
 
 | Symptom | Cause | Change |
 | --- | --- | --- |
-| Compaction took 63% of the receiver's CPU at 3 million files | A table enters the last level only if it fits between its tables, and one table of manifests spanned all groups | After the first received table, that level is cut at group boundaries. The share fell only to 48%: below 256 MiB the store has one level, which each compaction of level 0 rewrites |
+| Compaction took 63% of the receiver's CPU at 3 million files | A table enters the last level only if it fits between its tables, and one table of manifests spanned all groups | Not fixed. Commit 7c8cb71e has code that cuts that level at group boundaries, but no commit calls it, so it was removed. A run that was meant to test it gave 48%: below 256 MiB the store has one level, which each compaction of level 0 rewrites |
 | The model test crashed | A member `Future` outlived its cancelled coroutine, and resumed it | The coroutine takes the `Future` first |
 | By reading: no progress on a slow disk | The first table waits for a sync of the store, which can exceed the 10 s timeout | The receiver answers retransmissions |
 

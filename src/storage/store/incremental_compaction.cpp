@@ -122,11 +122,10 @@ void IncrementalCompactor::set_split_keys(std::vector<std::string> keys) {
 }
 
 std::unique_ptr<rocksdb::SstPartitioner> IncrementalCompactor::CreatePartitioner(
-    const rocksdb::SstPartitioner::Context& context) const {
+    const rocksdb::SstPartitioner::Context& /*context*/) const {
   const std::scoped_lock lock(mutex_);
-  if (!split_keys_.empty()) return std::make_unique<KeyPartitioner>(split_keys_);
-  if (!separates_groups_ || context.output_level != kLevelCount - 1) return nullptr;
-  return std::make_unique<rocksdb::SstPartitionerFixedPrefix>(sizeof(GroupId));
+  if (split_keys_.empty()) return nullptr;
+  return std::make_unique<KeyPartitioner>(split_keys_);
 }
 
 }  // namespace tetherfs::storage

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -13,8 +12,6 @@
 
 namespace tetherfs::storage {
 
-inline constexpr int kLevelCount = 7;
-
 // Merges all tables of a database into its last level in steps, each of which rewrites about one
 // table. RocksDB frees the input of a compaction only at its end, so a single compaction can need
 // as much free space as the database has. Must be the database's sst_partitioner_factory.
@@ -25,10 +22,6 @@ class IncrementalCompactor final : public rocksdb::SstPartitionerFactory {
   [[nodiscard]] rocksdb::Status compact_database(
       rocksdb::DB& database, absl::FunctionRef<std::uint64_t()> measure_free_bytes);
 
-  // From now on, no new table of the last level spans two groups. An ingested table goes to that
-  // level only if it fits between its tables, and is otherwise rewritten on each level.
-  void separate_groups() { separates_groups_ = true; }
-
   const char* Name() const override { return "IncrementalCompactor"; }
   std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(
       const rocksdb::SstPartitioner::Context& context) const override;
@@ -36,7 +29,6 @@ class IncrementalCompactor final : public rocksdb::SstPartitionerFactory {
  private:
   void set_split_keys(std::vector<std::string> keys);
 
-  std::atomic<bool> separates_groups_ = false;
   mutable std::mutex mutex_;
   std::vector<std::string> split_keys_;  // Ascending. Each starts a new output table.
 };

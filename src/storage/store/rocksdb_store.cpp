@@ -74,7 +74,6 @@ rocksdb::Options make_database_options(const RocksDbOptions& options, rocksdb::E
   database.max_background_jobs = 4;
   // Bounds the dirty pages that a sync of the write-ahead log may have to wait for.
   database.bytes_per_sync = kMebibyte;
-  database.num_levels = kLevelCount;
   database.level_compaction_dynamic_level_bytes = true;
   // New objects have adjacent keys, so small files let a compaction skip most of the old ones.
   database.target_file_size_base = 8 * kMebibyte;
