@@ -4,8 +4,8 @@
 #include "base/limits.h"
 #include "client/cache/metadata_cache.h"
 #include "runtime/task_scope.h"
+#include "unit/server/client/tree_check.h"
 #include "unit/server/simulated_cluster.h"
-#include "verify/fsck.h"
 
 namespace tetherfs::server {
 namespace {
@@ -35,17 +35,6 @@ class SealedTreeTest : public testing::Test {
     return run(client_->get_attributes(context_, id, Via::kHandle)).value();
   }
   Result<void> seal_top() { return run(client_->seal_tree(context_, top_, &report_)); }
-
-  verify::FsckReport check_tree() {
-    simulation::Process process(cluster_.get_simulation(), "fsck:1");
-    rpc::ConnectionPool pool(process.get_loop(), process.get_network(), {});
-    rpc::Router router(process.get_loop(), pool,
-                       std::make_shared<const proto::ClusterMap>(cluster_.get_map()));
-    verify::FsckReport report =
-        run(verify::run_fsck(process.get_loop(), router, cluster_.get_map()));
-    EXPECT_TRUE(report.is_consistent()) << verify::format_report(report);
-    return report;
-  }
 
   SimulatedCluster cluster_;
   std::unique_ptr<Client> client_ = cluster_.create_client();
@@ -229,16 +218,17 @@ TEST_P(SealedTreeFaultTest, TreeIsSealedAndThenFreedThroughRacesAndCrashes) {
   expect_sealed(top_);
 
   ASSERT_TRUE(run(client_->remove_sealed_tree(context_, kRootId, "top")));
-  EXPECT_GT(check_tree().object_count, 150);
+  EXPECT_GT(check_tree(cluster_).object_count, 150);
   const auto get_entry_count = [&] {
     return run(client_->get_attributes(context_, inner_, Via::kDescriptor)).value().size;
   };
   for (const std::uint64_t entry_count = get_entry_count(); get_entry_count() == entry_count;)
     run_for(10ms);
   crash_random_server(1ms);
-  check_tree();
-  for (int minute = 0; minute < 20 && check_tree().object_count > 1; ++minute) run_for(1min);
-  EXPECT_EQ(check_tree().object_count, 1);
+  check_tree(cluster_);
+  for (int minute = 0; minute < 20 && check_tree(cluster_).object_count > 1; ++minute)
+    run_for(1min);
+  EXPECT_EQ(check_tree(cluster_).object_count, 1);
 }
 
 }  // namespace

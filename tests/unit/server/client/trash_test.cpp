@@ -8,7 +8,7 @@
 #include "protocol/usage.h"
 #include "tetherfs/acl.h"
 #include "unit/server/client/remote_client.h"
-#include "verify/fsck.h"
+#include "unit/server/client/tree_check.h"
 
 namespace tetherfs::server {
 namespace {
@@ -117,16 +117,6 @@ class TrashTest : public testing::Test {
     return run(client_->restore_trash(make_context(uid), std::move(selection), std::move(options),
                                       &report_));
   }
-  verify::FsckReport check_tree() {
-    simulation::Process process(cluster_.get_simulation(), "fsck:1");
-    rpc::ConnectionPool pool(process.get_loop(), process.get_network(), {});
-    rpc::Router router(process.get_loop(), pool,
-                       std::make_shared<const proto::ClusterMap>(cluster_.get_map()));
-    verify::FsckReport report =
-        run(verify::run_fsck(process.get_loop(), router, cluster_.get_map()));
-    EXPECT_TRUE(report.is_consistent()) << verify::format_report(report);
-    return report;
-  }
 
   SimulatedCluster cluster_;
   std::unique_ptr<Client> client_ = cluster_.create_client();
@@ -162,7 +152,7 @@ TEST_F(TrashTest, RemovedTreeReturnsWithAllAttributesAndNewIdsAfterARestartOfAll
   wait_for_collection();
   for (const std::uint32_t server : {1, 2, 3}) cluster_.stop_server(server);
   for (const std::uint32_t server : {1, 2, 3}) cluster_.restart_server(server);
-  check_tree();
+  check_tree(cluster_);
   EXPECT_EQ(get_usage(), (Usage{0, 1, content.size() + 9, 5}));
 
   ASSERT_TRUE(restore_paths({"/lab/run"}));
@@ -226,7 +216,7 @@ TEST_F(TrashTest, RemovedLinkOfAnExistingFileIsLinkedAgain) {
   EXPECT_EQ(lookup_path("/lab/run/deep/link").id, file);
   EXPECT_EQ(run(client_->purge_trash({}, {"/lab"})).value(), 2);
   EXPECT_EQ(read_path("/outside"), "content");
-  check_tree();
+  check_tree(cluster_);
 }
 
 TEST_F(TrashTest, UsersReachOnlyTheirOwnFilesBelowDirectoriesThatTheyMaySearch) {
@@ -320,7 +310,7 @@ TEST_F(TrashTest, FileOfADeadWriterIsRestoredOnlyOnRequest) {
   writer.get_process().crash();
   remove_tree(run_, "log");
   wait_for_collection();
-  check_tree();
+  check_tree(cluster_);
   ASSERT_TRUE(restore_paths({"/lab"}));
   EXPECT_EQ(report_.skipped_paths.at(0).reason, Error::kFileAbandoned);
   EXPECT_THAT(list_names(run_), ElementsAre("deep"));
@@ -351,7 +341,7 @@ TEST_F(TrashTest, ExpiryFreesTheChunksAndIsReported) {
   create_file(deep_, "file", std::string(kMebibyte, 'x'));
   remove_tree(lab_, "run");
   wait_for_collection();
-  EXPECT_EQ(check_tree().chunk_count, 1);
+  EXPECT_EQ(check_tree(cluster_).chunk_count, 1);
   set_retention(0s);
   create_file(lab_, "later", "");
   remove_tree(lab_, "later");
@@ -359,7 +349,7 @@ TEST_F(TrashTest, ExpiryFreesTheChunksAndIsReported) {
   wait_for_collection();
   const TrashListing listing = run(client_->list_trash({}, {"/lab"})).value();
   EXPECT_TRUE(listing.entries.empty() && listing.expired_time);
-  const verify::FsckReport report = check_tree();
+  const verify::FsckReport report = check_tree(cluster_);
   EXPECT_EQ(std::pair(report.object_count, report.chunk_count), std::pair(2UL, 0UL));
 }
 
