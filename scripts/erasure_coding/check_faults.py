@@ -142,7 +142,7 @@ class FaultCheck:
         print(f"{ratio:.3f} raw bytes per stored byte")
         assert ratio < 1.5
         print(cluster.run_admin("fsck"), end="")
-        assert ": 0 files were damaged" in cluster.run_admin("scrub")
+        assert ": 0 files were corrupt" in cluster.run_admin("scrub")
         # Reads depend on the rebuilt fragments while another domain is down.
         for server in range(2, SERVER_COUNT + 1, DOMAIN_COUNT):
             cluster.kill_server(server)

@@ -45,7 +45,7 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kLockLost, EIO, "file lock expired"},
     {Error::kTooManyLocks, ENOLCK, "too many file locks"},
     {Error::kNoAttribute, ENODATA, "no such attribute"},
-    {Error::kCorrupt, EIO, "every replica of the data is damaged"},
+    {Error::kCorrupt, EIO, "every replica of the data is corrupt"},
     {Error::kSnapshotLost, EIO, "the snapshot of the listing is no longer available"},
     {Error::kWriteLost, EIO, "a write to the file was lost"},
     {Error::kWritesPending, EIO, "a client has not stored its writes to the file"},

@@ -109,7 +109,7 @@ std::string describe_problem(const GroupHealth& group) {
   }
   if (!group.is_available()) {
     if (group.has_lost_majority) {
-      return "unavailable: a majority of the replicas had an empty, old or damaged disk, so "
+      return "unavailable: a majority of the replicas had an empty, old or corrupt disk, so "
              "acknowledged changes may be lost; run force-recovery";
     }
     if (group.has_answering_majority()) {
@@ -130,7 +130,7 @@ std::string describe_problem(const GroupHealth& group) {
                                   group.placement.servers().end());
   for (const std::uint32_t server : group.in_sync_servers) missing.erase(server);
   if (missing.empty() && group.lacks_fragments()) {
-    return "degraded: fragments are damaged, or on a disk or a server that is down";
+    return "degraded: fragments are corrupt, or on a disk or a server that is down";
   }
   if (missing.empty()) {
     return fmt::format("degraded: {} of {} replicas exist", group.placement.servers_size(),
@@ -182,7 +182,7 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
   std::vector<std::string> problems;
   for (const ServerHealth& server : health.servers) {
     if (server.status.is_recovering()) {
-      problems.push_back(fmt::format("server {} is recovering from an empty, old or damaged disk",
+      problems.push_back(fmt::format("server {} is recovering from an empty, old or corrupt disk",
                                      server.info.id()));
     }
     if (server.follows_other_history) {
@@ -193,7 +193,7 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
     }
     if (server.status.has_store_corruption()) {
       problems.push_back(
-          fmt::format("server {} has a damaged store, which it rebuilds once its groups are in "
+          fmt::format("server {} has a corrupt store, which it rebuilds once its groups are in "
                       "sync on the other servers; do not restart it",
                       server.info.id()));
     }
@@ -204,7 +204,7 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
                       server.info.id(), server.lost_chunk_count));
     }
     if (server.missing_chunk_count > server.lost_chunk_count) {
-      problems.push_back(fmt::format("server {} is fetching {} missing or damaged chunks",
+      problems.push_back(fmt::format("server {} is fetching {} missing or corrupt chunks",
                                      server.info.id(),
                                      server.missing_chunk_count - server.lost_chunk_count));
     }

@@ -170,7 +170,7 @@ DataDirectory::DataDirectory(fs::path path, const fs::path& backup_path, FileSys
     }
   } else {
     identity_ = make_identity(file_system, server);
-    evidence_ = "the data directory is missing or empty, or its identity file is damaged";
+    evidence_ = "the data directory is missing or empty, or its identity file is corrupt";
   }
   acquire_lock();
   sync_file_systems(
@@ -218,11 +218,11 @@ void DataDirectory::load_cluster_map(const fs::path& backup_path) {
     throw_error(path, "the cluster map belongs to another file system");
   }
   if (!backup_.has_cluster_map()) {
-    throw_error(path, fmt::format("the file is missing or damaged, and so is its backup {}",
+    throw_error(path, fmt::format("the file is missing or corrupt, and so is its backup {}",
                                   backup_path.string()));
   }
   cluster_map_ = backup_.cluster_map();
-  if (evidence_.empty()) evidence_ = "the cluster map is missing or damaged";
+  if (evidence_.empty()) evidence_ = "the cluster map is missing or corrupt";
 }
 
 std::vector<std::string> DataDirectory::list_log_files() const {
@@ -236,7 +236,7 @@ void DataDirectory::discard_unusable_storage() {
   const bool is_corrupt = is_quarantine_requested(path_);
   if (has_storage() && !is_corrupt) return;
   if (is_corrupt) {
-    evidence_ = "the write-ahead log or the store is damaged or of a discarded history";
+    evidence_ = "the write-ahead log or the store is corrupt or of a discarded history";
   } else if (evidence_.empty()) {
     evidence_ =
         list_log_files().empty() ? "the write-ahead log is missing" : "the store is missing";

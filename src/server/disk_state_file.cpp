@@ -28,7 +28,7 @@ DiskStateFile::DiskStateFile(const ServerRuntime& runtime)
   std::string evidence = runtime.old_disk_evidence;
   if (!try_read_message_file(runtime.disk, kDiskStateFileName, state_) &&
       runtime.disk.has_file(kDiskStateFileName)) {
-    evidence = fmt::format("{} is damaged", runtime.disk.get_path(kDiskStateFileName));
+    evidence = fmt::format("{} is corrupt", runtime.disk.get_path(kDiskStateFileName));
   }
   peer_versions_.insert(state_.peer_versions().begin(), state_.peer_versions().end());
   if (!evidence.empty()) mark_old(evidence);

@@ -49,7 +49,7 @@ void read_message_file(runtime::Disk& disk, const std::string& name,
                        google::protobuf::MessageLite& message) {
   if (try_read_message_file(disk, name, message)) return;
   throw SetupError(fmt::format("{}: the file is {}", disk.get_path(name),
-                               disk.has_file(name) ? "damaged: checksum mismatch" : "missing"));
+                               disk.has_file(name) ? "corrupt: checksum mismatch" : "missing"));
 }
 
 }  // namespace tetherfs::server

@@ -337,7 +337,7 @@ void MembershipFaults::corrupt_log(ServerNode& target) {
   hit_probe<"simulator.log_corrupt">();
   ServerNode::Image image{.files = disk.capture_image()};
   std::erase_if(image.files, [](const auto& file) { return file.first.starts_with("wal-"); });
-  replace_disk(target, image, "the log is damaged", "disk.corrupt_logs");
+  replace_disk(target, image, "the log is corrupt", "disk.corrupt_logs");
 }
 
 void MembershipFaults::replace_disk(ServerNode& target, const ServerNode::Image& image,

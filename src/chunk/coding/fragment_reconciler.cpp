@@ -45,7 +45,7 @@ Task<Result<void>> mark_fragments_corrupt(const GroupContext& group,
   }
   if (command.replaced_fragments().empty()) co_return {};
   const proto::FragmentRecord& first = command.replaced_fragments(0).fragment();
-  spdlog::warn("{} fragments of group {} on disk {} of server {} are damaged or absent, such as {}",
+  spdlog::warn("{} fragments of group {} on disk {} of server {} are corrupt or absent, such as {}",
                command.replaced_fragments_size(), to_underlying(group.id),
                format_config_id(first.disk()), first.server(),
                get_chunk_file_name(get_key(first.id())));

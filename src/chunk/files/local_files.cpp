@@ -143,7 +143,7 @@ void LocalFiles::repair_defect(ChunkKey key, Defect defect) {
   hit_probe<"chunk.corruption_detected">();
   ++shard_.counters.chunks_corrupt;
   std::ignore = directory_.mark_corrupt(key);
-  spdlog::warn("{} is damaged; repairing it from the other replicas", directory_.get_path(key));
+  spdlog::warn("{} is corrupt; repairing it from the other replicas", directory_.get_path(key));
 }
 
 void LocalFiles::start_reconciliation() {

@@ -49,7 +49,7 @@ int report_error(const HandleArguments& arguments, Error error) {
     message += fmt::format(": no majority answered within {} s", arguments.timeout_seconds);
     exit_status = kExitUnavailable;
   } else if (error == Error::kInvalidHandle) {
-    message += ": it is damaged or has an unknown format version";
+    message += ": it is corrupt or has an unknown format version";
   }
   print_error(fmt::format("{}: {}", escape_name(arguments.operand), message));
   return exit_status;

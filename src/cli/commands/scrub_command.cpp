@@ -60,10 +60,10 @@ class ServerHistory {
       const std::uint64_t start_id = server.status.start_id();
       if (start_ids_.try_emplace(id, start_id).first->second != start_id) {
         problems_.try_emplace(
-            id, "restarted during the scrub, as it does to rebuild a damaged store; see its log");
+            id, "restarted during the scrub, as it does to rebuild a corrupt store; see its log");
       }
       if (server.status.has_store_corruption())
-        problems_[id] = "has found damage in its store; tetherfs status shows the rebuild";
+        problems_[id] = "has found corruption in its store; tetherfs status shows the rebuild";
     }
   }
 
@@ -211,7 +211,7 @@ void print_report(const ScrubReport& report, bool is_json) {
     return fmt::print("{}\n", json.dump(2));
   }
   fmt::print(
-      "Scrubbed {} groups and {} chunk files: {} files were damaged or absent, {} are not "
+      "Scrubbed {} groups and {} chunk files: {} files were corrupt or absent, {} are not "
       "repaired.\n",
       report.group_count, report.verified_file_count, report.defective_file_count,
       report.unrepaired_file_count);

@@ -106,7 +106,7 @@ Key load_key_file(const fs::path& path) {
   };
   if (X509_check_private_key(key.certificate.get_native_handle(), key.private_key.get()) != 1 ||
       std::ranges::none_of(key.authorities, is_issuer)) {
-    throw_key_error(path, "the key file is damaged: its key and certificates do not match");
+    throw_key_error(path, "the key file is corrupt: its key and certificates do not match");
   }
   return key;
 }

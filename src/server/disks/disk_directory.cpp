@@ -129,7 +129,7 @@ std::optional<chunk::DiskId> read_disk_id(const ServerConfig& config, const fs::
   if (!try_read_message_file(*runtime::open_posix_disk(directory), kDiskIdentityFileName,
                              identity)) {
     throw CorruptDiskIdentityError(fmt::format(
-        "{}: the file is damaged: checksum mismatch; if this is the disk that disk list shows at "
+        "{}: the file is corrupt: checksum mismatch; if this is the disk that disk list shows at "
         "this path, run disk fail and then disk add, which keeps its chunks",
         (directory / kDiskIdentityFileName).string()));
   }

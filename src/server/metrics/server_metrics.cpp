@@ -71,7 +71,7 @@ void add_replica_metrics(const proto::ReplicaStatus& replica, std::uint32_t grou
   metrics.add_gauge("tetherfs_server_fragment_bytes", "The space that those stripes take.",
                     coding.totals().fragment_bytes());
   metrics.add_gauge("tetherfs_server_missing_fragments",
-                    "Their fragments that are damaged, or on a disk or a server that is down.",
+                    "Their fragments that are corrupt, or on a disk or a server that is down.",
                     coding.missing_fragment_count() + coding.offline_fragment_count());
   metrics.add_gauge("tetherfs_server_lost_stripes", "Stripes with too few fragments for a repair.",
                     coding.lost_stripe_count());

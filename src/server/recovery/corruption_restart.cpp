@@ -68,7 +68,7 @@ Task<void> restart_after_latent_corruption(runtime::EventLoop& loop, rpc::Connec
           return can_rebuild_replica(health, group, server);
         })) {
       report_corruption(
-          "rebuilding the damaged store: its groups are in sync on the other servers");
+          "rebuilding the corrupt store: its groups are in sync on the other servers");
     }
   }
 }

@@ -246,7 +246,7 @@ std::uint64_t LogSegment::visit_valid_frames(std::string_view bytes, std::uint64
 }
 
 void LogSegment::throw_corruption(std::uint64_t offset, std::string_view cause) const {
-  report_corruption(fmt::format("{}: the log is damaged at offset {}: {}", path_, offset, cause));
+  report_corruption(fmt::format("{}: the log is corrupt at offset {}: {}", path_, offset, cause));
 }
 
 }  // namespace tetherfs::storage

@@ -342,7 +342,7 @@ std::optional<bool> SegmentVerification::read_next_part() {
 
 void SegmentedLog::retire_corrupt_segment(SegmentNumber number) {
   if (!segments_.contains(number)) return;
-  spdlog::warn("{} is damaged; deleting it once the store has its entries",
+  spdlog::warn("{} is corrupt; deleting it once the store has its entries",
                disk_.get_path(make_name(kSegmentPrefix, number)));
   last_corrupt_number_ = std::max(last_corrupt_number_, number);
   sync();

@@ -81,13 +81,13 @@ TEST_F(ScrubCommandTest, RepairsAFlippedChunkByteAndRebuildsADivergedStore) {
   corrupt_chunk(2);
   const CommandResult first = run_scrub();
   EXPECT_EQ(first.exit_status, 0) << first;
-  EXPECT_THAT(first.output, HasSubstr("3 chunk files: 1 files were damaged or absent, 0 are not"));
+  EXPECT_THAT(first.output, HasSubstr("3 chunk files: 1 files were corrupt or absent, 0 are not"));
   EXPECT_THAT(first.output, HasSubstr("Rebuilt the diverged replica of partition 0 on server 1"));
   EXPECT_EQ(get_status(cluster_)["groups"][0]["rebuilt_replica_count"], 1);
 
   const CommandResult second = run_scrub();
   EXPECT_EQ(second.exit_status, 0) << second;
-  EXPECT_THAT(second.output, HasSubstr("0 files were damaged"));
+  EXPECT_THAT(second.output, HasSubstr("0 files were corrupt"));
   EXPECT_THAT(second.output, testing::Not(HasSubstr("Rebuilt")));
   EXPECT_TRUE(get_value(client_->read(file_, 0, data_.size())).data == data_);
 }
@@ -119,7 +119,7 @@ TEST_F(ScrubCommandTest, RepairsARemovedChunkDirectory) {
   fs::remove_all(cluster_.get_server_directory(3) / "data/chunks");
   const CommandResult result = run_scrub();
   EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_THAT(result.output, HasSubstr("1 files were damaged or absent, 0 are not"));
+  EXPECT_THAT(result.output, HasSubstr("1 files were corrupt or absent, 0 are not"));
 }
 
 class LostChunkCommandTest : public ScrubCommandTest {

@@ -181,7 +181,7 @@ TEST_F(DiskRecoveryTest, FlippedBytesInTheLogHeal) {
         cluster_.kill_server(kServer);
         flip_bytes(get_data_path(), "/wal-", 2078);
       },
-      "the log is damaged at offset");
+      "the log is corrupt at offset");
   EXPECT_TRUE(fs::exists(get_data_path() / "damaged-1" / "wal-000000000001"));
 }
 
@@ -206,7 +206,7 @@ TEST_F(DiskRecoveryTest, FlippedBytesInChunksAndSmallFilesHeal) {
           flip_bytes(get_data_path(), pattern, 9);
         }
       },
-      "is damaged");
+      "is corrupt");
   EXPECT_FALSE(fs::exists(get_data_path() / "damaged-1"));
 }
 

@@ -96,8 +96,8 @@ TEST_F(ChunkStorageTest, FlippedAndDeletedFilesAreNeverReturnedAndAreRepaired) {
     EXPECT_EQ(describe_result(reader->read(file_, 0, kWriteBytes)), "unavailable");
     const std::string status =
         run_tetherfs({"status", "--config", cluster_.get_admin_config()}).output;
-    return absl::StrContains(status, "server 1 is fetching 2 missing or damaged") &&
-           absl::StrContains(status, "server 2 is fetching 2 missing or damaged");
+    return absl::StrContains(status, "server 1 is fetching 2 missing or corrupt") &&
+           absl::StrContains(status, "server 2 is fetching 2 missing or corrupt");
   }));
   cluster_.start();
   expect_part(0);
@@ -117,7 +117,7 @@ TEST_F(ChunkStorageTest, CorruptionOnEveryReplicaIsAnErrorAndShowsInStatus) {
 
   const CommandResult status = run_tetherfs({"status", "--config", cluster_.get_admin_config()});
   EXPECT_EQ(status.exit_status, 1);
-  EXPECT_THAT(status.output, testing::HasSubstr("server 2 is fetching 1 missing or damaged"));
+  EXPECT_THAT(status.output, testing::HasSubstr("server 2 is fetching 1 missing or corrupt"));
 }
 
 TEST_F(ChunkStorageTest, ServerThatIsKilledDuringWritesCatchesUpAndTheSpaceComesBack) {

@@ -215,7 +215,7 @@ TEST_F(DataDiskTest, DiskWithACorruptIdentityIsAddedAgainWithItsChunks) {
   ASSERT_TRUE(write_files(5));
   const std::string old_id = get_id(disk);
   cluster_->stop();
-  write_text_file(disk.get_path() / "disk-identity", "damaged identity");
+  write_text_file(disk.get_path() / "disk-identity", "corrupt identity");
   cluster_->start();
   ASSERT_TRUE(wait_for_problem("run disk fail and then disk add"));
   EXPECT_TRUE(wait_for_problem("is missing; correct the error of its path"));
@@ -223,8 +223,8 @@ TEST_F(DataDiskTest, DiskWithACorruptIdentityIsAddedAgainWithItsChunks) {
   ASSERT_THAT(run_disk_command(*cluster_, {"fail", old_id}), has_exit_status(0));
 
   const fs::path unknown_path = create_disk().get_path();
-  write_text_file(unknown_path / "disk-identity", "damaged identity");
-  EXPECT_THAT(run_disk_add(*cluster_, 1, {unknown_path}), has_failure(1, "is damaged"));
+  write_text_file(unknown_path / "disk-identity", "corrupt identity");
+  EXPECT_THAT(run_disk_add(*cluster_, 1, {unknown_path}), has_failure(1, "is corrupt"));
 
   EXPECT_THAT(run_disk_add(*cluster_, 1, {disk.get_path()}).output, HasSubstr("with the chunks"));
   EXPECT_THAT(run_disk_command(*cluster_, {"remove", old_id}), has_exit_status(0));

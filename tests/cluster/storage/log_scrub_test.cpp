@@ -171,9 +171,9 @@ TEST_F(LogScrubTest, ScrubAndStatusReportPendingStoreCorruption) {
                            "20"};
   const CommandResult result = run_tetherfs(scrub);
   EXPECT_EQ(result.exit_status, 1) << result;
-  EXPECT_THAT(result.output, testing::HasSubstr("server 1 has found damage in its store"));
+  EXPECT_THAT(result.output, testing::HasSubstr("server 1 has found corruption in its store"));
   EXPECT_THAT(get_status(cluster_)["problems"].dump(),
-              testing::HasSubstr("server 1 has a damaged store"));
+              testing::HasSubstr("server 1 has a corrupt store"));
 
   const Process third(make_server_command(cluster_, 3));
   ASSERT_TRUE(wait_until([&] { return get_status(cluster_)["state"] == "healthy"; }));

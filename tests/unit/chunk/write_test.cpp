@@ -61,7 +61,7 @@ TEST(ChunkWriteTest, BadRequestsAreRefusedAndLeaveNothing) {
   EXPECT_EQ(get_error(make_write_request("data"), 2), Error::kNotLeader);
 
   proto::Request request = make_write_request("data");
-  request.mutable_write_chunk()->set_data("damaged in transit");
+  request.mutable_write_chunk()->set_data("corrupt in transit");
   EXPECT_EQ(get_error(request), Error::kUnavailable);
   request.mutable_write_chunk()->set_owner(to_underlying(make_object_id(GroupId{9}, 1)));
   EXPECT_EQ(get_error(request), Error::kStale);

@@ -105,9 +105,9 @@ TEST_F(DataDirectoryTest, InterruptedFormatIsEvidenceAndCanBeRepeated) {
 
 TEST_F(DataDirectoryTest, MissingMapIsRefusedWithoutABackupAndIsEvidenceWithOne) {
   fs::remove(path_ / kClusterMapFileName);
-  expect_refusal("/cluster-map: the file is missing or damaged, and so is its backup");
+  expect_refusal("/cluster-map: the file is missing or corrupt, and so is its backup");
   write_server_backup(backup_path_, make_map(kFileSystem), /*has_started=*/false);
-  EXPECT_EQ(start_server(), "the cluster map is missing or damaged");
+  EXPECT_EQ(start_server(), "the cluster map is missing or corrupt");
 }
 
 TEST_F(DataDirectoryTest, NewerFormatIsRefused) {
@@ -224,7 +224,7 @@ TEST_F(DataDirectoryTest, RestoreFromTheSameRunIsEvidenceEvenIfTheOwnerIsSetAfte
 TEST_F(DataDirectoryTest, CorruptIdentityIsEvidenceAndKeepsTheLog) {
   start_server();
   std::fstream(path_ / "identity").seekp(-1, std::ios::end).put('\1');
-  EXPECT_THAT(open_directory().get_old_disk_evidence(), HasSubstr("identity file is damaged"));
+  EXPECT_THAT(open_directory().get_old_disk_evidence(), HasSubstr("identity file is corrupt"));
   EXPECT_TRUE(fs::exists(path_ / kLogName));
 }
 
@@ -248,7 +248,7 @@ TEST_F(DataDirectoryTest, RepeatedCorruptionDuringARecoveryKeepsTheFirstFiles) {
   std::ofstream(path_ / "store" / "first").close();
   for (int count = 0; count < 4; ++count) {
     request_quarantine(path_);
-    EXPECT_THAT(start_server(), HasSubstr("damaged"));
+    EXPECT_THAT(start_server(), HasSubstr("corrupt"));
   }
   EXPECT_TRUE(fs::exists(path_ / "damaged-1" / "store" / "first"));
   EXPECT_TRUE(fs::exists(path_ / "damaged-2" / kLogName));

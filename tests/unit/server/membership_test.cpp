@@ -188,7 +188,7 @@ TEST_F(MembershipTest, RecoveryFinishesADeletionWhoseLogWasLost) {
     group->open_file("1-8")->sync();
     group->sync_directory();
   }
-  cluster_->restart_server(server, "the log is damaged");
+  cluster_->restart_server(server, "the log is corrupt");
   ASSERT_EQ(cluster_->list_chunk_files(server, kFirstChunkGroup).size(), 1);
   run_for(5s);
   EXPECT_THAT(cluster_->list_chunk_files(server, kFirstChunkGroup), IsEmpty());

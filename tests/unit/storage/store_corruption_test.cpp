@@ -96,7 +96,8 @@ class StoreCorruptionTest : public testing::Test {
           use_store(*store);
           const Contents contents = scan_store(*store);
           EXPECT_TRUE(contents == expected_contents)
-              << contents.size() << " cells after damage to " << table << " at offset " << offset;
+              << contents.size() << " cells after corruption to " << table << " at offset "
+              << offset;
         } catch (const SetupError&) {
           ++report_count;
         }
