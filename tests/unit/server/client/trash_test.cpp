@@ -295,9 +295,9 @@ TEST_F(LateCompactionTrashTest, InlineBytesOfATrashedFileMoveToAChunk) {
       run(client_->write({}, create_file(run_, "file", block), block.size(), block, Via::kHandle)));
   remove_tree(run_, "file");
   wait_for_collection();
-  ASSERT_EQ(check_tree().chunk_count, 0);
+  ASSERT_EQ(check_tree(cluster_).chunk_count, 0);
   run_for(2 * kCompactionDelay);
-  EXPECT_EQ(check_tree().chunk_count, 1);
+  EXPECT_EQ(check_tree(cluster_).chunk_count, 1);
   ASSERT_TRUE(restore_paths({"/lab"}));
   EXPECT_EQ(read_path("/lab/run/file"), block + block);
 }
