@@ -12,6 +12,7 @@
 #include <gmock/gmock.h>
 
 #include "base/ids.h"
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"
 #include "cluster/support/cluster_access.h"
@@ -25,6 +26,10 @@ using testing::MatchesRegex;
 // Partition 1, with the directory /restored, returns to a backup. Partition 0 has /intact.
 class TreeRepairTest : public testing::Test {
  protected:
+  explicit TreeRepairTest(const std::string& orphan_grace_seconds = "300")
+      : cluster_(2, {"--partitions", "2", "--replicas", "1", "--orphan-grace-seconds",
+                     orphan_grace_seconds}) {}
+
   void SetUp() override { ASSERT_NE(restored_server_, find_leader(cluster_, 0)); }
 
   void restart_from_backup() {
@@ -96,7 +101,7 @@ class TreeRepairTest : public testing::Test {
     }
   }
 
-  RestorableCluster cluster_{2, {"--partitions", "2", "--replicas", "1"}};
+  RestorableCluster cluster_;
   int restored_server_ = find_leader(cluster_, 1);
   std::unique_ptr<BlockingClient> client_ = create_client(cluster_);
   ObjectId intact_ = create_top_directory(*client_, "intact", 0);
@@ -244,6 +249,23 @@ TEST_F(TreeRepairTest, UndoneRenameReturnsTheReplacedFile) {
   EXPECT_THAT(restore_partition(), testing::HasSubstr("Undid the replacement of /intact/output\n"));
   expect_path(new_version, "/restored/temporary");
   expect_path(old_version, "/intact/output");
+}
+
+class KnownIssueTreeRepairTest : public TreeRepairTest {
+ protected:
+  KnownIssueTreeRepairTest() : TreeRepairTest(/*orphan_grace_seconds=*/"1") {}
+};
+
+TEST_F(KnownIssueTreeRepairTest, UndoneRenameLeavesNoEntryIfTheReplacedFileWasFreed) {
+  const ObjectId old_version = create_file(intact_, "output");
+  create_file(restored_, "temporary");
+  cluster_.back_up_running_server(restored_server_);
+  get_value(client_->rename(restored_, "temporary", intact_, "output"));
+  ASSERT_TRUE(wait_until([&] {
+    return client_->get_attributes(old_version, Via::kDescriptor).has_error(Error::kStale);
+  }));
+  EXPECT_THAT(restore_partition(), testing::HasSubstr("/intact/output"));
+  expect_known_issue(!has_entry(intact_, "output"), "the name has neither version of the file");
 }
 
 TEST_F(TreeRepairTest, ReplacedFileWhoseNameWasReusedMovesToLostAndFound) {
