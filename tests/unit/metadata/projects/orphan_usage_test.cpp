@@ -72,6 +72,7 @@ TEST_F(OrphanUsageTest, ChargeEndsAndResumesWithTheReports) {
   send_report(version_, {});
   run_for(2 * kOrphanGrace);
   expect_kept_without_charge(file_);
+  report_set({file_});  // The leader has dropped the set of the silent client.
   renew_set(2);
   EXPECT_EQ(get_usage(scope_), kUsageWithFile);
 }
