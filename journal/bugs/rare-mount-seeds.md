@@ -31,6 +31,18 @@ hole whose zeros the checker would have to accept. About one of its seeds in 100
 | Zeros for an unidentified reader | The kernel had evicted the padded page, before a direct write or after a truncation | Both count as forced evictions |
 | Old bytes under a lock of another file (`mounts` workload) | An eviction had skipped the page of an unanswered `READ`, and the client took the file for uncached | That `READ` reports its page again |
 
+Then 9 of 4,000 seeds still failed. The first four causes below explain them, and later sweeps found the others. No repair changed the model.
+
+| Seeds | Symptom | Cause | Repair |
+| --- | --- | --- | --- |
+| 1448, 1801, 1867 | Calls never returned | A growth held the size mutex and waited for a `READ` beyond the end. A write through the page cache moved the end, so that `READ` needed the mutex | The wait uses the current end |
+| 2325 | `SIGBUS` after such a write | The permission check of a daemon thread's `open` lowered `i_size` during the write | That reply is discarded |
+| 461 | The same | The `GETXATTR` stopped waiting for a lowering after 200 ms, before the `READ` that blocked the lowering had failed | It waits for up to 5 s. That `READ` still gets `EIO` |
+| 1809, 4043, 5009 | Zeros during such a write | The writer waited for the page of a held `READ`, which used up the 80 ms. The page was then evicted and refilled at once | Each `READ` has its own 80 ms, for a second after the `GETXATTR` |
+| 4154, 4511, 6699 | Zeros after a truncation on the reader's mount | The truncation's own eviction counted only for a `READ` that had needed a resize | It counts for each padded `READ` |
+| 4845 | Zeros after a truncation above `i_size` | The reply raised the size, so its caller zeroed the added range of a page that had just been filled | The daemon raises the size first |
+| 5100394 | Zeros during a write through the page cache | The reader kept the padded page while it slept on a `READ` beyond the end, which the write held | The write holds no `READ` beyond its own end, and then waits for the readers again |
+
 A loaded machine also gave `EAGAIN` for concurrent unidentified truncations on one mount. A lowering had recorded a replaced size although a pending `SETATTR` reply hid it from every later
 holder of the lock. With the lock timeout set to 0, the test failed in 4 of 5 runs before the repair and in none after.
 

@@ -88,6 +88,20 @@ std::set<std::uint64_t> update_baselines(Services& services, Inode& inode, std::
   return stale_pages;
 }
 
+// A reader can keep a padded page while it sleeps on a page beyond the end of the write.
+Task<void> wait_for_readers_of_padding(Services& services, InodePointer inode) {
+  co_await wait_for_readers(services, inode);
+  const auto has_later_read = [&] {
+    return inode->size.is_exact() && std::ranges::any_of(inode->page_reads, [&](const auto& read) {
+             return read.pages.begin * services.get_page_bytes() >= inode->extension_end_offset;
+           });
+  };
+  if (!has_later_read()) co_return;
+  const runtime::MonotonicTime deadline = services.get_time() + kLockedPageTimeout;
+  while (has_later_read() && services.get_time() < deadline) co_await inode->changed.wait(deadline);
+  co_await wait_for_readers(services, inode);
+}
+
 Task<void> evict_stale_pages(Services& services, InodePointer inode, std::uint64_t offset,
                              std::string_view data) {
   const std::uint64_t page_bytes = services.get_page_bytes();
@@ -116,7 +130,7 @@ Task<void> evict_stale_pages(Services& services, InodePointer inode, std::uint64
   }
   // A reader may have a page that was evicted, and whose zeros this write did not replace.
   if (inode->is_extending_through_pages && !(inode->padded_pages.empty() && stale_pages.empty()))
-    co_await wait_for_readers(services, inode);
+    co_await wait_for_readers_of_padding(services, inode);
   inode->refills.clear();
 }
 
@@ -167,6 +181,7 @@ Task<Result<void>> write_through_pages(Services& services, Context context, Open
   const auto prepared = co_await descriptor.get_file().prepare_page_fill(context);
   if (!prepared) co_return prepared;
   const std::uint64_t end_offset = request.offset + request.data.size();
+  inode->extension_end_offset = end_offset;
   inode->is_extending_through_pages = end_offset > inode->size.get_recorded();
   const absl::Cleanup finish_extension = [&] {
     inode->is_extending_through_pages = false;

@@ -105,7 +105,8 @@ struct Inode {
   std::set<std::uint64_t> padded_pages;  // Indexes. Such a page may be gone and still referenced.
   std::uint64_t held_page_count = 0;     // The READs of that many first pages get no padding.
   std::uint64_t drain_count = 0;
-  bool is_extending_through_pages = false;  // No READ then gets padding.
+  bool is_extending_through_pages = false;
+  std::uint64_t extension_end_offset = 0;  // No READ that begins below it then gets padding.
   // Each thread may take a reference to a padded page until its descriptor is released. That is
   // only compared, and null after a takeover. The value is `reader_count` at its last reply.
   std::map<std::pair<ThreadId, const OpenFile*>, std::uint64_t> readers;

@@ -82,7 +82,9 @@ class PageRead {
   }
 
   [[nodiscard]] bool can_pad() const {
-    return inode_->size.is_exact() && !inode_->is_extending_through_pages &&
+    return inode_->size.is_exact() &&
+           (!inode_->is_extending_through_pages ||
+            request_.offset >= inode_->extension_end_offset) &&
            request_.offset / services_.get_page_bytes() >= inode_->held_page_count;
   }
 

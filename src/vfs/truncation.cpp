@@ -88,7 +88,10 @@ Task<void> extend_modified_page(Services& services, InodePointer inode, Attribut
     runtime::Timer timeout(services.loop);
     timeout.start_after(kModifiedPageTimeout, [finished] { finished.set_value(false); });
     services.background.spawn(evict_tail(services, inode, old_size, finished));
-    if (co_await finished.get_future()) co_await wait_for_readers(services, inode);
+    if (!co_await finished.get_future()) co_return;
+    co_await wait_for_readers(services, inode);
+    // If the reply raised i_size, its caller would zero the added range of a refilled page.
+    co_await resize_inode(services, inode, file.size, thread, guard);
     co_return;
   }
   std::set<std::uint64_t> padded_pages = std::exchange(inode->padded_pages, {});
