@@ -40,6 +40,18 @@ median upcall is answered in 7 µs. Most of the other 25 µs is the caller's wak
 So answering on the caller's processor would gain a third at best, and the scheduler does not keep the caller there. Only
 [fewer upcalls](kernel-cache.md#attributes) can approach 0.04 s.
 
+That third was wrong for an idle machine, whose processors halt. Two runs at 17005445 on an idle one with 32 cores, in ms:
+
+| Placement, by `taskset` | `ls -lR` of numpy | `import numpy, pandas` | `cp -a` of `numpy/core` |
+| --- | --- | --- | --- |
+| None | 307–361 | 1,040–1,080 | 490–517 |
+| The caller on one processor | 268–327 | 1,060–1,120 | 551–590 |
+| Also a `SCHED_IDLE` loop there, so that it never halts | 225–240 | 709–823 | 591–597 |
+| The caller and the daemon's event loop on one processor | 128–134 | 624–636 | 443–454 |
+
+So wake-ups on another processor are 60% of `ls -lR` and 40% of an import. The scheduler would keep the caller on the loop's processor only if the loop
+followed it at `SCHED_IDLE`. That was not built: a caller that then computes would starve every other caller and each recall, and new threads would inherit both settings.
+
 In `mix` at 18,000 operations/s, the 64 callers spent 36% of their time in `GETATTR` (13 per operation, median 55 µs), 9% in `LOOKUP` and 13%
 in mutations. About 37% was outside upcalls: wake-ups, kernel locks and the callers themselves. From 47bd292 to 4e917c8, `mix` rose from
 12,100–12,600 to 15,300–17,100 operations/s. That is the sum of longer entry timeouts, fewer requests for [busy directories](busy-ancestors.md)

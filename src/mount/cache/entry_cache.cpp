@@ -23,7 +23,8 @@ constexpr milliseconds kRoundingMargin{30};  // Three ticks at the lowest CONFIG
 // rm -r traverses a directory less often, and would only pay for the cancellation.
 constexpr std::uint32_t kMinTraversalCount = 4;
 constexpr std::chrono::seconds kMaxTraversalInterval{5};
-// A name that has changed gets no timeout for this long.
+// A name gets no timeout for this long if it has moved, or has lost two timeouts within this time.
+// One loss is common: tar and cp -a set the mode of each directory that they have filled.
 constexpr std::chrono::seconds kBackoffDuration{1};
 constexpr std::size_t kMaxEntryCount = 2048;
 // Each GETATTR checks the cached entries of its directory.
@@ -327,11 +328,16 @@ Task<Result<void>> EntryCache::expire_subtrees(const std::vector<fuse_ino_t>& no
 
 Task<Result<void>> EntryCache::expire_timeouts(std::vector<Key> keys) {
   if (keys.empty()) co_return {};
+  const runtime::Duration now = read_coarse_clock();
   for (const Key& key : keys) {
-    usages_[key.second].min_caching_time = read_coarse_clock() + kBackoffDuration;
     Timeout& timeout = timeouts_.at(key);
-    if (!std::exchange(timeout.is_expiring, true))
+    if (!std::exchange(timeout.is_expiring, true)) {
+      Usage& usage = usages_[key.second];
+      usage.traversal_count = 0;
+      if (now < std::exchange(usage.cancellation_time, now) + kBackoffDuration)
+        usage.min_caching_time = now + kBackoffDuration;
       cancellations_.emplace(dentries_.list_path(key.first).size(), key);
+    }
     for (const pid_t thread : timeout.installing_threads) watch_thread(thread);
   }
   cancellation_added_.notify_all();

@@ -136,6 +136,7 @@ class EntryCache {
     std::uint64_t dentry_version = 0;
     std::uint32_t traversal_count = 0;
     runtime::Duration traversal_time{};
+    runtime::Duration cancellation_time{};
     runtime::Duration min_caching_time{};
   };
 

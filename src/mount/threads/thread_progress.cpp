@@ -1,7 +1,9 @@
 #include "mount/threads/thread_progress.h"
 
+#include <sched.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <chrono>
 #include <filesystem>
 #include <fstream>
@@ -63,6 +65,8 @@ Task<SystemCall> wait_for_system_call(runtime::EventLoop& loop, pid_t thread) {
 }
 
 Task<void> wait_for_progress(SyscallThreadPool& threads, pid_t thread) {
+  // Saves two thread switches at the first use of each file whose mode a finished program has set.
+  if (sched_getscheduler(thread) == -1 && errno == ESRCH) co_return;
   const SyscallThreadPool::Handle reader = co_await threads.acquire();
   if (!reader) co_return;
   co_await reader->run([thread] {
