@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/acl.h"
 #include "base/error_table.h"
+#include "base/whiteout.h"
+#include "base/xattr_names.h"
 #include "metadata/apply.h"
 #include "metadata/command_window.h"
 #include "metadata/leader/leader.h"
@@ -56,7 +57,9 @@ Result<void> check_key_scope(const PartitionState& state, const proto::Request& 
 }
 
 // An ACL can be removed while they are off.
-bool is_refused_acl_change(const proto::SetXattrRequest& request, const proto::ClusterMap& map) {
+bool is_refused_xattr_change(const proto::SetXattrRequest& request, const proto::ClusterMap& map) {
+  if (is_trusted_xattr_name(request.name()))
+    return !protocol::is_feature_active(map, protocol::Feature::kOverlayLayers);
   return is_acl_name(request.name()) &&
          (!protocol::is_feature_active(map, protocol::Feature::kAcls) ||
           (!protocol::are_acls_enabled(map) && !request.value().empty()));
@@ -69,6 +72,7 @@ bool needs_inactive_feature(const proto::Mutation& mutation, const proto::Cluste
       {mutation.has_seal() || mutation.remove().is_sealed_tree(), Feature::kSealedTrees},
       {mutation.has_purge_trash(), Feature::kTrash},
       {mutation.create().naming() != to_underlying(FileNaming::kNamed), Feature::kUnnamedFiles},
+      {leaves_whiteout(static_cast<RenameMode>(mutation.rename().mode())), Feature::kOverlayLayers},
   };
   return std::ranges::any_of(requirements, [&](const auto& requirement) {
     return requirement.first && !protocol::is_feature_active(map, requirement.second);
@@ -192,7 +196,7 @@ class PartitionReplica final : public Partition {
     if (status && needs_inactive_feature(request.mutation(), shard_.cluster_map)) {
       status = Error::kOverloaded;
     }
-    if (status && is_refused_acl_change(request.mutation().set_xattr(), shard_.cluster_map)) {
+    if (status && is_refused_xattr_change(request.mutation().set_xattr(), shard_.cluster_map)) {
       status = Error::kUnsupported;
     }
     for (int round = 0;

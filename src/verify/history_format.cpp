@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "base/whiteout.h"
 #include "verify/model/tree.h"
 
 namespace tetherfs::verify {
@@ -85,7 +86,8 @@ void append_details(Fields& fields, const calls::CreateSymlink& call) {
 void append_details(Fields& fields, const calls::Rename& call) {
   fields = {format_id(call.source_directory), quote_bytes(call.source_name),
             format_id(call.target_directory), quote_bytes(call.target_name)};
-  if (call.mode == RenameMode::kNoReplace) fields.emplace_back("no-replace");
+  if (leaves_whiteout(call.mode)) fields.emplace_back("whiteout");
+  if (remove_whiteout_flag(call.mode) == RenameMode::kNoReplace) fields.emplace_back("no-replace");
   if (call.mode == RenameMode::kExchange) fields.emplace_back("exchange");
 }
 

@@ -1,5 +1,7 @@
 #include "verify/operation_traits.h"
 
+#include "base/whiteout.h"
+
 namespace tetherfs::verify {
 namespace {
 
@@ -11,6 +13,7 @@ bool holds_any(const Call& call) {
 }  // namespace
 
 bool is_create(const Call& call) {
+  if (const auto* rename = std::get_if<calls::Rename>(&call)) return leaves_whiteout(rename->mode);
   return holds_any<calls::CreateFile, calls::CreateDirectory, calls::CreateSymlink,
                    calls::CreateSpecialFile>(call);
 }
@@ -30,7 +33,9 @@ bool reports_change(const Operation& operation) {
 
 std::optional<ObjectId> get_created_id(const Operation& operation) {
   if (!is_create(operation.call) || !reports_change(operation)) return std::nullopt;
-  return get_result_ids(operation.result).at(0);
+  const ObjectIds ids = get_result_ids(operation.result);
+  if (ids.empty()) return std::nullopt;  // A rename does not report its whiteout.
+  return ids.front();
 }
 
 ObjectIds get_argument_ids(const Call& call) {

@@ -163,10 +163,12 @@ Task<void> Workload::create_random_symlink(Session session) {
 Task<void> Workload::create_random_special_file(Session session) {
   if (is_tree_full()) co_return co_await unlink_random_entry(session);
   const EntryKey key = hints_.choose_any_key();
-  const SpecialFileOptions options{
+  SpecialFileOptions options{
       .type = random_.choose_value({ObjectType::kFifo, ObjectType::kBlockDevice}),
       .mode = choose_mode(),
       .device = ++content_count_};
+  if (options_.uses_container_calls && random_.generate_bool(0.3))
+    options = {.type = ObjectType::kCharacterDevice};
   const Context context = generate_context();
   update_hint(
       key, co_await session.client.create_special_file(context, key.directory, key.name, options));
@@ -474,6 +476,9 @@ std::uint32_t Workload::choose_mode() {
 }
 
 RenameMode Workload::choose_rename_mode() {
+  if (options_.uses_container_calls && !is_tree_full() && random_.generate_bool(0.15))
+    return random_.choose_value(
+        {RenameMode::kReplaceWithWhiteout, RenameMode::kNoReplaceWithWhiteout});
   return random_.choose_value(
       {RenameMode::kReplace, RenameMode::kReplace, RenameMode::kNoReplace, RenameMode::kExchange});
 }

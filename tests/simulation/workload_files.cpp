@@ -121,7 +121,9 @@ Task<void> Workload::use_random_xattr(Session session) {
   const Context context = generate_context();
   const ObjectId object =
       random_.generate_bool(0.6) ? choose_contended_file() : hints_.choose_object();
-  const std::string name = random_.choose_value({"user.a", "user.a", "user.b", "trusted.a"});
+  const char* const other_name = options_.uses_container_calls ? "trusted.a" : "security.a";
+  const std::string name =
+      random_.choose_value<const char*>({"user.a", "user.a", "user.b", other_name});
   const Via via = choose_via();
   switch (random_.generate_below(5)) {
     case 0:

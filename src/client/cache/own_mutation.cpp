@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "base/whiteout.h"
 #include "protocol/extent.h"
 #include "tetherfs/acl.h"
 
@@ -98,7 +99,7 @@ void OwnMutation::release_renamed_entries(const proto::RenameRequest& request) {
   const ObjectId source{request.source_directory()};
   const ObjectId target{request.target_directory()};
   // The reply does not say what was moved, so only one listing with both names can follow.
-  if (source == target) {
+  if (source == target && !leaves_whiteout(static_cast<RenameMode>(request.mode()))) {
     const bool is_exchange = request.mode() == to_underlying(RenameMode::kExchange);
     const ListingChange change = is_exchange ? ListingChange::kExchange : ListingChange::kMove;
     start_listing_change(source, request.source_name(), change);

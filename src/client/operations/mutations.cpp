@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "base/whiteout.h"
 #include "client/operations/lookups.h"
 #include "client/operations/queries.h"
 #include "protocol/conversions.h"
@@ -196,6 +197,8 @@ Task<Result<void>> rename(Session& session, Call call, EntryOperand source, Entr
   request.set_required_target(to_underlying(target.required_object.value_or(ObjectId{})));
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
+  if (leaves_whiteout(mode) && !session.is_feature_active(protocol::Feature::kOverlayLayers))
+    co_return Error::kInvalidArgument;  // As renameat2(2) reports an unsupported flag.
   set_publisher(session, request);
   co_return co_await mutate_directory(session, call, source.directory, std::move(mutation));
 }

@@ -4,13 +4,14 @@
 
 #include "base/acl.h"
 #include "base/limits.h"
+#include "base/xattr_names.h"
 
 namespace tetherfs::client {
 namespace {
 
 Result<void> check_name(const std::string& name) {
   if (name.size() > kMaxNameBytes) return Error::kNameTooLong;
-  if (!name.starts_with(kXattrNamespace) && !is_acl_name(name)) return Error::kUnsupported;
+  if (!is_supported_xattr_name(name)) return Error::kUnsupported;
   return {};
 }
 
@@ -59,7 +60,7 @@ Task<Result<std::string>> get_xattr(Session& session, Call call, ObjectId object
                                     Via via) {
   if (const auto status = check_name(name); !status) co_return status.error();
   if (is_acl_name(name)) co_return co_await get_acl(session, call, object, std::move(name), via);
-  if (name != kXattrNamespace && name.find('\0') == std::string::npos &&
+  if (is_well_formed_xattr_name(name) &&
       session.view_cache(call).has_no_xattrs(object, kAccessRead)) {
     co_await session.record_hit();
     co_return Error::kNoAttribute;

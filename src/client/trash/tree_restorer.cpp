@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include "base/whiteout.h"
 #include "client/operations/lookups.h"
 #include "client/operations/mutations.h"
 #include "client/operations/xattrs.h"
@@ -153,7 +154,9 @@ Task<Result<TrashItem>> TreeRestorer::read_existing_directory(const std::string&
 Task<Result<void>> TreeRestorer::restore_file(const Node& node, ObjectId directory) {
   const TrashItem& source = *node.source;
   Result<void> refusal = options_.includes_incomplete_files ? Result<void>() : source.status;
-  if (is_device(source.attributes) && context_.credentials.uid != 0) refusal = Error::kNotPermitted;
+  if (is_device(source.attributes) && !is_whiteout(source.attributes) &&
+      context_.credentials.uid != 0)
+    refusal = Error::kNotPermitted;
   if (!refusal) {
     report_.skipped_paths.push_back({get_target_path(node), refusal.error()});
     co_return {};

@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "base/whiteout.h"
 #include "metadata/operations/acls.h"
 #include "metadata/operations/changed_items.h"
 #include "metadata/operations/mutations.h"
@@ -67,6 +68,16 @@ Object make_object(const proto::CreateRequest& request, const proto::Credentials
   return object;
 }
 
+// Returns the id that `object` will have in `partition`.
+Result<ObjectId> prepare_creation(Execution& execution, GroupId partition, const Object& object) {
+  const auto created = execution.run_prepared_step(
+      {make_object_id(partition, 0),
+       Step::CreateObject{object.first_link, static_cast<const Attributes&>(object), object.depth,
+                          object.project, object.access_acl, object.default_acl}});
+  if (!created) return created.error();
+  return created->attributes.id;
+}
+
 }  // namespace
 
 MutationResult apply_create(const proto::CreateRequest& request, const LocalMutation& mutation) {
@@ -75,10 +86,11 @@ MutationResult apply_create(const proto::CreateRequest& request, const LocalMuta
   const auto entry = execution.inspect_entry({ObjectId{request.directory()}, request.name()});
   if (auto answer = check_name_is_free(request, execution.get_plan(), entry))
     return std::move(*answer);
-  if (is_device(static_cast<ObjectType>(request.type())) && !is_root(execution.get_caller())) {
+  Object object = make_object(request, execution.get_caller(), *entry);
+  if (is_device(object.type) && !is_root(execution.get_caller()) &&
+      !(is_whiteout(object) && state.header.has_feature(protocol::Feature::kOverlayLayers))) {
     return Error::kNotPermitted;
   }
-  Object object = make_object(request, execution.get_caller(), *entry);
   const auto admitted =
       state.usage.check_growth(get_usage_scope(object), {request.content().size(), 1});
   if (!admitted) return admitted.error();
@@ -111,17 +123,26 @@ MutationResult plan_remote_create(const proto::CreateRequest& request, Execution
 
   Object directory = make_object(request, execution.get_caller(), *entry);
   const GroupId partition{execution.get_plan().directory_partition()};
-  const auto created = execution.run_prepared_step(
-      {make_object_id(partition, 0),
-       Step::CreateObject{directory.first_link, static_cast<const Attributes&>(directory),
-                          directory.depth, directory.project, directory.access_acl,
-                          directory.default_acl}});
-  if (!created) return created.error();
+  const auto id = prepare_creation(execution, partition, directory);
+  if (!id) return id.error();
 
-  directory.id = created->attributes.id;
+  directory.id = *id;
   mark_created(directory, time);
   execution.set_entry(directory.first_link, EntryTarget{directory.id, directory.type});
   return make_attributes_reply(directory);
+}
+
+Result<EntryTarget> plan_whiteout(const Link& link, EntryState entry, Execution& execution) {
+  if (execution.get_plan().is_out_of_space()) return Error::kNoSpace;
+  proto::CreateRequest request;
+  request.set_directory(to_underlying(link.directory));
+  request.set_name(link.name);
+  request.set_type(to_underlying(ObjectType::kCharacterDevice));
+  entry.default_acl.clear();  // With the mode 0, an inherited ACL would grant nothing.
+  const Object whiteout = make_object(request, execution.get_caller(), entry);
+  const auto id = prepare_creation(execution, get_partition(link.directory), whiteout);
+  if (!id) return id.error();
+  return EntryTarget{*id, whiteout.type};
 }
 
 }  // namespace tetherfs::metadata

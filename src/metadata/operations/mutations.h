@@ -16,6 +16,8 @@ MutationResult plan_retag(const proto::RetagRequest& request, Execution& executi
 // Creates a directory in the plan's directory_partition.
 MutationResult plan_remote_create(const proto::CreateRequest& request, Execution& execution,
                                   Timestamp time);
+// Creates a whiteout with the parent link `link`. The caller must point that entry to the result.
+Result<EntryTarget> plan_whiteout(const Link& link, EntryState entry, Execution& execution);
 
 // A mutation of the home partition alone, while its log entry is applied.
 struct LocalMutation {

@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "base/whiteout.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/writers/buffer_reports.h"
@@ -87,12 +88,24 @@ Result<void> replace_target(Execution& execution, EntryTarget moved, const Entry
   return {};
 }
 
+// Returns what the source entry names after a rename that is no exchange.
+Result<std::optional<EntryTarget>> plan_source_target(const proto::RenameRequest& request,
+                                                      const Link& source, const EntryState& entry,
+                                                      Execution& execution) {
+  if (!leaves_whiteout(static_cast<RenameMode>(request.mode())) ||
+      is_planted(PlantedBug::kRenameOmitsWhiteout))
+    return std::optional<EntryTarget>();
+  const auto whiteout = plan_whiteout(source, entry, execution);
+  if (!whiteout) return whiteout.error();
+  return std::optional(*whiteout);
+}
+
 }  // namespace
 
 MutationResult plan_rename(const proto::RenameRequest& request, Execution& execution) {
   const Link source{ObjectId{request.source_directory()}, request.source_name()};
   const Link target{ObjectId{request.target_directory()}, request.target_name()};
-  const auto mode = static_cast<RenameMode>(request.mode());
+  const RenameMode mode = remove_whiteout_flag(static_cast<RenameMode>(request.mode()));
 
   const auto source_entry = execution.inspect_entry(source);
   if (!source_entry) return source_entry.error();
@@ -109,12 +122,13 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   const auto subtree_status = check_subtree(execution, *source_entry);
   if (subtree_status.has_error(Error::kConflict)) return Error::kConflict;
 
-  // Both steps run before either result is used, so that they are prepared in one round.
+  // These steps run before any result is used, so that they are prepared in one round.
   const auto target_step =
       execution.run_step({target.directory, Step::SetEntry{target.name, moved}});
   const LinkMove move(execution, *source_entry, source, target, get_step_barrier_time(request),
                       request.has_source_change_time() ? std::optional(request.source_change_time())
                                                        : std::nullopt);
+  const auto source_target = plan_source_target(request, source, *source_entry, execution);
   if (!target_step) return target_step.error();
   const EntryState& target_entry = target_step->entry;
   const auto displaced = target_entry.target;
@@ -155,7 +169,8 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
     const auto status = replace_target(execution, *moved, target_entry, target, request.has_host());
     if (!status) return status.error();
     if (!retagged) return select_error(retagged.error(), subtree_status);
-    execution.set_entry(source, std::nullopt);
+    if (!source_target) return source_target.error();
+    execution.set_entry(source, *source_target);
   }
   if (const auto status = move.check_no_cycle(); !status) return status.error();
   if (!subtree_status) return subtree_status.error();

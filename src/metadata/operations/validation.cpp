@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/access.h"
-#include "base/acl.h"
 #include "base/limits.h"
+#include "base/xattr_names.h"
 #include "metadata/scan/sum_sketch.h"
 #include "protocol/lease.h"
 #include "protocol/trash.h"
@@ -199,8 +199,8 @@ class Validator {
 
   void check_xattr_name(std::string_view name) {
     require(name.size() <= kMaxNameBytes, Error::kNameTooLong);
-    require(name.starts_with(kXattrNamespace) || is_acl_name(name), Error::kUnsupported);
-    require(name != kXattrNamespace && name.find('\0') == std::string_view::npos);
+    require(is_supported_xattr_name(name), Error::kUnsupported);
+    require(is_well_formed_xattr_name(name));
   }
 
   void check_set_xattr(const proto::SetXattrRequest& request) {
@@ -223,7 +223,7 @@ class Validator {
     check_name(request.target_name());
     check_id(request.target_directory());
     check_host(request.host());
-    require(request.mode() <= to_underlying(RenameMode::kExchange));
+    require(request.mode() <= to_underlying(RenameMode::kNoReplaceWithWhiteout));
   }
 
   void check_repair_entry(const proto::RepairEntryRequest& request) {

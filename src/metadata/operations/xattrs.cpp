@@ -2,6 +2,7 @@
 
 #include "base/acl.h"
 #include "base/limits.h"
+#include "base/xattr_names.h"
 #include "metadata/operations/acls.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
@@ -11,7 +12,7 @@ namespace tetherfs::metadata {
 namespace {
 
 // The permission bits of other types guard something else than the object's own data.
-bool supports_xattrs(const Object& object) {
+bool supports_user_xattrs(const Object& object) {
   return object.type == ObjectType::kFile || object.is_directory();
 }
 
@@ -24,6 +25,27 @@ bool has_space(const XattrTable& xattrs, const proto::SetXattrRequest& request) 
     byte_count += name.size() + value.size();
   });
   return xattr_count <= kMaxXattrsPerObject && byte_count <= kMaxXattrBytesPerObject;
+}
+
+Result<void> check_change_permission(const proto::Credentials& caller, const Object& object,
+                                     std::string_view name) {
+  if (is_trusted_xattr_name(name)) return is_root(caller) ? Result<void>() : Error::kNotPermitted;
+  const bool is_sticky_directory = object.is_directory() && (object.mode & S_ISVTX) != 0;
+  if (!supports_user_xattrs(object) || (is_sticky_directory && !is_owner_or_root(caller, object))) {
+    return Error::kNotPermitted;
+  }
+  if (!has_access(caller, object, kAccessWrite)) return Error::kAccessDenied;
+  return {};
+}
+
+Result<void> check_read_permission(const View& view, const Object& object, std::string_view name) {
+  const proto::Credentials& caller = view.get_caller();
+  if (is_trusted_xattr_name(name) ? !is_root(caller) : !supports_user_xattrs(object))
+    return Error::kNoAttribute;
+  // The owner can no longer change the mode of a removed object.
+  const bool is_restore = view.includes_trash() && is_owner_or_root(caller, object);
+  if (!is_restore && !has_access(caller, object, kAccessRead)) return Error::kAccessDenied;
+  return {};
 }
 
 }  // namespace
@@ -43,11 +65,8 @@ MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
     mutation.state.objects.put(*object);
     return {};
   }
-  const bool is_sticky_directory = object->is_directory() && (object->mode & S_ISVTX) != 0;
-  if (!supports_xattrs(*object) || (is_sticky_directory && !is_owner_or_root(caller, *object))) {
-    return Error::kNotPermitted;
-  }
-  if (!has_access(caller, *object, kAccessWrite)) return Error::kAccessDenied;
+  const auto permitted = check_change_permission(caller, *object, request.name());
+  if (!permitted) return permitted.error();
 
   const bool exists = xattrs.find(object->id, request.name()).has_value();
   if (exists && request.condition() == proto::SetXattrRequest::MUST_BE_ABSENT)
@@ -80,7 +99,8 @@ Result<void> get_xattr(const proto::GetXattrRequest& request, View& view,
     if (object->has_access_acl) reply.add_names()->assign(kAccessAclName);
     if (object->has_default_acl) reply.add_names()->assign(kDefaultAclName);
     xattrs.visit(object->id, [&](std::string_view name, std::string_view /*value*/) {
-      reply.add_names()->assign(name);
+      if (is_root(view.get_caller()) || !is_trusted_xattr_name(name))
+        reply.add_names()->assign(name);
     });
     return {};
   }
@@ -91,11 +111,8 @@ Result<void> get_xattr(const proto::GetXattrRequest& request, View& view,
     reply.set_value(*value);
     return {};
   }
-  if (!supports_xattrs(*object)) return Error::kNoAttribute;
-  // The owner can no longer change the mode of a removed object.
-  const bool is_restore = view.includes_trash() && is_owner_or_root(view.get_caller(), *object);
-  if (!is_restore && !has_access(view.get_caller(), *object, kAccessRead))
-    return Error::kAccessDenied;
+  const auto permitted = check_read_permission(view, *object, request.name());
+  if (!permitted) return permitted;
   const auto value = xattrs.find(object->id, request.name());
   if (!value) return Error::kNoAttribute;
   reply.mutable_value()->assign(*value);

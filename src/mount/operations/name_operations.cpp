@@ -3,6 +3,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/whiteout.h"
 #include "mount/cache/cached_operands.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
@@ -109,6 +110,8 @@ Result<RenameMode> to_rename_mode(unsigned flags) {
   if (flags == 0) return RenameMode::kReplace;
   if (flags == RENAME_NOREPLACE) return RenameMode::kNoReplace;
   if (flags == RENAME_EXCHANGE) return RenameMode::kExchange;
+  if (flags == RENAME_WHITEOUT) return RenameMode::kReplaceWithWhiteout;
+  if (flags == (RENAME_WHITEOUT | RENAME_NOREPLACE)) return RenameMode::kNoReplaceWithWhiteout;
   return Error::kInvalidArgument;
 }
 
@@ -125,7 +128,8 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
   const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), target);
   RenameOperand source_operand{source, {get_directory(upcall, source), source.name}};
   RenameOperand target_operand{target, co_await start_removal(upcall, target)};
-  if (*mode != RenameMode::kReplace) target_operand.operand.required_object.reset();
+  const bool may_replace = remove_whiteout_flag(*mode) == RenameMode::kReplace;
+  if (!may_replace) target_operand.operand.required_object.reset();
   const auto status =
       co_await rename_and_move_dentries(upcall, source_operand, target_operand, *mode);
   if (!status) co_return co_await to_removal_error(upcall, target, status.error());
@@ -133,7 +137,7 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
       upcall.get_permitted_context(target_operand.operand.directory, kAccessExecute).credentials,
       source_operand.operand, target_operand.operand);
   upcall.get_state().nodes.record_rename(source, target, *mode == RenameMode::kExchange);
-  if (file && *mode == RenameMode::kReplace) {
+  if (file && may_replace) {
     co_await upcall.get_state().link_counts.prepare_removal(*file, upcall.get_thread());
   }
   co_return EmptyReply{};

@@ -135,12 +135,21 @@ FileNaming get_naming(const Upcall& upcall, int flags) {
   return (flags & O_EXCL) != 0 ? FileNaming::kNeverNamed : FileNaming::kUnnamed;
 }
 
+// overlayfs tests for O_TMPFILE with the mode 0 in its work directory, which has the mode 0 too. If
+// that works, many kernels keep the unnamed dentry of each file that they copy up. No LOOKUP can
+// revalidate such a dentry. See journal/overlayfs.md.
+bool is_overlay_probe(const MountState& state, fuse_ino_t directory, mode_t mode) {
+  const auto permissions = state.permissions.find_permissions(directory);
+  return permissions && ((permissions->mode | mode) & ALLPERMS) == 0;
+}
+
 Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flags) {
   MountState& state = upcall.get_state();
   const ObjectId directory = get_directory(upcall, name);
   const Context context = upcall.get_context();
   const FileNaming naming = get_naming(upcall, flags);
   const bool is_named = naming == FileNaming::kNamed;
+  if (!is_named && is_overlay_probe(state, name.parent, mode)) co_return Error::kUnsupported;
   if (is_named)
     state.prefetcher.record_creation(context.credentials, upcall.get_thread(), directory,
                                      name.name);

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "base/acl.h"
-#include "base/limits.h"
+#include "base/xattr_names.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/accept_xattr.h"
 #include "mount/operations/acl_operations.h"
@@ -18,8 +18,8 @@ namespace {
 
 // Returns true if it has answered. This saves reading the caller's groups.
 bool refuse_unsupported_name(fuse_req_t request, std::string_view name) {
-  if (name.starts_with(kXattrNamespace) ||
-      (is_acl_name(name) && Upcall(request).get_state().acls.is_enabled()))
+  if (is_acl_name(name) ? Upcall(request).get_state().acls.is_enabled()
+                        : is_supported_xattr_name(name))
     return false;
   fuse_reply_err(request, EOPNOTSUPP);
   return true;

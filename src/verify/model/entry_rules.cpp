@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "base/whiteout.h"
 #include "verify/model/permissions.h"
 #include "verify/model/rules.h"
 
@@ -18,13 +19,16 @@ const Object* require_free_name(Step& step, ObjectId directory, const std::strin
   return parent;
 }
 
+std::uint32_t get_new_gid(const Credentials& user, const Object& parent) {
+  return (parent.inode.mode & S_ISGID) != 0 ? parent.inode.gid : user.gid;
+}
+
 // Assigns the owner and group of `inode`, and adds it without a name.
 const Object& add_object(Step& step, const Object& parent, Inode inode, std::uint32_t umask) {
-  const bool inherits_group = (parent.inode.mode & S_ISGID) != 0;
   inode.uid = step.user.uid;
-  inode.gid = inherits_group ? parent.inode.gid : step.user.gid;
+  inode.gid = get_new_gid(step.user, parent);
   if (inode.type == ObjectType::kDirectory) {
-    if (inherits_group) inode.mode |= S_ISGID;
+    inode.mode |= parent.inode.mode & S_ISGID;
   } else if (is_setgid_executable(inode.mode) && !acts_as_group_member(step.user, inode.gid)) {
     inode.mode &= ~S_ISGID;
   }
@@ -171,7 +175,9 @@ StepReply execute(Step& step, const calls::CreateSpecialFile& call) {
   const bool is_device = type == ObjectType::kCharacterDevice || type == ObjectType::kBlockDevice;
   step.errors.require_if(!is_device && type != ObjectType::kFifo && type != ObjectType::kSocket,
                          Error::kInvalidArgument);
-  step.errors.require_if(is_device && !is_superuser(step.user), Error::kNotPermitted);
+  const bool needs_superuser =
+      is_device && !is_whiteout({.type = type, .device = call.options.device});
+  step.errors.require_if(needs_superuser && !is_superuser(step.user), Error::kNotPermitted);
   return create_object(step, call.directory, call.name,
                        {.type = type,
                         .mode = call.options.mode & ALLPERMS,
@@ -214,7 +220,8 @@ StepReply execute(Step& step, const calls::Rename& call) {
   const bool is_exchange = call.mode == RenameMode::kExchange;
   step.errors.require_if(source.parent && !source.child, Error::kNotFound);
   step.errors.require_if(is_exchange && target.parent && !target.child, Error::kNotFound);
-  step.errors.require_if(call.mode == RenameMode::kNoReplace && target.child, Error::kExists);
+  step.errors.require_if(remove_whiteout_flag(call.mode) == RenameMode::kNoReplace && target.child,
+                         Error::kExists);
   if (source.child) check_lock_fence(step, source.child->id, LockFence::kAtInvocation);
   if (is_exchange && target.child)
     check_lock_fence(step, target.child->id, LockFence::kAtInvocation);
@@ -228,6 +235,13 @@ StepReply execute(Step& step, const calls::Rename& call) {
   if (target.child) step.tree.remove_entry(*target.parent, call.target_name);
   step.tree.add_entry(*target.parent, call.target_name, *source.child);
   if (is_exchange) step.tree.add_entry(*source.parent, call.source_name, *target.child);
+  if (leaves_whiteout(call.mode)) {
+    const Inode whiteout{.type = ObjectType::kCharacterDevice,
+                         .uid = step.user.uid,
+                         .gid = get_new_gid(step.user, *source.parent)};
+    step.tree.add_entry(*source.parent, call.source_name,
+                        step.tree.add_object(step.new_id, whiteout));
+  }
   return Reply();
 }
 

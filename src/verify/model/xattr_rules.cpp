@@ -1,4 +1,4 @@
-// Extended attributes in the "user." namespace, as xattr(7) describes them, and those of ACLs.
+// Extended attributes in "user." and "trusted.", as xattr(7) describes them, and those of ACLs.
 
 #include <string_view>
 #include <utility>
@@ -11,15 +11,23 @@ namespace tetherfs::verify::rules {
 namespace {
 
 constexpr std::string_view kUserPrefix = "user.";
+constexpr std::string_view kTrustedPrefix = "trusted.";
 
 const Object* require_xattr_access(Step& step, ObjectId id, Via via, const std::string& name,
                                    std::uint32_t access_mask) {
-  step.errors.require_if(!name.starts_with(kUserPrefix), Error::kUnsupported);
-  step.errors.require_if(name == kUserPrefix || name.find('\0') != std::string::npos,
-                         Error::kInvalidArgument);
+  const bool is_trusted = name.starts_with(kTrustedPrefix);
+  step.errors.require_if(!is_trusted && !name.starts_with(kUserPrefix), Error::kUnsupported);
+  step.errors.require_if(
+      name == kUserPrefix || name == kTrustedPrefix || name.find('\0') != std::string::npos,
+      Error::kInvalidArgument);
   step.errors.require_if(name.size() > kMaxNameBytes, Error::kNameTooLong);
   const Object* object = require_object(step, id, via);
   if (!object) return nullptr;
+  if (is_trusted) {
+    step.errors.require_if(!is_superuser(step.user),
+                           access_mask == kAccessRead ? Error::kNoAttribute : Error::kNotPermitted);
+    return object;
+  }
   require_access(step, *object, access_mask);
   if (access_mask == kAccessRead) return object;
 
@@ -80,7 +88,9 @@ StepReply execute(Step& step, const calls::ListXattrs& call) {
   const Object* object = require_object(step, call.object, call.via);
   if (!object) return std::nullopt;
   std::vector<std::string> names;
-  for (const auto& [name, value] : object->inode.xattrs) names.push_back(name);
+  for (const auto& [name, value] : object->inode.xattrs) {
+    if (is_superuser(step.user) || !name.starts_with(kTrustedPrefix)) names.push_back(name);
+  }
   return names;
 }
 

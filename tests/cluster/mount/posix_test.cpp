@@ -27,7 +27,7 @@ TEST_F(MountPosixTest, RenameFlagsAndErrors) {
   fs::create_directory(a / "empty");
   EXPECT_EQ(try_rename(a / "f", a / "d", RENAME_NOREPLACE), EEXIST);
   EXPECT_EQ(try_rename(a / "f", a / "missing", RENAME_EXCHANGE), ENOENT);
-  EXPECT_EQ(try_rename(a / "f", a / "g", RENAME_WHITEOUT), EINVAL);
+  EXPECT_EQ(try_rename(a / "f", a / "g", RENAME_WHITEOUT | RENAME_EXCHANGE), EINVAL);
   EXPECT_EQ(try_rename(a / "empty", a / "d"), ENOTEMPTY);
   EXPECT_EQ(try_rename(a / "f", a / "d/e", RENAME_EXCHANGE), 0);
   EXPECT_EQ(try_rename(a / "f", a / "g", RENAME_NOREPLACE), 0);

@@ -201,7 +201,7 @@ TEST_F(OperationsTest, XattrsFollowTheirConditionsAndLimits) {
     change.set_condition(condition);
     return send(request);
   };
-  EXPECT_TRUE(set_xattr("trusted.a", 1).has_error(Error::kUnsupported));
+  EXPECT_TRUE(set_xattr("security.a", 1).has_error(Error::kUnsupported));
   EXPECT_TRUE(
       set_xattr("user.a", 1, proto::SetXattrRequest::MUST_EXIST).has_error(Error::kNoAttribute));
   EXPECT_TRUE(set_xattr("user.a", kMaxXattrValueBytes));

@@ -225,7 +225,7 @@ TEST_F(ModelRulesTest, XattrsFollowConditionsAndPermissions) {
   EXPECT_THAT(run_call(create), IsEmpty());
   EXPECT_THAT(run_call(create), ElementsAre(Error::kExists));
   EXPECT_EQ(get_reply<std::string>(calls::GetXattr{file, "user.a"}, other_user_), "x");
-  EXPECT_THAT(run_call(calls::SetXattr{file, "trusted.a", "x"}), ElementsAre(Error::kUnsupported));
+  EXPECT_THAT(run_call(calls::SetXattr{file, "security.a", "x"}), ElementsAre(Error::kUnsupported));
   EXPECT_THAT(run_call(remove), IsEmpty());
   EXPECT_THAT(get_reply<std::vector<std::string>>(calls::ListXattrs{file}), IsEmpty());
 }

@@ -7,6 +7,7 @@
 #include "base/error_table.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
+#include "base/whiteout.h"
 #include "metadata/apply.h"
 #include "metadata/leader/transactions/known_fields.h"
 #include "metadata/operations/mutations.h"
@@ -210,6 +211,8 @@ void Coordinator::begin_recall(const std::optional<MutationResult>& result,
 // behind a claim. A contended mutation therefore takes two rounds.
 bool Coordinator::can_stage(const Steps& local_steps) const {
   if (mutation_.has_purge_entry()) return false;  // It locks no entry.
+  // Unstaging would also drop the intent of the whiteout, which is in this partition.
+  if (leaves_whiteout(static_cast<RenameMode>(mutation_.rename().mode()))) return false;
   const ShardContext& shard = term_.shard;
   return shard.options.commits_in_parallel && is_first_attempt_ && !plan_.has_attempt() &&
          !mutation_.has_retag() && !plan_.locks_home_entries() && !move_slot_.is_acquired() &&
