@@ -38,6 +38,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"collector-ignores-pending-link", PlantedBug::kCollectorIgnoresPendingLink},
       {"any-orphan-is-linkable", PlantedBug::kAnyOrphanIsLinkable},
       {"rename-omits-whiteout", PlantedBug::kRenameOmitsWhiteout},
+      {"namespace-ignores-gid", PlantedBug::kNamespaceIgnoresGid},
       {"trash-ignores-owner", PlantedBug::kTrashIgnoresOwner},
       {"trash-hold-ignored", PlantedBug::kTrashHoldIgnored},
       {"replaced-file-skips-trash", PlantedBug::kReplacedFileSkipsTrash},

@@ -72,6 +72,7 @@ bool needs_inactive_feature(const proto::Mutation& mutation, const proto::Cluste
       {mutation.has_seal() || mutation.remove().is_sealed_tree(), Feature::kSealedTrees},
       {mutation.has_purge_trash(), Feature::kTrash},
       {mutation.create().naming() != to_underlying(FileNaming::kNamed), Feature::kUnnamedFiles},
+      {mutation.credentials().has_user_namespace(), Feature::kUserNamespaces},
       {leaves_whiteout(static_cast<RenameMode>(mutation.rename().mode())), Feature::kOverlayLayers},
   };
   return std::ranges::any_of(requirements, [&](const auto& requirement) {

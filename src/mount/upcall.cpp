@@ -10,11 +10,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/access.h"
 #include "base/limits.h"
 #include "client/cache/cache_view.h"
 #include "mount/implied_groups.h"
 #include "mount/kernel_types.h"
 #include "mount/threads/current_call.h"
+#include "mount/threads/user_namespace.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -174,6 +176,14 @@ void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
 }
 
 Context Upcall::get_context() const {
+  Context context = get_unprivileged_context();
+  Credentials& caller = context.credentials;
+  if (caller.uid != 0 && get_thread() != kUnknownThread)
+    caller.user_namespace = read_privileged_namespace(get_thread(), caller.uid);
+  return context;
+}
+
+Context Upcall::get_unprivileged_context() const {
   Context context = get_context_without_groups();
   if (context.credentials.uid == 0) return context;
   if (get_thread() == kUnknownThread) {
@@ -210,7 +220,10 @@ Context Upcall::get_permitted_context(ObjectId object, std::uint32_t access_mask
     if ((permissions.mode >> kGroupShift & access_mask) == access_mask) {
       context.credentials.supplementary_groups = {permissions.gid};
     }
-    return context;
+    const bool is_permitted = is_access_permitted(
+        context.credentials.uid, !context.credentials.supplementary_groups.empty(),
+        {.mode = permissions.mode, .uid = permissions.uid}, access_mask);
+    return is_permitted ? context : get_context();
   };
   client::CacheView view(get_client().get_cache(), context.credentials,
                          client::GroupList::kUnknown);

@@ -150,6 +150,9 @@ class Upcall {
   // unavailable. For kUnknownThread, the only supplementary group is the one that the kernel's
   // permission check of the upcall's node implies. See implied_groups.h.
   [[nodiscard]] Context get_context() const;
+  // Omits the caller's user namespace. For an access that the kernel has not checked, because only
+  // the kernel knows the caller's capabilities.
+  [[nodiscard]] Context get_unprivileged_context() const;
   // For operations that check no permission. It saves reading the caller's groups from /proc.
   [[nodiscard]] Context get_context_without_groups() const;
 

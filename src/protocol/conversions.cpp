@@ -9,6 +9,22 @@ void encode(const TimeChange& change, proto::TimeChange& message) {
   if (change.value) message.set_value(encode_time(*change.value));
 }
 
+using IdRanges = google::protobuf::RepeatedPtrField<proto::UserNamespace::IdRange>;
+
+void encode_id_ranges(const std::vector<IdRange>& ranges, IdRanges& messages) {
+  for (const IdRange& range : ranges) {
+    auto& message = *messages.Add();
+    message.set_first_id(range.first_id);
+    message.set_id_count(range.id_count);
+  }
+}
+
+std::vector<IdRange> decode_id_ranges(const IdRanges& messages) {
+  std::vector<IdRange> ranges;
+  for (const auto& message : messages) ranges.push_back({message.first_id(), message.id_count()});
+  return ranges;
+}
+
 }  // namespace
 
 void encode(const Credentials& credentials, proto::Credentials& message) {
@@ -16,13 +32,19 @@ void encode(const Credentials& credentials, proto::Credentials& message) {
   message.set_gid(credentials.gid);
   message.mutable_supplementary_groups()->Assign(credentials.supplementary_groups.begin(),
                                                  credentials.supplementary_groups.end());
+  if (credentials.user_namespace.uid_ranges.empty()) return;
+  proto::UserNamespace& ids = *message.mutable_user_namespace();
+  encode_id_ranges(credentials.user_namespace.uid_ranges, *ids.mutable_uid_ranges());
+  encode_id_ranges(credentials.user_namespace.gid_ranges, *ids.mutable_gid_ranges());
 }
 
 Credentials decode(const proto::Credentials& message) {
   const auto& groups = message.supplementary_groups();
   return {.uid = message.uid(),
           .gid = message.gid(),
-          .supplementary_groups = {groups.begin(), groups.end()}};
+          .supplementary_groups = {groups.begin(), groups.end()},
+          .user_namespace = {decode_id_ranges(message.user_namespace().uid_ranges()),
+                             decode_id_ranges(message.user_namespace().gid_ranges())}};
 }
 
 void encode(const Attributes& attributes, proto::Attributes& message) {

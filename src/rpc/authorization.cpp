@@ -85,11 +85,22 @@ bool is_permitted_read_only(const Request& request) {
   }
 }
 
+void remove_root_id(google::protobuf::RepeatedPtrField<proto::UserNamespace::IdRange>& ranges) {
+  for (auto& range : ranges) {
+    if (range.first_id() != 0 || range.id_count() == 0) continue;
+    range.set_first_id(1);
+    range.set_id_count(range.id_count() - 1);
+  }
+}
+
 void squash_credentials(proto::Credentials& credentials) {
   if (credentials.uid() == 0) credentials.set_uid(kNobodyId);
   if (credentials.gid() == 0) credentials.set_gid(kNobodyId);
   std::ranges::replace(*credentials.mutable_supplementary_groups(), 0U, kNobodyId);
   credentials.set_is_root_squashed(true);
+  if (!credentials.has_user_namespace()) return;
+  remove_root_id(*credentials.mutable_user_namespace()->mutable_uid_ranges());
+  remove_root_id(*credentials.mutable_user_namespace()->mutable_gid_ranges());
 }
 
 // Returns null if the type of `request` has no credentials. Absent ones read as those of root, so

@@ -454,6 +454,10 @@ Context Workload::generate_context() {
     context.credentials.uid = kFirstUserId + random_.generate_below(2);
     context.credentials.gid = kFirstGroupId + random_.generate_below(2);
     if (random_.generate_bool(0.3)) context.credentials.supplementary_groups = {kFirstGroupId};
+    if (options_.uses_container_calls && random_.generate_bool(0.3)) {
+      context.credentials.user_namespace = {{{kFirstUserId, random_.generate_between(1U, 2U)}},
+                                            {{kFirstGroupId, random_.generate_between(1U, 2U)}}};
+    }
   }
   if (random_.generate_bool(options_.short_timeout_probability)) {
     context.timeout = std::chrono::milliseconds(random_.choose_value({2, 50, 300, 1000}));

@@ -120,6 +120,13 @@ bool CacheView::has_access(const Attributes& object, std::string_view access_acl
   const auto squash = [this](std::uint32_t id) {
     return id == 0 && cache_.squashes_root_ ? rpc::kNobodyId : id;
   };
+  const auto is_mapped = [&](const std::vector<IdRange>& ranges, std::uint32_t id) {
+    return is_id_mapped(ranges, id) && squash(id) == id;
+  };
+  if (is_mapped(caller_.user_namespace.uid_ranges, object.uid) &&
+      is_mapped(caller_.user_namespace.gid_ranges, object.gid)) {
+    return is_privileged_access_permitted(object, access_mask);
+  }
   if (is_acl_consulted(squash(caller_.uid), object, access_acl, access_mask)) {
     const auto get_membership = [&](std::uint32_t gid) {
       if (squash(caller_.gid) == gid ||

@@ -26,7 +26,7 @@ Result<void> change_acl(const proto::SetXattrRequest& request, const Execution& 
   object.set_acls(is_stored ? acl : "", object.default_acl);
   if (acl.empty()) return {};
   object.mode = (object.mode & ~std::uint32_t{ACCESSPERMS}) | get_acl_mode(acl);
-  if (!is_in_group_or_root(caller, object.gid)) object.mode &= ~std::uint32_t{S_ISGID};
+  if (!may_keep_setgid(caller, object)) object.mode &= ~std::uint32_t{S_ISGID};
   return {};
 }
 

@@ -60,8 +60,7 @@ Object make_object(const proto::CreateRequest& request, const proto::Credentials
     // As with mkdir(2) on Linux, only the parent decides whether a directory is setgid.
     object.mode &= ACCESSPERMS | S_ISVTX;
     if (entry.inherited_gid) object.mode |= S_ISGID;
-  } else if (((object.mode | restored_bits) & S_IXGRP) != 0 &&
-             !is_in_group_or_root(caller, object.gid)) {
+  } else if (((object.mode | restored_bits) & S_IXGRP) != 0 && !may_keep_setgid(caller, object)) {
     object.mode &= ~std::uint32_t{S_ISGID};
   }
   if (!entry.default_acl.empty()) inherit_acl(entry.default_acl, restored_bits, object);

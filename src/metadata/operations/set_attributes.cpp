@@ -10,15 +10,12 @@ namespace {
 
 Result<void> check_permissions(const proto::SetAttributesRequest& request,
                                const proto::Credentials& caller, const Object& object) {
-  if (is_root(caller)) return {};
-  const bool is_owner = caller.uid() == object.uid;
-  const bool requires_owner = request.has_mode() || request.has_uid() || request.has_gid() ||
-                              request.access_time().has_value() ||
+  const bool is_owner = is_owner_or_root(caller, object);
+  const bool requires_owner = request.has_mode() || request.access_time().has_value() ||
                               request.modification_time().has_value();
-  if (requires_owner && !is_owner) return Error::kNotPermitted;
-  if (request.has_uid() && request.uid() != object.uid) return Error::kNotPermitted;
-  if (request.has_gid() && request.gid() != object.gid &&
-      !is_in_group_or_root(caller, request.gid())) {
+  if ((requires_owner && !is_owner) ||
+      (request.has_uid() && !may_change_uid(caller, object, request.uid())) ||
+      (request.has_gid() && !may_change_gid(caller, object, request.gid()))) {
     return Error::kNotPermitted;
   }
   // A truncation sets the times too, and its write permission is checked with the file.
@@ -40,7 +37,7 @@ void change_owner_and_mode(const proto::SetAttributesRequest& request,
   if (request.has_gid()) object.gid = request.gid();
   if (!request.has_mode()) return;
   object.mode = request.mode() & kModeMask;
-  if (!is_in_group_or_root(caller, object.gid)) object.mode &= ~std::uint32_t{S_ISGID};
+  if (!may_keep_setgid(caller, object)) object.mode &= ~std::uint32_t{S_ISGID};
 }
 
 Timestamp get_new_time(const proto::TimeChange& change, const Object& object) {

@@ -22,8 +22,8 @@ Result<StepResult> check_entry(View& view, ObjectId directory_id, const std::str
   entry.is_sealed = directory->is_sealed;
   entry.is_writable =
       !directory->is_sealed && has_access(view.get_caller(), *directory, kAccessWrite);
-  entry.requires_owner =
-      (directory->mode & S_ISVTX) != 0 && !is_owner_or_root(view.get_caller(), *directory);
+  entry.requires_owner = (directory->mode & S_ISVTX) != 0 && !is_root(view.get_caller()) &&
+                         view.get_caller().uid() != directory->uid;
   if ((directory->mode & S_ISGID) != 0) entry.inherited_gid = directory->gid;
   entry.directory_depth = directory->depth;
   entry.project = directory->project;
@@ -54,7 +54,9 @@ Result<Object> read_linked_object(View& view, const Step& step, const Link& link
   if (!object) return object;
   // The coordinator read the entry without a lock. Its commit will notice the change.
   if (!view.get_state().objects.has_link(*object, link)) return Error::kNotFound;
-  if (requires_owner && !is_owner_or_root(view.get_caller(), *object)) return Error::kNotPermitted;
+  if (requires_owner && view.get_caller().uid() != object->uid &&
+      !is_privileged(view.get_caller(), *object))
+    return Error::kNotPermitted;
   return object;
 }
 

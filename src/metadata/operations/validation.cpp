@@ -114,6 +114,8 @@ class Validator {
   void check_credentials(const proto::Credentials& credentials) {
     require(static_cast<std::size_t>(credentials.supplementary_groups_size()) <=
             kMaxSupplementaryGroups);
+    const proto::UserNamespace& ids = credentials.user_namespace();
+    require(std::max(ids.uid_ranges_size(), ids.gid_ranges_size()) <= kMaxIdRanges);
   }
 
   void check_host(const proto::WriterHost& host) {

@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "base/access.h"
 #include "base/limits.h"
 #include "mount/cache/system_call.h"
 #include "mount/implied_groups.h"
@@ -115,7 +116,9 @@ Task<Result<Attributes>> clear_privilege_bits(const Upcall& upcall, Context cont
                              absl::c_linear_search(caller.supplementary_groups, object->gid);
     const bool keeps_setgid = is_in_group && (object->mode & S_IXGRP) == 0;
     const mode_t cleared_bits = object->mode & (keeps_setgid ? S_ISUID : S_ISUID | S_ISGID);
-    if (caller.uid != object->uid && object->type != ObjectType::kDirectory && cleared_bits != 0) {
+    const bool is_owner =
+        caller.uid == object->uid || is_id_mapped(caller.user_namespace.uid_ranges, object->uid);
+    if (!is_owner && object->type != ObjectType::kDirectory && cleared_bits != 0) {
       co_return Error::kNotPermitted;
     }
   }
@@ -128,8 +131,10 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
   if (changes.gid) upcall.get_state().permissions.get_recent_groups().record_use(*changes.gid);
   Context context = upcall.get_context();
   add_implied_groups(upcall, changes, context);
-  // The kernel clears setgid by a group that may be outdated. The server applies that rule too.
-  if (changes.mode && context.credentials.uid != 0) {
+  // The kernel clears setgid by a group that may be outdated. The server applies that rule too,
+  // except to a caller that may have capabilities.
+  if (changes.mode && context.credentials.uid != 0 &&
+      context.credentials.user_namespace.uid_ranges.empty()) {
     const SystemCall call = co_await wait_for_system_call(upcall);
     if (call.find_new_mode() == (*changes.mode | S_ISGID)) *changes.mode |= S_ISGID;
   }

@@ -1,6 +1,7 @@
 #include <fstream>
 #include <string>
 
+#include "base/access.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
 #include "mount/upcall.h"
@@ -16,7 +17,10 @@ bool are_hard_links_protected() {
 // seen.
 Task<Result<void>> check_link_permission(Client& client, Context context, Attributes object) {
   const uid_t uid = context.credentials.uid;
-  if (uid == 0 || uid == object.uid || !are_hard_links_protected()) co_return Result<void>{};
+  if (uid == 0 || uid == object.uid ||
+      is_id_mapped(context.credentials.user_namespace.uid_ranges, object.uid) ||
+      !are_hard_links_protected())
+    co_return Result<void>{};
   constexpr mode_t kExecutableSetgid = S_ISGID | S_IXGRP;
   if (object.type != ObjectType::kFile || (object.mode & S_ISUID) != 0 ||
       (object.mode & kExecutableSetgid) == kExecutableSetgid) {

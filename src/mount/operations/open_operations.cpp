@@ -112,11 +112,14 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
                                                 upcall.get_caller(), to_underlying(existing.id))) {
     co_return Error::kStale;
   }
-  const Context context = upcall.get_context();
+  const Context context = upcall.get_unprivileged_context();
   auto file =
       co_await upcall.get_client().check_access(context, existing.id, to_access_mask(flags));
-  // The kernel knows this caller's groups, and checks them when it repeats the call.
-  if (file.has_error(Error::kAccessDenied) && upcall.get_thread() == kUnknownThread) {
+  // The kernel knows this caller's groups or capabilities, and checks them when it repeats the
+  // call.
+  if (file.has_error(Error::kAccessDenied) &&
+      (upcall.get_thread() == kUnknownThread ||
+       upcall.get_context().credentials != context.credentials)) {
     co_return Error::kStale;
   }
   if (file && file->is_sealed && (to_access_mask(flags) & kAccessWrite) != 0)

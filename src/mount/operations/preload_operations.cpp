@@ -69,8 +69,8 @@ Task<Reply> get_token(Upcall upcall, ObjectId directory) {
 }
 
 Task<Reply> unlink_file(Upcall upcall, client::EntryOperand entry) {
-  co_return make_mutation_reply(
-      co_await upcall.get_client().remove_file_entry(upcall.get_context(), std::move(entry)));
+  co_return make_mutation_reply(co_await upcall.get_client().remove_file_entry(
+      upcall.get_unprivileged_context(), std::move(entry)));
 }
 
 Task<Reply> rename_file(Upcall upcall, ObjectId directory, preload::RenameRequest request) {
@@ -82,7 +82,7 @@ Task<Reply> rename_file(Upcall upcall, ObjectId directory, preload::RenameReques
     if (!is_token_valid(upcall.get_state(), request.target)) co_return Error::kAccessDenied;
     target.directory = ObjectId{request.target.directory};
   }
-  const Context context = upcall.get_context();
+  const Context context = upcall.get_unprivileged_context();
   // A directory is left to the kernel, which then moves its dentry and the mounts below it.
   if (!client.get_recovery().has_inherited_result(context.operation_id)) {
     const auto entry = co_await client.lookup_entry(context, directory, source.name);

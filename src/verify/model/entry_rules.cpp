@@ -29,7 +29,7 @@ const Object& add_object(Step& step, const Object& parent, Inode inode, std::uin
   inode.gid = get_new_gid(step.user, parent);
   if (inode.type == ObjectType::kDirectory) {
     inode.mode |= parent.inode.mode & S_ISGID;
-  } else if (is_setgid_executable(inode.mode) && !acts_as_group_member(step.user, inode.gid)) {
+  } else if (is_setgid_executable(inode.mode) && !acts_as_group_member(step.user, inode)) {
     inode.mode &= ~S_ISGID;
   }
   apply_default_acl_or_umask(parent.inode, umask, inode);
@@ -64,8 +64,8 @@ StepReply create_file(Step& step, const calls::CreateFile& call) {
 
 bool is_protected_by_sticky_bit(const Credentials& user, const Object& parent,
                                 const Object& child) {
-  return (parent.inode.mode & S_ISVTX) != 0 && !acts_as_owner(user, parent.inode) &&
-         !acts_as_owner(user, child.inode);
+  return (parent.inode.mode & S_ISVTX) != 0 && user.uid != parent.inode.uid &&
+         user.uid != child.inode.uid && !has_capabilities(user, child.inode);
 }
 
 // Checks that the user may change an entry of `parent` that names `child`, which may be null.

@@ -8,14 +8,20 @@ namespace tetherfs::verify::rules {
 namespace {
 
 void require_ownership_change(Step& step, const Inode& inode, const AttributeChanges& changes) {
-  if (is_superuser(step.user)) return;
-  const bool is_foreign_gid =
-      changes.gid && *changes.gid != inode.gid && !is_group_member(step.user, *changes.gid);
-  const bool is_foreign_uid = changes.uid && *changes.uid != inode.uid;
-  const bool needs_owner = changes.uid || changes.gid || changes.mode;
-  step.errors.require_if(
-      is_foreign_uid || is_foreign_gid || (needs_owner && step.user.uid != inode.uid),
-      Error::kNotPermitted);
+  const Credentials& user = step.user;
+  const auto require_id = [&](const std::vector<IdRange>& ranges, std::uint32_t id,
+                              bool is_allowed_for_owner) {
+    const bool is_allowed = (user.uid == inode.uid && is_allowed_for_owner) ||
+                            (has_capabilities(user, inode) && has_mapping(user, ranges, id));
+    step.errors.require_if(!is_allowed, Error::kNotPermitted);
+  };
+  if (changes.uid)
+    require_id(user.user_namespace.uid_ranges, *changes.uid, *changes.uid == inode.uid);
+  if (changes.gid) {
+    require_id(user.user_namespace.gid_ranges, *changes.gid,
+               *changes.gid == inode.gid || is_group_member(user, *changes.gid));
+  }
+  step.errors.require_if(changes.mode && !acts_as_owner(user, inode), Error::kNotPermitted);
 }
 
 // As for utimensat(2), except that the kernel also requires ownership to set only one timestamp to
@@ -42,7 +48,7 @@ Inode apply_changes(const Credentials& user, Inode inode, const AttributeChanges
   if (changes.mode) {
     inode.mode = *changes.mode & ALLPERMS;
     copy_mode_to_acl(inode);
-    if (!acts_as_group_member(user, inode.gid)) inode.mode &= ~S_ISGID;
+    if (!acts_as_group_member(user, inode)) inode.mode &= ~S_ISGID;
   }
   return inode;
 }

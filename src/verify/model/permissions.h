@@ -12,16 +12,30 @@ namespace tetherfs::verify {
 
 [[nodiscard]] inline bool is_superuser(const Credentials& user) { return user.uid == 0; }
 
+[[nodiscard]] inline bool has_mapping(const Credentials& user, const std::vector<IdRange>& ranges,
+                                      std::uint64_t id) {
+  return is_superuser(user) || std::ranges::any_of(ranges, [id](IdRange range) {
+           return range.first_id <= id && id < std::uint64_t{range.first_id} + range.id_count;
+         });
+}
+
+// The rule of user_namespaces(7) for capabilities over files.
+[[nodiscard]] inline bool has_capabilities(const Credentials& user, const Inode& inode) {
+  return has_mapping(user, user.user_namespace.uid_ranges, inode.uid) &&
+         has_mapping(user, user.user_namespace.gid_ranges, inode.gid);
+}
+
+// CAP_FOWNER needs no mapping of the group.
 [[nodiscard]] inline bool acts_as_owner(const Credentials& user, const Inode& inode) {
-  return is_superuser(user) || user.uid == inode.uid;
+  return user.uid == inode.uid || has_mapping(user, user.user_namespace.uid_ranges, inode.uid);
 }
 
 [[nodiscard]] inline bool is_group_member(const Credentials& user, std::uint32_t gid) {
   return user.gid == gid || std::ranges::count(user.supplementary_groups, gid) > 0;
 }
 
-[[nodiscard]] inline bool acts_as_group_member(const Credentials& user, std::uint32_t gid) {
-  return is_superuser(user) || is_group_member(user, gid);
+[[nodiscard]] inline bool acts_as_group_member(const Credentials& user, const Inode& inode) {
+  return has_capabilities(user, inode) || is_group_member(user, inode.gid);
 }
 
 // For a user other than the owner.
@@ -51,7 +65,7 @@ namespace tetherfs::verify {
 // Exactly one class of permission bits applies: the owner's, else the group's, else the others'.
 [[nodiscard]] inline bool has_access(const Credentials& user, const Inode& inode,
                                      std::uint32_t access_mask) {
-  if (is_superuser(user)) {
+  if (has_capabilities(user, inode)) {
     return (access_mask & kAccessExecute) == 0 || inode.type == ObjectType::kDirectory ||
            (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   }
@@ -68,8 +82,7 @@ namespace tetherfs::verify {
 }
 
 inline void clear_privilege_bits(const Credentials& user, Inode& inode) {
-  const bool clears_setgid =
-      is_setgid_executable(inode.mode) || !acts_as_group_member(user, inode.gid);
+  const bool clears_setgid = is_setgid_executable(inode.mode) || !acts_as_group_member(user, inode);
   inode.mode &= ~(clears_setgid ? S_ISUID | S_ISGID : S_ISUID);
 }
 

@@ -58,7 +58,7 @@ StepReply set_acl(Step& step, const calls::SetXattr& call) {
     inode.xattrs[call.key] = encode_acl(*acl);
   } else {
     set_access_acl(inode, *acl);
-    if (!acts_as_group_member(step.user, inode.gid)) inode.mode &= ~S_ISGID;
+    if (!acts_as_group_member(step.user, inode)) inode.mode &= ~S_ISGID;
   }
   step.tree.set_inode(*object, std::move(inode));
   return Reply();

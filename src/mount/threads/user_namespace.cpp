@@ -1,0 +1,55 @@
+#include "mount/threads/user_namespace.h"
+
+#include <algorithm>
+#include <fstream>
+#include <string>
+#include <vector>
+
+#include <fmt/core.h>
+
+#include "mount/threads/thread_progress.h"
+
+namespace tetherfs::mount {
+namespace {
+
+// One line of a file that user_namespaces(7) describes.
+struct IdMapping {
+  std::uint32_t first_inner_id = 0;
+  IdRange outer_ids;
+
+  bool operator==(const IdMapping&) const = default;
+};
+
+std::vector<IdMapping> read_id_map(const std::string& path) {
+  std::vector<IdMapping> mappings;
+  std::ifstream file(path);
+  for (IdMapping line;
+       file >> line.first_inner_id >> line.outer_ids.first_id >> line.outer_ids.id_count;)
+    mappings.push_back(line);
+  return mappings;
+}
+
+std::vector<IdRange> list_outer_ranges(const std::vector<IdMapping>& mappings) {
+  std::vector<IdRange> ranges(mappings.size());
+  std::ranges::transform(mappings, ranges.begin(), &IdMapping::outer_ids);
+  return ranges;
+}
+
+}  // namespace
+
+UserNamespace read_privileged_namespace(pid_t thread, uid_t uid) {
+  static const bool can_read_threads = has_own_proc_file_system();
+  // For the daemon's own namespace, the outer ids are those of the parent namespace.
+  static const std::vector<IdMapping> own_uid_map = read_id_map("/proc/self/uid_map");
+  if (!can_read_threads) return {};
+  const std::vector<IdMapping> uid_map = read_id_map(fmt::format("/proc/{}/uid_map", thread));
+  const auto maps_privileged_caller = [uid](const IdMapping& mapping) {
+    return mapping.outer_ids.first_id == uid &&
+           (mapping.first_inner_id == 0 || mapping.outer_ids.id_count == 1);
+  };
+  if (uid_map == own_uid_map || std::ranges::none_of(uid_map, maps_privileged_caller)) return {};
+  return {list_outer_ranges(uid_map),
+          list_outer_ranges(read_id_map(fmt::format("/proc/{}/gid_map", thread)))};
+}
+
+}  // namespace tetherfs::mount
