@@ -69,6 +69,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The cost of mutations through a mount](mount-mutations.md)
 - [The mount: what the kernel decides without asking](mount.md)
 - [Freeing orphans across changes of leader](orphans-across-leaders.md)
+- [overlayfs on a mount](overlayfs.md)
 - [Overload](overload.md)
 - [Packages and the mount helper](packaging.md)
 - [A cache of packed pages that hold their own changes](page-cache.md)
@@ -113,3 +114,4 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Locks and stores that the kernel does not report](unreported-locks.md)
 - [The mount's own cost](upcall-cost.md)
 - [Unstored writes during an upgrade](upgrade-window.md)
+- [The root of a user namespace](user-namespaces.md)

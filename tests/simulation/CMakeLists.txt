@@ -94,7 +94,8 @@ if(TETHERFS_PLANTED_BUGS)
               trashed-object-is-freed trash-ignores-owner replaced-file-skips-trash
               acl-mask-ignored acl-change-not-recalled default-acl-ignored
               link-crosses-quota unconfirmed-deadlock linked-file-stays-queued
-              collector-ignores-pending-link any-orphan-is-linkable)
+              collector-ignores-pending-link any-orphan-is-linkable rename-omits-whiteout
+              namespace-ignores-gid)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload projects --planted-bug ${bug}
                         --seeds 400 --expect-violations 1)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)

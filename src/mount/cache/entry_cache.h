@@ -80,6 +80,11 @@ class EntryCache {
 
   // A mutation can use a name without a LOOKUP. These tell which.
 
+  // Call after a successful RMDIR or RENAME of `entry`, whose directory lock excludes other
+  // mutations.
+  void forget_operand(const NodeEntry& entry) {
+    last_nodes_.erase(std::pair(entry.parent, entry.name));
+  }
   // Returns the last node that got a timeout at `entry`, if that was after `lookup`.
   [[nodiscard]] std::optional<fuse_ino_t> find_operand(const NodeEntry& entry,
                                                        ObservationId lookup) const;

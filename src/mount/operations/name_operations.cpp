@@ -40,6 +40,8 @@ Task<Reply> create_directory(Upcall upcall, NodeEntry entry, mode_t mode) {
   NodeTable& nodes = upcall.get_state().nodes;
   const fuse_ino_t node = nodes.add_directory_node(directory->id);
   nodes.get_directories().attach(node, directory->id, entry);
+  // overlayfs renames the directory without another LOOKUP, and the last one has found nothing.
+  upcall.get_call().finish_call();
   co_return upcall.make_entry(*directory, node);
 }
 
@@ -78,6 +80,7 @@ Task<Error> to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error
 void record_removal(const Upcall& upcall, const NodeEntry& entry) {
   upcall.get_state().prefetcher.record_removal({get_directory(upcall, entry), entry.name});
   upcall.get_state().nodes.record_removal(entry);
+  upcall.get_state().entry_cache.forget_operand(entry);
 }
 
 Task<Reply> remove_file(Upcall upcall, NodeEntry entry) {
@@ -137,6 +140,8 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
       upcall.get_permitted_context(target_operand.operand.directory, kAccessExecute).credentials,
       source_operand.operand, target_operand.operand);
   upcall.get_state().nodes.record_rename(source, target, *mode == RenameMode::kExchange);
+  entries.forget_operand(source);
+  entries.forget_operand(target);
   if (file && may_replace) {
     co_await upcall.get_state().link_counts.prepare_removal(*file, upcall.get_thread());
   }

@@ -97,7 +97,7 @@ class CallState {
   void record_confirmation(ObservationId time) { last_confirmation_ = time; }
   [[nodiscard]] ObservationId get_last_confirmation() const { return last_confirmation_; }
 
-  // Call for each RENAME.
+  // Call for each RENAME and MKDIR.
   void finish_call() { *this = {}; }
 
  private:

@@ -13,7 +13,10 @@ namespace {
 fuse_ino_t find_operand_node(const Upcall& upcall, const NodeEntry& entry) {
   if (const auto node = find_cached_operand(upcall, entry)) return *node;
   const DentryTable& dentries = upcall.get_state().nodes.get_directories();
-  return upcall.get_call().find_result(entry).value_or(dentries.find_node(entry).value_or(0));
+  // An identified caller without that lookup is in overlayfs, which renames only hashed dentries.
+  const auto last_node = upcall.get_thread() == kUnknownThread ? dentries.find_node(entry)
+                                                               : dentries.find_hashed_node(entry);
+  return upcall.get_call().find_result(entry).value_or(last_node.value_or(0));
 }
 
 void move_dentry(MountState& state, fuse_ino_t node, const NodeEntry& entry,
