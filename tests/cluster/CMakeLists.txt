@@ -27,6 +27,7 @@ gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
 # for what the daemon does with a caller's /proc directory.
 set(tests_of_identified_callers
     MountInodeSizeTest.AppendFlagKeepsARemoteAppend
+    MountInodeSizeTest.DelayedCallerOfUtimensatDoesNotRestoreAnOldSize
     MountInodeSizeTest.NoAppendFlagOverwrites
     MountInodeSizeTest.SeekInACoveredMountSeesARemoteTruncation
     MountMappedStoreTest.ReadIntoAMappingSurvivesOpensOfTheMappedFile

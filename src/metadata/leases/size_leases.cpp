@@ -24,8 +24,8 @@ ObjectId get_operand(const proto::Request& request) {
 // Returns the first entry of `file` whose sequence number is below `end_sequence` and whose value
 // satisfies `predicate`, or null.
 template <typename Map, typename Predicate>
-const typename Map::value_type* find_entry(const Map& entries, ObjectId file,
-                                           std::uint64_t end_sequence, Predicate predicate) {
+const Map::value_type* find_entry(const Map& entries, ObjectId file, std::uint64_t end_sequence,
+                                  Predicate predicate) {
   const auto end = entries.lower_bound({file, end_sequence});
   const auto entry = std::find_if(entries.lower_bound({file, 0}), end,
                                   [&](const auto& other) { return predicate(other.second); });
