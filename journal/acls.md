@@ -22,7 +22,7 @@ No way around it was found. `ENOSYS` for `GETXATTR` would end all extended attri
 
 | Case | Handling |
 | --- | --- |
-| The ACL is removed between the `GETATTR` and the `GETXATTR` of one check | The daemon answers with the three entries of the current mode. Without an ACL, the kernel would apply the old mask to the owning group |
+| The ACL is removed between the `GETATTR` and the `GETXATTR` of one check | For an inode that has had an ACL, the daemon answers each check with the three entries of the current mode. Without an ACL, the kernel would apply the [old mask](bugs/old-mask-of-another-thread.md) to the owning group |
 | An inode gets the attribute timeout of a sealed tree | It is invalidated first, because it may hold an ACL from before the seal |
 | The daemon's own calls, with nothing cached | They get `EACCES`, which the kernel does not cache and root overrides, so they wait for no partition |
 | A caller whose groups are unknown | It gets a group of the ACL that the kernel has just checked, and never the owning group by the mask |

@@ -167,7 +167,7 @@ void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
   if (!state.nodes.contains(node)) {
     state.orphan_opens.remove_node(node);
     state.permissions.remove_node(node);
-    state.acls.record_acl(node, {});
+    state.acls.remove_node(node);
     state.sealed_inodes.remove_node(node);
     state.entry_cache.remove_node(node);
     state.files.forget(node);
@@ -245,6 +245,7 @@ fuse_entry_param Upcall::make_entry(const Attributes& attributes,
                                     std::optional<fuse_ino_t> node) const {
   fuse_entry_param entry = to_entry(attributes, get_client().get_handle(attributes.id).file_system);
   if (node) entry.ino = *node;
+  get_state().acls.record_mode(entry.ino, attributes);
   // link(2) fails for an inode without links, although a rename may only have replaced its name.
   entry.attr.st_nlink = std::max<nlink_t>(entry.attr.st_nlink, 1);
   return entry;
@@ -260,10 +261,8 @@ Reply Upcall::make_mutation_reply(const Result<Attributes>& attributes,
 
 void Upcall::send_reply(Reply reply) const {
   MountState& state = get_state();
-  if (const auto* object = std::get_if<Attributes>(&reply);
-      object != nullptr && header_.opcode == FUSE_GETATTR) {
-    state.acls.record_mode(get_thread(), header_.node, object->has_access_acl);
-  }
+  if (const auto* object = std::get_if<Attributes>(&reply))
+    state.acls.record_mode(header_.node, *object);
   state.sealed_inodes.add_timeout(header_.node, reply);
   if (state.upcall_recorder != nullptr) {
     const Error* error = std::get_if<Error>(&reply);

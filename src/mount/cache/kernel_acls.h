@@ -1,15 +1,12 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 
 #include "mount/fuse.h"
-#include "mount/threads/thread_map.h"
+#include "tetherfs/types.h"
 
 namespace tetherfs::mount {
 
@@ -23,22 +20,17 @@ class KernelAcls {
   void enable_acls() { is_enabled_ = true; }
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
 
-  // Call for each reply to a GETATTR, and with false when `thread` changes an ACL.
-  void record_mode(pid_t thread, fuse_ino_t node, bool has_acl) {
-    if (is_enabled_ && (has_acl || masked_nodes_.size() > 0))
-      masked_nodes_[thread] = has_acl ? node : 0;
+  // Call for each reply that gives the kernel a mode.
+  void record_mode(fuse_ino_t node, const Attributes& object) {
+    if (is_enabled_ && object.has_access_acl) acls_.try_emplace(node);
   }
-  // Returns whether the group bits that `thread` has just received for `node` are a mask.
-  [[nodiscard]] bool take_masked_mode(pid_t thread, fuse_ino_t node) {
-    return masked_nodes_.size() > 0 && std::exchange(masked_nodes_[thread], 0) == node;
-  }
+  // Returns whether a permission check may use group bits of `node` that are a mask. All threads
+  // share an inode's mode and ACL, and no upcall shows that a check has ended.
+  [[nodiscard]] bool has_had_acl(fuse_ino_t node) const { return acls_.contains(node); }
+  void remove_node(fuse_ino_t node) { acls_.erase(node); }
 
   void record_acl(fuse_ino_t node, std::string_view acl) {
-    if (!acl.empty()) {
-      acls_[node] = acl;
-    } else if (!acls_.empty()) {
-      acls_.erase(node);
-    }
+    if (!acl.empty() || has_had_acl(node)) acls_[node] = acl;
   }
   // Returns the last recorded ACL, which may be empty.
   [[nodiscard]] std::string_view get_acl(fuse_ino_t node) const {
@@ -48,7 +40,6 @@ class KernelAcls {
 
  private:
   bool is_enabled_ = false;
-  ThreadMap<fuse_ino_t> masked_nodes_;
   absl::flat_hash_map<fuse_ino_t, std::string> acls_;
 };
 

@@ -1,11 +1,13 @@
 #include "mount/operations/acl_operations.h"
 
-#include <optional>
+#include <sys/syscall.h>
+
 #include <string>
 #include <utility>
 
 #include "base/acl.h"
 #include "client/cache/cache_view.h"
+#include "mount/threads/current_call.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -21,18 +23,30 @@ Reply make_acl_reply(MountState& state, fuse_ino_t node, std::string acl, std::s
   return XattrReply{std::move(acl), max_bytes};
 }
 
-// The permissions of a directory stay cached while other clients change its entries.
-std::optional<std::string> find_directory_acl(MountState& state, fuse_ino_t node) {
-  const Credentials root;
-  client::CacheView view(state.client.get_cache(), root);
-  const auto hit = view.find_permissions(state.nodes.get_object(node));
-  if (!hit) return std::nullopt;
-  return hit->value->access_acl.empty()
-             ? ""
-             : apply_mode_to_acl(hit->value->access_acl, hit->value->mode);
+// Returns whether the caller asks for the ACL of `object`, and not for a permission. If /proc does
+// not show that, it holds for the users whose permissions depend on no ACL.
+Task<bool> is_acl_query(const Upcall& upcall, const Attributes& object) {
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  if (call.number)
+    co_return call.number == SYS_getxattr || call.number == SYS_lgetxattr ||
+        call.number == SYS_fgetxattr;
+  const std::uint32_t uid = upcall.get_context_without_groups().credentials.uid;
+  co_return uid == 0 || uid == object.uid;
 }
 
-Task<Reply> fetch_acl(Upcall upcall, fuse_ino_t node, bool has_masked_mode, std::size_t max_bytes) {
+// Without an ACL, a check that began before its removal would give the owning group the permissions
+// of the old mask.
+Task<Reply> make_removed_acl_reply(Upcall upcall, fuse_ino_t node, Attributes object,
+                                   std::size_t max_bytes) {
+  std::string acl;
+  if (!co_await is_acl_query(upcall, object)) {
+    acl = apply_mode_to_acl(
+        encode_acl({{AclTag::kOwner}, {AclTag::kOwningGroup}, {AclTag::kOther}}), object.mode);
+  }
+  co_return make_acl_reply(upcall.get_state(), node, std::move(acl), max_bytes);
+}
+
+Task<Reply> fetch_acl(Upcall upcall, fuse_ino_t node, std::size_t max_bytes) {
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
   const Context context = upcall.get_context_without_groups();
@@ -42,15 +56,12 @@ Task<Reply> fetch_acl(Upcall upcall, fuse_ino_t node, bool has_masked_mode, std:
     // Error::kUnsupported is that of a symbolic link, or of a server of an earlier release.
     if (!acl && acl.error() != Error::kNoAttribute && acl.error() != Error::kUnsupported)
       co_return acl.error();
-    if (acl || !has_masked_mode) co_return make_acl_reply(state, node, acl.value_or(""), max_bytes);
-    // The ACL was removed after the GETATTR. Without one, the kernel would give the owning group
-    // the permissions of the old mask.
+    if (acl || !state.acls.has_had_acl(node))
+      co_return make_acl_reply(state, node, acl.value_or(""), max_bytes);
     const auto object = co_await state.client.get_attributes(context, id, Via::kDescriptor);
     if (!object) co_return object.error();
     if (object->has_access_acl) continue;
-    const std::string minimal_acl =
-        encode_acl({{AclTag::kOwner}, {AclTag::kOwningGroup}, {AclTag::kOther}});
-    co_return make_acl_reply(state, node, apply_mode_to_acl(minimal_acl, object->mode), max_bytes);
+    co_return co_await make_removed_acl_reply(upcall, node, *object, max_bytes);
   }
 }
 
@@ -59,16 +70,26 @@ Task<Reply> fetch_acl(Upcall upcall, fuse_ino_t node, bool has_masked_mode, std:
 void serve_access_acl(fuse_req_t request, fuse_ino_t node, std::size_t max_bytes) {
   const Upcall upcall(request);
   MountState& state = upcall.get_state();
-  const bool has_masked_mode = state.acls.take_masked_mode(upcall.get_thread(), node);
-  if (auto acl = find_directory_acl(state, node); acl && (!has_masked_mode || !acl->empty())) {
-    return upcall.send_reply(make_acl_reply(state, node, std::move(*acl), max_bytes));
+  // The permissions of a directory stay cached while other clients change its entries.
+  const Credentials root;
+  client::CacheView view(state.client.get_cache(), root);
+  if (const auto hit = view.find_permissions(state.nodes.get_object(node))) {
+    const auto& directory = *hit->value;
+    if (directory.access_acl.empty() && state.acls.has_had_acl(node)) {
+      return Upcall::serve(request, make_removed_acl_reply, node,
+                           Attributes{.mode = directory.mode, .uid = directory.uid}, max_bytes);
+    }
+    return upcall.send_reply(make_acl_reply(
+        state, node,
+        directory.access_acl.empty() ? "" : apply_mode_to_acl(directory.access_acl, directory.mode),
+        max_bytes));
   }
   // The daemon's own calls must not wait for the partitions of their paths. The kernel caches no
   // error, and lets root override this one.
   if (state.syscall_threads.contains(upcall.get_thread()) && fuse_req_ctx(request)->uid == 0) {
     return upcall.send_reply(Error::kAccessDenied);
   }
-  Upcall::serve(request, fetch_acl, node, has_masked_mode, max_bytes);
+  Upcall::serve(request, fetch_acl, node, max_bytes);
 }
 
 }  // namespace tetherfs::mount

@@ -25,12 +25,6 @@ bool refuse_unsupported_name(fuse_req_t request, std::string_view name) {
   return true;
 }
 
-// The caller's next getxattr(2) does not complete its last permission check.
-void forget_masked_mode(const Upcall& upcall) {
-  upcall.get_state().acls.record_mode(upcall.get_thread(), upcall.get_header().node,
-                                      /*has_acl=*/false);
-}
-
 Task<Reply> get_capability(Upcall upcall, fuse_ino_t node) {
   co_await upcall.get_state().files.read_capability(upcall.get_caller(), node);
   co_return Error::kUnsupported;
@@ -64,7 +58,6 @@ Task<Reply> set_xattr(Upcall upcall, ObjectId object, std::string name, std::str
     co_return make_empty_reply(
         co_await upcall.get_client().accept_file(upcall.get_context(), object));
   }
-  forget_masked_mode(upcall);
   XattrCondition condition = XattrCondition::kNone;
   if (flags == XATTR_CREATE) condition = XattrCondition::kMustBeAbsent;
   if (flags == XATTR_REPLACE) condition = XattrCondition::kMustExist;
@@ -74,7 +67,6 @@ Task<Reply> set_xattr(Upcall upcall, ObjectId object, std::string name, std::str
 }
 
 Task<Reply> remove_xattr(Upcall upcall, ObjectId object, std::string name) {
-  forget_masked_mode(upcall);
   co_return make_empty_reply(co_await upcall.get_client().remove_xattr(
       upcall.get_context(), object, std::move(name), Via::kDescriptor));
 }

@@ -124,7 +124,7 @@ TEST_P(MountAclTest, ImportAndRestoreKeepAclsAndAddNone) {
   EXPECT_THAT(run_as_admin({"fsck"}), has_exit_status(0));
 }
 
-// The kernel reads the mode and the ACL in two upcalls.
+// The kernel reads the mode and the ACL in two upcalls, and its threads share both results.
 TEST_P(MountAclTest, RemovalNeverGivesTheOwningGroupTheOldMask) {
   const std::string private_acl = encode_acl({{kOwner, 0, 7}, {kOwningGroup}, {kOther}});
   std::atomic<bool> is_finished = false;
@@ -134,9 +134,13 @@ TEST_P(MountAclTest, RemovalNeverGivesTheOwningGroupTheOldMask) {
     }
     is_finished = true;
   });
-  run_as(kOwningMember, [&] {
-    while (!is_finished) ASSERT_EQ(get_errno(access((b / "top/shared").c_str(), R_OK)), EACCES);
+  run_concurrently(4, [&](int /*thread*/) {
+    run_as(kOwningMember, [&] {
+      while (!is_finished) ASSERT_EQ(get_errno(access((b / "top/shared").c_str(), R_OK)), EACCES);
+    });
   });
+  ASSERT_EQ(set_acl(b / "top/shared/file", private_acl), 0);
+  EXPECT_EQ(get_acl(b / "top/shared/file"), "");
 }
 
 TEST_P(MountAclTest, ServersEnforceExistingAclsAndRefuseNewOnesWhileTheyAreOff) {
