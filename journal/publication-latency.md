@@ -95,6 +95,18 @@ Server seconds per GB written in `stream`, six runs each at 47e9321:
 
 In a profile on a loaded machine, the kernel then had 43%, OpenSSL 26%, `memmove` 15% and xxHash 5%. Each server still copies a chunk when it parses it and before the direct write, and hashes it twice.
 
+## Messages per file
+
+On twelve servers of 4 cores with 800 mounts, `publish` ended at 6,000 files/s. The suspect was a convoy behind the listings of the output directory, which wait for
+its intents and delay its prepares. On three local servers with 24 mounts and 120 files/s, the counters gave these figures per file:
+
+| Requests | Mutations | Log entries | Batches between servers | Log syncs | Lock waits | Waits for recalls |
+| --- | --- | --- | --- | --- | --- | --- |
+| 13.7 | 4.0 | 6.1 | 19.6 | 7.4 | 0.25 | 0.27 |
+
+That shows no convoy, but does not exclude one at a longer round trip. On one of the twelve servers, the program's own code had 26% of the busy time, and the
+virtual machine's network tunnel and kernel workers about 40%. No function of ours stood out, and nothing was changed.
+
 ## Not built
 
 - **Overlapping syncs of the log.** A frame proves that its predecessor was synced, so this needs a new format. The tmpfs row bounds its gain.

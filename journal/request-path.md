@@ -139,6 +139,27 @@ The kernel had 40% of the time, TLS 11%, Protocol Buffers 8%, the row cache 6% a
 probably the first accesses to a connection's OpenSSL objects. We prefetched a connection's buffers, its session and its `SSL` object before
 each `recv`. Neither the totals nor the shares changed beyond the noise, so that was dropped. OpenSSL has no accessor for the cipher contexts.
 
+## In longer runs
+
+We expected the regression to shrink in runs of 21 s, in which `42d504e` also pays for flushes. It did not: three alternating pairs differed by 8, 20 and 14%
+([figures](../docs/performance.md#servers)). **The target of 0.7 times `42d504e` is missed, and the regression remains.** Two profiles of 3 servers of 2 loops on a loaded machine:
+
+| Part | Share of the servers' samples |
+| --- | --- |
+| `send`; `recv`; `epoll_wait` | 17%; 4%; 2% |
+| OpenSSL | 11% |
+| Applying entries, on all three replicas | 10% |
+| The log's thread | 8% |
+| Writing and flushing the store | 5.5% |
+| Queries | 3% |
+| The largest single function of ours, `RowTable::find_row` | 2.4% |
+
+Checkpoints make those flushes more frequent, so they may be up to half of the regression. They were not measured by themselves. They stay, because they bound the
+replay after a restart of all servers. Nothing else in the profile can give more than 2%, and nothing was changed.
+
+`rename-race` had seemed 20% slower in runs of 3 s. In runs of 6 s the medians are equal, and the ranges are too wide to show the 6% of the
+[directory barrier](directory-barrier.md#cost).
+
 ## Profile-guided optimization
 
 `scripts/build_with_profile.sh` adds an instrumented profile and ThinLTO, which were measured only together. `mix` fell from 55.6 to 50.7 µs.

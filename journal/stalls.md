@@ -58,4 +58,27 @@ A later run at 115,000 operations/s again had backlogs that lasted for seconds: 
 The placement explains some imbalance. Both partitions of a shard had the same followers in the same order, so one surviving loop led four partitions and
 its counterpart two. At 70% of the mean capacity, the first then runs at 93%. A new cluster now gives the two partitions different first followers. The sets
 of followers are the same as before, so they still share batches.
-After a kill, each of the eight loops then led three partitions. The stalls were not measured again.
+After a kill, each of the eight loops then led three partitions.
+
+## The busiest loop
+
+Two series of three runs followed that change. The first, at 110,000 to 152,000 operations/s, gave 508 to 853 ms for a kill and 55 to 317 ms for a drain.
+The second is in [performance.md](../docs/performance.md#stalls). **The targets of 600 ms for a kill, 150 ms for a return and 100 ms for a drain are missed at 70% of the peak, and met at 50%.**
+
+The second series sampled each thread's CPU time from 1.5 to 3.5 s after the fault:
+
+| Load | Fault | Busiest of the 8 leading loops, % | Least busy, % | Slowest operation, ms |
+| --- | --- | --- | --- | --- |
+| 50% | Kill | 72; 85; 64 | 34; 35; 44 | 493; 487; 489 |
+| 70% | Kill | 101; 100; 99 | 43; 61; 65 | 846; 667; 620 |
+| 50% | Drain | 66; 69; 65 | 32; 48; 45 | 35; 50; 33 |
+| 70% | Drain | 95; 85; 95 | 57; 66; 65 | 195; 78; 390 |
+
+So elections and handovers are fast enough, and the rest is a queue at one loop. Equal numbers of partitions do not give equal loads. The load generator's own
+threads were 77 to 98% busy at 70%, so it may cause a part of that queue. A return adds the catch-up and a second follower to the same loops.
+
+| Remedy | Why it was not built |
+| --- | --- |
+| Warm the successor's cache before a handover | Handovers take at most 65 ms at 50% with this small tree. A tree that exceeds the cache was not measured |
+| Lower the threshold at which a loop sends its clients through the others ([hot-directory.md](hot-directory.md)) | Three to five of the eight loops are over 80% busy, and each relayed request costs more in total |
+| Move partitions between the loops of a server by load | A group's loop follows from its id, in clients too. This is the likely remedy, and needs a protocol change |
