@@ -9,7 +9,7 @@ GNU ld makes 13,900 reads and 14,200 writes of its output, and took 18 times its
 
 | Option | Result |
 | --- | --- |
-| `O_RDONLY`, if the file has over 32 KiB and no registered writer at the `open` | Built, and then limited to old files again, [for the reason below](#an-early-end-of-the-file). It needs no clock and no new state on the servers |
+| `O_RDONLY`, if the file has over 32 KiB and no registered writer at the `open` | Chosen. It needs no clock and no new state on the servers |
 | The same, but only if one descriptor has written the file | Not built. It would keep the follower of a log direct, but needs a logged flag, and the output of `>>` would need the age rule again |
 | Also the `O_RDWR` descriptor of a sole writer | Not built. Each write through the page cache sends a `GETXATTR`, so ld would trade 13,900 `READ`s for 14,200 of those. A write after `fcntl(O_APPEND)` would fail, and every kernel would get the races of [rule K11](kernel-rules.md) |
 
@@ -55,7 +55,7 @@ was 39% of the daemon's profile, and no other function had 2%. Nextflow was not 
 
 ## An early end of the file
 
-The daemon lowers `i_size` to a size that it has queried earlier, and another client may have appended since. A cached `read` that began below the old `i_size` has sent no `GETATTR`,
+The daemon lowered `i_size` to a size that it had queried earlier, and another client could have appended since. A cached `read` that began below the old `i_size` has sent no `GETATTR`,
 and `filemap_read` then stops it at the lowered one. A second query before the lowering would leave the same window. The age rule had kept new files from this case.
 
 With delayed replies, a tester (a model) counted these early ends in about 1,350 truncations:
@@ -65,6 +65,5 @@ With delayed replies, a tester (a model) counted these early ends in about 1,350
 | `42d504e` | 31 | 0 |
 | `0b9e84de` | 8 | 3 |
 
-A speed change must not add a wrong answer, so the minimum age of a minute is back, as `min_cached_file_age`. That gives up the first three gains of the table above.
-The simulator still runs without it. The bug remains for old files, and no proof shows that it cannot be fixed. One untried design lowers `i_size` only under a grant on
-the file's attributes, and delays the acknowledgement of its recall until the kernel has the size. A stopped daemon would still miss the lease's expiry.
+A speed change must not add a wrong answer, so `9b1be76d` restored the minimum age of a minute. [Size leases](size-leases.md) then closed the window, and the age rule was removed again.
+New files share [what remains](size-leases.md#what-remains) of it.

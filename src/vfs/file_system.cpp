@@ -32,9 +32,8 @@ struct FileSystem::Parts {
 };
 
 FileSystem::FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel,
-                       std::uint64_t min_cached_file_bytes,
-                       std::optional<std::chrono::seconds> min_cached_file_age)
-    : parts_(new Parts{{loop, client, kernel, min_cached_file_bytes, min_cached_file_age}}) {
+                       std::uint64_t min_cached_file_bytes)
+    : parts_(new Parts{{loop, client, kernel, min_cached_file_bytes}}) {
   client.set_lock_listener([this] { return revalidate_open_files(parts_->services); });
 }
 

@@ -38,13 +38,8 @@ class FileSystem {
   // The references must outlive it.
   // A file below `min_cached_file_bytes` is read without the page cache, if the kernel leaves a
   // choice. The client caches inline data, so such a read needs no request.
-  //
-  // So is a file that was modified within `min_cached_file_age`. Without that limit, small reads of
-  // a new file are 8 times as fast, but a cached read can end early while the file is rewritten.
-  // Keep the limit until that is fixed: see journal/read-cache.md.
   FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel,
-             std::uint64_t min_cached_file_bytes = kMaxInlineBytes + 1,
-             std::optional<std::chrono::seconds> min_cached_file_age = std::chrono::minutes(1));
+             std::uint64_t min_cached_file_bytes = kMaxInlineBytes + 1);
   FileSystem(const FileSystem&) = delete;
   FileSystem& operator=(const FileSystem&) = delete;
   ~FileSystem();

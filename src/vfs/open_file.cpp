@@ -23,10 +23,6 @@ bool can_cache_reads(const Services& services, const Attributes& file, const Ope
   if (!services.kernel.can_observe(request.thread)) return false;
   // O_DIRECT copies no page, and with direct I/O its asynchronous reads would not refresh the size.
   if ((request.flags & O_DIRECT) != 0) return true;
-  if (const auto min_age = services.min_cached_file_age;
-      min_age && file.modification_time > services.loop.get_wall_time() - *min_age) {
-    return false;
-  }
   // Each growth of an unfinished file would drop its pages, and wait for their readers.
   return file.size >= services.min_cached_file_bytes && !file.has_writers;
 }

@@ -31,9 +31,7 @@ struct Services {
   runtime::EventLoop& loop;
   client::ExtendedClient& client;
   Kernel& kernel;
-  // As in the constructor of FileSystem.
-  std::uint64_t min_cached_file_bytes;
-  std::optional<std::chrono::seconds> min_cached_file_age;
+  std::uint64_t min_cached_file_bytes;  // As in the constructor of FileSystem.
   // As in FileSystem::attach_store.
   runtime::StateStore* store = nullptr;
   std::function<void(NodeId)> commit_inode{};

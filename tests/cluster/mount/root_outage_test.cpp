@@ -54,8 +54,6 @@ TEST_F(MountRootOutageTest, CallsOnADescriptorOfAnotherPartitionFinish) {
 TEST_F(MountRootOutageTest, CachedReaderOfADownPartitionBlocksNoLock) {
   const std::string content(100'000, 'x');
   write_text_file(b / "input", content);
-  std::filesystem::last_write_time(
-      b / "input", std::filesystem::last_write_time(b / "input") - std::chrono::hours(1));
   const FileDescriptor reader = open_file(a / "input", O_RDONLY);
   ASSERT_EQ(read_content(reader), content);
   const FileDescriptor file = open_file(a / "directory/file", O_RDONLY);

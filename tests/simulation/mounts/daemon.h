@@ -19,8 +19,7 @@ class Daemon {
       : loop_(loop),
         client_(client),
         directory_(directory),
-        file_system_(loop, client, kernel, min_cached_file_bytes,
-                     /*min_cached_file_age=*/std::nullopt) {}
+        file_system_(loop, client, kernel, min_cached_file_bytes) {}
   Daemon(const Daemon&) = delete;
   Daemon& operator=(const Daemon&) = delete;
   ~Daemon();

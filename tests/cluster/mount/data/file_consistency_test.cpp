@@ -49,10 +49,7 @@ INSTANTIATE_TEST_SUITE_P(Sizes, MountOrphanFileTest, kAllSizes);
 
 TEST_P(MountFileTest, ReopenSeesAppendsOverwritesAndTruncation) {
   for (const bool is_cached : {false, true}) {
-    const auto open_reader = [&] {
-      if (is_cached) set_old_modification_time(a / "f");
-      return open_file(b / "f", O_RDONLY);
-    };
+    const auto open_reader = [&] { return open_file(b / "f", is_cached ? O_RDONLY : O_RDWR); };
     write_text_file(a / "f", first);
     const FileDescriptor old_reader = open_reader();
     EXPECT_TRUE(compare_bytes(read_content(old_reader), first));

@@ -198,24 +198,16 @@ TEST_F(MountOtherPidNamespaceTest, FollowersReadExactlyTheAppendedBytes) {
 
 TEST_F(MountOtherPidNamespaceTest, ReadsOfALargeFileBypassThePageCache) {
   write_text_file(a / "f", std::string(kMebibyte + 1, 'a'));
-  set_old_modification_time(a / "f");
   check_read_bypasses_page_cache();
 }
 
 TEST_F(MountPageCacheTest, ReadsOfASmallFileBypassThePageCache) {
   write_text_file(a / "f", "a");
-  set_old_modification_time(a / "f");
-  check_read_bypasses_page_cache();
-}
-
-TEST_F(MountPageCacheTest, ReadsOfARecentlyModifiedFileBypassThePageCache) {
-  write_text_file(a / "f", std::string(kMebibyte + 1, 'a'));
   check_read_bypasses_page_cache();
 }
 
 TEST_F(MountPageCacheTest, ReadsOfAFileWithAWriterBypassThePageCache) {
   write_text_file(a / "f", std::string(kMebibyte + 1, 'a'));
-  set_old_modification_time(a / "f");
   const FileDescriptor writer = open_registered_writer(a / "f");
   check_read_bypasses_page_cache();
 }
@@ -318,7 +310,6 @@ TEST_F(MountPageCacheTest, LockGivesSendfileAndAppendFlagTheCurrentSize) {
 TEST_F(MountPageCacheTest, PagesSurviveChangesOfMetadataButNotOfData) {
   std::string content = make_random_bytes(5 * kMebibyte, 1);
   write_text_file(a / "f", content);
-  set_old_modification_time(a / "f");
   ASSERT_TRUE(compare_bytes(read_content(b / "f"), content));
   // On an earlier kernel, this open drops the pages, which have no baseline.
   if (has_direct_mmap()) ASSERT_EQ(try_open(b / "f", O_RDWR), 0);
@@ -354,7 +345,6 @@ TEST_F(MountPageCacheTest, ReaderSeesARemoteOverwriteAfterItsOwnFsync) {
 
 TEST_F(MountPageCacheTest, ReaderSeesARemoteOverwriteUnderALockOfAnotherFile) {
   write_text_file(a / "f", std::string(kMebibyte, 'a'));
-  set_old_modification_time(a / "f");
   const FileDescriptor reader = open_file(b / "f", O_RDONLY);
   for (char byte = 'b'; byte < 'f'; ++byte) {
     const std::string content(kMebibyte, byte);
@@ -367,7 +357,6 @@ TEST_F(MountPageCacheTest, ReaderSeesARemoteOverwriteUnderALockOfAnotherFile) {
 
 TEST_F(MountPageCacheTest, ReaderWithoutUpcallsSeesARemoteOverwriteAfterAPoll) {
   write_text_file(a / "f", std::string(kMebibyte, 'a'));
-  set_old_modification_time(a / "f");
   const FileDescriptor reader = open_file(b / "f", O_RDONLY);
   const auto read_first_byte = [&] {
     char byte = 0;

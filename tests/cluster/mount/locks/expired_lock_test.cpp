@@ -252,10 +252,8 @@ TEST_F(MountExpiredLockTest, FsyncOfALaterDescriptorReportsALossThatOnlyCloseHas
 }
 
 TEST_F(MountExpiredLockTest, OpenDropsThePagesOfALostStore) {
-  // Reads of a large, old file use the page cache.
+  // Reads of a large file use the page cache.
   write_text_file(b / "data", std::string(65536, 'o'));
-  std::filesystem::last_write_time(
-      b / "data", std::filesystem::last_write_time(b / "data") - std::chrono::hours(1));
   const FileDescriptor idle_file = open_file(a / "data", O_RDONLY);
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);

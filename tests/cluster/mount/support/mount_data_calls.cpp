@@ -16,15 +16,10 @@ namespace tetherfs::cluster_test {
 
 namespace fs = std::filesystem;
 
-void set_old_modification_time(const fs::path& path) {
-  fs::last_write_time(path, fs::last_write_time(path) - std::chrono::hours(1));
-}
-
 FileDescriptor open_cached_reader(const fs::path& path) {
   constexpr std::uintmax_t kAddedBytes = 1 << 20;
   const std::uintmax_t size = fs::file_size(path);
   fs::resize_file(path, size + kAddedBytes);
-  set_old_modification_time(path);
   FileDescriptor file = open_file(path, O_RDONLY);
   fs::resize_file(path, size);
   return file;

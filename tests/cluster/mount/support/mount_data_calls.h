@@ -14,8 +14,7 @@
 // For tests of file data on mounts.
 namespace tetherfs::cluster_test {
 
-void set_old_modification_time(const std::filesystem::path& path);
-// Returns a descriptor that reads through the page cache: `path` is large and old during the open.
+// Returns a descriptor that reads through the page cache, since `path` is large during the open.
 // The file must have no registered writer.
 [[nodiscard]] FileDescriptor open_cached_reader(const std::filesystem::path& path);
 // Returns a descriptor whose writes need no server, and leaves no page cached. `path` must not be
