@@ -18,3 +18,17 @@ The CPU times below are user plus system time, each from one run on a loaded mac
 | Install the test packages during the first build | Not measured | Rejected: apt may replace a header that is being compiled |
 
 The linters are the first background step because they write nothing, and so delay no `fsync` of a cluster test.
+
+With the larger precompiled headers, building and testing `asan` and `tsan` took 13,300 CPU-seconds together. They had held 32 cores for 750 s, which is 24,000.
+
+## Tests of known races
+
+26 tests could only pass or skip. Eleven now run once, mostly with a stopped daemon, which can neither poll nor answer. One ended with the fix of its bug. The others
+repeat their trigger with new files, and fail if it has not worked after 90 s. The old trigger of the cached zeros, a loop of `splice` and remote
+truncations, showed nothing in 8 of 8 runs. Its replacement uses a local truncation, so no test on a real mount shows the remote case.
+
+## Debian's kernel
+
+On a loaded machine, one of two guests passed its half of the tests with `preempt=voluntary`. The other got 0.4 cores, spent several minutes in
+`MappedStoresAreVisibleAfterMsyncRenameAndMunmap` with 8 MiB, and was stopped. Its processors were busy, and a `WRITE` was unanswered for over 120 s.
+Alone and at a later commit, that test passed in 24 s, and in 39 s with `preempt=full`. The whole suite has not passed in one run.
