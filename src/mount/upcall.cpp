@@ -179,7 +179,7 @@ Context Upcall::get_context() const {
   Context context = get_unprivileged_context();
   Credentials& caller = context.credentials;
   if (caller.uid != 0 && get_thread() != kUnknownThread)
-    caller.user_namespace = read_privileged_namespace(get_thread(), caller.uid);
+    caller.user_namespace = read_privileged_namespace(get_thread(), caller);
   return context;
 }
 

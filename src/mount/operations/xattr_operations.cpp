@@ -56,7 +56,7 @@ Task<Reply> set_xattr(Upcall upcall, ObjectId object, std::string name, std::str
   if (name == kAcceptXattrName) {
     if (!value.empty()) co_return Error::kInvalidArgument;
     co_return make_empty_reply(
-        co_await upcall.get_client().accept_file(upcall.get_context(), object));
+        co_await upcall.get_client().accept_file(upcall.get_unprivileged_context(), object));
   }
   XattrCondition condition = XattrCondition::kNone;
   if (flags == XATTR_CREATE) condition = XattrCondition::kMustBeAbsent;

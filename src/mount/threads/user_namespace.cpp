@@ -37,17 +37,19 @@ std::vector<IdRange> list_outer_ranges(const std::vector<IdMapping>& mappings) {
 
 }  // namespace
 
-UserNamespace read_privileged_namespace(pid_t thread, uid_t uid) {
+UserNamespace read_privileged_namespace(pid_t thread, const Credentials& caller) {
   static const bool can_read_threads = has_own_proc_file_system();
   // For the daemon's own namespace, the outer ids are those of the parent namespace.
   static const std::vector<IdMapping> own_uid_map = read_id_map("/proc/self/uid_map");
   if (!can_read_threads) return {};
   const std::vector<IdMapping> uid_map = read_id_map(fmt::format("/proc/{}/uid_map", thread));
-  const auto maps_privileged_caller = [uid](const IdMapping& mapping) {
-    return mapping.outer_ids.first_id == uid &&
-           (mapping.first_inner_id == 0 || mapping.outer_ids.id_count == 1);
-  };
-  if (uid_map == own_uid_map || std::ranges::none_of(uid_map, maps_privileged_caller)) return {};
+  const auto mapping = std::ranges::find(
+      uid_map, caller.uid, [](const IdMapping& line) { return line.outer_ids.first_id; });
+  if (uid_map == own_uid_map || mapping == uid_map.end()) return {};
+  if (mapping->first_inner_id != 0) {
+    if (mapping->outer_ids.id_count != 1) return {};
+    return {.uid_ranges = {{caller.uid, 1}}, .gid_ranges = {{caller.gid, 1}}};
+  }
   return {list_outer_ranges(uid_map),
           list_outer_ranges(read_id_map(fmt::format("/proc/{}/gid_map", thread)))};
 }

@@ -6,12 +6,12 @@
 
 namespace tetherfs::mount {
 
-// Returns the user namespace of `thread` if its call as `uid` may use capabilities there, and
-// otherwise an empty one. Never blocks.
+// Returns the ids over which a call of `thread` as `caller` may use capabilities. Never blocks.
 //
-// That holds for the root of the namespace, and for a uid that is mapped alone, as that of the
-// namespace's creator is. The thread's own capabilities do not tell, because overlayfs makes its
-// calls with those of its mounter. The kernel checks the real ones before each upcall.
-[[nodiscard]] UserNamespace read_privileged_namespace(pid_t thread, uid_t uid);
+// For the root of a user namespace, those are all that it maps. A uid that is mapped alone may be
+// that of the namespace's creator, and gets only its own ids. The thread's capabilities do not
+// tell, because overlayfs makes its calls with those of its mounter. The kernel checks the real
+// ones before each upcall, but for some calls against a cached owner.
+[[nodiscard]] UserNamespace read_privileged_namespace(pid_t thread, const Credentials& caller);
 
 }  // namespace tetherfs::mount

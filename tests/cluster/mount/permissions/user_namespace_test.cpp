@@ -1,4 +1,6 @@
 // The privileges of the root of a user namespace, as in a rootless container.
+#include <thread>
+
 #include "cluster/mount/support/container_fixture.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/security/key_commands.h"
@@ -42,6 +44,36 @@ TEST_F(MountUserNamespaceTest, ProcessWithoutCapabilitiesHasNoPrivileges) {
         stat --format '%a %u %s' file
       done
     done)");
+}
+
+// The map is that of systemd's PrivateUsers. The kernel checks fchmod(2) against the cached owner,
+// and no permission for that attribute.
+TEST_F(MountUserNamespaceTest, UserBesideAMappedRootCannotChangeRootsFile) {
+  write_text_file(a / "file", "");
+  ASSERT_EQ(get_errno(chown((a / "file").c_str(), kUserId, kUserId)), 0);
+  std::filesystem::permissions(a, std::filesystem::perms::all);
+  const mode_t mode = get_stat(b / "file").st_mode;
+  const std::jthread administrator([&] {
+    EXPECT_TRUE(wait_until([&] { return try_stat(b / "opened") == 0; }));
+    EXPECT_EQ(get_errno(chown((b / "file").c_str(), 0, 0)), 0);
+    write_text_file(b / "changed", "");
+  });
+  const CommandResult result = run_script(Root::kOfUserNamespace, a, R"(
+python3 -c '
+import os
+file = os.open("file", os.O_RDONLY)
+os.mkdir("opened")
+while not os.path.exists("changed"):
+    pass
+for call, arguments in (os.fchmod, [0o777]), (os.setxattr, ["system.tetherfs.accept", b""]):
+    try:
+        call(file, *arguments)
+    except PermissionError:
+        print("refused")
+')",
+                                          "0 0 1\n1001 1001 1\n");
+  EXPECT_EQ(result.output, "refused\nrefused\n");
+  EXPECT_EQ(get_stat(b / "file").st_mode, mode);
 }
 
 TEST_F(MountUserNamespaceTest, ServersGrantNothingOverUnmappedOrSquashedIds) {

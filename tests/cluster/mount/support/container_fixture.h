@@ -18,8 +18,9 @@ class ContainerScriptTest : public MountTest {
  protected:
   enum class Root : std::uint8_t { kOfHost, kOfUserNamespace };
 
-  // The host's uid and gid of the root of the user namespace. Its ids from 1 on start at 100000.
+  // The host's uid and gid of the root of the user namespace.
   static constexpr int kUserId = 1001;
+  static constexpr std::string_view kRootlessIdMap = "0 1001 1\n1 100000 65536\n";
 
   ContainerScriptTest() { pid_namespace = PidNamespace::kShared; }
 
@@ -29,7 +30,8 @@ class ContainerScriptTest : public MountTest {
   }
 
   static CommandResult run_script(Root root, const std::filesystem::path& directory,
-                                  const std::string& script) {
+                                  const std::string& script,
+                                  std::string_view id_map = kRootlessIdMap) {
     if (root == Root::kOfHost)
       return run_command({"unshare", "--mount", "--wd", directory, "bash", "-c", script});
     const std::string id = std::to_string(kUserId);
@@ -39,8 +41,7 @@ class ContainerScriptTest : public MountTest {
                      script});
     const std::filesystem::path proc_directory = fmt::format("/proc/{}", process.get_pid());
     EXPECT_TRUE(wait_until([&] { return read_text_file(proc_directory / "uid_map").empty(); }));
-    for (const char* name : {"uid_map", "gid_map"})
-      write_text_file(proc_directory / name, fmt::format("0 {} 1\n1 100000 65536\n", id));
+    for (const char* name : {"uid_map", "gid_map"}) write_text_file(proc_directory / name, id_map);
     return process.wait_for_exit();
   }
 
