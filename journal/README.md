@@ -111,6 +111,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The schedule of `make test`](test-schedule.md)
 - [Transactions across partitions](transactions.md)
 - [The trash](trash.md)
+- [Unnamed files](unnamed-files.md)
 - [Locks and stores that the kernel does not report](unreported-locks.md)
 - [The mount's own cost](upcall-cost.md)
 - [Unstored writes during an upgrade](upgrade-window.md)
