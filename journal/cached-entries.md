@@ -69,6 +69,18 @@ On an idle 32-core machine, in three alternating runs. The builds differ by othe
 The loss of `cp -a` is not traced: it sends no more upcalls or requests than before. [Polling](daemon-polling.md#one-caller-that-the-cache-answers) changed after these runs.
 Three quarters of the upcalls of `mix` and of `ls -lR` are now `GETATTR`s.
 
+## The first listing after `tar x`
+
+`tar` sets the mode of each file and directory. The next `ls -lR` then took twice as long as at 42d504e, for two reasons.
+
+| Cause | Change | Gain by itself |
+| --- | --- | --- |
+| One cancelled timeout kept a name uncached for a second | Only a second cancellation within a second does | 1,472 `LOOKUP`s instead of 3,869, for 612 entries |
+| Each file's first `LOOKUP` waited while another thread looked for `tar` in `/proc` | The event loop first checks whether that thread exists | Not timed alone. These waits took 0.1 to 0.4 s on a loaded machine |
+
+Together they took the listing of 300 files from 274–326 ms to 155–266, on two idle machines of one type. In the later runs `cp -a` was as fast as at 42d504e.
+`ls -l` still walks each path twice, because it asks for the [ACL](acls.md#the-default). `EOPNOTSUPP` would stop that, and would hide the ACLs of later files.
+
 ## Checks
 
 `MountEntryCacheTest` stops the daemon at random points, and restarts it. With the planted bug `outdated-entry-is-kept`, its four tests of remote changes failed.

@@ -57,6 +57,9 @@ in mutations. About 37% was outside upcalls: wake-ups, kernel locks and the call
 12,100–12,600 to 15,300–17,100 operations/s. That is the sum of longer entry timeouts, fewer requests for [busy directories](busy-ancestors.md)
 and a `GETATTR` without coroutines, which were not timed separately. The loop's CPU per cached upcall fell from 5.4–5.7 to 4.7–5.5 µs.
 
+A later profile of the daemons in `mix`, on a loaded machine, had 17 upcalls per operation, of which 14 were `GETATTR`s. Switching and waking threads had 35% of the samples,
+reading the clock 13%, and all code of TetherFS 25%. Only one of its functions reached 1%.
+
 Several reader threads were not built. They could answer from a table of the replies to which `attributes` would give a timeout, and check the
 clock themselves. Every other upcall would take one more hop, and must keep its order with `RELEASE` and `INTERRUPT`.
 
