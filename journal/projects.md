@@ -74,6 +74,15 @@ twofold between runs, so only the CPU time says anything.
 These runs cannot resolve 5%. In `perf`, the counters, *all* decoding of object records and all cell reads and writes together took 0.9% of the servers'
 cycles in their own code, and 1.2% with the quotas.
 
+The last two cases of `scripts/bench_projects.sh` resolve more. Two clusters ran them at the same time, for 8 s, so that both met the same foreign load. That load was very high in the last two runs.
+
+| `publish` | Files/s without | With |
+| --- | --- | --- |
+| Three quotas, 512 library clients | 8,124, 8,210, 8,179, 980, 1,129 | 8,061, 8,286, 8,056, 1,008, 1,023 |
+| Three quotas and a [project's key](scoped-keys.md), 64 clients on 4 mounts | 940, 941, 992, 211, 243 | 941, 938, 968, 205, 237 |
+
+The median costs are 0.8% and 2.4%, and the worst pair's is 9%. A first series started the two clusters' runs seconds apart. It showed quotas 10 to 23% slower and keys 5 to 18% faster.
+
 Six writers in six directories wrote 11.7 MiB/s against a limit of 60 MiB, and stopped at 70.3 MiB: an overshoot of 0.9 s of writes.
 
 ## What failed
