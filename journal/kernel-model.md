@@ -37,7 +37,7 @@ All 60 first seeds failed.
 | `SIGBUS` after `fsync` | A cached read at the end sends no `READ`, so the descriptor did not count as a reader | Its `GETATTR` counts |
 
 Rarer failures have [their own entry](bugs/rare-mount-seeds.md). Several failures were mistakes of the checker: it trusted an `fsync` after another had reported the loss, expected a barrier from a truncation that rule K8
-makes a no-op, and expected the current size from a cached read that sends no upcall. The model also reused one daemon thread for evictions and system calls, which the mount never does.
+makes a no-op, and expected the current size from a cached read that sends no upcall. That last expectation was right, and [is back](size-leases.md). The model also reused one daemon thread for evictions and system calls, which the mount never does.
 With 4 requests per connection, long polls and lock waits displaced lease renewals, so this workload keeps the default limit.
 
 ## Write-back under a rename

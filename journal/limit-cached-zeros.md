@@ -31,4 +31,6 @@ a descriptor or sent an upcall through one. From Linux 6.6, `read` bypasses the 
 A wait for every runnable thread of the host would also cover a thread that only shares a descriptor. But one throttled job would then stall each growth, and other PID namespaces
 and local truncations would remain.
 
+A [size lease](size-leases.md) does not help. It keeps the lowered size true, but the daemon still cannot tell when the last reference to the dropped page is gone.
+
 **Tests.** `ReaderThatIsBlockedDuringATruncationGetsZeros`, and in `tests/kernel_contract`, `ShrinkingDropsReferencedPagesBeyondSize`.

@@ -28,6 +28,15 @@ These were decided from the source. Only the last was built.
 A truncation carries its own lease. A lease from before it would delay the commits for which its barrier waits. With a lease from after it, the reply might have to carry a larger
 size, and the kernel would then keep modified pages beyond the truncation.
 
+## What went wrong
+
+| Mistake | Found by | Repair |
+| --- | --- | --- |
+| A `READ` lowered `i_size` while a write's reply was pending. The lowering then waited for its page, and blocked the growth that it needed next: `EIO` | `CachedReadsGetNoZerosDuringAppendsAndTruncations`, 4 of 18 runs | It lowers only when no reply can undo that |
+| The request for a burst of appends has no bytes, so it passed a lease | Review | It counts as an extension |
+| A pending lease on a stalled disk blocked every transfer | Review | A transfer waits 1 s |
+| Writers waited 5 s without a fault, behind a copied reply, a repeated truncation, or a `READ` that asked for a second lease | The simulator | Each is fixed, and an expiry without a fault now fails the seed |
+
 ## What remains
 
 The daemon checks the lease when it answers the upcall that lowers `i_size`, and the caller applies that answer when it next runs. Let the host stall between the two.
@@ -35,7 +44,7 @@ The leader gets the same messages as if the host had crashed, so it must admit a
 `i_size` is lowered, since a reply has no expiry. A reader between its two comparisons then returns without an upcall. This is the limit of
 [the calls that stop at `i_size`](limit-old-size.md), and needs a stall of about 5 s within that step.
 
-Two more cases are the price of a lease that is not logged. A new leader does not know it, so it ends with an election, though not with a transfer. And the
+Two more cases are the price of a lease that is not logged. A new leader does not know it, so it ends with an election, or 1 s into a transfer. And the
 reply to a truncation must be given even if it arrives after its lease has ended.
 
 **Tests.** `MountEarlyEndTest`, `SizeLeaseTest`, and the planted bugs `lowering-without-size-lease` and `truncation-without-size-lease`.

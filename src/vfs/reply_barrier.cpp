@@ -41,6 +41,7 @@ void start_lock_barrier(Services& services, const InodePointer& inode, ThreadId 
 }
 
 Task<void> watch_caller(Services& services, InodePointer inode, PendingReply reply) {
+  reply.size_lease.reset();  // This copy must not extend the lease.
   const runtime::Duration delay = reply.has_inode_lock() ? kWatchDelay : runtime::Duration();
   co_await runtime::sleep_for(services.loop, delay);
   const int max_idle_count = reply.type == PendingReply::Type::kGetAttributes

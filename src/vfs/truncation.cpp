@@ -186,6 +186,8 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   }
   auto file = co_await truncation;
   if (!file) co_return file;
+  // The caller may wait for a READ, for which a new lease would be queued behind this one.
+  if (lease) inode->size_lease = lease;
   if (keeps_size && needs_size_lease(services, *inode, file->size)) {
     const auto current = co_await query_size(services, inode);
     if (!current) co_return current.error();

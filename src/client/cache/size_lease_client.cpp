@@ -10,6 +10,8 @@ namespace {
 
 // By then the lease has expired.
 constexpr std::chrono::seconds kReleaseTimeout{5};
+// Less than a leader grants, by more than the drift of the clocks.
+constexpr std::chrono::seconds kMinDuration{4};
 
 }  // namespace
 
@@ -29,7 +31,9 @@ SizeLeasePointer SizeLeaseClient::prepare_truncation_lease(ObjectId file) {
   const runtime::Promise<bool> released(session_.get_loop());
   truncation_leases_[file] = ++lease_count_;
   scope_.spawn(wait_and_release(file, lease_count_, released));
-  return std::make_shared<SizeLease>(session_.get_loop(), released);
+  auto lease = std::make_shared<SizeLease>(session_.get_loop(), released);
+  lease->set_expiry_time(LeaseTime::read_clocks(session_.get_loop()) + kMinDuration);
+  return lease;
 }
 
 void SizeLeaseClient::add_lease_id(proto::Request& request) {

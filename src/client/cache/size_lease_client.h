@@ -24,6 +24,8 @@ class SizeLeaseClient {
 
   // Sets Request.size_lease if the mutation is a write or a truncation.
   void add_lease_id(proto::Request& request);
+  // Call after a successful truncation. A later one could request its lease after the release.
+  void finish_truncation(ObjectId file) { truncation_leases_.erase(file); }
 
  private:
   Task<Result<proto::Response>> send_update(ObjectId file, std::uint64_t number, bool is_release);

@@ -296,6 +296,7 @@ Task<Result<FileChange>> FileTable::resize(const Call& call, ObjectId file,
   };
   if (update) options.writer = &*update;
   change = co_await client::set_attributes(session_, call, file, changes, via, options);
+  if (change) session_.get_size_leases().finish_truncation(file);
   if (change && size == 0 && state) {
     state->writer.record_truncation(*change, error_count);
   } else if (change) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/probe.h"
 #include "protocol/extent.h"
 
 namespace tetherfs::metadata {
@@ -10,13 +11,20 @@ namespace {
 
 constexpr std::size_t kMaxLeaseCount = 16384;
 // No lease is granted for this long after end_leases, because the successor would not know it.
+// A transfer waits no longer for releases, because a stalled disk can keep a lease pending.
 constexpr std::chrono::seconds kTransferTimeout{1};
+
+// An exclusive writer extends the file without a mutation.
+bool acquires_exclusivity(const proto::WriteRequest& write) {
+  return write.writer().exclusivity() == proto::WriterUpdate::ACQUIRE;
+}
 
 // Returns 0 unless `request` is for a lease, or may change the size of a file.
 ObjectId get_operand(const proto::Request& request) {
   const proto::Mutation& mutation = request.mutation();
   if (mutation.set_attributes().has_size()) return ObjectId{mutation.set_attributes().object()};
-  if (!mutation.write().extents().empty() && !mutation.write().keeps_size())
+  if ((!mutation.write().extents().empty() && !mutation.write().keeps_size()) ||
+      acquires_exclusivity(mutation.write()))
     return ObjectId{mutation.write().object()};
   return ObjectId{request.update_size_lease().file()};
 }
@@ -58,7 +66,9 @@ SizeLeases::Admission::~Admission() {
 
 Task<Result<void>> SizeLeases::Admission::wait_until_ready() {
   if (is_refused_) co_return Error::kOverloaded;
-  while (const auto expiry_time = find_conflict()) co_await owner_.changed_.wait(*expiry_time);
+  while (const auto expiry_time = find_conflict()) {
+    if (!co_await owner_.changed_.wait(*expiry_time)) hit_probe<"size_lease.expired">();
+  }
   if (owner_.is_stopped_) co_return Error::kNotLeader;
   co_return {};
 }
@@ -87,9 +97,10 @@ bool SizeLeases::Admission::may_extend_file() const {
   const ObjectId id = get_operand(request_);
   if (find_entry(owner_.changes_, id, UINT64_MAX, std::mem_fn(&Change::is_truncation)) != nullptr)
     return true;
-  const auto file = owner_.state_.objects.find(id);
-  if (!file || file->has_exclusive_writer) return false;
   const proto::WriteRequest& write = request_.mutation().write();
+  if (acquires_exclusivity(write)) return true;
+  const auto file = owner_.state_.objects.find(id);
+  if (!file || (file->has_exclusive_writer && !file->is_exclusivity_suspended)) return false;
   return write.appends() || std::ranges::any_of(write.extents(), [&](const proto::Extent& extent) {
            return protocol::get_end_offset(extent) > file->size;
          });
@@ -104,9 +115,10 @@ void SizeLeases::release_lease(const proto::Request& request) {
 
 runtime::MonotonicTime SizeLeases::end_leases() {
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  if (now >= transfer_deadline_) release_deadline_ = now + kTransferTimeout;
   transfer_deadline_ = now + kTransferTimeout;
   erase_expired_leases();
-  return has_leases() ? now + kDuration : runtime::MonotonicTime::min();
+  return has_leases() ? release_deadline_ : runtime::MonotonicTime::min();
 }
 
 void SizeLeases::stop() {

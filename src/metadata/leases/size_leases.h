@@ -79,6 +79,7 @@ class SizeLeases {
   std::map<Key, Change> changes_;
   std::uint64_t sequence_ = 0;
   runtime::MonotonicTime transfer_deadline_ = runtime::MonotonicTime::min();
+  runtime::MonotonicTime release_deadline_;
   runtime::Notifier changed_{loop_};
   bool is_stopped_ = false;
 };

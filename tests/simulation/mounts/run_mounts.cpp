@@ -188,6 +188,8 @@ class MountRun {
                         fmt::format("deadlock: a call has not returned after {}",
                                     duration_cast<std::chrono::seconds>(kDeadlockTimeout)));
     }
+    if (!environment_.are_faults_active && Probe::get_hit_counts().at("size_lease.expired") > 0)
+      throw SeedFailure(Outcome::kViolation, "a size lease has expired without a fault");
     scenarios_.clear();
   }
 

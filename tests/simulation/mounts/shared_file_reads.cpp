@@ -66,10 +66,7 @@ Task<void> SharedFileScenario::read_range(Descriptor& descriptor, ByteRange rang
                                        range.end - range.begin);
   spdlog::debug("{}: {}", application.format_name(), call);
   const View view = start_view(descriptor);
-  // A cached read asks for the size only if it ends beyond the kernel's.
-  const bool queries_size =
-      descriptor.file->uses_direct_io || (!is_splice && range.end > descriptor.file->inode->size);
-  const View size_view = queries_size ? refresh_view(view) : view;
+  const View size_view = is_splice ? view : refresh_view(view);
   const auto read = is_splice ? &Application::splice_file : &Application::read_file;
   const auto result =
       co_await (application.*read)(*descriptor.file, range.begin, range.end - range.begin);

@@ -46,6 +46,16 @@ TEST_F(SizeLeaseTest, AppendWaitsForEveryRelease) {
   EXPECT_FALSE(is_waiting(append));
 }
 
+TEST_F(SizeLeaseTest, BurstOfAppendsStartsOnlyAfterTheRelease) {
+  ASSERT_TRUE(send(make_lease_request()));
+  Update update = make_update(Update::REGISTER);
+  update.set_exclusivity(Update::ACQUIRE);
+  const Call& acquisition = start(make_write(update));
+  EXPECT_TRUE(is_waiting(acquisition));
+  release_lease();
+  EXPECT_FALSE(is_waiting(acquisition));
+}
+
 TEST_F(SizeLeaseTest, LeaseOfADeadHolderExpires) {
   const Reply reply = send(make_lease_request());
   const Call& append = start(make_append());
@@ -88,14 +98,35 @@ TEST_F(SizeLeaseTest, LeaseOfATruncationStartsAfterItsBarrier) {
   EXPECT_FALSE(is_waiting(append));
 }
 
+TEST_F(SizeLeaseTest, RepeatedTruncationDoesNotWaitForItsOwnLease) {
+  ASSERT_TRUE(send(add_lease(make_truncation())));
+  const Call& other = start(add_lease(make_truncation(), kOtherHolder));
+  ASSERT_TRUE(is_waiting(other));
+  const Call& repetition = start(add_lease(make_truncation()));
+  EXPECT_FALSE(is_waiting(other));
+  release_lease(kOtherHolder);
+  EXPECT_FALSE(is_waiting(repetition));
+}
+
 TEST_F(SizeLeaseTest, LeadershipTransferWaitsForTheRelease) {
   Partition& partition = *partitions_[to_underlying(get_partition(file_))];
   ASSERT_TRUE(send(make_lease_request()));
-  const runtime::MonotonicTime cache_lease_deadline = process_.get_loop().get_monotonic_time() + 1s;
+  const runtime::MonotonicTime cache_lease_deadline =
+      process_.get_loop().get_monotonic_time() + 500ms;
   EXPECT_GT(partition.end_leases(), cache_lease_deadline);
   EXPECT_TRUE(is_waiting(start(make_lease_request(kOtherHolder))));
   release_lease();
   EXPECT_LE(partition.end_leases(), cache_lease_deadline);
+}
+
+TEST_F(SizeLeaseTest, LeadershipTransferWaitsAtMostOneSecond) {
+  Partition& partition = *partitions_[to_underlying(get_partition(file_))];
+  ASSERT_TRUE(send(make_lease_request()));
+  const runtime::MonotonicTime deadline = process_.get_loop().get_monotonic_time() + 1s;
+  for (int tick = 0; tick < 20; ++tick) {
+    EXPECT_LE(partition.end_leases(), deadline);
+    run_for(100ms);
+  }
 }
 
 }  // namespace

@@ -64,9 +64,12 @@ Task<Result<void>> Coordinator::run_if_authorized(Task<Result<void>> barrier) {
 }
 
 Task<Result<proto::ReplyRecord>> Coordinator::run() {
-  if (barrier_.has_unflushed_operand()) {
-    // The size lease of an earlier transmission would delay the commits of the writers.
+  // The size lease of a refused attempt would delay the commits for which this one waits.
+  if (request_.size_lease().number() != 0 && term_.is_active() &&
+      !term_.state.sessions.find_reply(mutation_.id())) {
     term_.size_leases.release_lease(request_);
+  }
+  if (barrier_.has_unflushed_operand()) {
     const auto status = co_await run_if_authorized(barrier_.flush_operand());
     profile_.record_wait(kWriterWait);
     if (!status) co_return status.error();
