@@ -13,6 +13,7 @@
 namespace tetherfs::client {
 namespace {
 
+using Mutation = FileWriter::UnbufferedMutation;
 using Release = FileWriter::Release;
 
 // Outlasts a failover.
@@ -142,13 +143,18 @@ class BufferedFile final : public ExtendedFile {
   Task<Result<void>> punch_hole(Context context, std::uint64_t offset,
                                 std::uint64_t length) override {
     const Call call = start_call(context);
-    co_return co_await mutate(
-        call, client::punch_hole(session_, call, get_write_target(), offset, length));
+    const Mutation mutation = [&](std::optional<Timestamp> time) {
+      return client::punch_hole(session_, call, get_write_target(time), offset, length);
+    };
+    co_return co_await mutate(call, writer_.commit_unbuffered(call, mutation));
   }
 
   Task<Result<void>> extend(Context context, std::uint64_t size) override {
     const Call call = start_call(context);
-    co_return co_await mutate(call, client::extend(session_, call, get_write_target(), size));
+    const Mutation mutation = [&](std::optional<Timestamp> time) {
+      return client::extend(session_, call, get_write_target(time), size);
+    };
+    co_return co_await mutate(call, writer_.commit_unbuffered(call, mutation));
   }
 
   Task<Result<std::optional<std::uint64_t>>> seek(Context context, std::uint64_t offset,
@@ -234,8 +240,10 @@ class BufferedFile final : public ExtendedFile {
     co_return status ? drained : status;
   }
 
-  [[nodiscard]] WriteTarget get_write_target() const {
-    return {.file = id_, .lease = files_.get_lock_leases().get_write_lease(id_)};
+  [[nodiscard]] WriteTarget get_write_target(std::optional<Timestamp> max_truncation_time) const {
+    return {.file = id_,
+            .lease = files_.get_lock_leases().get_write_lease(id_),
+            .max_truncation_time = max_truncation_time};
   }
 
   Task<Result<std::string>> read_range(const Call& call, std::uint64_t offset,
@@ -313,13 +321,16 @@ class BufferedFile final : public ExtendedFile {
   }
 
   Task<Result<FileChange>> commit_append(Call call, std::string data) {
+    const Mutation mutation = [&](std::optional<Timestamp> time) {
+      WriteTarget target = get_write_target(time);
+      target.appends = true;
+      return client::write(session_, call, target, 0, data);
+    };
+    Task<Result<FileChange>> commit = writer_.commit_unbuffered(call, mutation);
     if (const auto status = co_await prepare_mutation(call); !status) co_return status.error();
     if (const auto status = get_status(); !status) co_return status.error();
-    WriteTarget target = get_write_target();
-    target.appends = true;
     const std::uint64_t length = data.size();
-    const auto change = co_await files_.apply_change(
-        call, id_, client::write(session_, call, target, 0, std::move(data)));
+    const auto change = co_await files_.apply_change(call, id_, std::move(commit));
     if (change.has_error(Error::kNoSpace) || change.has_error(Error::kQuotaExceeded)) {
       writer_.record_credentials(call.credentials);
       co_await writer_.handle_failed_write(call, descriptor_, change.error());

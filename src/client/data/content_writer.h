@@ -24,7 +24,7 @@ struct WriteTarget {
   std::optional<std::uint64_t> expected_size{};
   const proto::SetAttributesRequest* attribute_changes = nullptr;
   const proto::WriterUpdate* writer = nullptr;
-  std::optional<Timestamp> max_truncation_time{};  // Only before Feature::kRegisteredWriters.
+  std::optional<Timestamp> max_truncation_time{};
 };
 
 // Ranges of one file whose bytes are stored together: inline, or as one chunk.

@@ -257,8 +257,14 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
 Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
                                                    AttributeChanges changes, Via via) {
   if (changes.size) {
-    const TruncationOptions options{.lease = get_lock_leases().get_write_lease(object)};
-    co_return co_await mutate(call, object, resize(call, object, changes, via, options));
+    const FileWriter::UnbufferedMutation truncation =
+        [&, lease = get_lock_leases().get_write_lease(object)](std::optional<Timestamp> time) {
+          return resize(call, object, changes, via, {.lease = lease, .max_truncation_time = time});
+        };
+    const auto state = via == Via::kDescriptor ? find(object) : nullptr;
+    if (!state || !session_.is_feature_active(protocol::Feature::kRegisteredWriters))
+      co_return co_await mutate(call, object, truncation(std::nullopt));
+    co_return co_await mutate(call, object, state->writer.commit_unbuffered(call, truncation));
   }
   if (const auto state = find(object)) {
     const auto drained = co_await state->writer.drain_with_changes(

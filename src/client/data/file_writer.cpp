@@ -16,6 +16,8 @@ namespace {
 
 // A job that is blocked for this long may have been run again elsewhere.
 constexpr std::chrono::seconds kMinOutageDuration{3};
+// A repeated mutation permits truncations for this long, so that a loop of them cannot starve it.
+constexpr std::chrono::seconds kTruncationTolerance{1};
 
 }  // namespace
 
@@ -309,6 +311,26 @@ Task<Result<void>> FileWriter::wait_for_registration(runtime::MonotonicTime dead
   co_return {};
 }
 
+Task<Result<FileChange>> FileWriter::commit_unless_rerun(const Call& call,
+                                                         UnbufferedMutation mutation,
+                                                         runtime::MonotonicTime start_time,
+                                                         Timestamp change_time) {
+  for (runtime::Duration tolerance{};; tolerance = kTruncationTolerance) {
+    const auto change =
+        co_await mutation(std::max<Timestamp>(change_time + tolerance, own_truncation_time_));
+    if (!change.has_error(Error::kWouldBlock)) co_return change;
+    const auto file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
+    if (!file) co_return file.error();
+    // As in wait_for_registration.
+    if (loop_.get_monotonic_time() - start_time >= kMinOutageDuration) {
+      revoke_descriptors(change_time);
+      co_return Error::kWriterRevoked;
+    }
+    start_time = loop_.get_monotonic_time();
+    change_time = file->change_time;
+  }
+}
+
 Task<Result<void>> FileWriter::write_through(const Call& call, std::uint64_t offset,
                                              std::string_view data, std::string_view baseline) {
   if (const auto drained = co_await drain(call.deadline); !drained) co_return drained;
@@ -318,24 +340,14 @@ Task<Result<void>> FileWriter::write_through(const Call& call, std::uint64_t off
     WriteBlock block{.ranges = {{offset, static_cast<std::uint32_t>(part.size())}},
                      .data = SharedBytes(std::string(part))};
     const std::array blocks{&block};
-    target.max_truncation_time = cache_.get_attributes().change_time;
-    const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
+    const UnbufferedMutation commit_part = [&](std::optional<Timestamp> max_truncation_time) {
+      target.max_truncation_time = max_truncation_time;
+      if (baseline.empty()) return commit_blocks(session_, call, target, blocks);
+      return commit_changes(session_, services_.content, call, target, block,
+                            baseline.substr(0, part.size()));
+    };
     const std::uint64_t start_sequence = services_.history.get_sequence();
-    const auto change =
-        co_await (baseline.empty() ? commit_blocks(session_, call, target, blocks)
-                                   : commit_changes(session_, services_.content, call, target,
-                                                    block, baseline.substr(0, part.size())));
-    if (change.has_error(Error::kWouldBlock)) {
-      // As in wait_for_registration.
-      if (loop_.get_monotonic_time() - start_time >= kMinOutageDuration) {
-        revoke_descriptors(target.max_truncation_time.value());
-        co_return Error::kWriterRevoked;
-      }
-      const auto file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
-      if (!file) co_return file.error();
-      cache_.update_attributes(*file, start_sequence);
-      continue;
-    }
+    const auto change = co_await commit_unbuffered(call, commit_part);
     if (!change) {
       cache_.invalidate_extents();
       co_return change.error();

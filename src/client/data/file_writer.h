@@ -68,6 +68,14 @@ class FileWriter {
   // which the next drain reports to the servers.
   Task<Result<void>> write_back(const Call& call, Descriptor descriptor, std::uint64_t offset,
                                 std::string_view data, std::string_view baseline);
+  // Runs a mutation that names no registration, and repeats it after Error::kWouldBlock. The
+  // argument of `mutation` is its WriteRequest.max_truncation_time. If an outage delays it, and
+  // another client has truncated the file to zero, the open Files are revoked instead.
+  using UnbufferedMutation = std::function<Task<Result<FileChange>>(std::optional<Timestamp>)>;
+  Task<Result<FileChange>> commit_unbuffered(const Call& call, UnbufferedMutation mutation) {
+    return commit_unless_rerun(call, std::move(mutation), loop_.get_monotonic_time(),
+                               cache_.get_attributes().change_time);
+  }
   // Call before bytes enter an external cache.
   Task<Result<void>> prepare_fill(runtime::MonotonicTime deadline);
   // Call after an external cache is added or removed.
@@ -162,6 +170,9 @@ class FileWriter {
   void record_arrival();
   [[nodiscard]] bool can_accept_bytes(bool is_write_back) const;
   Task<Result<void>> wait_for_registration(runtime::MonotonicTime deadline, bool is_write_back);
+  Task<Result<FileChange>> commit_unless_rerun(const Call& call, UnbufferedMutation mutation,
+                                               runtime::MonotonicTime start_time,
+                                               Timestamp change_time);
   Task<Result<void>> write_through(const Call& call, std::uint64_t offset, std::string_view data,
                                    std::string_view baseline);
   Task<Result<void>> wait_for_blocks(runtime::MonotonicTime deadline, bool awaits_release);

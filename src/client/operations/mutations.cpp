@@ -230,6 +230,8 @@ Task<Result<FileChange>> set_attributes(Session& session, Call call, ObjectId ob
   proto::SetAttributesRequest& request = *mutation.mutable_set_attributes();
   request.set_lease(options.lease);
   request.set_requires_empty_file(options.requires_empty_file);
+  if (options.max_truncation_time)
+    request.set_max_truncation_time(protocol::encode_time(*options.max_truncation_time));
   if (options.writer != nullptr) *request.mutable_writer() = *options.writer;
   co_return co_await mutate_file(session, call, object, std::move(mutation));
 }

@@ -39,6 +39,7 @@ struct TruncationOptions {
   std::uint64_t lease = 0;
   const proto::WriterUpdate* writer = nullptr;
   bool requires_empty_file = false;
+  std::optional<Timestamp> max_truncation_time{};
 };
 Task<Result<FileChange>> set_attributes(Session& session, Call call, ObjectId object,
                                         AttributeChanges changes, Via via,

@@ -58,7 +58,8 @@ bool needs_feature_version_5(const proto::Request& request) {
   const proto::Mutation& mutation = request.mutation();
   return protocol::count_inline_bytes(mutation.write().extents()) > kMaxInlineBytes ||
          mutation.create().has_writer() || mutation.write().has_writer() ||
-         mutation.set_attributes().has_writer() || mutation.rename().has_host() ||
+         mutation.set_attributes().has_writer() ||
+         mutation.set_attributes().has_max_truncation_time() || mutation.rename().has_host() ||
          mutation.link().has_host() || mutation.has_accept_file() || mutation.has_cancel() ||
          mutation.has_relink_orphan() || request.has_declare_host_dead();
 }

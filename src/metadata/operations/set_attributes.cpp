@@ -64,6 +64,10 @@ Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
   if (!object) return object.error();
   if (const auto status = mutation.check_lease(request.lease()); !status) return status.error();
   if (request.requires_empty_file() && object->size != 0) return Error::kWouldBlock;
+  if (request.has_max_truncation_time() &&
+      object->is_truncated_after(protocol::decode_time(request.max_truncation_time()))) {
+    return Error::kWouldBlock;
+  }
   if (request.has_writer()) {
     const auto status =
         check_writer_update(mutation.state, *object, request.writer(), /*changes_content=*/true);

@@ -29,8 +29,8 @@ Result<void> check_conditions(const proto::WriteRequest& request, const LocalMut
   if (request.has_expected_size() && request.expected_size() != file.size) {
     return Error::kWouldBlock;
   }
-  if (request.has_max_truncation_time() && file.truncation_time != Timestamp() &&
-      file.truncation_time > protocol::decode_time(request.max_truncation_time())) {
+  if (request.has_max_truncation_time() &&
+      file.is_truncated_after(protocol::decode_time(request.max_truncation_time()))) {
     return Error::kWouldBlock;
   }
   if (request.has_attribute_changes()) {

@@ -71,6 +71,10 @@ struct Object : Attributes {
     is_orphan_in_use = false;
     ++link_version;
   }
+  // Considers only truncations to zero.
+  [[nodiscard]] bool is_truncated_after(Timestamp time) const {
+    return truncation_time != Timestamp() && truncation_time > time;
+  }
   [[nodiscard]] bool is_directory() const { return type == ObjectType::kDirectory; }
   [[nodiscard]] bool is_orphan() const { return link_count == 0; }
   [[nodiscard]] bool is_linkable_orphan() const { return linkable_queue_index != 0; }

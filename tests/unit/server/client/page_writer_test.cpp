@@ -197,6 +197,49 @@ TEST_F(PageWriterTest, StoresOfARevokedMountDoNotOverwriteTheRerun) {
   EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
 }
 
+// The parameter names a call that is committed without a registration.
+class UnbufferedChangeTest : public PageWriterTest,
+                             public testing::WithParamInterface<std::string_view> {
+ protected:
+  // A mount has the cluster map before it opens a file.
+  void SetUp() override {
+    ASSERT_TRUE(run_task(mount_->get_attributes({}, file_.id, Via::kHandle)));
+  }
+
+  Task<void> change_file() {
+    const Context context{.timeout = std::nullopt};
+    if (GetParam() == "append") status_ = co_await descriptor_->append(context, "old");
+    if (GetParam() == "extend") status_ = co_await descriptor_->extend(context, 30);
+    if (GetParam() == "punch_hole") status_ = co_await descriptor_->punch_hole(context, 0, 3);
+    if (GetParam() != "truncate") co_return;
+    const auto file =
+        co_await mount_->set_attributes(context, file_.id, {.size = 2}, Via::kDescriptor);
+    status_ = file ? Result<void>() : file.error();
+  }
+
+  Result<void> status_ = Error::kOutcomeUnknown;
+};
+INSTANTIATE_TEST_SUITE_P(Calls, UnbufferedChangeTest,
+                         testing::Values("append", "extend", "punch_hole", "truncate"));
+
+TEST_P(UnbufferedChangeTest, CallThatAnOutageHasBlockedDoesNotChangeTheRerun) {
+  disconnect_mount();
+  runtime::TaskScope scope;
+  scope.spawn(change_file());
+  rerun_job();
+  simulation_.run_for(4s);
+  reconnect_mount();
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_file(file_.id).data, "rerun");
+}
+
+TEST_P(UnbufferedChangeTest, CallFollowsAnUnseenTruncation) {
+  rerun_job();
+  run_task(change_file());
+  EXPECT_TRUE(status_);
+  EXPECT_NE(read_file(file_.id).data, "rerun");
+}
+
 TEST_F(PageWriterTest, LostStoreThatFollowsATruncationBlocksPublication) {
   ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
   disconnect_mount();
