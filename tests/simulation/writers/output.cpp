@@ -17,14 +17,15 @@ std::optional<std::string> Output::find_missing_record(const std::string& conten
                                                        const Records& records) const {
   for (const auto& [record, attempt] : records) {
     const int writer = find_writer(content, record);
-    if (writer >= attempt || undefined_records.contains(record)) continue;
+    if (writer >= (record == kLateRecord ? 1 : attempt) || undefined_records.contains(record))
+      continue;
     return fmt::format("record {} is from attempt {} instead of {}", record, writer, attempt);
   }
   return std::nullopt;
 }
 
 std::optional<std::string> Output::find_stale_record(const std::string& content) const {
-  for (int record = 0; record * record_size < content.size(); ++record) {
+  for (int record = 0; record < kMaxRecordCount; ++record) {
     const int writer = find_writer(content, record);
     if (writer == 0 || writer >= truncating_attempt || undefined_records.contains(record)) continue;
     return fmt::format("record {} of attempt {} has outlasted the truncation by attempt {}", record,

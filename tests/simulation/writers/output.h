@@ -12,6 +12,10 @@
 
 namespace tetherfs::simulation::writers {
 
+constexpr int kMaxRecordCount = 8;
+// Only an attempt with a cache writes this record, and only after the truncation of a rerun.
+constexpr int kLateRecord = kMaxRecordCount;
+
 // One run of a job. It writes records 0, 1, 2 ... of its output, each once.
 struct Attempt {
   [[nodiscard]] bool has_crashed() const { return node.get_crash_count() != crash_count; }

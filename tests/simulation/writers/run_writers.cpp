@@ -45,8 +45,13 @@ class WriterRun {
     }
     run_round(/*has_faults=*/false);
     wait_for_tasks();
-    workload_.permit_errors([this](WriterNode& node) {
-      if (random_.generate_bool(0.5)) schedule_fault({}, [&node] { node.reboot(); });
+    run_move_race();
+    workload_.permit_errors([this](WriterNode& node, Output& output) {
+      if (random_.generate_bool(0.5))
+        schedule_fault({}, [this, &node, &output] {
+          node.reboot();
+          start_publication(node, output);
+        });
     });
     testbed_.faults.enable_frame_faults();
     for (int round = 0; round < kRoundCountWithFaults; ++round) run_round(/*has_faults=*/true);
@@ -74,10 +79,35 @@ class WriterRun {
       if (output.attempts.empty() || random_.generate_bool(0.4)) {
         start_attempt(node, output);
       } else {
-        node.start_task([this, &node, &output] { return workload_.publish_output(node, output); });
+        start_publication(node, output);
       }
       simulation_.run_for(random_.generate_duration({0ms, max_delay}));
     }
+  }
+
+  void start_publication(WriterNode& node, Output& output) {
+    const std::string_view kind = random_.choose_value({"rename", "rename", "link", "directory"});
+    node.start_task(
+        [this, &node, &output, kind] { return workload_.publish_output(node, output, kind); });
+  }
+
+  // The file moves within its directory while that is searched for writers.
+  void run_move_race() {
+    Output& output = outputs_.emplace_back("moved", /*record_size=*/16);
+    simulation_.run_task(workload_.create_directories(checker_, output));
+    for (std::size_t count = 0; count < kMaxAttemptCount; ++count) {
+      start_attempt(nodes_.at(count), output);
+      for (const std::string_view kind : {"rename", "directory"}) {
+        WriterNode& node = random_.choose_element(nodes_);
+        node.start_task(
+            [this, &node, &output, kind] { return repeat_publication(node, output, kind); });
+      }
+      wait_for_tasks();
+    }
+  }
+
+  Task<void> repeat_publication(WriterNode& node, Output& output, std::string_view kind) {
+    for (int count = 0; count < 20; ++count) co_await workload_.publish_output(node, output, kind);
   }
 
   // No barrier orders two Files of one client against each other's caches.

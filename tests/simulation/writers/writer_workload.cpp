@@ -15,8 +15,6 @@ namespace tetherfs::simulation::writers {
 
 using namespace std::chrono_literals;
 
-constexpr int kMaxRecordCount = 8;
-
 // A job's own cache of modified records, which it gives to the client as an ExternalCache.
 class WriterWorkload::RecordCache {
  public:
@@ -104,6 +102,11 @@ Task<void> WriterWorkload::run_attempt(Output& output, Attempt& attempt) {
   }
   if (cache) {
     co_await runtime::sleep_for(loop, random_.choose_value<Duration>({0s, 2s, 13s}));
+    // A mapping accepts a store even after a rerun has begun.
+    if (cache->is_filled && output.truncating_attempt > attempt.number && !output.is_truncating) {
+      cache->modified_records.insert(kLateRecord);
+      output.accepted_records.try_emplace(kLateRecord, attempt.number);
+    }
     co_await RecordCache::evict(cache);
   }
   if (random_.generate_bool(0.15)) co_return;
@@ -114,7 +117,7 @@ Task<void> WriterWorkload::run_attempt(Output& output, Attempt& attempt) {
   }
   if (flushed.has_error(Error::kNoSpace)) {
     attempt.has_seen_loss = true;
-    on_loss_(attempt.node);
+    on_loss_(attempt.node, output);
   }
   if (flushed.has_error(Error::kWriterRevoked)) co_await publish_failed_output(output, attempt);
 }
@@ -180,12 +183,11 @@ Task<void> WriterWorkload::publish_failed_output(Output& output, Attempt& attemp
   if (linked) report_violation(output, "a failed job has published the output of its rerun");
 }
 
-Task<void> WriterWorkload::publish_output(WriterNode& node, Output& output) {
+Task<void> WriterWorkload::publish_output(WriterNode& node, Output& output, std::string_view kind) {
   if (!output.file) co_return;
   const Output::Records records = output.list_required_records(node);
   const std::uint64_t truncation_count = output.truncation_count;
   const bool is_truncating = output.is_truncating;
-  const std::string_view kind = random_.choose_value({"rename", "rename", "link", "directory"});
   spdlog::info("{}: {} starts a publication by {}", output.name, node.get_process().get_address(),
                kind);
   Result<void> status;
@@ -267,7 +269,7 @@ Task<Result<void>> WriterWorkload::link_file(WriterNode& node, Output& output) {
 
 Task<Result<std::string>> WriterWorkload::read_output(WriterNode& node, const Output& output) {
   auto content = co_await node.get_client().read(
-      context_, output.file->id, 0, kMaxRecordCount * output.record_size, Via::kHandle);
+      context_, output.file->id, 0, (kLateRecord + 1) * output.record_size, Via::kHandle);
   if (!check_status(output, "a read", content)) co_return content.error();
   co_return std::move(content->data);
 }

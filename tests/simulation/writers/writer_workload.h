@@ -16,6 +16,7 @@ namespace tetherfs::simulation::writers {
 //  - no record of an earlier attempt replaces one of a later attempt, or outlasts its truncation;
 //  - a File accepts no write after a loss;
 //  - a failed job neither blocks nor publishes the output of its rerun;
+//  - a store that follows the truncation of a rerun is in the file, or blocks its publication;
 //  - no call fails without a fault.
 //
 // Each Task must run on the event loop of its node.
@@ -25,13 +26,16 @@ class WriterWorkload {
   WriterWorkload(Random& random, Counters& counters) : random_(random), counters_(counters) {}
 
   // From now on calls may fail. `on_loss` is called when a job is told that its disks are full.
-  void permit_errors(std::function<void(WriterNode&)> on_loss) { on_loss_ = std::move(on_loss); }
+  void permit_errors(std::function<void(WriterNode&, Output&)> on_loss) {
+    on_loss_ = std::move(on_loss);
+  }
   // Throws SeedFailure if a Task has found a violation.
   void check_results() const;
 
   Task<void> create_directories(WriterNode& node, Output& output);
   Task<void> run_attempt(Output& output, Attempt& attempt);
-  Task<void> publish_output(WriterNode& node, Output& output);
+  // `kind` is "rename", "link" or "directory".
+  Task<void> publish_output(WriterNode& node, Output& output, std::string_view kind);
   // Requires that the faults have ended, and that every client has stored or lost its writes.
   // `node` must not have run an attempt.
   Task<void> check_final_state(WriterNode& node, Output& output);
@@ -56,7 +60,7 @@ class WriterWorkload {
   Random& random_;
   Counters& counters_;
   const Context context_{.timeout = std::nullopt};
-  std::function<void(WriterNode&)> on_loss_;
+  std::function<void(WriterNode&, Output&)> on_loss_;
   std::uint64_t link_count_ = 0;
   std::optional<std::string> violation_;
 };
