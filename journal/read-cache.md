@@ -66,4 +66,4 @@ With delayed replies, a tester (a model) counted these early ends in about 1,350
 | `0b9e84de` | 8 | 3 |
 
 A speed change must not add a wrong answer, so `9b1be76d` restored the minimum age of a minute. [Size leases](size-leases.md) then closed the window, and the age rule was removed again.
-New files share [what remains](size-leases.md#what-remains) of it.
+New files share [what remains](size-leases.md#what-remains) of it, and the [remaining zeros](limit-cached-zeros.md).
