@@ -88,7 +88,7 @@ test-debian-kernel:
 	scripts/test_on_debian_kernel.sh build/release
 
 # A rolling upgrade from the previous release, which is built once from the git history.
-PREVIOUS_RELEASE = 42d504e
+PREVIOUS_RELEASE = 34beb6b2
 PREVIOUS_SOURCE = build/$(PREVIOUS_RELEASE)
 PREVIOUS_BINARY = $(PREVIOUS_SOURCE)/build/release/tetherfs
 ifeq ($(shell git cat-file -t $(PREVIOUS_RELEASE) 2>/dev/null),commit)

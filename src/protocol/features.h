@@ -38,7 +38,7 @@ enum class Feature : std::uint32_t {
 inline constexpr std::uint32_t kInitialFeatureVersion = 1;
 // The range of ClusterMap.feature_version in which this release serves clients.
 inline constexpr std::uint32_t kMinFeatureVersion = 4;
-inline constexpr std::uint32_t kMaxFeatureVersion = 5;
+inline constexpr std::uint32_t kMaxFeatureVersion = 6;
 
 // A leader checks this before it proposes a command that needs `feature`. The result never changes
 // from true to false. Applying a command must not depend on it.

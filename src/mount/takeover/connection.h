@@ -14,9 +14,11 @@
 // What passes between a daemon, its reaper and its successor, over SOCK_SEQPACKET sockets.
 namespace tetherfs::mount {
 
-// A daemon can continue only the saved state of this version. Raise it unless the last release
-// reads each change of the state correctly, and this one that of the last release.
-inline constexpr std::uint32_t kSavedStateVersion = 1;
+// The version in which a daemon saves its state. Raise it unless the last release reads each change
+// of the state correctly.
+inline constexpr std::uint32_t kSavedStateVersion = 2;
+// The oldest version of a predecessor's state that a daemon continues.
+inline constexpr std::uint32_t kMinSavedStateVersion = 1;
 
 // All that a mount consists of between two daemons.
 struct Connection {

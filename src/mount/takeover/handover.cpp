@@ -29,10 +29,12 @@ constexpr std::chrono::seconds kReaperTimeout{90};
 void validate_predecessor(const proto::MountDescription& predecessor) {
   proto::MountDescription own;
   describe_process(own);
-  if (predecessor.format_version() != own.format_version()) {
-    throw_error(predecessor.mountpoint(),
-                fmt::format("its daemon saves its state in version {}, and this release reads {}",
-                            predecessor.format_version(), own.format_version()));
+  if (const std::uint32_t version = predecessor.format_version();
+      version < kMinSavedStateVersion || version > kSavedStateVersion) {
+    throw_error(
+        predecessor.mountpoint(),
+        fmt::format("its daemon saves its state in version {}, and this release reads {} to {}",
+                    version, kMinSavedStateVersion, kSavedStateVersion));
   }
   // The kernel names callers by their ids in the PID namespace of the first daemon.
   if (predecessor.pid_namespace() != own.pid_namespace() ||
