@@ -32,6 +32,8 @@ enum class Feature : std::uint32_t {
   kUnnamedFiles = 5,            // CreateRequest.naming.
   kOverlayLayers = 5,           // Whiteouts, and the extended attributes in "trusted.".
   kUserNamespaces = 5,          // Credentials.user_namespace.
+  kUnbufferedAppends = 6,       // WriterUpdate.ACQUIRE has no effect.
+  kWriterFences = 6,            // Every change of a descriptor names its session's fence.
 };
 
 // ClusterMap.feature_version from the format until the control group has chosen one.
