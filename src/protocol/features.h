@@ -34,6 +34,8 @@ enum class Feature : std::uint32_t {
   kUserNamespaces = 5,          // Credentials.user_namespace.
   kUnbufferedAppends = 6,       // WriterUpdate.ACQUIRE has no effect.
   kWriterFences = 6,            // Every change of a descriptor names its session's fence.
+  kRandomProjectIds = 6,        // ChangeProjectsRequest.new_project_id.
+  kRepairExemptions = 6,        // See repairs.h.
 };
 
 // ClusterMap.feature_version from the format until the control group has chosen one.
