@@ -191,6 +191,8 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
     case proto::PartitionCommand::kExpireTrash:
       state.trash.expire_entries(command.expire_trash(), index);
       break;
+    case proto::PartitionCommand::kVerifyRemovals:
+    case proto::PartitionCommand::kCountTrashTick:
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;
