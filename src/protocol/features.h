@@ -36,6 +36,7 @@ enum class Feature : std::uint32_t {
   kWriterFences = 6,            // Every change of a descriptor names its session's fence.
   kRandomProjectIds = 6,        // ChangeProjectsRequest.new_project_id.
   kRepairExemptions = 6,        // See repairs.h.
+  kTrashVerification = 6,       // UnverifiedRemoval, and the version and the tick of a TrashRecord.
 };
 
 // ClusterMap.feature_version from the format until the control group has chosen one.
