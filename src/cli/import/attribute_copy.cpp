@@ -8,6 +8,7 @@
 
 #include "base/acl.h"
 #include "base/escape.h"
+#include "base/limits.h"
 
 namespace tetherfs::cli {
 namespace {
@@ -27,7 +28,15 @@ Attributes copy_xattrs(const ImportState& state, BlockingClient& client,
     if (!is_new && is_stored()) continue;
     target = make_writable(state, client, target);
     const std::string action = "keep the extended attribute " + escape_name(name);
-    require_success(action, client.set_xattr(target.id, name, value));
+    const Result<void> status = client.set_xattr(target.id, name, value);
+    // A RequestError would end the import. If the cluster is full, the next creation does that.
+    if (status.has_error(Error::kNoSpace)) {
+      throw std::runtime_error(
+          fmt::format("cannot {}: the entry would exceed {} attributes or {} bytes of them, or the "
+                      "cluster is full",
+                      action, kMaxXattrsPerObject, kMaxXattrBytesPerObject));
+    }
+    require_success(action, status);
     if (!is_stored()) throw std::runtime_error(fmt::format("cannot {}: it differs", action));
   }
   return target;

@@ -60,8 +60,14 @@ bool visit_segments(ImportState& state, const SourceEntry& source, std::vector<B
     for (std::size_t index = next_index++; index < segments.size(); index = next_index++) {
       state.segment_slots.acquire();
       const absl::Cleanup release_slot = [&] { state.segment_slots.release(); };
-      if (!function(segments[index], to_underlying(source.get_attributes().id) + index))
-        return false;
+      if (state.has_timed_out) throw RequestError("copy the content", Error::kUnavailable);
+      try {
+        if (!function(segments[index], to_underlying(source.get_attributes().id) + index))
+          return false;
+      } catch (const RequestError& error) {
+        if (error.is_timeout()) state.has_timed_out = true;
+        throw;
+      }
     }
     return true;
   };

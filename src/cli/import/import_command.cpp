@@ -60,9 +60,7 @@ int run_import(const ImportOptions& options) {
   try {
     return import_tree(state);
   } catch (const RequestError& error) {
-    if (error.get_error() != Error::kUnavailable && error.get_error() != Error::kOutcomeUnknown) {
-      throw;
-    }
+    if (!error.is_timeout()) throw;
     throw UnavailableError(error.what());
   }
 }

@@ -44,6 +44,9 @@ class RequestError : public std::runtime_error {
         error_(error) {}
 
   [[nodiscard]] Error get_error() const { return error_; }
+  [[nodiscard]] bool is_timeout() const {
+    return error_ == Error::kUnavailable || error_ == Error::kOutcomeUnknown;
+  }
 
  private:
   Error error_;
@@ -73,6 +76,8 @@ struct ImportState {
   std::deque<BlockingClient> clients;
   ImportCounters counters;
   std::counting_semaphore<> segment_slots{kMaxSegmentsInProgress};
+  // A segment has timed out, so those that wait for a slot fail without a request.
+  std::atomic<bool> has_timed_out = false;
 };
 
 }  // namespace tetherfs::cli

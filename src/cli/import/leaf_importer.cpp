@@ -1,36 +1,22 @@
 #include "cli/import/leaf_importer.h"
 
-#include <xxhash.h>
-
-#include <algorithm>
-
-#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include "base/ids.h"
 #include "base/limits.h"
 #include "cli/import/attribute_copy.h"
 #include "cli/import/content_copy.h"
+#include "cli/import/temporary_names.h"
 
 namespace tetherfs::cli {
 namespace {
 
-constexpr std::string_view kTemporaryPrefix = ".tetherfs-import-";
-constexpr std::size_t kHashDigitCount = 32;
 // Nobody else can open an object before it has its owner and mode.
 constexpr std::uint32_t kInitialMode = 0600;
 
-std::string make_temporary_name(const Attributes& source, const std::string& name) {
-  const std::string version =
-      fmt::format("{}/{}/{}/{}", name, to_underlying(source.id), source.size,
-                  source.change_time.time_since_epoch().count());
-  const XXH128_hash_t hash = XXH3_128bits(version.data(), version.size());
-  return fmt::format("{}{:016x}{:016x}", kTemporaryPrefix, hash.high64, hash.low64);
-}
-
-void remove_temporary_name(const TargetEntry& target, const std::string& name) {
-  const Result<void> status = target.client.unlink(target.directory, name);
-  if (!status.has_error(Error::kNotFound)) require_success("remove a temporary name", status);
+std::string describe_version(const Attributes& source) {
+  return fmt::format("{}/{}/{}", to_underlying(source.id), source.size,
+                     source.change_time.time_since_epoch().count());
 }
 
 void rename_to_target(const TargetEntry& target, const std::string& temporary_name) {
@@ -68,72 +54,77 @@ bool is_equivalent(ImportState& state, const SourceEntry& source, BlockingClient
 
 }  // namespace
 
-bool is_temporary_name(std::string_view name) {
-  return name.starts_with(kTemporaryPrefix) &&
-         name.size() == kTemporaryPrefix.size() + kHashDigitCount &&
-         std::ranges::all_of(name.substr(kTemporaryPrefix.size()), absl::ascii_isxdigit);
-}
-
-bool LeafImporter::import_entry(const SourceEntry& source, const TargetEntry& target) {
+bool LeafImporter::import_entry(const SourceEntry& source_directory, const SourceEntry& source,
+                                const TargetEntry& target) {
+  const Attributes& attributes = source.get_attributes();
+  const std::string temporary_name =
+      make_temporary_name(source_directory, target.name, describe_version(attributes));
   std::promise<ObjectId> promise;
   std::shared_future<ObjectId> object = promise.get_future();
   bool is_first_name = true;
-  if (const std::uint32_t link_count = source.get_attributes().link_count; link_count > 1) {
+  if (attributes.link_count > 1) {
     const std::scoped_lock lock(mutex_);
-    const auto [group, is_new] =
-        link_groups_.try_emplace(source.get_inode(), LinkGroup{object, link_count});
+    const auto [group, is_new] = link_groups_.try_emplace(
+        source.get_inode(), LinkGroup{object, attributes.change_time, attributes.link_count});
+    // Without birth times, this can also be a new file with a deleted one's inode number.
+    if (group->second.change_time != attributes.change_time) {
+      throw std::runtime_error("the source changed after another of its names was imported");
+    }
     is_first_name = is_new;
     object = group->second.object;
     if (--group->second.remaining_name_count == 0) link_groups_.erase(group);
   }
   if (is_first_name) {
     try {
-      promise.set_value(import_object(source, target));
+      promise.set_value(import_object(source, target, temporary_name));
     } catch (const std::exception&) {
       promise.set_exception(std::current_exception());
     }
   }
   if (target.existing && target.existing->id == object.get()) return false;
-  if (const ObjectId id = object.get(); !is_first_name) import_link(source, target, id);
+  if (const ObjectId id = object.get(); !is_first_name)
+    import_link(source, target, temporary_name, id);
   return true;
 }
 
-ObjectId LeafImporter::import_object(const SourceEntry& source, const TargetEntry& target) {
+ObjectId LeafImporter::import_object(const SourceEntry& source, const TargetEntry& target,
+                                     const std::string& temporary_name) {
   const auto xattrs = source.read_xattrs(state_.options.ignored_xattr_names);
   const auto finish_object = [&](const Attributes& object, bool is_new) {
     copy_attributes(state_, target.client, source.get_attributes(), xattrs, object, is_new);
     return object.id;
   };
-  if (target.existing && validate_existing(source, target)) {
-    return finish_object(*target.existing, /*is_new=*/false);
+  if (target.existing) {
+    if (validate_existing(source, target) && claim_object(source, *target.existing)) {
+      return finish_object(*target.existing, /*is_new=*/false);
+    }
+    require_overwrite();
   }
   const bool is_atomic = is_creation_atomic(source);
   if (is_atomic && !target.existing) {
     return finish_object(create_object(source, target, target.name), /*is_new=*/true);
   }
-  const std::string name = make_temporary_name(source.get_attributes(), target.name);
   Attributes object;
   if (is_atomic) {
-    remove_temporary_name(target, name);
-    object = create_object(source, target, name);
+    remove_temporary_name(target.client, target.directory, temporary_name);
+    object = create_object(source, target, temporary_name);
   } else {
-    object = open_temporary_file(source, target, name);
+    object = open_temporary_file(source, target, temporary_name);
     copy_content(state_, source, object);
     object = require_success("read the target", target.client.get_attributes(object.id));
   }
   finish_object(object, /*is_new=*/true);
-  rename_to_target(target, name);
+  rename_to_target(target, temporary_name);
   return object.id;
 }
 
 // After an interruption, this name can have an equivalent object and the first name a new one.
 void LeafImporter::import_link(const SourceEntry& source, const TargetEntry& target,
-                               ObjectId object) {
-  std::string name = target.name;
+                               const std::string& temporary_name, ObjectId object) {
+  const std::string& name = target.existing ? temporary_name : target.name;
   if (target.existing) {
-    validate_existing(source, target);
-    name = make_temporary_name(source.get_attributes(), target.name);
-    remove_temporary_name(target, name);
+    if (!validate_existing(source, target)) require_overwrite();
+    remove_temporary_name(target.client, target.directory, name);
   }
   require_success("create the hard link",
                   target.client.create_link(object, target.directory, name));
@@ -144,8 +135,18 @@ bool LeafImporter::validate_existing(const SourceEntry& source, const TargetEntr
   if (target.existing->type == ObjectType::kDirectory) {
     throw std::runtime_error("the target is a directory and the source is not; remove the target");
   }
-  if (is_equivalent(state_, source, target.client, *target.existing)) return true;
-  if (state_.options.should_overwrite) return false;
+  return is_equivalent(state_, source, target.client, *target.existing);
+}
+
+bool LeafImporter::claim_object(const SourceEntry& source, const Attributes& object) {
+  if (object.link_count == 1) return true;
+  const std::scoped_lock lock(mutex_);
+  return source_of_object_.try_emplace(object.id, source.get_inode()).first->second ==
+         source.get_inode();
+}
+
+void LeafImporter::require_overwrite() const {
+  if (state_.options.should_overwrite) return;
   throw std::runtime_error("the target exists and differs; --overwrite replaces it");
 }
 
@@ -190,7 +191,7 @@ Attributes LeafImporter::open_temporary_file(const SourceEntry& source, const Ta
   if (is_new || (file.type == ObjectType::kFile && file.link_count == 1 && has_trusted_owner)) {
     return make_writable(state_, target.client, file);
   }
-  remove_temporary_name(target, name);
+  remove_temporary_name(target.client, target.directory, name);
   return create_file(/*is_exclusive=*/true).attributes;
 }
 

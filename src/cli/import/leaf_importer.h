@@ -4,9 +4,8 @@
 #include <mutex>
 #include <optional>
 #include <string>
-#include <string_view>
-#include <utility>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "cli/import/import_state.h"
@@ -22,9 +21,6 @@ struct TargetEntry {
   std::optional<Attributes> existing;  // The object that has the name.
 };
 
-// Returns whether LeafImporter could have chosen `name` for an incomplete object.
-[[nodiscard]] bool is_temporary_name(std::string_view name);
-
 // Imports the entries that are not directories. Thread-safe.
 //
 // The target is the only record of progress. A name appears with all its content: atomically with
@@ -36,28 +32,37 @@ class LeafImporter {
   explicit LeafImporter(ImportState& state) : state_(state) {}
 
   // Returns false if the existing object was kept. Throws std::runtime_error.
-  bool import_entry(const SourceEntry& source, const TargetEntry& target);
+  bool import_entry(const SourceEntry& source_directory, const SourceEntry& source,
+                    const TargetEntry& target);
 
  private:
   // The names of one inode.
   struct LinkGroup {
     std::shared_future<ObjectId> object;  // Set by the thread that has found the first name.
+    Timestamp change_time;                // Of the version that `object` is a copy of.
     std::uint32_t remaining_name_count = 0;
   };
 
-  ObjectId import_object(const SourceEntry& source, const TargetEntry& target);
-  void import_link(const SourceEntry& source, const TargetEntry& target, ObjectId object);
-  // Returns whether `target.existing` has the content of `source`. Throws if it has not, and may
-  // not be replaced.
+  ObjectId import_object(const SourceEntry& source, const TargetEntry& target,
+                         const std::string& temporary_name);
+  void import_link(const SourceEntry& source, const TargetEntry& target,
+                   const std::string& temporary_name, ObjectId object);
+  // Returns whether `target.existing` has the content of `source`. Throws if it is a directory.
   bool validate_existing(const SourceEntry& source, const TargetEntry& target);
+  // Makes `object` the copy of `source`. Returns false if it is already that of another inode.
+  bool claim_object(const SourceEntry& source, const Attributes& object);
+  // Throws unless a different entry may be replaced.
+  void require_overwrite() const;
   Attributes create_object(const SourceEntry& source, const TargetEntry& target,
                            const std::string& name);
   Attributes open_temporary_file(const SourceEntry& source, const TargetEntry& target,
                                  const std::string& name);
 
   ImportState& state_;
-  std::mutex mutex_;  // Guards `link_groups_`.
-  absl::flat_hash_map<std::pair<dev_t, ObjectId>, LinkGroup> link_groups_;
+  std::mutex mutex_;  // Guards the next two members.
+  absl::btree_map<SourceInode, LinkGroup> link_groups_;
+  // Has the kept objects that have several names.
+  absl::flat_hash_map<ObjectId, SourceInode> source_of_object_;
 };
 
 }  // namespace tetherfs::cli

@@ -12,6 +12,7 @@
 #include <chrono>
 #include <stdexcept>
 #include <system_error>
+#include <utility>
 
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
@@ -48,9 +49,15 @@ Timestamp to_timestamp(const timespec& time) {
   return Timestamp(seconds + std::chrono::nanoseconds(time.tv_nsec));
 }
 
-// The path leads to the object itself, even to a symbolic link.
-std::string get_descriptor_path(int descriptor) {
-  return fmt::format("/proc/self/fd/{}", descriptor);
+SourceInode identify_inode(int descriptor, const struct stat& status) {
+  struct statx extended_status{};
+  check_system_call("read the birth time of the source",
+                    statx(descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &extended_status));
+  if ((extended_status.stx_mask & STATX_BTIME) == 0) extended_status.stx_btime = {};
+  return {.device = status.st_dev,
+          .number = ObjectId{status.st_ino},
+          .birth_seconds = extended_status.stx_btime.tv_sec,
+          .birth_nanoseconds = extended_status.stx_btime.tv_nsec};
 }
 
 }  // namespace
@@ -60,7 +67,7 @@ SourceEntry::SourceEntry(int parent, const std::string& name)
     : descriptor_(check_system_call(
           "open the source", openat(parent, name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC))) {
   const struct stat status = read_status(descriptor_.get());
-  device_ = status.st_dev;
+  inode_ = identify_inode(descriptor_.get(), status);
   attributes_ = {.id = ObjectId{status.st_ino},
                  .type = static_cast<ObjectType>((status.st_mode & S_IFMT) >> 12),
                  .mode = status.st_mode & ALLPERMS,
@@ -73,17 +80,21 @@ SourceEntry::SourceEntry(int parent, const std::string& name)
                  .change_time = to_timestamp(status.st_ctim),
                  .device = status.st_rdev};
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return;
-  const std::string path = get_descriptor_path(descriptor_.get());
+  const std::string path = get_path();
   int readable = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOATIME);
   // Only the owner and root may use O_NOATIME.
   if (readable < 0 && errno == EPERM) readable = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   descriptor_ = runtime::FileDescriptor(check_system_call("open the source", readable));
 }
 
+std::string SourceEntry::get_path() const {
+  return fmt::format("/proc/self/fd/{}", descriptor_.get());
+}
+
 std::map<std::string, std::string> SourceEntry::read_xattrs(
     const std::vector<std::string>& ignored_names) const {
   constexpr const char* kAction = "read the extended attributes of the source";
-  const std::string path = get_descriptor_path(descriptor_.get());
+  const std::string path = get_path();
   const ssize_t list_bytes = listxattr(path.c_str(), nullptr, 0);
   if (list_bytes == 0 || (list_bytes < 0 && errno == ENOTSUP)) return {};
   std::string buffer(std::max(XATTR_LIST_MAX, XATTR_SIZE_MAX), '\0');

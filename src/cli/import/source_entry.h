@@ -2,10 +2,10 @@
 
 #include <sys/types.h>
 
+#include <compare>
 #include <cstdint>
 #include <map>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "runtime/file_descriptor.h"
@@ -20,6 +20,17 @@ struct ByteRange {
   bool operator==(const ByteRange&) const = default;
 };
 
+// Identifies an object of the source. A file system reuses inode numbers, so the birth time is part
+// of it. That is 0 if the file system reports none.
+struct SourceInode {
+  dev_t device = 0;
+  ObjectId number{};
+  std::int64_t birth_seconds = 0;
+  std::uint32_t birth_nanoseconds = 0;
+
+  auto operator<=>(const SourceInode&) const = default;
+};
+
 // One open object of the local tree. It follows no symbolic link, so a concurrent rename cannot
 // lead outside the tree. The methods are thread-safe, and throw std::runtime_error.
 class SourceEntry {
@@ -29,9 +40,11 @@ class SourceEntry {
 
   // As of the construction. The id is the inode number.
   [[nodiscard]] const Attributes& get_attributes() const { return attributes_; }
-  [[nodiscard]] std::pair<dev_t, ObjectId> get_inode() const { return {device_, attributes_.id}; }
+  [[nodiscard]] const SourceInode& get_inode() const { return inode_; }
   // Is an O_PATH descriptor, except for a regular file or a directory.
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  // The path leads to the object itself, even to a symbolic link.
+  [[nodiscard]] std::string get_path() const;
 
   // Throws for a name that TetherFS cannot store, unless it is in `ignored_names`.
   [[nodiscard]] std::map<std::string, std::string> read_xattrs(
@@ -46,7 +59,7 @@ class SourceEntry {
  private:
   runtime::FileDescriptor descriptor_;
   Attributes attributes_;
-  dev_t device_ = 0;
+  SourceInode inode_;
 };
 
 }  // namespace tetherfs::cli

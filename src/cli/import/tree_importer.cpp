@@ -10,19 +10,25 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <random>
 #include <system_error>
+#include <tuple>
+#include <utility>
 
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "base/escape.h"
 #include "cli/import/attribute_copy.h"
+#include "cli/import/temporary_names.h"
 #include "cli/options.h"
 
 namespace tetherfs::cli {
 namespace {
 
 constexpr std::size_t kListingBufferBytes = 16384;
+// Nobody else can enter a directory before it has its owner and mode.
+constexpr DirectoryOptions kInitialDirectoryOptions{.mode = S_IRWXU};
 
 bool is_fatal(Error error) {
   return error == Error::kUnavailable || error == Error::kOutcomeUnknown ||
@@ -37,6 +43,44 @@ std::optional<Attributes> find_object(BlockingClient& client, ObjectId directory
   return require_success("look up the target", object);
 }
 
+// Returns the directory that has the name afterwards, and whether this call has created it. Another
+// import can create it first.
+std::pair<Attributes, bool> create_or_find_directory(const TargetEntry& target,
+                                                     std::string_view action,
+                                                     const DirectoryOptions& options) {
+  const Result<Attributes> directory =
+      target.client.create_directory(target.directory, target.name, options);
+  if (directory.has_error(Error::kExists)) {
+    const std::optional<Attributes> existing =
+        find_object(target.client, target.directory, target.name);
+    if (existing && existing->type == ObjectType::kDirectory) return {*existing, false};
+  }
+  return {require_success(action, directory), true};
+}
+
+// Replaces `target.existing`, which is not a directory, in one step. Returns the new directory.
+Attributes replace_with_directory(const SourceEntry& source_directory, const TargetEntry& target) {
+  BlockingClient& client = target.client;
+  // Two imports that shared this name would undo each other's exchange.
+  const std::string name =
+      make_temporary_name(source_directory, target.name, std::to_string(std::random_device()()));
+  const Attributes directory =
+      require_success("create the target",
+                      client.create_directory(target.directory, name, kInitialDirectoryOptions));
+  const auto exchange_names = [&] {
+    require_success("replace the target", client.rename(target.directory, name, target.directory,
+                                                        target.name, RenameMode::kExchange));
+  };
+  exchange_names();
+  const Result<void> status = client.unlink(target.directory, name);
+  if (status.has_error(Error::kIsDirectory)) {
+    exchange_names();
+    throw std::runtime_error("the target became a directory while it was replaced");
+  }
+  if (!status.has_error(Error::kNotFound)) require_success("remove the replaced entry", status);
+  return directory;
+}
+
 // Creates the missing ancestors of `path`.
 TargetEntry resolve_target(BlockingClient& client, const std::string& path) {
   std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
@@ -49,8 +93,7 @@ TargetEntry resolve_target(BlockingClient& client, const std::string& path) {
       require_success("reach the cluster", client.get_attributes(client.get_root()))};
   for (const std::string& name : names) {
     if (!target.existing) {
-      target.existing = require_success("create a parent of PATH",
-                                        client.create_directory(target.directory, target.name));
+      target.existing = create_or_find_directory(target, "create a parent of PATH", {}).first;
     }
     target.directory = target.existing->id;
     target.name = name;
@@ -67,21 +110,6 @@ bool is_mount_of(const SourceEntry& source, ObjectId object) {
   struct statfs status{};
   return source.get_attributes().id == object && fstatfs(source.get_descriptor(), &status) == 0 &&
          status.f_type == FUSE_SUPER_MAGIC;
-}
-
-// Removes those of earlier imports, whose source has since changed or vanished.
-void remove_temporary_names(BlockingClient& client, const SourceEntry& source, ObjectId directory) {
-  for (DirectoryPage page; !page.is_last;) {
-    const std::uint64_t cookie = page.entries.empty() ? 0 : page.entries.back().cookie;
-    page = require_success("list the target", client.read_directory(directory, cookie, 4096));
-    for (const DirectoryEntry& entry : page.entries) {
-      struct stat status{};
-      if (is_temporary_name(entry.name) && entry.type != ObjectType::kDirectory &&
-          fstatat(source.get_descriptor(), entry.name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
-        require_success("remove a temporary name", client.unlink(directory, entry.name));
-      }
-    }
-  }
 }
 
 }  // namespace
@@ -194,8 +222,8 @@ void TreeImporter::import_entry(BlockingClient& client, const Job& job) {
       directory.is_new ? std::nullopt : find_object(client, directory.target, job.name)};
   if (source.get_attributes().type != ObjectType::kDirectory) {
     ImportCounters& counters = state_.counters;
-    ++(leaves_.import_entry(source, target) ? counters.created_entry_count
-                                            : counters.existing_entry_count);
+    ++(leaves_.import_entry(directory.source, source, target) ? counters.created_entry_count
+                                                              : counters.existing_entry_count);
   } else if (is_mount_of(source, target_root_)) {
     throw std::runtime_error("cannot import the target directory into itself");
   } else {
@@ -205,20 +233,20 @@ void TreeImporter::import_entry(BlockingClient& client, const Job& job) {
 
 void TreeImporter::enter_directory(SharedDirectory parent, std::string path, SourceEntry source,
                                    const TargetEntry& target) {
-  BlockingClient& client = target.client;
-  const bool is_new = !target.existing || target.existing->type != ObjectType::kDirectory;
-  if (is_new && target.existing) {
-    if (!state_.options.should_overwrite) {
-      throw std::runtime_error("the target is not a directory; --overwrite replaces it");
-    }
-    require_success("remove the target", client.unlink(target.directory, target.name));
+  Attributes object;
+  bool is_new = false;
+  if (!target.existing) {
+    std::tie(object, is_new) =
+        create_or_find_directory(target, "create the target", kInitialDirectoryOptions);
+  } else if (target.existing->type == ObjectType::kDirectory) {
+    object = *target.existing;
+  } else if (state_.options.should_overwrite) {
+    object = replace_with_directory(parent->source, target);
+    is_new = true;
+  } else {
+    throw std::runtime_error("the target is not a directory; --overwrite replaces it");
   }
-  // Nobody else can enter it before it has its owner and mode.
-  const Attributes object =
-      is_new ? require_success(
-                   "create the target",
-                   client.create_directory(target.directory, target.name, {.mode = S_IRWXU}))
-             : make_writable(state_, client, *target.existing);
+  if (!is_new) object = make_writable(state_, target.client, object);
   if (parent) ++parent->pending_count;
   add_jobs({{std::make_shared<Directory>(std::move(parent), std::move(path), std::move(source),
                                          object.id, is_new),
@@ -227,7 +255,7 @@ void TreeImporter::enter_directory(SharedDirectory parent, std::string path, Sou
 
 void TreeImporter::finish_directory(BlockingClient& client, const Directory& directory) {
   if (!directory.is_new && !directory.has_failed_entry) {
-    remove_temporary_names(client, directory.source, directory.target);
+    remove_obsolete_temporary_names(client, directory.source, directory.target);
   }
   copy_attributes(state_, client, directory.source.get_attributes(),
                   directory.source.read_xattrs(state_.options.ignored_xattr_names),

@@ -7,6 +7,8 @@
 
 #include <array>
 #include <csignal>
+#include <deque>
+#include <future>
 #include <map>
 #include <set>
 #include <thread>
@@ -131,16 +133,17 @@ class ImportTest : public MountTest {
     EXPECT_THAT(describe_tree(target), testing::ContainerEq(describe_tree(source)));
   }
 
-  // Lets `import` run in short steps, and leaves it stopped once a temporary file in `target` has
-  // data. Returns that file.
-  [[nodiscard]] fs::path pause_at_partial_file(const Process& import) const {
+  // Lets `import` run in short steps, and leaves it stopped once a temporary file in `subdirectory`
+  // of `target` has data. Returns that file.
+  [[nodiscard]] fs::path pause_at_partial_file(const Process& import,
+                                               const fs::path& subdirectory = {}) const {
     fs::path partial_file;
     EXPECT_TRUE(wait_until([&] {
       kill(import.get_pid(), SIGCONT);
       std::this_thread::sleep_for(std::chrono::milliseconds(5));
       kill(import.get_pid(), SIGSTOP);
       std::error_code error;
-      for (const fs::path& path : fs::directory_iterator(target, error)) {
+      for (const fs::path& path : fs::directory_iterator(target / subdirectory, error)) {
         if (path.filename().string().starts_with(".tetherfs-import-") &&
             fs::file_size(path, error) > 0 && !error) {
           partial_file = path;
@@ -177,7 +180,7 @@ TEST_F(ImportTest, KeepsEveryKindOfEntryAndAttribute) {
   for (const std::string& name :
        {std::string("-rf"), std::string("new\nline"), std::string("\xff\xfe"), std::string(" a "),
         std::string("back\\slash*"), std::string("é"), std::string(kMaxNameBytes, 'n'),
-        ".tetherfs-import-" + std::string(32, '0')}) {
+        ".tetherfs-import-" + std::string(48, '0')}) {
     fs::create_directories(source / "names" / name);
     write_text_file(source / "names" / name / name, make_random_bytes(50'000, name.size()));
   }
@@ -294,6 +297,135 @@ TEST_F(ImportTest, ReplacesADifferentEntryOnlyWithOverwrite) {
   EXPECT_EQ(read_text_file(target / "edited"), "own");
   EXPECT_THAT(run_import({"--overwrite"}), has_summary("5 entries created"));
   expect_equal_trees();
+}
+
+TEST_F(ImportTest, DoesNotLinkANameToTheCopyOfAnotherVersion) {
+  // With one job, the import visits the entries of a listing in reverse order.
+  for (const char* name : {"1", "2", "3"}) fs::create_directory(source / name);
+  const std::vector<fs::path> directories(fs::directory_iterator(source), {});
+  write_text_file(directories[2] / "file", "old");
+  write_fragmented_file(directories[1].filename() / "large");
+  fs::create_hard_link(directories[2] / "file", directories[0] / "file");
+  Process import(make_import_command({"--jobs", "1"}));
+  std::ignore = pause_at_partial_file(import, directories[1].filename());
+  ASSERT_EQ(read_text_file(target / directories[2].filename() / "file"), "old");
+  // By its inode number, this is the same as a new file that reuses the number.
+  write_at_offset(directories[0] / "file", 0, "new");
+  kill(import.get_pid(), SIGCONT);
+  EXPECT_THAT(import.wait_for_exit(), has_failure(1, "file: the source changed after another"));
+  EXPECT_FALSE(fs::exists(target / directories[0].filename() / "file"));
+  EXPECT_THAT(run_import({"--overwrite"}), has_exit_status(0));
+  EXPECT_EQ(read_text_file(target / directories[0].filename() / "file"), "new");
+}
+
+TEST_F(ImportTest, SeparatesNamesThatTheSourceNoLongerLinks) {
+  write_text_file(source / "public", "data");
+  fs::create_hard_link(source / "public", source / "private");
+  ASSERT_THAT(run_import(), has_exit_status(0));
+  fs::remove(source / "private");
+  fs::copy_file(source / "public", source / "private");
+  fs::permissions(source / "private", fs::perms::owner_read);
+  for (const char* name : {"public", "private"}) {
+    fs::create_hard_link(source / name, source.parent_path() / name);
+  }
+  EXPECT_THAT(run_import(), has_failure(1, "the target exists and differs"));
+  EXPECT_THAT(run_import({"--overwrite"}), has_exit_status(0));
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, NameIsNeverAbsentWhileADirectoryReplacesItsFile) {
+  std::set<std::string> names;
+  for (int index = 0; index < 100; ++index) names.insert(std::to_string(index));
+  for (const std::string& name : names) write_text_file(source / name, "old");
+  ASSERT_THAT(run_import(), has_exit_status(0));
+  for (const std::string& name : names) {
+    fs::remove(source / name);
+    fs::create_directory(source / name);
+  }
+  auto import =
+      std::async(std::launch::async, [&] { return run_import({"--overwrite", "--jobs", "8"}); });
+  std::set<std::string> absent_names;
+  while (import.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    for (const std::string& name : names) {
+      if (!fs::exists(target / name)) absent_names.insert(name);
+    }
+  }
+  EXPECT_THAT(import.get(), has_exit_status(0));
+  EXPECT_THAT(absent_names, testing::IsEmpty());
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, KeepsTheTemporaryFileOfAnotherSource) {
+  write_fragmented_file("large");
+  Process import(make_import_command());
+  std::ignore = pause_at_partial_file(import);
+  const fs::path other_source = source.parent_path() / "other";
+  fs::create_directory(other_source);
+  EXPECT_THAT(run_tetherfs({"fs", "import", "--config", cluster->get_client_config(), other_source,
+                            "/imports/tree"}),
+              has_exit_status(0));
+  kill(import.get_pid(), SIGCONT);
+  EXPECT_THAT(import.wait_for_exit(), has_exit_status(0));
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, RemovesThePartialFileOfASourceThatHasVanished) {
+  std::ignore = interrupt_import();
+  fs::remove(source / "large");
+  EXPECT_THAT(run_import(), has_exit_status(0));
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, RemovesThePartialFileOfAnEarlierSnapshot) {
+  std::ignore = interrupt_import();
+  fs::rename(source, source.parent_path() / "snapshot");
+  fs::create_directory(source);
+  write_text_file(source / "large", "new");
+  EXPECT_THAT(run_import(), has_exit_status(0));
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, ConcurrentImportsCreateTheirCommonAncestors) {
+  std::string parent;
+  for (int depth = 0; depth < 50; ++depth) parent += "/level";
+  std::deque<Process> imports;
+  for (int index = 0; index < 6; ++index) {
+    imports.emplace_back(
+        make_tetherfs_command({"fs", "import", "--config", cluster->get_client_config(), source,
+                               fmt::format("{}/{}", parent, index / 2)}));
+  }
+  for (Process& import : imports) EXPECT_THAT(import.wait_for_exit(), has_exit_status(0));
+}
+
+TEST_F(ImportTest, LimitOfExtendedAttributesFailsOnlyItsEntry) {
+  // With one job, the import visits the entries of a listing in reverse order.
+  for (const char* name : {"1", "2"}) write_text_file(source / name, "data");
+  const std::vector<fs::path> paths(fs::directory_iterator(source), {});
+  ASSERT_THAT(run_import(), has_exit_status(0));
+  // A local file system may not store that many, so the target has them.
+  for (std::size_t index = 0; index < kMaxXattrsPerObject; ++index) {
+    set_xattr(target / paths[1].filename(), fmt::format("user.{}", index).c_str(), "");
+  }
+  set_xattr(paths[1], "user.extra", "");
+  fs::remove(target / paths[0].filename());
+  EXPECT_THAT(run_import({"--jobs", "1"}), has_failure(1, "would exceed 250 attributes"));
+  EXPECT_TRUE(fs::exists(target / paths[0].filename()));
+}
+
+TEST_F(ImportTest, OutageEndsTheImportOfManyLargeFilesAfterOneTimeout) {
+  // Were each of the 2,048 pending parts to wait for its own timeout, that would take 320 s.
+  for (int file_index = 0; file_index < 128; ++file_index) {
+    for (off_t index = 0; index < 100; ++index) {
+      write_at_offset(source / std::to_string(file_index), index * off_t{kMaxChunkBytes}, "x");
+    }
+  }
+  Process import(make_import_command({"--timeout-seconds", "5"}));
+  ASSERT_TRUE(wait_until([&] {
+    return fs::exists(target) && std::distance(fs::directory_iterator(target), {}) >= 128;
+  }));
+  for (const int server : {1, 2}) cluster->kill_server(server);
+  EXPECT_THAT(import.wait_for_exit(), has_failure(4, "which the same command resumes"));
+  cluster->start();
 }
 
 TEST_F(ImportTest, CompareContentFindsAChangeThatKeptTheSizeAndTime) {
