@@ -17,6 +17,25 @@ Reading fsspec's base class showed defaults that give wrong answers, so they are
 - Recursive `rm` descends into a symbolic link that is its argument, and treats an existing name with `[` as a pattern.
 - `AbstractBufferedFile` fetches each block by path, so a reader could mix two published versions. The files here keep their object.
 
-An fsspec output is still published by any `close`, because `OpenFile.__exit__` and `TextIOWrapper` do not pass an exception on.
-An output that is never closed is discarded. A first version also discarded it when any `TextIOWrapper` around it was finalized, which lost
-the file of a `with` block that ended normally. Now only the object that `open` returns decides, so it includes the compressor.
+## How an fsspec output ends
+
+`OpenFile.__exit__` and `TextIOWrapper` pass no exception on, and DuckDB and pyarrow drop complete files without closing them. The first release
+published on every `close` and discarded on every drop, and lost data both ways. No rule can be right in all cases: a dropped file is complete
+for DuckDB and partial after an exception. The rules now use the evidence that there is, and a case without evidence keeps both the old file and
+the new bytes.
+
+| Case | Result | Reason |
+| --- | --- | --- |
+| `close` while a new exception is handled | Discarded | `sys.exc_info` shows it through any wrapper |
+| The same, outside an `__exit__` that has received the exception | Also raises it again | An `except` clause could continue. In `finally` it changes nothing. Raising in `__exit__` would keep `open_files` from closing its other files |
+| Dropped after the opening function has ended, at exit, or in a collected cycle | Kept under another name | A traceback releases its frames after the `except` clause, when no exception is visible. In a cycle, a wrapper may not have flushed |
+| Dropped while the opening function runs | Published unless the name exists | This is `del file`, an unnamed stream, or DuckDB. A partial file gets here if that same function catches an exception and then drops it |
+| Dropped inside the pyarrow call that opened it | Discarded | Such calls close their files on success |
+| Dropped inside the native call that opened it | Published only if it is compressed or an export's script | DuckDB closes the others on success. After a failure it calls `isfile` and `rm` for some plans, which discards the file, and for others nothing |
+
+A finalizer cannot raise, so a loss there sets the exit status 120, as Python does for its standard streams. Storing each write at once would report most
+such errors earlier, but costs a commit per write, and nothing identifies DuckDB at the `open`. `pyarrow.fs.copy_files` can be identified and writes
+1 MiB at a time, so it gets that.
+
+Tested with fsspec 2022.11 and 2026.9, and with the pandas, pyarrow and DuckDB of conda-forge: 16 writers, run twice, at a quota and in an outage.
+One still exits with 0 after a loss: an unclosed compressed stream of pyarrow, whose destructor calls `close` and only prints its error.

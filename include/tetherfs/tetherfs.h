@@ -58,6 +58,9 @@ const char* tetherfs_get_error_message(void);
 // is retried for `timeout_ms` milliseconds, or without limit if that is negative.
 int tetherfs_open_client(const char* config_path, int64_t timeout_ms,
                          struct TetherfsClient** client);
+// Opens a client with the config file, timeout, credentials and umask of `original`. Unlike the
+// other calls, it accepts a client that was opened before a fork.
+int tetherfs_reopen_client(const struct TetherfsClient* original, struct TetherfsClient** client);
 // The client's open files, directories and publications stay usable.
 void tetherfs_close_client(struct TetherfsClient* client);
 
@@ -72,6 +75,9 @@ int tetherfs_set_modification_time(struct TetherfsClient* client, const char* pa
 int tetherfs_create_directory(struct TetherfsClient* client, const char* path, uint32_t mode);
 int tetherfs_remove_directory(struct TetherfsClient* client, const char* path);
 int tetherfs_unlink(struct TetherfsClient* client, const char* path);
+// Removes a file, a symbolic link or an empty directory. Gives ELOOP if any other component of
+// `path` is a symbolic link, so a recursive removal cannot leave its tree.
+int tetherfs_remove_without_following(struct TetherfsClient* client, const char* path);
 int tetherfs_rename(struct TetherfsClient* client, const char* source_path, const char* target_path,
                     int flags);
 int tetherfs_create_symlink(struct TetherfsClient* client, const char* target, const char* path);

@@ -53,6 +53,13 @@ int tetherfs_open_client(const char* config_path, std::int64_t timeout_ms,
   return report_error(EINVAL, error.what());
 }
 
+int tetherfs_reopen_client(const TetherfsClient* original, TetherfsClient** client) try {
+  *client = new TetherfsClient{original->connection->open_copy()};
+  return 0;
+} catch (const std::exception& error) {
+  return report_error(EINVAL, error.what());
+}
+
 void tetherfs_close_client(TetherfsClient* client) { free_object(client); }
 }
 

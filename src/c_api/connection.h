@@ -20,7 +20,15 @@ class Connection {
  public:
   // Throws SetupError for an unusable config file.
   Connection(const std::filesystem::path& config_path, Context context, std::uint32_t umask)
-      : context_(std::move(context)), umask_(umask), thread_(config_path) {}
+      : config_path_(std::filesystem::absolute(config_path)),
+        context_(std::move(context)),
+        umask_(umask),
+        thread_(config_path) {}
+
+  // Returns a new connection with the settings of this one, which may be inherited.
+  [[nodiscard]] std::shared_ptr<Connection> open_copy() const {
+    return std::make_shared<Connection>(config_path_, context_, umask_);
+  }
 
   [[nodiscard]] Client& get_client() const { return thread_.get_client(); }
   [[nodiscard]] const Context& get_context() const { return context_; }
@@ -57,6 +65,7 @@ class Connection {
   }
 
  private:
+  const std::filesystem::path config_path_;
   const Context context_;
   const std::uint32_t umask_;
   const pid_t process_id_ = getpid();

@@ -49,6 +49,20 @@ Task<Status> mutate_name(Connection& connection, const char* path, Arguments... 
       connection.get_context(), resolved->directory, resolved->name, arguments...));
 }
 
+Task<Status> remove_without_following(Connection& connection, const char* path) {
+  const auto resolved = co_await walk_path(connection, path, LastComponent::kNoFollowInPath);
+  if (!resolved) co_return resolved.error();
+  if (!resolved->object) co_return Error::kNotFound;
+  if (resolved->name.empty()) co_return Failure(EINVAL, "the path does not end in a name");
+  Client& client = connection.get_client();
+  const Context& context = connection.get_context();
+  if (resolved->type == ObjectType::kDirectory) {
+    co_return to_status(
+        co_await client.remove_directory(context, resolved->directory, resolved->name));
+  }
+  co_return to_status(co_await client.unlink(context, resolved->directory, resolved->name));
+}
+
 Task<Status> rename_path(Connection& connection, const char* source_path, const char* target_path,
                          RenameMode mode) {
   const auto source = co_await walk_path(connection, source_path, LastComponent::kUnresolved);
@@ -112,6 +126,10 @@ int tetherfs_remove_directory(TetherfsClient* client, const char* path) {
 
 int tetherfs_unlink(TetherfsClient* client, const char* path) {
   return client->connection->run_path_operation(mutate_name<&Client::unlink>, path);
+}
+
+int tetherfs_remove_without_following(TetherfsClient* client, const char* path) {
+  return client->connection->run_path_operation(remove_without_following, path);
 }
 
 int tetherfs_rename(TetherfsClient* client, const char* source_path, const char* target_path,

@@ -55,6 +55,9 @@ Task<Outcome<ResolvedPath>> walk_path(Connection& connection, std::string_view p
 
     if (entry->type == ObjectType::kSymlink &&
         (!is_last || last_component == LastComponent::kFollow)) {
+      if (last_component == LastComponent::kNoFollowInPath) {
+        co_return Failure(ELOOP, "a directory of the path is a symbolic link");
+      }
       if (++link_count > kMaxFollowedLinks) co_return Failure(ELOOP, "too many symbolic links");
       const auto target = co_await client.read_symlink(context, entry->id);
       if (!target) co_return target.error();
@@ -62,7 +65,10 @@ Task<Outcome<ResolvedPath>> walk_path(Connection& connection, std::string_view p
         co_return Failure(EXDEV, "the path has an absolute symbolic link");
       push_components(stack, *target);
     } else if (is_last) {
-      co_return ResolvedPath{.directory = directory, .name = std::move(name), .object = entry->id};
+      co_return ResolvedPath{.directory = directory,
+                             .name = std::move(name),
+                             .object = entry->id,
+                             .type = entry->type};
     } else if (entry->type == ObjectType::kDirectory) {
       directory = entry->id;
     } else {

@@ -16,6 +16,7 @@ enum class LastComponent : std::uint8_t {
   kUnresolved,  // It must be a name, which need not exist.
   kNoFollow,
   kFollow,
+  kNoFollowInPath,  // As kNoFollow, and a symbolic link in another component gives ELOOP.
 };
 
 struct ResolvedPath {
@@ -23,6 +24,7 @@ struct ResolvedPath {
   std::string name;  // Empty for the root, "." and "..".
   // Empty if the name does not exist, and with LastComponent::kUnresolved.
   std::optional<ObjectId> object;
+  ObjectType type = ObjectType::kDirectory;  // Of `object`.
 };
 
 Task<Outcome<ResolvedPath>> walk_path(Connection& connection, std::string_view path,

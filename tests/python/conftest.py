@@ -1,5 +1,6 @@
 import contextlib
 import os
+import shutil
 import subprocess
 import uuid
 
@@ -21,6 +22,19 @@ class Cluster:
     def run_command(self, *arguments):
         return subprocess.run([os.environ["TETHERFS_BINARY"], *arguments], check=True,
                               stdout=subprocess.PIPE, timeout=120).stdout
+
+    def run_admin_command(self, *arguments):
+        return self.run_command(*arguments, "--config", self.directory / "admin.toml")
+
+    def create_project(self, path):
+        """Returns a directory with a "client.toml" whose key is limited to the new project."""
+        name = f"p{uuid.uuid4().hex[:12]}"
+        self.run_admin_command("project", "create", path, name, "--wait")
+        directory = self.directory.parent / name
+        directory.mkdir()
+        self.run_admin_command("key", "issue", "--project", name, directory / "client.key")
+        shutil.copy(self.config, directory)
+        return directory
 
     def start(self):
         self.run_command("cluster", "start", self.directory, "--servers", "3", "--cores", "1")
@@ -57,6 +71,11 @@ def client(cluster):
 def other_client(cluster):
     with tetherfs.Client(cluster.config) as client:
         yield client
+
+
+@pytest.fixture
+def file_system(cluster):
+    return TetherFileSystem(cluster.config)
 
 
 @pytest.fixture

@@ -196,3 +196,54 @@ def test_interrupted_append_is_not_repeated(client, directory, monkeypatch):
         file.flush()
     assert get_error_number(file.close) == errno.EIO
     assert read_file(client, f"{directory}/log") == b"record"
+
+
+def test_forked_child_keeps_the_umask_of_its_client(cluster, directory):
+    previous_umask = os.umask(0o077)
+    client = tetherfs.Client(cluster.config)
+    os.umask(previous_umask)
+    child = multiprocessing.get_context("fork").Process(target=client.mkdir,
+                                                        args=(f"{directory}/private",))
+    child.start()
+    child.join()
+    assert client.stat(f"{directory}/private").mode & 0o777 == 0o700
+
+
+@pytest.mark.parametrize("size", [-1, 1_000_000])
+def test_failed_read_leaves_no_gap(client, directory, monkeypatch, size):
+    def time_out(*arguments, **kwargs):
+        raise TimeoutError
+
+    data = random.Random(1).randbytes(2_000_000)
+    write_file(client, f"{directory}/file", data)
+    with client.open(f"{directory}/file", "r+b") as file:
+        file.read(1)
+        with monkeypatch.context() as patch, pytest.raises(TimeoutError):
+            patch.setattr(tetherfs.raw_file, "call_function", time_out)
+            file.read(size)
+        assert get_error_number(file.read, 1) == errno.EIO
+        file.seek(1)
+        assert file.read() == data[1:]
+
+
+@pytest.mark.parametrize("collection", ["del cycle; gc.collect()", "pass"])
+def test_collection_of_a_cycle_stores_its_open_files(cluster, client, directory, collection):
+    program = f"""if True:
+        import gc, tetherfs
+        class Cycle:
+            def __del__(self):
+                self.client.mkdir("{directory}/finalized")
+        client = tetherfs.Client({cluster.config!r})
+        cycle = Cycle()
+        cycle.client, cycle.itself = client, cycle
+        del client
+        cycle.file = cycle.client.open("{directory}/file", "w")
+        cycle.file.write("data")
+        cycle.reader = cycle.client.open("{directory}/file")
+        cycle.publication = cycle.client.publish("{directory}/output")
+        cycle.publication.file.write(b"partial")
+        {collection}
+    """
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert sorted(client.listdir(directory)) == ["file", "finalized"]
+    assert read_file(client, f"{directory}/file") == b"data"

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import weakref
 from ctypes import c_char, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from typing import Any
 
@@ -37,6 +38,7 @@ class NativeEntry(ctypes.Structure):
 _PARAMETER_TYPES: dict[str, list[Any]] = {
     "get_error_message": [],
     "open_client": [c_char_p, c_int64, c_void_p],
+    "reopen_client": [c_void_p, c_void_p],
     "close_client": [c_void_p],
     "get_attributes": [c_void_p, c_char_p, c_int, c_void_p],
     "set_mode": [c_void_p, c_char_p, c_uint32],
@@ -44,6 +46,7 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
     "create_directory": [c_void_p, c_char_p, c_uint32],
     "remove_directory": [c_void_p, c_char_p],
     "unlink": [c_void_p, c_char_p],
+    "remove_without_following": [c_void_p, c_char_p],
     "rename": [c_void_p, c_char_p, c_char_p, c_int],
     "create_symlink": [c_void_p, c_char_p, c_char_p],
     "read_symlink": [c_void_p, c_char_p, c_void_p],
@@ -113,20 +116,44 @@ def check_permissions(permissions: int) -> int:
     return check_range("permissions", permissions, maximum=0o7777)
 
 
+_dependencies: dict["weakref.ref[Any]", object] = {}
+# Keeps the dictionary reachable in the interpreter's last garbage collection too.
+ctypes.pythonapi.Py_IncRef(ctypes.py_object(_dependencies))
+
+
+def finalize_after(owner: object, dependency: object) -> None:
+    """Finalizes `dependency`, to which `owner` refers, after all other objects of a cycle.
+
+    The garbage collector calls finalizers in any order, but only those of unreachable objects.
+    `dependency` must not refer to `owner`.
+    """
+    _dependencies[weakref.ref(owner, _dependencies.pop)] = dependency
+
+
+class _Allocation:
+    """Loses `_as_parameter_` with its object, so that ctypes refuses it afterwards."""
+
+    def __init__(self, close_function: str) -> None:
+        self._as_parameter_ = c_void_p()
+        # The module's variables may be gone when __del__ runs at exit.
+        self._free = _functions[close_function]
+
+    def take_address(self) -> object:
+        return self.__dict__.pop("_as_parameter_", None)
+
+    def __del__(self) -> None:
+        self._free(self.take_address())
+
+
 class OwnedPointer:
     """Owns an object of the C API. A call in progress holds a reference, which delays freeing."""
 
     def __init__(self, close_function: str) -> None:
-        self._as_parameter_ = c_void_p()
-        self.output_parameter = ctypes.byref(self._as_parameter_)
+        self._as_parameter_ = allocation = _Allocation(close_function)
+        self.output_parameter = ctypes.byref(allocation._as_parameter_)
         self._close_function = close_function
-        # The module's variables may be gone when __del__ runs at exit.
-        self._free = _functions[close_function]
+        finalize_after(self, allocation)
 
     def close(self, path: AnyPath) -> None:
         """Frees the object and reports errors. No other call on it may be in progress."""
-        address, self._as_parameter_.value = self._as_parameter_.value, None
-        call_function(self._close_function, address, path=path)
-
-    def __del__(self) -> None:
-        self._free(self)
+        call_function(self._close_function, self._as_parameter_.take_address(), path=path)

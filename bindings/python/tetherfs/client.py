@@ -12,6 +12,12 @@ from tetherfs.publication import Publication
 from tetherfs.raw_file import RawFile, open_stream, parse_mode
 
 
+def resolve_config_path(config: AnyPath) -> str:
+    """Returns a path that does not depend on the working directory or on a link to a directory."""
+    directory, name = os.path.split(os.fsdecode(config))
+    return os.path.join(os.path.realpath(directory), name)
+
+
 class Client:
     """A connection to one file system. Paths start at its root.
 
@@ -22,7 +28,7 @@ class Client:
         """Each request is retried for `timeout` seconds, or without limit if that is None."""
         if timeout is not None and not 0 < timeout < 1e9:
             raise ValueError(f"timeout {timeout} is not between 0 and 1e9 seconds")
-        self._config = os.path.abspath(os.fsdecode(config))
+        self._config = resolve_config_path(config)
         self._timeout = timeout
         self._pointer: OwnedPointer | None = self._open_client()
         self._process_id = os.getpid()
@@ -60,8 +66,8 @@ class Client:
         self._call_function("begin_publication", path, check_permissions(permissions),
                             publication.output_parameter, file.output_parameter)
         raw = RawFile(file, path, mode)
-        return Publication(publication, open_stream(raw, mode, encoding, newline),
-                           raw.get_attributes().handle, path, replace=mode[0] == "w")
+        return Publication(publication, raw, open_stream(raw, mode, encoding, newline),
+                           replace=mode[0] == "w")
 
     def get_handle(self, path: AnyPath) -> Handle:
         return self.stat(path).handle
@@ -150,7 +156,9 @@ class Client:
         if pointer is None:
             raise ValueError("the client is closed")
         if is_inherited:
-            pointer = self._pointer = self._open_client()
+            original, pointer = pointer, OwnedPointer("close_client")
+            call_function("reopen_client", original, pointer.output_parameter, path=self._config)
+            self._pointer = pointer
             self._process_id = os.getpid()
         return pointer
 

@@ -1,29 +1,60 @@
 """The fsspec file system of tetherfs:// URLs. fsspec defines the names of its methods."""
 
+import contextlib
 import datetime
 import errno
+import fnmatch
+import io
+import operator
 import os
 import posixpath
 import shutil
-from typing import Any, Iterator
+import weakref
+from typing import Any, Callable, Iterator
 
 from fsspec import AbstractFileSystem
+from fsspec.config import apply_config
 from fsspec.core import get_compression
 
-from tetherfs.attributes import Attributes
-from tetherfs.client import Client
-from tetherfs.fsspec_files import InputFile, OutputFile, TextOutputFile
+from tetherfs.attributes import Attributes, convert_attributes
+from tetherfs.call_stack import is_function_running
+from tetherfs.client import Client, resolve_config_path
+from tetherfs.errors import StaleHandleError
+from tetherfs.fsspec_files import (CompressedAppendFile, CompressingFile, InputFile,
+                                   ReadWriteOutputFile, SynchronousOutputFile, TextOutputFile,
+                                   WriteOnlyOutputFile)
+from tetherfs.fsspec_moves import check_moves, is_pattern, plan_moves
+from tetherfs.fsspec_output import Output, OutputTransaction
+from tetherfs.raw_file import parse_mode
 
 # The errors which show that a path names nothing. fsspec's own methods assume that of any error,
 # and would report a file as absent during an outage.
 _ABSENCE_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP)
 
 
-class _WalkError(Exception):
-    """Carries an OSError through AbstractFileSystem.walk, which would skip the directory."""
+class _InstanceCache(type(AbstractFileSystem)):  # type: ignore[misc]
+    """fsspec reuses an instance for equal arguments. A client also depends on the process."""
+
+    def __call__(cls, *arguments: Any, **kwargs: Any) -> Any:
+        kwargs = apply_config(cls, kwargs)
+        if arguments:
+            kwargs["config"] = arguments[0]
+            kwargs.update(zip(("timeout", "auto_mkdir"), arguments[1:]))
+        with open("/proc/self/status", "rb") as status:
+            # os.umask can read the mask only by changing it.
+            cache_key: list[object] = [line for line in status if line.startswith(b"Umask:")]
+        cache_key += [os.geteuid(), os.getegid(), os.getgroups()]
+        if "config" in kwargs:
+            kwargs["config"] = resolve_config_path(kwargs["config"])
+            with contextlib.suppress(OSError):  # The client reports it.
+                config_status = os.stat(kwargs["config"])
+                cache_key += [config_status.st_ino, config_status.st_mtime_ns]
+        instance = super().__call__(**kwargs, client_cache_key=repr(cache_key))
+        instance.storage_options.pop("client_cache_key", None)
+        return instance
 
 
-class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
+class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: ignore[misc]
     """A file that is opened with "w" or "x" appears atomically when it is closed."""
 
     protocol = "tetherfs"
@@ -36,6 +67,19 @@ class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
         # fsspec passes the values of FSSPEC_TETHERFS_* variables as text.
         self.client = Client(config, None if timeout is None else float(timeout))
         self.auto_mkdir = auto_mkdir
+        self._output_of_path: weakref.WeakValueDictionary[str, Output] = (
+            weakref.WeakValueDictionary())
+
+    @property
+    def transaction(self) -> OutputTransaction:
+        if not self._intrans:
+            self._transaction = OutputTransaction(self)
+        return self._transaction
+
+    def start_transaction(self) -> OutputTransaction:
+        transaction = self.transaction
+        transaction.start()
+        return transaction
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -49,25 +93,91 @@ class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
         is_link = attributes.is_symlink()
         return _describe_object(path, self.client.stat(path) if is_link else attributes, is_link)
 
-    def ls(self, path: str, detail: bool = True, is_walk: bool = False, **kwargs: Any) -> list[Any]:
+    def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
+        path = self._strip_protocol(path)
+        while self.client.stat(path).is_directory():
+            # A stale directory was removed or replaced after its lookup.
+            with contextlib.suppress(StaleHandleError):
+                if detail:
+                    return sorted(self._describe_entries(path), key=operator.itemgetter("name"))
+                return [posixpath.join(path, name) for name in sorted(self.client.listdir(path))]
+        return [self.info(path) if detail else path]
+
+    def walk(self, path: str, maxdepth: int | None = None, topdown: bool = True,
+             on_error: str | Callable[[OSError], None] | None = None, detail: bool = False,
+             **kwargs: Any) -> Iterator[Any]:
+        """By default it skips only absent directories. `on_error` never hides an outage."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError(f"maxdepth {maxdepth} is less than 1")
         path = self._strip_protocol(path)
         try:
-            if not self.client.stat(path).is_directory():
-                return [self.info(path) if detail else path]
-            if not detail:
-                return [posixpath.join(path, name) for name in sorted(self.client.listdir(path))]
-            return [self._describe_entry(posixpath.join(path, name), attributes)
-                    for name, attributes in sorted(self.client.scandir(path))]
+            entries = self.ls(path)
         except OSError as error:
-            if is_walk and error.errno not in (*_ABSENCE_ERRORS, errno.EACCES):
-                raise _WalkError(error)
-            raise
+            skipped_errors = _ABSENCE_ERRORS if on_error is None else (*_ABSENCE_ERRORS,
+                                                                       errno.EACCES)
+            if on_error == "raise" or error.errno not in skipped_errors:
+                raise
+            if callable(on_error):
+                on_error(error)
+            return
+        directories: Any = {}
+        files: Any = {}
+        for entry in entries:
+            name = "" if entry["name"] == path else posixpath.basename(entry["name"])
+            (directories if name and entry["type"] == "directory" else files)[name] = entry
+        if not detail:
+            directories, files = list(directories), list(files)
+        if topdown:
+            yield path, directories, files
+        if maxdepth != 1:
+            for name in directories:
+                yield from self.walk(posixpath.join(path, name), maxdepth and maxdepth - 1, topdown,
+                                     on_error, detail)
+        if not topdown:
+            yield path, directories, files
 
-    def walk(self, path: str, *arguments: Any, **kwargs: Any) -> Iterator[Any]:
-        try:
-            yield from super().walk(path, *arguments, **{**kwargs, "is_walk": True})
-        except _WalkError as error:
-            raise error.args[0] from None
+    def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False,
+             detail: bool = False, is_glob: bool = False, **kwargs: Any) -> Any:
+        """With `withdirs` and `detail`, it raises for a link whose content it cannot describe.
+
+        pyarrow lists a data set so, and skips every entry of the type "other".
+        """
+        entries = super().find(path, maxdepth=maxdepth, withdirs=withdirs, detail=detail, **kwargs)
+        if is_glob or not (withdirs and detail):
+            return entries
+        for name, entry in entries.items():
+            if entry.get("islink") and entry["type"] == "other" and self.isdir(name):
+                if posixpath.relpath(name, self._strip_protocol(path)).count("/") + 1 != maxdepth:
+                    raise OSError(errno.ENOTSUP, "find does not enter a symbolic link to a "
+                                  "directory, so its result would be incomplete", name)
+                entries[name] = self.info(name)
+        return entries
+
+    def glob(self, path: str, *arguments: Any, **kwargs: Any) -> Any:
+        """Raises for an unreadable directory, unless no path below it can match."""
+        def check_error(error: OSError) -> None:
+            if error.errno == errno.EACCES and _can_match_below(self._strip_protocol(path),
+                                                                error.filename):
+                raise error
+
+        return super().glob(path, *arguments, **{"on_error": check_error, **kwargs}, is_glob=True)
+
+    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise",
+            **kwargs: Any) -> Any:
+        """`on_error` covers only paths that name no file. zarr takes any omitted file for zeros."""
+        paths = self.expand_path(path, recursive=recursive)
+        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
+            return self.cat_file(paths[0], **kwargs)
+        contents: dict[str, bytes | OSError] = {}
+        for name in paths:
+            try:
+                contents[name] = self.cat_file(name, **kwargs)
+            except OSError as error:
+                if on_error == "raise" or error.errno not in (*_ABSENCE_ERRORS, errno.EISDIR):
+                    raise
+                if on_error == "return":
+                    contents[name] = error
+        return contents
 
     def exists(self, path: str, **kwargs: Any) -> bool:
         return self._find_attributes(path) is not None
@@ -76,6 +186,8 @@ class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return self._find_attributes(path, follow_symlinks=False) is not None
 
     def isfile(self, path: str) -> bool:
+        if self._find_native_output(path) is not None:
+            return True
         attributes = self._find_attributes(path)
         return attributes is not None and attributes.is_file()
 
@@ -88,27 +200,60 @@ class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def open(self, path: str, mode: str = "rb", block_size: int | None = None,
              cache_options: Any = None, compression: str | None = None, **kwargs: Any) -> Any:
-        """The returned output owns its publication, whereas fsspec's compressors close nothing."""
-        if mode[0] not in "wx":
+        """The returned file owns all its layers, whereas fsspec's compressors close nothing."""
+        if mode[0] == "r":
             return super().open(path, mode, compression=compression, **kwargs)
-        output = super().open(path, mode.replace("t", "").replace("b", "") + "b",
-                              output_compression=get_compression(os.fspath(path), compression),
-                              **kwargs)
-        text_options = {name: kwargs.get(name) for name in ("encoding", "errors", "newline")}
-        return output if "b" in mode else TextOutputFile(output, **text_options)
+        path = self._strip_protocol(path)
+        text_options: Any = {key: kwargs.get(key) for key in ("encoding", "errors", "newline")}
+        parse_mode(mode, text_options["encoding"] or "utf-8")
+        file = self._open(path, mode.replace("t", "").replace("b", "") + "b",
+                          kwargs.get("autocommit", not self._intrans),
+                          get_compression(path, compression))
+        if "b" in mode:
+            return file
+        try:
+            if mode[0] == "a":
+                return io.TextIOWrapper(file, write_through=True, **text_options)
+            return TextOutputFile(file, **text_options)
+        except BaseException:
+            with file:
+                raise
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True,
               output_compression: str | None = None, **kwargs: Any) -> Any:
         if self.auto_mkdir and mode[0] != "r":
             self.makedirs(self._parent(path), exist_ok=True)
-        if mode[0] == "x" and self.lexists(path):
-            raise FileExistsError(errno.EEXIST, "name exists", path)
         if mode[0] in "wx":
-            return OutputFile(self.client.publish(path, mode), path, autocommit, output_compression)
+            return self._open_output(path, mode, autocommit, output_compression)
         if mode != "rb" and not autocommit:
             raise ValueError(f"a transaction cannot undo the changes of mode {mode!r}")
         file: Any = self.client.open(path, mode)
+        if output_compression is not None:
+            return CompressedAppendFile(CompressingFile(file, output_compression))
         return InputFile(file.detach()) if mode == "rb" else file
+
+    def _open_output(self, path: str, mode: str, autocommit: bool, compression: str | None) -> Any:
+        if mode[0] == "x" and self.lexists(path):
+            raise FileExistsError(errno.EEXIST, "name exists", path)
+        publication = self.client.publish(path, mode)
+        stream: Any = publication.file
+        if compression is None:
+            raw = publication.file = stream.detach()
+        else:
+            raw = CompressingFile(stream, compression)
+        output = self._output_of_path[path] = Output(self.client, publication, path, autocommit)
+        if self._intrans and not autocommit:
+            self.transaction.files.append(output)
+        if raw.readable():
+            return ReadWriteOutputFile(raw, output)
+        if compression is None and is_function_running("pyarrow.fs", "copy_files"):
+            return SynchronousOutputFile(raw, output)
+        return WriteOnlyOutputFile(raw, output)
+
+    def _find_native_output(self, path: Any) -> Output | None:
+        """After an error, DuckDB calls `isfile` and `rm` for its open files, and releases them."""
+        output = self._output_of_path.get(self._strip_protocol(path))
+        return output if output is not None and output.is_owned_by_native_call() else None
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **kwargs: Any) -> None:
         with self.open(path, "xb" if mode == "create" else "wb", **kwargs) as file:
@@ -142,21 +287,12 @@ class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def mv(self, path1: Any, path2: Any, recursive: bool = True, maxdepth: int | None = None,
            **kwargs: Any) -> None:
-        """Renames each source atomically. As with mv(1), a target directory receives them."""
+        """Renames each source atomically. A target directory receives the sources."""
         _refuse_depth_limit(maxdepth)
-        if isinstance(path2, list):
-            for source, target in list(zip(path1, path2, strict=True)):
-                self.mv(source, target)
-            return
-        sources, target = self._expand_patterns(path1), self._strip_protocol(path2)
-        if len(sources) > 1 or os.fspath(path2).endswith("/"):
-            self.makedirs(target, exist_ok=True)
-        elif self.auto_mkdir:
-            self.makedirs(self._parent(target), exist_ok=True)
-        moves_into_target = sources != [target] and self.isdir(target)
-        for source in sources:
-            self.client.rename(source, posixpath.join(target, posixpath.basename(source))
-                               if moves_into_target else target)
+        moves = plan_moves(self, path1, path2)
+        check_moves(self, moves)
+        for source, target in moves:
+            self.client.rename(source, target)
 
     def rm_file(self, path: str) -> None:
         self.client.unlink(self._strip_protocol(path))
@@ -167,30 +303,49 @@ class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Removes a symbolic link, and never what it points to."""
         _refuse_depth_limit(maxdepth)
-        for match in self._expand_patterns(path):
-            if posixpath.basename(match) in ("", ".", ".."):
+        if isinstance(path, str) and (output := self._find_native_output(path)) is not None:
+            output.discard()
+            return
+        for match in self.expand_patterns(path):
+            directory, name = posixpath.split(match)
+            if name in ("", ".", ".."):
                 raise ValueError(f"path {match!r} does not end in a name, so it cannot be removed")
             if recursive and self.client.stat(match, follow_symlinks=False).is_directory():
-                self._remove_tree(match)
+                real_directory = self.client.resolve_handle(self.client.get_handle(directory))
+                self._remove_tree(posixpath.join(real_directory, name))
             else:
                 self.client.unlink(match)
 
     def _remove_tree(self, path: str) -> None:
-        for name, attributes in self.client.scandir(path):
-            remove_entry = self._remove_tree if attributes.is_directory() else self.rm_file
-            remove_entry(posixpath.join(path, name))
-        self.client.rmdir(path)
+        """A symbolic link that replaces a directory of `path` meanwhile gives ELOOP."""
+        try:
+            self.client._call_function("remove_without_following", path)
+        except OSError as error:
+            if error.errno != errno.ENOTEMPTY:
+                raise
+        else:
+            return
+        for name in self.client.listdir(path):
+            with contextlib.suppress(FileNotFoundError):
+                self._remove_tree(posixpath.join(path, name))
+        self.client._call_function("remove_without_following", path)
 
-    def _expand_patterns(self, patterns: Any) -> list[str]:
-        """An existing name is not a pattern, even if it has wildcard characters."""
-        paths: list[str] = []
+    def expand_patterns(self, patterns: Any) -> list[str]:
+        """Returns the operands of `rm` or `mv`. A directory follows its descendants."""
+        paths: set[str] = set()
         for pattern in self._strip_protocol(patterns if isinstance(patterns, list) else [patterns]):
-            matches = [pattern] if self.lexists(pattern) else self.glob(pattern)
+            matches = set(self.glob(pattern) if is_pattern(pattern) else [])
+            # "directory/**" matches the directory itself only in some versions of fsspec.
+            matches.discard(pattern.removesuffix("/**") or "/")
+            if self.lexists(pattern):
+                if matches:
+                    raise ValueError(f"path {pattern!r} exists, and as a pattern it also matches "
+                                     f"{min(matches)!r}; use rm_file or client.rename")
+                matches = {pattern}
             if not matches:
                 raise FileNotFoundError(errno.ENOENT, "no such file or directory", pattern)
-            paths.extend(matches)
-        # A directory follows its descendants.
-        return sorted(set(paths), reverse=True)
+            paths |= matches
+        return sorted(paths, reverse=True)
 
     def _find_attributes(self, path: str, follow_symlinks: bool = True) -> Attributes | None:
         try:
@@ -199,6 +354,25 @@ class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
             if error.errno in _ABSENCE_ERRORS:
                 return None
             raise
+
+    def _describe_entries(self, directory: str) -> list[dict[str, Any]]:
+        """An entry of another project has only a name and a type. Opening it gives EACCES."""
+        with contextlib.suppress(PermissionError):
+            return [self._describe_entry(posixpath.join(directory, name), attributes)
+                    for name, attributes in self.client.scandir(directory)]
+        entries = []
+        for entry in self.client._read_entries(directory, reads_attributes=False):
+            path = posixpath.join(directory, os.fsdecode(entry.name))
+            try:
+                attributes = self.client.stat(path, follow_symlinks=False)
+                entries.append(self._describe_entry(path, attributes))
+            except FileNotFoundError:
+                continue
+            except PermissionError:
+                attributes = convert_attributes(entry.attributes)
+                entries.append({"name": path, "type": _get_type_name(attributes), "size": None,
+                                "islink": attributes.is_symlink()})
+        return entries
 
     def _describe_entry(self, path: str, attributes: Attributes) -> dict[str, Any]:
         """A link to a file is a file. Any other link is "other", so that no walk follows it."""
@@ -213,12 +387,24 @@ class TetherFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return _describe_object(path, attributes, is_link)
 
 
+def _get_type_name(attributes: Attributes) -> str:
+    return "directory" if attributes.is_directory() else "file" if attributes.is_file() else "other"
+
+
+def _can_match_below(pattern: str, directory: str) -> bool:
+    for pattern_part, name in zip(pattern.split("/"), directory.rstrip("/").split("/")):
+        if "**" in pattern_part:
+            return True
+        if not fnmatch.fnmatchcase(name, pattern_part):
+            return False
+    return True
+
+
 def _describe_object(path: str, attributes: Attributes, is_link: bool) -> dict[str, Any]:
-    is_directory = attributes.is_directory()
     return {
         "name": path,
-        "type": "directory" if is_directory else "file" if attributes.is_file() else "other",
-        "size": 0 if is_directory else attributes.size,
+        "type": _get_type_name(attributes),
+        "size": 0 if attributes.is_directory() else attributes.size,
         "islink": is_link,
         "mode": attributes.mode,
         "uid": attributes.uid,

@@ -1,14 +1,17 @@
 """Streams with the attributes that fsspec expects of a file."""
 
-import contextlib
+import functools
 import io
-import warnings
+import weakref
 from types import TracebackType
 from typing import IO, Any, cast
 
 from fsspec.compression import compr
 
-from tetherfs.publication import Publication
+from tetherfs._library import finalize_after
+from tetherfs.call_stack import is_leaving_with_block
+from tetherfs.failure_latch import FailureLatch
+from tetherfs.fsspec_output import Output
 from tetherfs.raw_file import BUFFER_BYTES, RawFile
 
 
@@ -25,91 +28,122 @@ class InputFile(io.BufferedReader):
         return self._get_attributes().size
 
 
-class OutputFile(io.BufferedIOBase):
-    """Publishes its bytes in `close` if `autocommit` is set, and otherwise in `commit`."""
+class CompressingFile(io.RawIOBase):
+    """Owns `file`. fsspec's compressors do not close theirs, which would hide its errors."""
 
-    mode = "wb"
-
-    def __init__(self, publication: Publication, path: str, autocommit: bool,
-                 compression: str | None) -> None:
-        self.path = self.name = path
-        self.autocommit = autocommit
-        self._publication = publication
-        self._stream: IO[bytes] = compr[compression](publication.file, mode="w")
+    def __init__(self, file: IO[bytes], compression: str) -> None:
+        self.name, self.mode = file.name, file.mode
+        self._file = file
+        self._compressor = compr[compression](file, mode=file.mode[0].replace("x", "w"))
+        self._writes = FailureLatch("write", self.name)
+        vars(self).update(write=functools.partial(self._writes.call, self._compressor.write))
 
     def writable(self) -> bool:
         return True
 
-    def readable(self) -> bool:
-        return self._stream.readable()
-
-    def seekable(self) -> bool:
-        return self._stream.seekable()
-
-    def write(self, buffer: Any) -> int:
-        return self._stream.write(buffer)
-
-    def read(self, size: int | None = -1) -> bytes:
-        return bytes(self._stream.read(-1 if size is None else size))
-
-    read1 = read
-
-    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        return self._stream.seek(offset, whence)
-
     def tell(self) -> int:
-        return self._stream.tell()
+        return int(self._compressor.tell())
 
-    def truncate(self, size: int | None = None) -> int:
-        return self._stream.truncate(size)
+    def flush_compressor(self) -> None:
+        self._compressor.flush()
+        self._file.flush()
 
     def close(self) -> None:
-        if self.closed:
-            return
-        if self.autocommit:
-            self.commit()
-        else:
+        if not self.closed:
             super().close()
-            self._stream.close()
+            with self._file:
+                self._compressor.close()
+            self._writes.check()
+
+
+class CompressedAppendFile(io.BufferedWriter):
+    def __init__(self, raw: CompressingFile) -> None:
+        super().__init__(raw, BUFFER_BYTES)
+        self._flush_compressor = raw.flush_compressor
+        finalize_after(self, raw)
+
+    def flush(self) -> None:
+        super().flush()
+        self._flush_compressor()
+
+
+class OutputFile(io.BufferedIOBase):
+    """Tells an Output how the writing has ended. A subclass adds a buffered stream of io."""
+
+    def __init__(self, raw: io.RawIOBase, output: Output) -> None:
+        self._output = output
+        super().__init__(raw, BUFFER_BYTES)  # type: ignore[call-arg]
+        self.path, self.autocommit = output.path, output.autocommit
+        self._is_wrapper_finalizing = False
+        # The garbage collector clears it before it calls __del__. A reference count of 0 does not.
+        self._weak_reference = weakref.ref(self, lambda reference: None)
+        finalize_after(self, raw)
+
+    def close(self) -> None:
+        """During an exception it discards the output, and lets that exception continue."""
+        if self._is_wrapper_finalizing:
+            self._is_wrapper_finalizing = False
+            return
+        error = self._output.get_new_error()
+        if error is None or not self._output.is_open:
+            self._output.close(super().close)
+            return
+        self._output.abort(super().close, error)
+        if not is_leaving_with_block(error):
+            # An `except` clause could otherwise continue as if the file were published.
+            raise error
 
     def commit(self) -> None:
-        super().close()
-        self._stream.close()
-        self._publication.commit()
+        self._output.close(super().close)
+        if not self.autocommit:
+            self._output.commit()
 
     def discard(self) -> None:
-        super().close()
-        with contextlib.suppress(OSError):
-            self._stream.close()
-        self._publication.discard()
+        self._output.discard(super().close)
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """The finalizers of io's wrappers call this before `close`, which then does nothing."""
+        self._is_wrapper_finalizing = True
 
     def __del__(self) -> None:
-        """IOBase would close the file, and so publish it after an uncaught exception."""
-        if not self.closed and self.autocommit:
-            self.discard()
-            warnings.warn(f"{self.path!r} was not closed, so it is not published", RuntimeWarning)
+        self._output.release(super().close, is_in_cycle=self._weak_reference() is None)
 
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
                  traceback: TracebackType | None) -> None:
-        if error_type is None:
-            self.close()
+        if error is None:
+            self._output.close(super().close)
         else:
+            self._output.abort(super().close, error)
+
+
+class WriteOnlyOutputFile(OutputFile, io.BufferedWriter):  # type: ignore[misc]
+    pass
+
+
+class ReadWriteOutputFile(OutputFile, io.BufferedRandom):  # type: ignore[misc]
+    pass
+
+
+class SynchronousOutputFile(WriteOnlyOutputFile):
+    """Stores each write before it returns, for a writer that ignores the error of `close`."""
+
+    def write(self, buffer: Any) -> int:
+        try:
+            length = super().write(buffer)
+            self.flush()
+            cast(RawFile, self.raw).sync()
+        except BaseException:
             self.discard()
+            raise
+        return length
 
 
 class TextOutputFile(io.TextIOWrapper):
-    """Discards its output in the same cases as an OutputFile."""
+    """Keeps no text of its own, so that its OutputFile alone decides about the publication."""
 
-    def __init__(self, output: OutputFile, **text_options: Any) -> None:
-        self._output = output
-        super().__init__(cast(IO[bytes], output), **text_options)
-
-    def __del__(self) -> None:
-        self._output.__del__()
+    def __init__(self, file: OutputFile, **text_options: Any) -> None:
+        super().__init__(cast(IO[bytes], file), write_through=True, **text_options)
 
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
                  traceback: TracebackType | None) -> None:
-        if error_type is None:
-            self.close()
-        else:
-            self._output.discard()
+        self.buffer.__exit__(error_type, error, traceback)

@@ -1,11 +1,12 @@
 """Atomic publication of one file."""
 
 import contextlib
+import errno
 from types import TracebackType
 from typing import IO, Any
 
-from tetherfs._library import NO_REPLACE, AnyPath, OwnedPointer, call_function
-from tetherfs.attributes import Handle
+from tetherfs._library import NO_REPLACE, OwnedPointer, call_function
+from tetherfs.raw_file import RawFile
 
 
 class Publication:
@@ -15,20 +16,27 @@ class Publication:
     For one thread at a time.
     """
 
-    def __init__(self, pointer: OwnedPointer, file: IO[Any], handle: Handle, path: AnyPath,
-                 replace: bool) -> None:
+    def __init__(self, pointer: OwnedPointer, raw: RawFile, file: IO[Any], replace: bool) -> None:
         self.file = file
-        self.handle = handle  # Names the file before and after the commit.
+        self.handle = raw.get_attributes().handle  # Names the file before and after the commit.
         self._pointer: OwnedPointer | None = pointer
-        self._path = path
+        self.has_failed_write = raw.has_failed_write
+        self._path = raw.name
         self._flags = 0 if replace else NO_REPLACE
+
+    def close_file(self) -> None:
+        """Closes `file`. Raises unless all its writes are durable."""
+        self.file.close()
+        if self.has_failed_write():
+            raise OSError(errno.EIO, "a write has failed or was interrupted, so the file is not "
+                          "published", self._path)
 
     def commit(self) -> None:
         """Closes `file` and renames it. A failure discards it."""
         if self._pointer is None:
             raise ValueError(f"the publication of {self._path!r} has ended")
         try:
-            self.file.close()
+            self.close_file()
             call_function("commit_publication", self._pointer, self._flags, path=self._path)
         finally:
             self.discard()

@@ -1,14 +1,16 @@
 """Open files, as streams of the io module."""
 
 import ctypes
-import errno
+import functools
 import io
 import os
 import threading
 from typing import IO, Any
 
-from tetherfs._library import AnyPath, NativeAttributes, OwnedPointer, call_function, check_range
+from tetherfs._library import (AnyPath, NativeAttributes, OwnedPointer, call_function, check_range,
+                               finalize_after)
 from tetherfs.attributes import Attributes, convert_attributes
+from tetherfs.failure_latch import FailureLatch
 
 # Each call of the library passes to its thread and back, so io's default of 8 KiB is too small.
 BUFFER_BYTES = 256 * 1024
@@ -33,13 +35,22 @@ def parse_mode(mode: str, encoding: str) -> int:
 
 
 class RawFile(io.RawIOBase):
-    """Owns a TetherfsFile. `close` makes the writes durable, and raises if any was lost."""
+    """Owns a TetherfsFile. `close` makes the writes durable, and raises if any was lost.
+
+    A write that has raised may have been applied, and a buffered stream would send its bytes again,
+    so all later writes fail. A buffered stream drops the bytes that it has collected for a read
+    that raises, so reads and writes then fail until a seek sets the position.
+    """
 
     def __init__(self, pointer: OwnedPointer, name: AnyPath, mode: str) -> None:
         self.name = os.fspath(name)
         self.mode = f"{mode[0]}b{'+' if '+' in mode else ''}"
         self._pointer = pointer
-        self._has_failed_write = False
+        self._reads = FailureLatch("read", self.name)
+        self._writes = FailureLatch("write", self.name)
+        vars(self).update(readinto=functools.partial(self._reads.call, self._read_into),
+                          readall=functools.partial(self._reads.call, self._read_all),
+                          write=functools.partial(self._writes.call, self._write_buffer))
         self._lock = threading.RLock()  # Guards the position, and keeps `close` from other calls.
         # None means the end of the file, which is fetched only when it is needed.
         self._position = None if self.mode[0] == "a" else 0
@@ -53,7 +64,10 @@ class RawFile(io.RawIOBase):
     def seekable(self) -> bool:
         return True
 
-    def readinto(self, buffer: Any) -> int:
+    def has_failed_write(self) -> bool:
+        return self._writes.has_failed()
+
+    def _read_into(self, buffer: Any) -> int:
         length = memoryview(buffer).nbytes
         read_bytes = ctypes.c_size_t()
         with self._lock:
@@ -63,34 +77,25 @@ class RawFile(io.RawIOBase):
             self._position = offset + read_bytes.value
         return read_bytes.value
 
-    def readall(self) -> bytes:
+    def _read_all(self) -> bytes:
         parts = []
         length = BUFFER_BYTES // 4
         while True:
             buffer = bytearray(length)
-            parts.append(memoryview(buffer)[:self.readinto(buffer)])
+            parts.append(memoryview(buffer)[:self._read_into(buffer)])
             if len(parts[-1]) < length:
                 return b"".join(parts)
             length = min(4 * length, 64 * BUFFER_BYTES)
 
-    def write(self, buffer: Any) -> int:
-        """Fails once any write has raised, even through a signal handler.
-
-        That write may have been applied, and a buffered stream would send its bytes again.
-        """
-        if self._has_failed_write:
-            raise OSError(errno.EIO, "an earlier write has failed or was interrupted", self.name)
+    def _write_buffer(self, buffer: Any) -> int:
+        self._reads.check()
         data = bytes(memoryview(buffer))
         length, appends = len(data), self.mode[0] == "a"
-        try:
-            with self._lock:
-                offset = 0 if appends else self.tell()
-                self._call_function("write_file", offset, data, length)
-                self._position = None if appends else offset + length
-        except BaseException:
-            self._has_failed_write = True
-            raise
-        return length  # A call here could run a signal handler.
+        with self._lock:
+            offset = 0 if appends else self.tell()
+            self._call_function("write_file", offset, data, length)
+            self._position = None if appends else offset + length
+        return length
 
     def tell(self) -> int:
         with self._lock:
@@ -107,6 +112,8 @@ class RawFile(io.RawIOBase):
             elif whence != os.SEEK_SET:
                 raise ValueError(f"unsupported whence {whence}")
             self._position = check_range("position", offset)
+            if whence != os.SEEK_CUR:
+                self._reads.reset()
             return self._position
 
     def truncate(self, size: int | None = None) -> int:
@@ -145,6 +152,8 @@ def open_stream(raw: RawFile, mode: str, encoding: str, newline: str | None) -> 
         stream = io.BufferedWriter(raw, BUFFER_BYTES)
     else:
         stream = io.BufferedRandom(raw, BUFFER_BYTES)
+    finalize_after(stream, raw)
     if "b" in mode:
         return stream
-    return io.TextIOWrapper(stream, encoding, newline=newline)
+    # Without write_through, a write that raises also drops the text of earlier writes.
+    return io.TextIOWrapper(stream, encoding, newline=newline, write_through=True)

@@ -1,0 +1,273 @@
+"""An fsspec output is published whole, or its writer learns that it is not."""
+
+import contextlib
+import errno
+import gc
+import gzip
+import io
+import operator
+import subprocess
+import sys
+
+import fsspec
+import pandas
+import pytest
+
+import tetherfs
+from test_client import read_file, write_file
+from tetherfs.file_system import TetherFileSystem
+
+MODES = pytest.mark.parametrize("mode, data", [("wb", b"data"), ("w", "data")])
+
+
+@pytest.fixture
+def old_file(client, directory):
+    write_file(client, f"{directory}/file", b"old")
+    return f"{directory}/file"
+
+
+def read_directory(client, directory):
+    """Shortens the random name of a file that was kept unpublished."""
+    return {name.rpartition(".")[2]: read_file(client, f"{directory}/{name}")
+            for name in client.listdir(directory)}
+
+
+@MODES
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_exception_discards_all_open_files(cluster, client, directory, old_file, mode, data,
+                                           compression):
+    urls = [f"tetherfs://{old_file}", f"tetherfs://{directory}/new"]
+    with pytest.raises(KeyError), fsspec.open_files(urls, mode, compression=compression,
+                                                    config=cluster.config) as files:
+        for file in files:
+            file.write(data)
+        raise KeyError
+    assert read_directory(client, directory) == {"file": b"old"}
+
+
+def test_exception_in_pandas_keeps_the_old_file(cluster, client, directory, old_file):
+    class Unprintable:
+        def __str__(self):
+            raise KeyError
+
+    with pytest.raises(KeyError):
+        pandas.DataFrame({"count": [1, Unprintable()]}).to_csv(
+            f"tetherfs://{old_file}", storage_options={"config": cluster.config})
+    assert read_directory(client, directory) == {"file": b"old"}
+
+
+def test_close_in_an_except_clause_raises(file_system, client, directory, old_file):
+    file = file_system.open(old_file, "w")
+    with pytest.raises(KeyError):
+        try:
+            raise KeyError
+        except KeyError:
+            file.close()
+    assert read_directory(client, directory) == {"file": b"old"}
+
+
+def test_file_that_is_opened_in_an_except_clause_is_published(cluster, client, old_file):
+    try:
+        raise KeyError
+    except KeyError:
+        with fsspec.open(f"tetherfs://{old_file}", "w", config=cluster.config) as file:
+            file.write("error report")
+    assert read_file(client, old_file) == b"error report"
+
+
+def test_successful_exit_keeps_the_content(file_system, client, directory):
+    with pytest.warns(RuntimeWarning, match="not published"), pytest.raises(SystemExit):
+        with file_system.open(f"{directory}/file", "w") as file:
+            file.write("data")
+            sys.exit(0)
+    assert read_directory(client, directory) == {"unpublished": b"data"}
+
+
+@MODES
+def test_released_output_gets_an_unused_name(file_system, client, directory, mode, data):
+    file_system.open(f"{directory}/file", mode).write(data)
+    assert read_directory(client, directory) == {"file": b"data"}
+
+
+@MODES
+def test_released_output_replaces_no_file(cluster, file_system, client, directory, old_file, mode,
+                                          data):
+    with pytest.warns(RuntimeWarning, match="not published"):
+        fsspec.open(f"tetherfs://{old_file}", mode, config=cluster.config).open().write(data)
+    assert read_directory(client, directory) == {"file": b"old", "unpublished": b"data"}
+
+
+@MODES
+def test_output_of_a_failed_function_is_not_published(file_system, client, directory, mode, data):
+    def write_and_fail():
+        file = file_system.open(f"{directory}/file", mode)
+        file.write(data)
+        raise KeyError
+
+    with pytest.warns(RuntimeWarning, match="not published"):
+        with contextlib.suppress(KeyError):
+            write_and_fail()
+    assert read_directory(client, directory) == {"unpublished": b"data"}
+
+
+@pytest.mark.parametrize("name, is_compressed, ending, expected_names, expected_status", [
+    ("new.gz", True, "pass", ["file", "gz", "sql"], 0),
+    ("new.gz", True, "assert fs.isfile(path); fs.rm(path)", ["file", "sql"], 0),
+    ("new.csv", False, "pass", ["file", "sql", "unpublished"], 0),
+    ("file", True, "pass", ["file", "sql", "unpublished"], 120),
+    ("load.sql", False, "pass", ["file", "sql"], 0)])
+def test_output_that_duckdb_releases(cluster, client, directory, old_file, name, is_compressed,
+                                     ending, expected_names, expected_status):
+    write_file(client, f"{directory}/load.sql", b"old")
+    data = gzip.compress(b"data") if is_compressed else b"data"
+    # Debian has no DuckDB. As there, one call of native code opens the file and releases it.
+    program = f"""if True:
+        from tetherfs.file_system import TetherFileSystem
+        fs, path = TetherFileSystem({cluster.config!r}), "{directory}/{name}"
+        def write_content(file):
+            file.write({data!r})
+            {ending}
+        list(map(write_content, map(fs.open, [path], ["wb"])))
+    """
+    assert subprocess.run([sys.executable, "-c", program]).returncode == expected_status
+    contents = read_directory(client, directory)
+    assert sorted(contents) == expected_names and contents["file"] == b"old"
+    assert (data in contents.values()) == (ending == "pass")
+
+
+@pytest.fixture
+def full_directory(cluster, client, directory):
+    def is_quota_enforced():
+        try:
+            write_file(client, f"{directory}/probe", bytes(100_000))
+        except OSError as error:
+            return error.errno == errno.EDQUOT
+        finally:
+            client.unlink(f"{directory}/probe")
+        return False
+
+    project_name = cluster.create_project(directory).name
+    cluster.run_admin_command("quota", "set", "--project", project_name, "--bytes", "1000")
+    while not is_quota_enforced():
+        pass
+    return directory
+
+
+def test_loss_of_a_released_output_fails_the_process(cluster, client, full_directory):
+    program = f"""if True:
+        from tetherfs.file_system import TetherFileSystem
+        TetherFileSystem({cluster.config!r}).open("{full_directory}/f", "wb").write(bytes(100_000))
+        print("end")
+    """
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert (result.returncode, result.stdout) == (120, "end\n")
+    assert "quota exceeded" in result.stderr
+    assert client.listdir(full_directory) == []
+
+
+def test_copy_files_of_pyarrow_gets_the_error_from_write(file_system, client, full_directory):
+    # Debian has no pyarrow. Its function ignores the error of `close`.
+    module = {"__name__": "pyarrow.fs"}
+    exec("""if True:
+        def copy_files(file_system, path, write_content):
+            file = file_system.open(path, "wb")
+            write_content(file)
+    """, module)
+    with pytest.raises(OSError, match="quota exceeded"):
+        module["copy_files"](file_system, f"{full_directory}/file",
+                             operator.methodcaller("write", bytes(100_000)))
+    assert client.listdir(full_directory) == []
+
+
+def test_output_in_a_collected_cycle_is_not_published(file_system, client, directory):
+    cycle = [file_system.open(f"{directory}/file", "wb")]
+    cycle[0].write(b"data")
+    cycle.append(cycle)
+    with pytest.warns(RuntimeWarning, match="not published"):
+        del cycle
+        gc.collect()
+    assert read_directory(client, directory) == {"unpublished": b"data"}
+
+
+@pytest.mark.parametrize("ending", ["pass", "raise KeyError", "def keep_globals(): pass"])
+def test_output_that_is_open_at_exit_is_not_published(cluster, client, directory, ending):
+    program = f"""if True:
+        from tetherfs.file_system import TetherFileSystem
+        file = TetherFileSystem({cluster.config!r}).open("{directory}/file", "w")
+        file.write("data")
+        {ending}
+    """
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert "not published" in result.stderr
+    assert read_directory(client, directory) == {"unpublished": b"data"}
+
+
+@MODES
+def test_transaction_publishes_a_released_output_whole(file_system, client, old_file, mode, data):
+    with file_system.transaction:
+        file_system.open(old_file, mode).write(data)
+    assert read_file(client, old_file) == b"data"
+
+
+def test_transaction_with_an_open_file_publishes_nothing(file_system, client, directory, old_file):
+    with pytest.raises(ValueError, match="still open"), file_system.transaction:
+        file_system.pipe_file(f"{directory}/other", b"data")
+        wrapper = io.TextIOWrapper(file_system.open(old_file, "wb"))
+        wrapper.write("pending text")
+    assert read_directory(client, directory) == {"file": b"old"}
+
+
+def test_failed_commit_ends_the_transaction(file_system, client, directory):
+    with pytest.raises(FileExistsError), file_system.transaction:
+        file_system.pipe_file(f"{directory}/file", b"data", mode="create")
+        file_system.pipe_file(f"{directory}/other", b"data")
+        write_file(client, f"{directory}/file", b"old")
+    file_system.pipe_file(f"{directory}/later", b"data")
+    assert read_directory(client, directory) == {"file": b"old", "later": b"data"}
+
+
+def test_transaction_publishes_the_files_beside_a_caught_exception(file_system, client, directory):
+    with file_system.transaction:
+        file_system.pipe_file(f"{directory}/first", b"1")
+        with contextlib.suppress(KeyError), file_system.open(f"{directory}/failed", "wb"):
+            raise KeyError
+        with contextlib.suppress(KeyError), file_system.transaction:
+            file_system.pipe_file(f"{directory}/nested", b"2")
+            raise KeyError
+        with file_system.transaction:
+            file_system.pipe_file(f"{directory}/last", b"3")
+    assert read_directory(client, directory) == {"first": b"1", "last": b"3"}
+
+
+@pytest.mark.parametrize("mode, data", [("ab", b"data"), ("a", "data")])
+def test_compressed_append_reports_its_error(cluster, file_system, directory, mode, data):
+    path = f"{directory}/log"
+    for _ in range(2):
+        with file_system.open(path, mode, compression="gzip") as file:
+            file.write(data)
+    assert gzip.decompress(file_system.cat_file(path)) == b"datadata"
+    file = TetherFileSystem(cluster.config, timeout=3).open(path, mode, compression="gzip")
+    file.write(data)
+    with cluster.stop_servers(), pytest.raises(OSError):
+        file.close()
+
+
+@pytest.mark.parametrize("interface", ["publish", "open", "fsspec.open"])
+def test_signal_on_entry_to_a_write_fails_the_publication(cluster, file_system, client, directory,
+                                                          interface):
+    def interrupt_first_call(frame, event, argument):
+        # Python also runs signal handlers on entry to a function.
+        if frame.f_code.co_filename.startswith(tetherfs.__path__[0]):
+            raise KeyboardInterrupt
+
+    path, previous_function = f"{directory}/file", sys.gettrace()
+    output = {"publish": lambda: client.publish(path, "w"),
+              "open": lambda: file_system.open(path, "w"),
+              "fsspec.open": lambda: fsspec.open(f"tetherfs://{path}", "w", config=cluster.config)}
+    with pytest.raises(OSError, match="interrupted"), output[interface]() as file:
+        with pytest.raises(KeyboardInterrupt):
+            sys.settrace(interrupt_first_call)
+            for _ in range(1000):
+                file.write("x" * 1000)
+        sys.settrace(previous_function)
+    assert not file_system.exists(path)
