@@ -9,6 +9,7 @@
 #include "client/locks/lock_fence.h"
 #include "client/size_lease.h"
 #include "protocol/features.h"
+#include "runtime/tls/key_identity.h"
 #include "tetherfs/client.h"
 
 namespace tetherfs::client {
@@ -30,9 +31,10 @@ class ExtendedClient : public Client {
  public:
   // For a CacheView.
   [[nodiscard]] virtual MetadataCache& get_cache() = 0;
+  // That of the key.
+  [[nodiscard]] virtual const runtime::Principal& get_principal() const = 0;
   // False until the client has a cluster map.
   [[nodiscard]] virtual bool is_feature_active(protocol::Feature feature) const = 0;
-  [[nodiscard]] virtual bool are_acls_enabled() const = 0;
   // Changes when the client learns of a forced recovery.
   [[nodiscard]] virtual std::uint64_t get_recovery_version() const = 0;
   // For how long a removed object that nobody retains is kept.

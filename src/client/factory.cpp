@@ -18,7 +18,6 @@
 #include "client/recovery/recovery.h"
 #include "client/session.h"
 #include "client/trash/trash_operations.h"
-#include "protocol/acl_setting.h"
 
 namespace tetherfs::client {
 namespace {
@@ -213,9 +212,6 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<std::uint64_t>> purge_trash(Context context, TrashSelection selection) override {
     return client::purge_trash(session_, std::move(context), std::move(selection));
   }
-  [[nodiscard]] bool are_acls_enabled() const override {
-    return protocol::are_acls_enabled(*session_.get_cluster_map());
-  }
   [[nodiscard]] std::uint64_t get_recovery_version() const override {
     return session_.get_recovery_version();
   }
@@ -340,6 +336,9 @@ class ClusterClient final : public ExtendedClient {
     return session_.get_orphan_grace_period();
   }
 
+  [[nodiscard]] const runtime::Principal& get_principal() const override {
+    return session_.get_principal();
+  }
   [[nodiscard]] ObjectId get_root() const override { return session_.get_root(); }
 
   [[nodiscard]] Handle get_handle(ObjectId object) const override {

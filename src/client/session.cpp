@@ -11,6 +11,7 @@
 
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
+#include "rpc/authorization.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::client {
@@ -62,7 +63,7 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
                  const ClientOptions& options, const ChunkClientDecorator& decorate_chunks)
     : loop_(loop),
       file_system_(config.file_system),
-      root_(network.get_principal().root),
+      principal_(network.get_principal()),
       instance_id_(loop.generate_random()),
       host_(encode_host(config.host)),
       pool_(loop, network,
@@ -76,6 +77,10 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
               {.file_system_id = to_underlying(config.file_system), .client = config.description},
               router_),
       decorated_chunks_(decorate_chunks ? decorate_chunks(chunks_) : nullptr) {}
+
+std::uint32_t Session::get_effective_uid(const Credentials& credentials) const {
+  return credentials.uid == 0 && principal_.squashes_root ? rpc::kNobodyId : credentials.uid;
+}
 
 Call Session::start_call(Context context) const {
   Call call{.credentials = std::move(context.credentials),

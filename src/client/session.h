@@ -57,7 +57,10 @@ class Session {
   [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] FileSystemId get_file_system() const { return file_system_; }
   // Returns the directory at which paths start, which depends on the key.
-  [[nodiscard]] ObjectId get_root() const { return root_; }
+  [[nodiscard]] ObjectId get_root() const { return principal_.root; }
+  [[nodiscard]] const runtime::Principal& get_principal() const { return principal_; }
+  // Returns the user id by which the servers judge `credentials`, which depends on the key.
+  [[nodiscard]] std::uint32_t get_effective_uid(const Credentials& credentials) const;
   [[nodiscard]] std::uint64_t get_client_id() const { return client_id_; }
   // Unlike the client id, this is never that of a predecessor.
   [[nodiscard]] std::uint64_t get_instance_id() const { return instance_id_; }
@@ -158,7 +161,7 @@ class Session {
 
   runtime::EventLoop& loop_;
   const FileSystemId file_system_;
-  const ObjectId root_;
+  const runtime::Principal principal_;
   const std::uint64_t instance_id_;
   std::uint64_t client_id_ = instance_id_;
   const proto::WriterHost host_;

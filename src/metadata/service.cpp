@@ -13,6 +13,7 @@
 #include "metadata/paths/path_resolver.h"
 #include "metadata/recent_truncations.h"
 #include "metadata/row_preloader.h"
+#include "metadata/sealing/inner_projects.h"
 #include "metadata/sealing/sealed_reads.h"
 #include "metadata/state/cell_validation.h"
 #include "protocol/acl_setting.h"
@@ -43,7 +44,6 @@ void finish_response(ShardContext& shard, const proto::Request& request, const R
 
 // Checks the requests that name an object and have no credentials. View checks the others.
 Result<void> check_key_scope(const PartitionState& state, const proto::Request& request) {
-  if (!request.has_key_scope()) return {};
   for (const std::uint64_t id :
        {request.flush_writers().file(), request.get_project().object(),
         request.list_writers().first_file(), request.update_size_lease().file()}) {
@@ -208,8 +208,10 @@ class PartitionReplica final : public Partition {
                        shard_.loop.get_monotonic_time() - start_time);
       if (leader != leader_) status = Error::kNotLeader;
     }
-    if (status) status = check_key_scope(state_, request);
-    if (status) status = co_await leader->handle_request(request, response);
+    if (status) {
+      status = co_await (request.has_key_scope() ? handle_scoped_request(*leader, request, response)
+                                                 : leader->handle_request(request, response));
+    }
     // Clients learned these errors in the same release.
     if ((status.has_error(Error::kSealed) || status.has_error(Error::kSealedLinkSource) ||
          status.has_error(Error::kCrossesQuota)) &&
@@ -231,6 +233,22 @@ class PartitionReplica final : public Partition {
   std::uint64_t get_object_count() const override { return state_.header->object_count(); }
 
  private:
+  Task<Result<void>> handle_scoped_request(Leader& leader, const proto::Request& original,
+                                           proto::Response& response) {
+    auto limited = leader.get_known_projects().limit_key_scope(original);
+    if (!limited) co_return limited.error();
+    std::optional<proto::Request>& copy = *limited;
+    if (original.mutation().remove().is_sealed_tree()) {
+      if (!copy) copy = original;
+      const auto status = co_await check_inner_projects(shard_, *copy->mutable_mutation());
+      if (!status) co_return status;
+      if (&leader != leader_.get()) co_return Error::kNotLeader;
+    }
+    const proto::Request& request = copy ? *copy : original;
+    if (const auto status = check_key_scope(state_, request); !status) co_return status;
+    co_return co_await leader.handle_request(request, response);
+  }
+
   void record_truncation(const proto::PartitionCommand& command, const AppliedCommand& applied) {
     const proto::SetAttributesRequest& changes = command.mutate().mutation().set_attributes();
     if (!changes.has_size() || changes.size() != 0) return;

@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "base/escape.h"
 #include "base/logger.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
@@ -401,7 +402,7 @@ Task<void> LockManager::log_expiry(ObjectId file, std::set<std::uint32_t> pids) 
   get_logger().warn(
       "the lock of process {} on {} (object {}) has expired, so every change by this mount or "
       "client fails until that file is unlocked or closed",
-      fmt::join(pids, ", "), path ? *path : "an unknown path", to_underlying(file));
+      fmt::join(pids, ", "), path ? escape_name(*path) : "an unknown path", to_underlying(file));
 }
 
 Task<void> LockManager::renew_while_locked(GroupId partition, bool is_overdue) {

@@ -77,7 +77,8 @@ class TreeSealer {
   }
 
   [[nodiscard]] bool is_owner(const Attributes& object) const {
-    return context_.credentials.uid == 0 || context_.credentials.uid == object.uid;
+    const std::uint32_t uid = session_.get_effective_uid(context_.credentials);
+    return uid == 0 || uid == object.uid;
   }
 
   Error record_failure(const Name& name, Error error) {
@@ -170,7 +171,7 @@ Task<Result<void>> seal_tree(Session& session, Context context, ObjectId object,
   SealReport unused_report;
   if (report == nullptr) report = &unused_report;
   *report = {};
-  if (object == kRootId) co_return Error::kInvalidArgument;
+  if (object == kRootId || object == session.get_root()) co_return Error::kInvalidArgument;
   const auto supported = co_await check_feature(session, session.start_call(context));
   if (!supported) co_return supported;
   TreeSealer sealer(session, std::move(context), *report);

@@ -142,7 +142,8 @@ Task<Result<std::vector<TrashItem>>> TrashScanner::scan_entries(bool holds_entri
   }
   if (!status) co_return status.error();
   for (TrashItem& item : std::exchange(items_with_stale_anchor_, {})) {
-    if (context_.credentials.uid != 0) break;  // The caller may have lacked search permission.
+    // The caller may have lacked search permission.
+    if (session_.get_effective_uid(context_.credentials) != 0) break;
     const Ancestry ancestry = trace_ancestry(item);
     add_if_selected(std::move(item), fmt::format("/#{}", to_underlying(ancestry.anchor)), ancestry);
   }
@@ -232,7 +233,7 @@ Task<Result<void>> TrashScanner::resolve_anchors(const Items& items) {
 Task<Result<void>> TrashScanner::add_anchor(ObjectId id, Result<std::string> path) {
   if (path && *path == "/") path->clear();
   if (path && !are_on_one_branch(*path, selection_.path)) path = Error::kAccessDenied;
-  if (path && context_.credentials.uid != 0) {
+  if (path && session_.get_effective_uid(context_.credentials) != 0) {
     if (const auto status = co_await check_searchable(id); !status) path = status.error();
   }
   if (!path && path.error() != Error::kStale && path.error() != Error::kAccessDenied &&

@@ -10,7 +10,6 @@
 #include "client/operations/lookups.h"
 #include "client/operations/mutations.h"
 #include "client/operations/xattrs.h"
-#include "rpc/authorization.h"
 #include "tetherfs/acl.h"
 
 namespace tetherfs::client {
@@ -120,11 +119,9 @@ Task<Result<void>> TreeRestorer::restore_directory(const Node& node, ObjectId di
   if (copy.has_error(Error::kExists)) {
     copy = co_await lookup(session_, start_call(), directory, staging_name);
     // Another user must not get the files by creating that name.
-    const std::uint32_t uid = context_.credentials.uid;
-    const bool is_squashed_root = uid == 0 && source->status.has_error(Error::kNotPermitted);
+    const std::uint32_t uid = session_.get_effective_uid(context_.credentials);
     if (copy && (copy->type != ObjectType::kDirectory ||
-                 (copy->uid != (is_squashed_root ? rpc::kNobodyId : uid) &&
-                  copy->uid != source->attributes.uid))) {
+                 (copy->uid != uid && copy->uid != source->attributes.uid))) {
       co_return Error::kNotPermitted;
     }
   }
@@ -155,7 +152,7 @@ Task<Result<void>> TreeRestorer::restore_file(const Node& node, ObjectId directo
   const TrashItem& source = *node.source;
   Result<void> refusal = options_.includes_incomplete_files ? Result<void>() : source.status;
   if (is_device(source.attributes) && !is_whiteout(source.attributes) &&
-      context_.credentials.uid != 0)
+      session_.get_effective_uid(context_.credentials) != 0)
     refusal = Error::kNotPermitted;
   if (!refusal) {
     report_.skipped_paths.push_back({get_target_path(node), refusal.error()});

@@ -32,6 +32,8 @@ class Leader {
   }
   runtime::Future<std::monostate> wait_for_prefetches() { return term_.wait_for_prefetches(); }
 
+  [[nodiscard]] KnownProjects& get_known_projects() { return usage_reporter_.get_known_projects(); }
+
   void on_command_applied(const AppliedCommand& applied);
 
   // Sets the body of `response`, or returns its error. `request` must have passed validate_request.

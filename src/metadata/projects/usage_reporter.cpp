@@ -30,6 +30,12 @@ UsageTable::Counters sum_by_quota(const UsageTable::Counters& counters,
   return sums;
 }
 
+std::set<std::uint64_t> list_project_ids(const proto::ReportUsageReply& reply) {
+  std::set<std::uint64_t> ids;
+  for (const proto::TrashPolicy& policy : reply.trash_policies()) ids.insert(policy.project());
+  return ids;
+}
+
 }  // namespace
 
 void UsageReporter::start() {
@@ -75,11 +81,15 @@ Task<Result<void>> UsageReporter::send_report() {
     report.set_oldest_trash_time(protocol::encode_time(*time));
   }
 
+  known_projects_.start_report();
   const auto response =
       co_await term_.shard.caller.call(std::move(request), term_.shard.make_deadline());
   if (!response) co_return response.error();
   const proto::ReportUsageReply& reply = response->report_usage();
   if (reply.is_session_unknown()) co_return Error::kInterrupted;
+  known_projects_.finish_report(session_.quota_version == reply.table_version()
+                                    ? std::nullopt
+                                    : std::optional(list_project_ids(reply)));
   if (reply.has_file_system_usage())
     file_system_usage_ = protocol::decode(reply.file_system_usage());
   if (const auto status = co_await log_quotas(reply); !status) co_return status;

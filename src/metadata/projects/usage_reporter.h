@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "metadata/projects/known_projects.h"
 #include "metadata/projects/retagger.h"
 #include "metadata/trash/trash_collector.h"
 
@@ -18,6 +19,7 @@ class UsageReporter {
       : term_(term), retagger_(retagger), trash_collector_(trash_collector) {}
 
   void start();
+  [[nodiscard]] KnownProjects& get_known_projects() { return known_projects_; }
 
   Task<Result<void>> handle_get_project(const proto::GetProjectRequest& request,
                                         proto::GetProjectReply& reply);
@@ -44,6 +46,7 @@ class UsageReporter {
   Retagger& retagger_;
   TrashCollector& trash_collector_;
   Session session_;
+  KnownProjects known_projects_;
   std::optional<Usage> file_system_usage_;
 };
 

@@ -130,7 +130,9 @@ Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId own
     Result<proto::Response> response =
         co_await call_leader(*map, group, request, data.get_view(), deadline);
     if (response) co_return std::move(*response->mutable_write_chunk());
-    if (response.error() == Error::kStale) co_return Error::kStale;
+    // Every server refuses the upload of a read-only key.
+    if (response.error() == Error::kStale || response.error() == Error::kNotPermitted)
+      co_return response.error();
     if (co_await is_refused_by_cluster(router_, response.error(), deadline)) {
       co_return response.error();
     }

@@ -245,5 +245,88 @@ TEST_F(KeyScopeTest, InvalidScopeIssuesNoKey) {
   expect_error({"--read-only", "--role", "admin"}, "require --role client");
 }
 
+TEST_F(KeyScopeTest, KeyOfARemovedProjectReachesNeitherTrashNorOrphans) {
+  const auto run_as_admin = [&](Arguments arguments) {
+    arguments.insert(arguments.end(), {"--config", cluster_.get_admin_config()});
+    return run_tetherfs(arguments);
+  };
+  // The disk of the test may be full.
+  ASSERT_THAT(run_as_admin({"configure", "--trash-purge-percent", "100"}), has_exit_status(0));
+  const auto config = write_config({"--project", "lab"});
+  const auto connection = connect_with_key({"--project", "lab", "--project", "nested"});
+  const auto list_trash = [&] {
+    return run_tetherfs({"trash", "list", "/", "--config", config}).output;
+  };
+  const char* orphan_read = "query { read { object: $OWN via_descriptor: true length: 1 } }";
+  get_value(root_->unlink(lab_, "own"));
+  ASSERT_THAT(list_trash(), HasSubstr("/own"));
+  ASSERT_THAT(send_request(*connection, orphan_read), Not(HasSubstr("error")));
+
+  ASSERT_THAT(run_as_admin({"project", "remove", "lab"}), has_exit_status(0));
+  ASSERT_TRUE(wait_until([&] {
+    return testing::Value(send_request(*connection, orphan_read), has_error(Error::kAccessDenied));
+  }));
+  const ObjectId nested = get_value(root_->lookup_entry(lab_, "nested")).id;
+  EXPECT_THAT(send_request(*connection, fmt::format("query {{ get_attributes {{ objects: {} }} }}",
+                                                    to_underlying(nested))),
+              Not(HasSubstr("error")));
+  EXPECT_THAT(list_trash(), Not(HasSubstr("/own")));
+  run_tetherfs({"trash", "purge", "/", "--since", "1d", "--config", config});
+  EXPECT_THAT(run_as_admin({"trash", "list", "/"}).output, HasSubstr("/lab/own"));
+}
+
+TEST_F(KeyScopeTest, KeyRemovesNoSealedTreeWithAnotherProject) {
+  const ObjectId study = create_directory(lab_, "study");
+  create_file(create_directory(create_directory(study, "sites"), "clinic"), "records");
+  const ObjectId plain = create_directory(lab_, "plain");
+  create_file(plain, "file");
+  ASSERT_THAT(run_tetherfs({"project", "create", "/lab/study/sites/clinic", "clinic", "--wait",
+                            "--config", cluster_.get_admin_config()}),
+              has_exit_status(0));
+  for (const ObjectId top : {study, plain}) get_value(root_->seal_tree(top));
+  const auto remove_tree = [](const char* path, const std::filesystem::path& config) {
+    return run_tetherfs({"fs", "rm", "--sealed-tree", path, "--config", config});
+  };
+  const auto config = write_config({"--project", "lab"});
+  EXPECT_THAT(remove_tree("/study", config), has_failure(1, "permission denied"));
+  EXPECT_TRUE(root_->lookup_path("/lab/study/sites/clinic/records"));
+  EXPECT_THAT(remove_tree("/plain", config), has_exit_status(0));
+  EXPECT_THAT(remove_tree("/study", write_config({"--project", "lab", "--project", "clinic"})),
+              has_exit_status(0));
+}
+
+TEST_F(KeyScopeTest, KeyDoesNotSealItsRoot) {
+  EXPECT_THAT(run_tetherfs({"fs", "seal", "/", "--config", write_config({"--project", "nested"})}),
+              has_failure(1, "the root cannot be sealed"));
+}
+
+TEST_F(KeyScopeTest, SquashedRootSealsNothingBesideAForeignFile) {
+  BlockingClient squashed(write_config({"--root-squash"}));
+  get_value(root_->set_attributes(lab_, {.mode = 0777}));
+  const ObjectId top = get_value(squashed.create_directory(lab_, "tree")).id;
+  const ObjectId own = get_value(squashed.create_file(top, "own")).attributes.id;
+  create_file(top, "foreign");
+  EXPECT_EQ(squashed.seal_tree(top).error(), Error::kNotPermitted);
+  EXPECT_FALSE(get_value(root_->get_attributes(own)).is_sealed);
+}
+
+TEST_F(KeyScopeTest, SquashedRootSeesNoTrashBelowAPrivateDirectory) {
+  ASSERT_THAT(run_tetherfs({"configure", "--trash-purge-percent", "100", "--config",
+                            cluster_.get_admin_config()}),
+              has_exit_status(0));
+  const ObjectId directory = create_directory(lab_, "private");
+  get_value(root_->set_attributes(create_file(directory, "file"), {.uid = 65534}));
+  get_value(root_->unlink(directory, "file"));
+  BlockingClient squashed(write_config({"--root-squash"}));
+  EXPECT_EQ(get_value(squashed.list_trash({.path = "/"})).entries.size(), 1);
+  get_value(root_->set_attributes(directory, {.mode = 0700}));
+  EXPECT_EQ(get_value(squashed.list_trash({.path = "/"})).entries.size(), 0);
+}
+
+TEST_F(KeyScopeTest, ReadOnlyKeyIsRefusedALargeWriteAtOnce) {
+  BlockingClient client(write_config({"--read-only"}));
+  EXPECT_EQ(client.write(own_file_, 0, std::string(kMebibyte, 'x')).error(), Error::kNotPermitted);
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test

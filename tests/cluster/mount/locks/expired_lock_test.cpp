@@ -353,5 +353,16 @@ TEST_F(MountKilledDaemonTest, FileWithLostMappedStoresIsNotPublished) {
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
 }
 
+TEST_F(MountExpiredLockTest, ExpiryWarningEscapesTheName) {
+  const std::string name = "lock\nforged line";
+  {
+    const FileDescriptor file = open_file(a / name, O_RDONLY | O_CREAT);
+    ASSERT_EQ(get_errno(set_flock_lock(file.get())), 0);
+    expire_lock_of_a(name);
+    EXPECT_EQ(try_open(a / "new", O_CREAT), EIO);
+  }
+  EXPECT_EQ(mount_a->stop_daemon().find("\nforged line"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test

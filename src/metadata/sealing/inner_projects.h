@@ -1,0 +1,12 @@
+#pragma once
+
+#include "metadata/shard_context.h"
+
+namespace tetherfs::metadata {
+
+// For the removal of a sealed tree with a key that is limited to projects. Fails with
+// Error::kAccessDenied if the tree has the root of another project. Otherwise limits `mutation` to
+// the checked directory. Nothing can be moved into a sealed tree, so the result stays true.
+Task<Result<void>> check_inner_projects(ShardContext& shard, proto::Mutation& mutation);
+
+}  // namespace tetherfs::metadata
