@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <stdexcept>
 #include <string_view>
+#include <utility>
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
@@ -30,12 +31,13 @@ struct HelperArguments {
   // At boot the servers may still be starting. systemd kills a mount command after 90 s.
   MountArguments mount{.is_idempotent = true, .timeout_seconds = 60};
   unsigned long flags = MS_NOSUID | MS_NODEV;  // Of mount(2).
+  bool has_subdirectory = false;
 };
 
 struct ParsedOption {
-  std::string text;
-  std::string name;
-  std::string value;  // Without quotes.
+  std::string text{};
+  std::string name{};
+  std::string value{};  // Without quotes.
 };
 
 struct OptionGroup {
@@ -74,18 +76,36 @@ void apply_timeout(const ParsedOption& option, HelperArguments& arguments) {
   }
 }
 
+// A name that an automounter has inserted into an option must not select another directory.
+void apply_subdirectory(const ParsedOption& option, HelperArguments& arguments) {
+  if (std::exchange(arguments.has_subdirectory, true)) {
+    throw std::invalid_argument(
+        fmt::format("the directory is already given as {}", arguments.mount.subdirectory));
+  }
+  arguments.mount.subdirectory = option.value;
+}
+
+void apply_project(const ParsedOption& option, HelperArguments& arguments) {
+  if (const auto previous = std::exchange(arguments.mount.project_name, option.value))
+    throw std::invalid_argument(fmt::format("the project is already given as {}", *previous));
+}
+
+// `source` is CLIENT_CONFIG or CLIENT_CONFIG:/PATH. No character of PATH has a special meaning.
+void apply_source(const std::string& source, HelperArguments& arguments) {
+  const std::size_t separator = source.find(":/");
+  arguments.mount.config_path = source.substr(0, separator);
+  if (separator != std::string::npos)
+    apply_subdirectory({.value = source.substr(separator + 1)}, arguments);
+}
+
 void ignore_option(const ParsedOption& /*option*/, HelperArguments& /*arguments*/) {}
 
 constexpr auto kOptionGroups = std::to_array<OptionGroup>({
     {"ro, rw", "With ro, every change fails with EROFS. The default is rw.", apply_kernel_flag},
-    {"subdir=PATH", "Mount this directory instead of the root.",
-     [](const ParsedOption& option, HelperArguments& arguments) {
-       arguments.mount.subdirectory = option.value;
-     }},
+    {"subdir=PATH", "Mount this directory instead of the root, as CLIENT_CONFIG:/PATH does.",
+     apply_subdirectory},
     {"project=NAME", "Mount the root directory of this project. subdir starts there.",
-     [](const ParsedOption& option, HelperArguments& arguments) {
-       arguments.mount.project_name = option.value;
-     }},
+     apply_project},
     {"metrics_address=HOST:PORT", "Serve /metrics for Prometheus. :PORT listens on loopback.",
      [](const ParsedOption& option, HelperArguments& arguments) {
        arguments.mount.options.metrics_address = option.value;
@@ -204,11 +224,13 @@ bool is_mount_helper_name(const char* program_path) {
 
 int run_mount_helper(int argument_count, char** argument_vector) {
   HelperArguments arguments;
+  std::string source;
   std::vector<std::string> option_lists;
   bool is_sloppy = false;
   bool is_fake = false;
   CLI::App app("Mount TetherFS. mount(8) runs this program for -t tetherfs", "mount.tetherfs");
-  app.add_option("CLIENT_CONFIG", arguments.mount.config_path, "Client config file")->required();
+  app.add_option("CLIENT_CONFIG", source, "Client config file, and optionally :/PATH to mount")
+      ->required();
   app.add_option("MOUNTPOINT", arguments.mount.mountpoint, "An existing directory")->required();
   app.add_option("-o", option_lists, "Comma-separated options; see mount.tetherfs(8)")
       ->allow_extra_args(false);
@@ -218,6 +240,7 @@ int run_mount_helper(int argument_count, char** argument_vector) {
   app.add_option("-t")->description("No effect");
   try {
     app.parse(argument_count, argument_vector);
+    apply_source(source, arguments);
     for (const std::string& list : option_lists) apply_options(list, is_sloppy, arguments);
     return is_fake ? kExitSuccess : mount_file_system(std::move(arguments));
   } catch (const CLI::ParseError& error) {

@@ -1,6 +1,7 @@
 #include "mount/mountpoint.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <mntent.h>
 #include <spawn.h>
 #include <sys/mount.h>
@@ -17,9 +18,11 @@
 #include <memory>
 #include <string_view>
 
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include "runtime/file_descriptor.h"
+#include "runtime/tls/certificate.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::mount {
@@ -82,7 +85,9 @@ std::optional<ExistingMount> find_mount(const fs::path& mountpoint) {
     if (mountpoint != entry->mnt_dir) continue;
     topmost_mount.reset();
     if (entry->mnt_type == kFileSystemType) {
-      topmost_mount = {entry->mnt_fsname, hasmntopt(entry, MNTOPT_RO) != nullptr};
+      // The kernel also escapes "#" in a source, which getmntent does not decode.
+      topmost_mount = {absl::StrReplaceAll(entry->mnt_fsname, {{"\\043", "#"}}),
+                       hasmntopt(entry, MNTOPT_RO) != nullptr};
       for (const char* option : {"noexec", "sync", "dirsync"}) {
         if (hasmntopt(entry, option) != nullptr) topmost_mount->restrictions.emplace_back(option);
       }
@@ -96,6 +101,20 @@ bool has_disconnected_mount(const fs::path& mountpoint) {
   return find_mount(mountpoint) &&
          getxattr(mountpoint.c_str(), "system.tetherfs", nullptr, 0) < 0 &&
          (errno == ENOTCONN || errno == ECONNABORTED);
+}
+
+std::string describe_key_restrictions(runtime::Principal principal) {
+  principal.role = runtime::Role::kClient;
+  return runtime::describe_principal(principal);
+}
+
+std::optional<std::string> read_key_restrictions(const fs::path& mountpoint) {
+  std::string value(XATTR_SIZE_MAX, '\0');
+  const ssize_t length = getxattr(mountpoint.c_str(), kKeyXattrName, value.data(), value.size());
+  if (length >= 0) return value.substr(0, length);
+  if (errno == EOPNOTSUPP) return std::nullopt;
+  throw SetupError(fmt::format("cannot read the key restrictions of the mount on {}: {}",
+                               mountpoint.string(), std::strerror(errno)));
 }
 
 void detach_mount(const fs::path& mountpoint) {

@@ -7,9 +7,14 @@
 #include <string>
 #include <vector>
 
+#include "runtime/tls/key_identity.h"
+
 // Inspects a mountpoint in the calling thread's mount namespace. No function waits for a cluster.
 // Each `mountpoint` is a result of validate_mountpoint, except in that function.
 namespace tetherfs::mount {
+
+// A getxattr(2) of this name on a mount returns describe_key_restrictions of its key.
+inline constexpr const char* kKeyXattrName = "system.tetherfs.key";
 
 struct ExistingMount {
   std::string source;  // See MountOptions.
@@ -29,6 +34,13 @@ struct ExistingMount {
 
 // Returns whether find_mount has a result whose daemon has exited. Waits for a paused daemon.
 [[nodiscard]] bool has_disconnected_mount(const std::filesystem::path& mountpoint);
+
+// An admin key has those of an unrestricted client key.
+[[nodiscard]] std::string describe_key_restrictions(runtime::Principal principal);
+
+// Returns nothing for the daemon of an earlier release. Waits for a paused one. Throws SetupError.
+[[nodiscard]] std::optional<std::string> read_key_restrictions(
+    const std::filesystem::path& mountpoint);
 
 // Unmounts the topmost mount lazily, through fusermount3 if necessary. Throws SetupError.
 void detach_mount(const std::filesystem::path& mountpoint);

@@ -161,7 +161,7 @@ void add_configure_command(CLI::App& app) {
       ->type_name("N");
   settings
       .add_option("--acls", arguments->acls,
-                  "Whether POSIX ACLs can be set, and new mounts check them in the kernel")
+                  "Whether POSIX ACLs can be set; existing ones are enforced either way")
       ->check(CLI::IsMember({"on", "off"}));
   set_examples(command, {"tetherfs configure --config admin.toml --lost-server-seconds 600",
                          "tetherfs configure --config admin.toml --replicas 3",

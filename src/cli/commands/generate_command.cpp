@@ -100,7 +100,7 @@ void print_mount_manual(const CLI::App& /*app*/) {
 mount.tetherfs \- mount a TetherFS file system
 .SH SYNOPSIS
 .B mount \-t tetherfs
-.I CLIENT_CONFIG MOUNTPOINT
+.IR CLIENT_CONFIG [: /PATH "] " MOUNTPOINT
 .RB [ \-o
 .IR OPTION ,...]
 .SH DESCRIPTION
@@ -122,10 +122,10 @@ In /etc/fstab:
 /etc/tetherfs/client.toml /data tetherfs _netdev,nofail 0 0
 .EE
 .PP
-In an autofs map:
+In an autofs map, where a key among the options could add further options:
 .PP
 .EX
-* \-fstype=tetherfs,subdir=/projects/& :/etc/tetherfs/client.toml
+* \-fstype=tetherfs :/etc/tetherfs/client.toml:/projects/&
 .EE
 .SH SEE ALSO
 .BR tetherfs (1),

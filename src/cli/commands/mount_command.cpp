@@ -30,9 +30,9 @@
 #include "mount/mountpoint.h"
 #include "mount/takeover/daemon_process.h"
 #include "mount/takeover/reaper.h"
+#include "mount/takeover/startup_paths.h"
 #include "protocol/features.h"
 #include "runtime/file_descriptor.h"
-#include "runtime/tls/certificate.h"
 #include "runtime/tls/tls_context.h"
 #include "tetherfs/client_thread.h"
 
@@ -62,7 +62,6 @@ std::string resolve_subdirectory(const MountArguments& arguments) {
 struct MountRoot {
   Handle handle;
   bool has_registered_writers = false;  // Whether that Feature is active.
-  bool has_acls = false;
 };
 
 // Returns all but the handle, once the root's partition has answered.
@@ -71,9 +70,7 @@ Task<Result<MountRoot>> read_features(Client& client, Context context) {
       co_await client.get_attributes(std::move(context), client.get_root(), Via::kHandle);
   if (!root) co_return root.error();
   const auto& extended_client = dynamic_cast<client::ExtendedClient&>(client);
-  co_return MountRoot{{},
-                      extended_client.is_feature_active(protocol::Feature::kRegisteredWriters),
-                      extended_client.are_acls_enabled()};
+  co_return MountRoot{{}, extended_client.is_feature_active(protocol::Feature::kRegisteredWriters)};
 }
 
 // The client's thread has ended on return, so the process may fork.
@@ -89,7 +86,7 @@ Result<MountRoot> read_root(const MountArguments& arguments, const std::string& 
           .get();
   if (directory && directory->type == ObjectType::kDirectory)
     return MountRoot{thread.get_client().get_handle(directory->id),
-                     features->has_registered_writers, features->has_acls};
+                     features->has_registered_writers};
   const Error error = directory ? Error::kNotDirectory : directory.error();
   if (error == Error::kUnavailable) return error;
   throw SetupError(fmt::format("subdir {}: {}", subdirectory, get_message(error)));
@@ -109,13 +106,22 @@ runtime::FileDescriptor lock_config_file(const std::filesystem::path& config_pat
 
 // Returns whether `mountpoint` has the requested mount. Throws if it has another working one.
 bool is_already_mounted(const std::filesystem::path& mountpoint,
-                        const mount::ExistingMount& requested) {
+                        const mount::ExistingMount& requested,
+                        const std::string& key_restrictions) {
   const auto existing = mount::find_mount(mountpoint);
   if (!existing || mount::has_disconnected_mount(mountpoint)) return false;
-  if (existing->source == requested.source && existing->is_read_only == requested.is_read_only)
-    return true;
-  throw SetupError(fmt::format("{} is already mounted {} on {}; unmount it first", existing->source,
-                               existing->is_read_only ? "ro" : "rw", mountpoint.string()));
+  if (existing->source != requested.source || existing->is_read_only != requested.is_read_only) {
+    throw SetupError(fmt::format("{} is already mounted {} on {}; unmount it first",
+                                 existing->source, existing->is_read_only ? "ro" : "rw",
+                                 mountpoint.string()));
+  }
+  // The path of a source starts at the root of the key.
+  const auto existing_key = mount::read_key_restrictions(mountpoint);
+  if (existing_key.value_or(mount::describe_key_restrictions({})) == key_restrictions) return true;
+  throw SetupError(fmt::format(
+      "{} is already mounted with {}, and the config file has {}; {}", mountpoint.string(),
+      existing_key.value_or("a daemon that does not report its key"), key_restrictions,
+      existing_key ? "unmount it first" : "run tetherfs mount --takeover first"));
 }
 
 void validate_metrics_address(const std::string& address) {
@@ -144,11 +150,8 @@ void require_file_system(const client::ClientConfig& config, std::uint64_t mount
                                mounted_file_system));
 }
 
-// An admin key has those of an unrestricted client key.
 std::string describe_key_restrictions(const client::ClientConfig& config) {
-  runtime::Principal principal = client::load_key(config)->get_principal();
-  principal.role = runtime::Role::kClient;
-  return runtime::describe_principal(principal);
+  return mount::describe_key_restrictions(client::load_key(config)->get_principal());
 }
 
 // The kernel keeps the names, pages and descriptors that the mount's first key has admitted.
@@ -191,12 +194,8 @@ int run_takeover(const MountArguments& arguments) {
   if (!existing)
     throw SetupError(fmt::format("--takeover: {} is not a TetherFS mount", mountpoint.string()));
   const MountArguments replacement = inherit_arguments(arguments, config, *existing);
-  for (const std::filesystem::path& path :
-       {arguments.config_path, std::filesystem::path("/proc/self/exe")}) {
-    if (mount::read_device_number(path) == mount::read_device_number(mountpoint))
-      throw SetupError(
-          fmt::format("--takeover: {} is on the mount that it would serve", path.string()));
-  }
+  mount::validate_startup_paths(mountpoint, config, /*is_takeover=*/true);
+  mount::remove_environment_paths(mountpoint);
   // A key that the servers refuse must not replace a working daemon.
   if (const auto root = read_root(arguments, "/"); !root)
     return report_unusable_cluster(arguments, root.error());
@@ -204,8 +203,8 @@ int run_takeover(const MountArguments& arguments) {
   mount::MountOptions options = arguments.options;
   options.config_path = std::filesystem::absolute(arguments.config_path);
   mount::BackgroundStart background;
+  closefrom(STDERR_FILENO + 1);  // They may be on the mount.
   if (!options.is_foreground) {
-    closefrom(STDERR_FILENO + 1);
     if (const std::optional<int> exit_status = background.fork_daemon()) return *exit_status;
   }
   while (std::optional<mount::Handover> handover = mount::request_handover(mountpoint)) {
@@ -271,16 +270,18 @@ int run_mount(const MountArguments& arguments) {
   if (is_read_only) options.kernel_options.emplace_back("ro");
   if (arguments.is_read_only && options.allows_preload)
     throw SetupError("--allow-preload: a read-only mount cannot serve the preload library");
+  options.key_restrictions = describe_key_restrictions(config);
   const auto is_done = [&] {
     return arguments.is_idempotent &&
-           is_already_mounted(mountpoint, {options.source, is_read_only});
+           is_already_mounted(mountpoint, {options.source, is_read_only}, options.key_restrictions);
   };
   if (is_done()) return kExitSuccess;
+  mount::validate_startup_paths(mountpoint, config, /*is_takeover=*/false);
+  mount::remove_environment_paths(mountpoint);
   if (!options.metrics_address.empty()) validate_metrics_address(options.metrics_address);
   const auto root = read_root(arguments, subdirectory);
   if (!root) return report_unusable_cluster(arguments, root.error());
-  options.has_acls = root->has_acls;
-  options.key_restrictions = describe_key_restrictions(config);
+  options.has_acls = true;
   options.allows_direct_mmap = root->has_registered_writers;
   if (!options.allows_direct_mmap && !arguments.is_read_only) {
     spdlog::warn(

@@ -7,9 +7,11 @@
 #include "base/acl.h"
 #include "base/xattr_names.h"
 #include "mount/kernel_types.h"
+#include "mount/mountpoint.h"
 #include "mount/operations/accept_xattr.h"
 #include "mount/operations/acl_operations.h"
 #include "mount/operations/operations.h"
+#include "mount/unchecked_access.h"
 #include "mount/upcall.h"
 
 // The kernel does not say whether a call came through a descriptor, so all of them reach orphans.
@@ -49,14 +51,28 @@ Task<Reply> list_xattrs(Upcall upcall, ObjectId object, std::size_t max_bytes) {
   co_return reply;
 }
 
+// The kernel checks no permission for a name in the namespace "system", so no group is implied.
+Task<Result<void>> accept_file(const Upcall& upcall, ObjectId id) {
+  const Context context = upcall.get_thread() == kUnknownThread
+                              ? upcall.get_context_without_groups()
+                              : upcall.get_unprivileged_context();
+  const auto file = co_await upcall.get_client().get_attributes(context, id, Via::kHandle);
+  if (!file) co_return file.error();
+  if (file->uid != context.credentials.uid) {
+    const auto is_confirmed = co_await confirm_unchecked_access(upcall, *file, kAccessWrite);
+    if (!is_confirmed) co_return is_confirmed.error();
+    if (!*is_confirmed) co_return Error::kAccessDenied;
+  }
+  co_return co_await upcall.get_client().accept_file(context, id);
+}
+
 Task<Reply> set_xattr(Upcall upcall, ObjectId object, std::string name, std::string value,
                       int flags) {
   if (flags != 0 && flags != XATTR_CREATE && flags != XATTR_REPLACE)
     co_return Error::kInvalidArgument;
   if (name == kAcceptXattrName) {
     if (!value.empty()) co_return Error::kInvalidArgument;
-    co_return make_empty_reply(
-        co_await upcall.get_client().accept_file(upcall.get_unprivileged_context(), object));
+    co_return make_empty_reply(co_await accept_file(upcall, object));
   }
   XattrCondition condition = XattrCondition::kNone;
   if (flags == XATTR_CREATE) condition = XattrCondition::kMustBeAbsent;
@@ -79,6 +95,9 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
     if (std::string_view(name) == "security.capability") {
       return Upcall::serve(request, get_capability, node);
     }
+    if (const Upcall upcall(request); std::string_view(name) == kKeyXattrName)
+      return upcall.send_reply(
+          XattrReply{describe_key_restrictions(upcall.get_client().get_principal()), size});
     if (refuse_unsupported_name(request, name)) return;
     if (name == kAccessAclName) return serve_access_acl(request, node, size);
     Upcall::serve(request, get_xattr, get_object(request, node), name, size);

@@ -6,10 +6,13 @@
 
 #include <array>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
+#include <span>
 #include <string>
 #include <string_view>
 #include <system_error>
+#include <tuple>
 #include <vector>
 
 #include <fmt/core.h>
@@ -17,6 +20,7 @@
 namespace tetherfs::mount {
 namespace {
 
+namespace fs = std::filesystem;
 using runtime::FileDescriptor;
 
 constexpr const char* kRoleVariable = "TETHERFS_MOUNT_PROCESS";
@@ -31,6 +35,21 @@ std::vector<std::string> read_command_line() {
   std::ifstream file("/proc/self/cmdline");
   for (std::string argument; std::getline(file, argument, '\0');) arguments.push_back(argument);
   return arguments;
+}
+
+// The archive's launcher passes paths in the release's directory, which may have been renamed. The
+// loader is ROOT/lib/tetherfs, and /proc shows its current path.
+void update_release_directory(std::vector<std::string>& arguments) {
+  constexpr std::size_t kLoaderArgumentCount = 6;  // See packaging/archive/launcher.sh.
+  if (arguments.size() < kLoaderArgumentCount || arguments[1] != "--library-path") return;
+  std::error_code error;
+  const fs::path loader = fs::read_symlink("/proc/self/exe", error);
+  const std::string previous_root = fs::path(arguments[0]).parent_path().parent_path() / "";
+  if (!fs::exists(loader, error)) return;
+  for (std::string& argument : std::span(arguments).first(kLoaderArgumentCount)) {
+    if (argument.starts_with(previous_root))
+      argument = loader.parent_path().parent_path() / argument.substr(previous_root.size());
+  }
 }
 
 std::vector<std::string> make_environment(ProcessRole role) {
@@ -55,6 +74,7 @@ std::vector<char*> make_pointers(std::vector<std::string>& strings) {
   sigfillset(&signals);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   setsid();
+  std::ignore = chdir("/");  // The working directory may be on the mount.
   if (listener >= 0) prctl(PR_SET_PDEATHSIG, kParentDeathSignal);
   listener = fcntl(listener, F_DUPFD, kListenerSocket + 1);
   dup2(fcntl(socket, F_DUPFD, kListenerSocket + 1), kParentSocket);
@@ -71,6 +91,7 @@ std::vector<char*> make_pointers(std::vector<std::string>& strings) {
 
 ChildProcess start_child_process(ProcessRole role, const FileDescriptor& listener) {
   std::vector<std::string> arguments = read_command_line();
+  update_release_directory(arguments);
   std::vector<std::string> environment = make_environment(role);
   std::vector<char*> argument_pointers = make_pointers(arguments);
   std::vector<char*> environment_pointers = make_pointers(environment);

@@ -26,7 +26,8 @@ struct ChildProcess {
   runtime::FileDescriptor socket;  // The peer of its kParentSocket.
 };
 
-// The child has its own session, and all signals blocked. Both throw std::system_error.
+// The child has its own session, the working directory "/", and all signals blocked. Both throw
+// std::system_error.
 [[nodiscard]] ChildProcess start_child_process(ProcessRole role,
                                                const runtime::FileDescriptor& listener = {});
 [[nodiscard]] std::pair<runtime::FileDescriptor, runtime::FileDescriptor> create_socket_pair();

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 
 #include <array>
@@ -9,6 +10,7 @@
 #include <fstream>
 #include <random>
 #include <set>
+#include <span>
 #include <string>
 #include <system_error>
 #include <tuple>
@@ -36,6 +38,49 @@ struct Message {
                 .msg_control = control.data(),
                 .msg_controllen = control.size()};
 };
+
+bool send_message(const FileDescriptor& socket, std::string bytes,
+                  std::span<const int> descriptors) {
+  Message message(std::move(bytes));
+  cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
+  rights->cmsg_len = CMSG_LEN(descriptors.size_bytes());
+  rights->cmsg_level = SOL_SOCKET;
+  rights->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(rights), descriptors.data(), descriptors.size_bytes());
+  message.header.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
+  return sendmsg(socket.get(), &message.header, MSG_NOSIGNAL) > 0;
+}
+
+// The bytes are empty if the peer has closed its end.
+std::pair<std::string, std::vector<FileDescriptor>> receive_message(const FileDescriptor& socket) {
+  Message message(std::string(kMaxDescriptionBytes, '\0'));
+  const ssize_t length = recvmsg(socket.get(), &message.header, MSG_CMSG_CLOEXEC);
+  if (length < 0) return {};
+  std::vector<FileDescriptor> descriptors;
+  if (const cmsghdr* rights = CMSG_FIRSTHDR(&message.header)) {
+    std::vector<int> numbers((rights->cmsg_len - CMSG_LEN(0)) / sizeof(int));
+    std::memcpy(numbers.data(), CMSG_DATA(rights), numbers.size() * sizeof(int));
+    for (const int number : numbers) descriptors.emplace_back(number);
+  }
+  return {message.bytes.substr(0, length), std::move(descriptors)};
+}
+
+FileDescriptor open_namespace(const char* name) {
+  return FileDescriptor(open(fmt::format("/proc/self/ns/{}", name).c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+// Sends no upcall for a file of a FUSE mount.
+bool is_own_namespace(const FileDescriptor& file, const char* name) {
+  std::array<struct statx, 2> status{};
+  const auto read_status = [](const FileDescriptor& descriptor, struct statx& result) {
+    return statx(descriptor.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &result) == 0;
+  };
+  const auto get_identity = [](const struct statx& result) {
+    return std::tuple(result.stx_dev_major, result.stx_dev_minor, result.stx_ino);
+  };
+  return read_status(file, status[0]) && read_status(open_namespace(name), status[1]) &&
+         get_identity(status[0]) == get_identity(status[1]);
+}
 
 int read_number(const FileDescriptor& file, off_t offset) {
   int number = 0;
@@ -81,30 +126,31 @@ void Connection::write_crash_count(int count) const {
 bool send_connection(const FileDescriptor& socket, const Connection& connection) {
   const Descriptors descriptors{connection.device.get(), connection.state_file.get(),
                                 connection.control_file.get()};
-  Message message(connection.description.SerializeAsString());
-  cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
-  rights->cmsg_len = CMSG_LEN(sizeof descriptors);
-  rights->cmsg_level = SOL_SOCKET;
-  rights->cmsg_type = SCM_RIGHTS;
-  std::memcpy(CMSG_DATA(rights), descriptors.data(), sizeof descriptors);
-  return sendmsg(socket.get(), &message.header, MSG_NOSIGNAL) > 0;
+  return send_message(socket, connection.description.SerializeAsString(), descriptors);
 }
 
 std::optional<Connection> receive_connection(const FileDescriptor& socket) {
-  Message message(std::string(kMaxDescriptionBytes, '\0'));
-  const ssize_t length = recvmsg(socket.get(), &message.header, MSG_CMSG_CLOEXEC);
-  const cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
-  Descriptors descriptors{};
-  if (length <= 0 || rights == nullptr || rights->cmsg_len != CMSG_LEN(sizeof descriptors))
-    return std::nullopt;
-  std::memcpy(descriptors.data(), CMSG_DATA(rights), sizeof descriptors);
-  Connection connection{FileDescriptor(descriptors[0]),
-                        FileDescriptor(descriptors[1]),
-                        FileDescriptor(descriptors[2]),
-                        {}};
-  if (!connection.description.ParseFromArray(message.bytes.data(), static_cast<int>(length)))
-    return std::nullopt;
+  auto [bytes, descriptors] = receive_message(socket);
+  if (descriptors.size() != Descriptors().size()) return std::nullopt;
+  Connection connection{
+      std::move(descriptors[0]), std::move(descriptors[1]), std::move(descriptors[2]), {}};
+  if (!connection.description.ParseFromString(bytes)) return std::nullopt;
   return connection;
+}
+
+bool receive_lone_byte(const FileDescriptor& socket) {
+  return recv(socket.get(), nullptr, 0, MSG_PEEK | MSG_TRUNC) == 1 && receive_byte(socket);
+}
+
+bool send_namespaces(const FileDescriptor& socket) {
+  const std::array files{open_namespace("pid"), open_namespace("mnt")};
+  return send_message(socket, std::string(1, '\0'), std::array{files[0].get(), files[1].get()});
+}
+
+bool receive_equal_namespaces(const FileDescriptor& socket) {
+  const std::vector<FileDescriptor> files = receive_message(socket).second;
+  return files.size() == 2 && is_own_namespace(files[0], "pid") &&
+         is_own_namespace(files[1], "mnt");
 }
 
 bool send_byte(const FileDescriptor& socket) { return send(socket.get(), "", 1, MSG_NOSIGNAL) > 0; }

@@ -45,6 +45,12 @@ bool send_connection(const runtime::FileDescriptor& socket, const Connection& co
 [[nodiscard]] std::optional<Connection> receive_connection(const runtime::FileDescriptor& socket);
 bool send_byte(const runtime::FileDescriptor& socket);
 [[nodiscard]] bool receive_byte(const runtime::FileDescriptor& socket);
+// Receives the next message only if it is that of send_byte.
+[[nodiscard]] bool receive_lone_byte(const runtime::FileDescriptor& socket);
+// Descriptors of its PID and mount namespaces prove that a process runs in them. Its process id
+// would not, because another process can have that id by the time of the check.
+bool send_namespaces(const runtime::FileDescriptor& socket);
+[[nodiscard]] bool receive_equal_namespaces(const runtime::FileDescriptor& socket);
 // Returns false at the timeout. A closed peer counts as input.
 [[nodiscard]] bool wait_for_input(const runtime::FileDescriptor& socket,
                                   std::chrono::milliseconds timeout);

@@ -43,6 +43,18 @@ void validate_predecessor(const proto::MountDescription& predecessor) {
   }
 }
 
+// The reaper of release 0.2.0 sends the Connection without asking.
+void prove_namespaces(const runtime::FileDescriptor& socket,
+                      const std::filesystem::path& mountpoint) {
+  const auto has_lone_byte = [&] {
+    if (!wait_for_input(socket, kReaperTimeout))
+      throw_error(mountpoint, "its process fuse-reaper does not answer");
+    return receive_lone_byte(socket);
+  };
+  if (has_lone_byte() && send_namespaces(socket) && has_lone_byte())
+    throw_error(mountpoint, "its process fuse-reaper runs in another PID or mount namespace");
+}
+
 }  // namespace
 
 std::optional<Handover> request_handover(const std::filesystem::path& mountpoint) {
@@ -56,8 +68,7 @@ std::optional<Handover> request_handover(const std::filesystem::path& mountpoint
         continue;
       }
       has_reaper = true;
-      if (!wait_for_input(socket, kReaperTimeout))
-        throw_error(mountpoint, "its process fuse-reaper does not answer");
+      prove_namespaces(socket, mountpoint);
       std::optional<Connection> connection = receive_connection(socket);
       // The daemon of an earlier mount with this device number may still be storing its writes.
       if (!connection || connection->has_ended()) {

@@ -31,12 +31,14 @@ namespace {
 namespace fs = std::filesystem;
 using runtime::FileDescriptor;
 
+constexpr std::chrono::seconds kNamespaceTimeout{2};    // For step 1. The successor then retries.
 constexpr std::chrono::seconds kValidationTimeout{10};  // For step 2.
 constexpr std::chrono::seconds kStopTimeout{2};         // The daemon then gets SIGKILL.
 constexpr std::chrono::seconds kCommitTimeout{60};      // For step 4.
 constexpr std::chrono::seconds kExitTimeout{1};  // Applies if /proc does not show the daemon.
 constexpr std::chrono::seconds kRetryDelay{1};
 constexpr std::chrono::milliseconds kPollInterval{2};
+constexpr std::chrono::milliseconds kCoreDumpPollInterval{250};
 constexpr int kMaxFailureCount = 3;
 constexpr int kNotifyResend = 7;  // FUSE_NOTIFY_RESEND, from Linux 6.9 on.
 constexpr std::size_t kUpcallBufferPages = 512;
@@ -49,6 +51,26 @@ bool has_running_thread(const fs::path& proc_directory) {
     std::getline(std::ifstream(thread->path() / "stat"), status);
     if (status.find(") R ") != std::string::npos) return true;
   }
+  return false;
+}
+
+// A core dump first sends SIGKILL to all other threads, and then waits for them. None of them
+// closes a descriptor or exits before that, and one that waits for an upcall needs a successor. No
+// signal handler could report each such crash: none runs after a stack overflow or in a
+// SyscallThread.
+bool is_dumping_core(const fs::path& proc_directory) {
+  std::ifstream status(proc_directory / "status");
+  for (std::string line; std::getline(status, line);) {
+    if (line == "CoreDumping:\t1") return true;
+  }
+  return false;
+}
+
+// The Connection gives access to all data of the mount, so a container's root must not get it.
+bool admit_successor(const FileDescriptor& socket) {
+  if (!send_byte(socket) || !wait_for_input(socket, kNamespaceTimeout)) return false;
+  if (receive_equal_namespaces(socket)) return true;
+  send_byte(socket);
   return false;
 }
 
@@ -85,7 +107,8 @@ class Reaper {
       has_daemon_stopped_ |= signal.ssi_signo == kParentDeathSignal &&
                              std::cmp_equal(signal.ssi_pid, description_.process_id());
     }
-    has_daemon_stopped_ |= wait_for_daemon_exit({});
+    has_daemon_stopped_ |=
+        wait_for_daemon_exit({}) || is_dumping_core(description_.proc_directory());
   }
 
   void serve_until_daemon_stops() {
@@ -95,8 +118,9 @@ class Reaper {
     for (read_signals(); !has_daemon_stopped_; read_signals()) {
       const FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
       if (!socket.is_open()) {
-        poll(events.data(), events.size(), /*timeout=*/-1);
-      } else if (const ucred peer = get_peer(socket); peer.uid == geteuid() && is_responsible()) {
+        poll(events.data(), events.size(), kCoreDumpPollInterval.count());
+      } else if (const ucred peer = get_peer(socket);
+                 peer.uid == geteuid() && is_responsible() && admit_successor(socket)) {
         hand_over(socket, peer.pid);
       }
     }
@@ -190,7 +214,7 @@ class Reaper {
   const FileDescriptor signals_ = open_signal_descriptor();
   const Connection connection_;
   const proto::MountDescription& description_ = connection_.description;
-  bool has_daemon_stopped_ = false;  // Its event loop's thread has exited.
+  bool has_daemon_stopped_ = false;  // Its event loop's thread has exited, or is being killed.
   bool is_terminated_ = false;
 };
 

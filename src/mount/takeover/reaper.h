@@ -7,7 +7,8 @@ namespace tetherfs::mount {
 //
 // A successor connects to the reaper, or is started by it when the daemon dies.
 //
-//   1. The reaper sends the Connection, which the successor validates.
+//   1. The reaper sends the Connection, which the successor validates. A successor that has
+//      connected first gets a byte, and answers with send_namespaces. A second byte is a refusal.
 //   2. The successor sends a byte. The reaper stops the daemon, and answers with a byte.
 //   3. The successor reads the saved state, and starts its own reaper.
 //   4. It writes that reaper's id into the Connection, and closes the socket.

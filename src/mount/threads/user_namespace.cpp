@@ -1,6 +1,11 @@
 #include "mount/threads/user_namespace.h"
 
+#include <linux/capability.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <string>
 #include <vector>
@@ -52,6 +57,14 @@ UserNamespace read_privileged_namespace(pid_t thread, const Credentials& caller)
   }
   return {list_outer_ranges(uid_map),
           list_outer_ranges(read_id_map(fmt::format("/proc/{}/gid_map", thread)))};
+}
+
+bool may_override_permissions(pid_t thread) {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = thread};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  return syscall(SYS_capget, &header, capabilities.data()) == 0 &&
+         (capabilities[0].effective & CAP_TO_MASK(CAP_DAC_OVERRIDE)) != 0 &&
+         read_id_map(fmt::format("/proc/{}/uid_map", thread)) == read_id_map("/proc/self/uid_map");
 }
 
 }  // namespace tetherfs::mount

@@ -10,6 +10,7 @@
 
 #include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/security/key_commands.h"
 #include "cluster/support/build_paths.h"
 #include "cluster/support/command_matchers.h"
 
@@ -30,6 +31,7 @@ class MountHelperTest : public MountTest {
     if (IsSkipped()) return;
     helper_path_ = a.parent_path() / "mount.tetherfs";
     fs::create_symlink(kTetherfsBinary, helper_path_);
+    source = cluster->get_client_config();
     mountpoint = a.parent_path() / "mount point";
     fs::create_directory(mountpoint);
     fs::create_directories(a / "project/data/raw");
@@ -46,8 +48,7 @@ class MountHelperTest : public MountTest {
   }
 
   [[nodiscard]] Arguments make_helper_command(const std::string& options) const {
-    return {helper_path_, cluster->get_client_config(), mountpoint, "-o",
-            "timeout_seconds=60," + options};
+    return {helper_path_, source, mountpoint, "-o", "timeout_seconds=60," + options};
   }
 
   CommandResult run_helper(const std::string& options) {
@@ -88,6 +89,7 @@ class MountHelperTest : public MountTest {
     return status.f_flag & (ST_RDONLY | ST_NOSUID | ST_NODEV | ST_NOEXEC | ST_NOATIME);
   }
 
+  std::string source;
   fs::path mountpoint;
 
  private:
@@ -121,6 +123,8 @@ TEST_F(MountHelperTest, ErrorNamesTheOption) {
            {"ro,sudbir=/project", "option sudbir=/project: unknown option"},
            {"subdir", "option subdir: expected subdir=PATH"},
            {"subdir=", "option subdir=: expected subdir=PATH"},
+           {"subdir=/project,subdir=.", "the directory is already given as /project"},
+           {"project=lab,project=other", "the project is already given as lab"},
            {"ro=1", "option ro=1: expected ro"},
            {"timeout_seconds=soon", "option timeout_seconds=soon: expected 1 to"},
            {"comment=\"a", "no closing quote"}}) {
@@ -134,6 +138,38 @@ TEST_F(MountHelperTest, ErrorNamesTheOption) {
     EXPECT_THAT(run_helper(options), has_failure(kExitMountFailure, message));
   }
   EXPECT_EQ(count_mounts(), 0);
+}
+
+TEST_F(MountHelperTest, PathInTheSourceAddsNoOption) {
+  const std::string name = "run#1,rw,subdir=.:\"";
+  fs::create_directories(a / name / "inner");
+  source += ":/" + name;
+  EXPECT_THAT(run_helper("subdir=/other"), has_failure(kExitBadInvocation, "already given"));
+  for (int count = 0; count < 2; ++count) ASSERT_THAT(run_helper("ro"), has_exit_status(0));
+  EXPECT_THAT(list_names(mountpoint), ElementsAre("inner"));
+  EXPECT_EQ(try_open(mountpoint / "new", O_CREAT), EROFS);
+  EXPECT_EQ(count_mounts(), 1);
+}
+
+TEST_F(MountHelperTest, RefusesTheMountOfAKeyWithOtherRestrictions) {
+  ASSERT_THAT(run_tetherfs({"project", "create", "--config", cluster->get_admin_config(), "--wait",
+                            "/project", "lab"}),
+              has_exit_status(0));
+  const auto issue_config = [&](const std::string& name, const Arguments& options) {
+    return write_config_for_key(*cluster, issue_key(*cluster, name, options));
+  };
+  source = issue_config("first.key", {"--project", "lab"});
+  ASSERT_THAT(run_helper("rw"), has_exit_status(0));
+  source = issue_config("second.key", {"--project", "lab"});
+  EXPECT_THAT(run_helper("rw"), has_exit_status(0));
+  for (const fs::path& config :
+       {cluster->get_client_config(),
+        issue_config("squashed.key", {"--project", "lab", "--root-squash"})}) {
+    source = config;
+    EXPECT_THAT(run_helper("rw"),
+                has_failure(kExitMountFailure, "already mounted with a client key for project"));
+  }
+  EXPECT_EQ(count_mounts(), 1);
 }
 
 TEST_F(MountHelperTest, RepeatedAndConcurrentMountsDoNotStack) {

@@ -148,7 +148,7 @@ TEST_P(MountAclTest, ServersEnforceExistingAclsAndRefuseNewOnesWhileTheyAreOff) 
   EXPECT_EQ(set_acl(a / "top/shared", make_acl(7, 7)), EOPNOTSUPP);
   remount_b();
   EXPECT_EQ(read_content(b / "top/shared/file"), "content");
-  EXPECT_EQ(get_acl(b / "top/shared"), "");
+  EXPECT_EQ(get_acl(b / "top/shared"), make_acl(0, 7));
   EXPECT_EQ(open_as(kOwningMember, b / "top/shared/file"), EACCES);
   if (GetParam() == PidNamespace::kShared) mount_a->restart_daemon();
   EXPECT_EQ(open_as(kNamedMember, a / "top/shared/file"), 0);
@@ -168,6 +168,17 @@ TEST_P(MountAclTest, MountWithoutAclsCachesNoNameInADirectoryThatHasOne) {
   expect_refusal_after_use();
   ASSERT_THAT(run_as_admin({"fs", "seal", "/top"}), has_exit_status(0));
   expect_refusal_after_use();
+}
+
+// No server checks the open of a FIFO.
+TEST_P(MountAclTest, OwningGroupLacksTheMaskOfAFifoWhileAclsAreOff) {
+  ASSERT_EQ(get_errno(mkfifo((a / "fifo").c_str(), S_IRUSR)), 0);
+  ASSERT_EQ(get_errno(chown((a / "fifo").c_str(), 0, kOwningGid)), 0);
+  ASSERT_EQ(set_acl(a / "fifo", make_acl(0, 7)), 0);
+  ASSERT_THAT(run_as_admin({"configure", "--acls", "off"}), has_exit_status(0));
+  remount_b();
+  EXPECT_EQ(open_as(kOwningMember, b / "fifo", O_RDWR), EACCES);
+  EXPECT_EQ(open_as(kNamedMember, b / "fifo", O_RDWR), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Namespaces, MountAclTest,

@@ -83,5 +83,23 @@ TEST_F(MountImpliedGroupTest, TruncationByAMemberClearsSetgid) {
   EXPECT_EQ(get_stat(b / "file").st_mode & ALLPERMS, 0660);
 }
 
+// The kernel checks no permission for this attribute.
+TEST_F(MountImpliedGroupTest, AcceptanceImpliesNoGroup) {
+  const auto accept_file = [&](const Credentials& user) {
+    int error = 0;
+    run_as(user, [&] {
+      error = get_errno(setxattr((a / "file").c_str(), "system.tetherfs.accept", "", 0, 0));
+    });
+    return error;
+  };
+  write_text_file(b / "file", "");
+  set_permissions("file", 1002, 3000, 0660);
+  EXPECT_EQ(accept_file(kNonMember), EACCES);
+  EXPECT_EQ(accept_file({.uid = 1001, .gid = 3000}), 0);
+  EXPECT_EQ(accept_file({.uid = 1002, .gid = 2001}), 0);
+  set_permissions("file", 1002, 3000, 0606);
+  EXPECT_EQ(accept_file(kMember), EACCES);
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test

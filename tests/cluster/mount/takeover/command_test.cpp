@@ -1,16 +1,24 @@
 // The processes of a takeover, and the cases in which there is none.
 
+#include <dlfcn.h>
+#include <sys/auxv.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <unistd.h>
+
+#include <bit>
+#include <future>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
 #include "cluster/security/key_commands.h"
+#include "cluster/support/build_paths.h"
 #include "cluster/support/command_matchers.h"
 
 namespace tetherfs::cluster_test {
@@ -119,6 +127,99 @@ TEST_F(TakeoverCommandTest, FailedSuccessorsLeaveAPartialFileUnpublishable) {
   EXPECT_NE(mapping.sync(), 0);
   EXPECT_EQ(try_rename(b / "tmp", b / "out"), EIO);
   EXPECT_THAT(mount.stop_daemon(), HasSubstr("no daemon takes over"));
+}
+
+// The daemon's own thread waits for a write-back, which waits for the paused server.
+TEST_F(TakeoverCommandTest, SuccessorAnswersTheThreadThatDelaysACoreDump) {
+  const rlimit no_core_dumps{};
+  ASSERT_EQ(prlimit(mount_a->get_pid(), RLIMIT_CORE, &no_core_dumps, nullptr), 0);
+  write_text_file(a / "f", "....");
+  const FileDescriptor file = open_file(a / "f", O_RDWR);
+  const SharedMapping mapping(file, 4);
+  ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
+  mapping.store("kept");
+  const ProcessReference daemon(mount_a->get_pid());
+  cluster->pause_server(1);
+  auto unlock =
+      std::async(std::launch::async, [&] { return get_errno(flock(file.get(), LOCK_UN)); });
+  EXPECT_TRUE(wait_until([&] { return is_waiting_for_daemon(daemon.get_pid()); }));
+  EXPECT_NO_THROW(mount_a->restart_daemon(SIGABRT));
+  cluster->resume_server(1);
+  EXPECT_EQ(unlock.get(), 0);
+  EXPECT_EQ(read_content(b / "f"), "kept");
+  EXPECT_TRUE(wait_until([&] { return !daemon.is_running(); }));
+}
+
+TEST_F(TakeoverCommandTest, ReaperSendsNoDescriptorToAnotherNamespace) {
+  if (geteuid() != 0) GTEST_SKIP() << "a new namespace requires root";
+  for (const char* option : {"--mount", "--pid"}) {
+    Arguments command =
+        make_tetherfs_command({"mount", "--takeover", "--foreground", "--timeout-seconds", "60",
+                               "--config", cluster->get_client_config(), a});
+    command.insert(command.begin(), {"unshare", option, "--fork"});
+    // A command that has received the descriptors names the daemon instead.
+    EXPECT_THAT(run_command(command), has_failure(1, "fuse-reaper runs in another PID or mount"));
+  }
+  mount_a->replace_daemon(*cluster);
+}
+
+TEST_F(TakeoverCommandTest, RefusesFilesOnItsOwnMount) {
+  const fs::path scratch = cluster->get_scratch_directory();
+  const auto has_refusal = has_failure(1, "is on the mount that it would serve");
+  fs::create_directory_symlink(cluster->get_directory(), a / "link");
+  fs::create_directory_symlink(a / "link", scratch / "link");
+  for (const fs::path& config :
+       {scratch / "link/client.toml", write_config_for_key(*cluster, a / "link/client.key")}) {
+    EXPECT_THAT(run_tetherfs({"mount", "--takeover", "--config", config, a}), has_refusal);
+  }
+  EXPECT_THAT(
+      run_tetherfs({"mount", "--config", cluster->get_client_config(), cluster->get_directory()}),
+      has_refusal);
+  const Arguments takeover =
+      make_tetherfs_command({"mount", "--takeover", "--config", cluster->get_client_config(), a});
+  EXPECT_THAT(run_command(redirect_output(takeover, a / "log")), has_exit_status(1));
+  EXPECT_THAT(read_content(a / "log"), HasSubstr("standard output is on the mount"));
+  EXPECT_TRUE(is_process_running(mount_a->get_pid()));
+}
+
+TEST_F(TakeoverCommandTest, SuccessorSearchesNoLibraryOnItsMount) {
+  const fs::path link = cluster->get_scratch_directory() / "software";
+  fs::create_directory_symlink(a / "software", link);
+  Arguments command = make_tetherfs_command({"mount", "--takeover", "--timeout-seconds", "60",
+                                             "--config", cluster->get_client_config(), a});
+  command.insert(command.begin(),
+                 {"env", "--chdir", a, fmt::format("LD_LIBRARY_PATH={}/lib:", link.string())});
+  ASSERT_THAT(run_command(command), has_exit_status(0));
+  const pid_t daemon = wait_for_daemon(a, mount_a->get_pid());
+  const FileDescriptor file = open_file(a / "f", O_WRONLY | O_CREAT);
+  ASSERT_EQ(try_write(file, "buffered"), 0);
+  kill(daemon, SIGKILL);
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(read_content(b / "f"), "buffered");
+}
+
+// The command is that of packaging/archive/launcher.sh.
+TEST_F(TakeoverCommandTest, SuccessorsStartFromARenamedArchive) {
+  const fs::path root = cluster->get_scratch_directory() / "release";
+  for (const char* name : {"lib", "libexec"}) fs::create_directories(root / name);
+  Dl_info loader{};
+  ASSERT_NE(dladdr(std::bit_cast<void*>(getauxval(AT_BASE)), &loader), 0);
+  fs::copy_file(loader.dli_fname, root / "lib/tetherfs");
+  fs::create_symlink(kTetherfsBinary, root / "libexec/tetherfs");
+  ASSERT_THAT(run_command({root / "lib/tetherfs", "--library-path", root / "lib", "--argv0",
+                           root / "bin/tetherfs", root / "libexec/tetherfs", "mount", "--takeover",
+                           "--timeout-seconds", "60", "--config", cluster->get_client_config(), a}),
+              has_exit_status(0));
+  pid_t daemon = wait_for_daemon(a, mount_a->get_pid());
+  const FileDescriptor file = open_file(a / "f", O_WRONLY | O_CREAT);
+  fs::rename(root, cluster->get_scratch_directory() / "previous release");
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_EQ(try_write(file, "x"), 0);
+    kill(daemon, SIGKILL);
+    ASSERT_EQ(get_errno(fsync(file.get())), 0);
+    daemon = wait_for_daemon(a, daemon);
+  }
+  EXPECT_EQ(read_content(b / "f"), "xx");
 }
 
 }  // namespace

@@ -1,0 +1,12 @@
+# A successor needed files that it could not reach
+
+**Found by** an independent tester (a model).
+
+**Symptom.** `--takeover` with its output on the mount hung the mount for ever. No successor started if `LD_LIBRARY_PATH` named a directory on the mount, or after the directory of the archive had been renamed.
+
+**Cause.** No daemon answers while a successor starts. Closing standard output sent a `FLUSH`, and the dynamic loader sent a `LOOKUP`. The archive's loader got the paths of the first command line.
+
+**Fix.** The command refuses a standard descriptor or a mapping on the mount, and a config file or key whose path leads through the mountpoint, also by a symbolic link. That now holds for a new mount too.
+It removes such paths from every variable of its environment, and children start in `/`. The archive's paths follow `/proc/self/exe`. A removed archive still leaves no successor.
+
+**Test.** `RefusesFilesOnItsOwnMount`, `SuccessorSearchesNoLibraryOnItsMount`, and `SuccessorsStartFromARenamedArchive`.

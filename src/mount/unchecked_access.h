@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+
+#include "mount/upcall.h"
+
+namespace tetherfs::mount {
+
+// For an access to the file `object` that the kernel does not check. The servers take the user id 0
+// for privileged, and the groups of a request for complete. Returns false unless they either get
+// the true identity of the caller of `upcall`, or `object` permits `access_mask` whatever that
+// caller's supplementary groups and capabilities are. The servers must still check the access.
+Task<Result<bool>> confirm_unchecked_access(const Upcall& upcall, Attributes object,
+                                            std::uint32_t access_mask);
+
+}  // namespace tetherfs::mount
