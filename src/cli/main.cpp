@@ -69,6 +69,7 @@ int run_command_line(int argument_count, char** arguments) {
   app.set_version_flag("--version", "tetherfs " TETHERFS_VERSION);
   app.require_subcommand(1);
   add_commands(app);
+  normalize_arguments(app);
 #ifdef TETHERFS_PLANTED_BUGS
   std::string planted_bug_name;
   add_planted_bug_option(app, planted_bug_name);

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "server/config.h"
@@ -52,6 +53,29 @@ void add_timeout_option(CLI::App& command, double& timeout_seconds, std::string_
   command.add_option("--timeout-seconds", timeout_seconds, std::string(description))
       ->check(make_range_validator(0.001, kMaxTimeoutSeconds))
       ->capture_default_str();
+}
+
+void normalize_arguments(CLI::App& command) {
+  const auto refuse_empty = [](const std::string& text) -> std::string {
+    return text.empty() ? "expected a value, got an empty argument" : "";
+  };
+  // CLI11 converts with the base 0.
+  const auto remove_leading_zeros = [](std::string text) {
+    const std::size_t start = text.find_first_not_of("+- \t");
+    while (start < text.size() && text[start] == '0' && absl::ascii_isdigit(text[start + 1]))
+      text.erase(start, 1);
+    return text;
+  };
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_max() == 0) continue;
+    const std::string type_name = option->get_type_name();
+    const std::string type = type_name.substr(0, type_name.find(':'));
+    const bool is_integer = type == "INT" || type == "UINT" || type == "N" || type == "I";
+    if (is_integer) option->transform(remove_leading_zeros);
+    if (is_integer || type == "FLOAT" || option->get_positional()) option->check(refuse_empty);
+  }
+  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{}))
+    normalize_arguments(*subcommand);
 }
 
 // fmt::print would throw if standard error cannot be written.

@@ -49,6 +49,11 @@ void add_timeout_option(CLI::App& command, double& timeout_seconds,
 
 void add_cores_option(CLI::App& command, std::optional<std::uint32_t>& shard_count);
 
+// Call once all commands are added. Makes the integer arguments of `command` and of its subcommands
+// decimal despite a leading zero, and refuses an empty number or positional argument. An integer
+// must have the default type name, "N" or "I".
+void normalize_arguments(CLI::App& command);
+
 // Prints "tetherfs: <message>" to standard error.
 void print_error(std::string_view message);
 

@@ -201,6 +201,8 @@ bool DataDirectory::has_storage() const {
 void DataDirectory::record_start(runtime::Disk& disk) {
   if (!has_stored_map_) write_message_file(disk, kClusterMapFileName, cluster_map_);
   if (!identity_.has_storage()) fs::permissions(path_, fs::perms::owner_all);
+  // The store's files are readable by all, and `path_` may now be the root of another disk.
+  fs::permissions(get_store_path(), fs::perms::owner_all);
   const std::string previous_name = identity_.stamp_name();
   identity_.set_has_storage(true);
   create_stamp(disk, identity_);

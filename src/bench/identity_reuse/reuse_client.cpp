@@ -98,10 +98,9 @@ class ReuseClient final : public WorkloadClient {
     if (created.has_error(Error::kNoSpace)) co_return;
     file_ = expect_success(location_, created).attributes;
     predecessor_ = state_.stale_ids.find_predecessor(file_->id);
-    if (predecessor_ && *predecessor_ >= file_->id) {
-      throw Violation(location_.get_path(), "got id {}, which is not above the deleted id {}",
-                      to_underlying(file_->id), to_underlying(*predecessor_));
-    }
+    // Each term starts at a random serial, so ids do not rise.
+    if (predecessor_ == file_->id)
+      throw Violation(location_.get_path(), "got the deleted id {}", to_underlying(file_->id));
   }
 
   Task<void> use_stale_handle(ObjectId id, ServerId server) {

@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <chrono>
@@ -59,9 +61,18 @@ void validate_trailing_slash(const std::string& path, ObjectType type) {
     get_value<void>(path, Error::kNotDirectory);
 }
 
+// No other thread of the command creates a file meanwhile.
+mode_t read_umask() {
+  const mode_t mask = umask(0);
+  umask(mask);
+  return mask;
+}
+
 void create_directory(BlockingClient& client, const FsArguments& arguments) {
   const auto [parent, name] = resolve_parent(client, arguments.path);
-  get_value(arguments.path, client.create_directory(parent, name));
+  get_value(arguments.path,
+            client.create_directory(parent, name,
+                                    {.mode = ACCESSPERMS, .partition = {}, .umask = read_umask()}));
 }
 
 // Returns fewer than `length` bytes only at the end of standard input.
@@ -93,7 +104,10 @@ void create_file(BlockingClient& client, const FsArguments& arguments) {
   validate_trailing_slash(path, ObjectType::kFile);
   const auto [parent, name] = resolve_parent(client, path);
   const Attributes attributes =
-      get_value(path, client.create_file(parent, name, {.content = read_input(kMaxInlineBytes)}))
+      get_value(path, client.create_file(parent, name,
+                                         {.mode = DEFFILEMODE,
+                                          .content = read_input(kMaxInlineBytes),
+                                          .umask = read_umask()}))
           .attributes;
   BlockingFile file = client.open_file(attributes);
   for (std::uint64_t offset = attributes.size; std::feof(stdin) == 0; offset += kBlockBytes) {
@@ -151,8 +165,12 @@ void remove_entry(BlockingClient& client, const FsArguments& arguments) {
   const auto [parent, name] = resolve_parent(client, arguments.path);
   const DirectoryEntry entry = get_value(arguments.path, client.lookup_entry(parent, name));
   validate_trailing_slash(arguments.path, entry.type);
-  if (entry.type != ObjectType::kDirectory)
+  if (entry.type != ObjectType::kDirectory) {
+    if (arguments.is_sealed_tree &&
+        !get_value(arguments.path, client.get_attributes(entry.id)).is_sealed)
+      throw std::runtime_error(fmt::format("{}: not sealed", escape_name(arguments.path)));
     return get_value(arguments.path, client.unlink(parent, name));
+  }
   const Result<void> status = arguments.is_sealed_tree ? client.remove_sealed_tree(parent, name)
                                                        : client.remove_directory(parent, name);
   if (arguments.is_sealed_tree && status.has_error(Error::kInvalidArgument)) {

@@ -14,6 +14,7 @@
 #include <fmt/format.h>
 
 #include "base/config_file.h"
+#include "base/escape.h"
 #include "chunk/disks/disk_set.h"
 #include "runtime/disk/posix_disk.h"
 #include "server/data_directory.h"
@@ -161,7 +162,11 @@ std::vector<AddedDisk> add_data_disks(const fs::path& config_path,
   std::vector<AddedDisk> disks;
   disks.reserve(directories.size());
   for (const fs::path& directory : directories) {
-    disks.push_back(plan.add_directory(normalize_directory(directory)));
+    const fs::path path = normalize_directory(directory);
+    // A config file holds only UTF-8.
+    if (const std::string escaped = escape_name(path.string()); escaped != path.string())
+      throw_error(escaped, "expected a path of printable UTF-8");
+    disks.push_back(plan.add_directory(path));
   }
   for (AddedDisk& disk : disks) {
     // The server may run as another user than this command.

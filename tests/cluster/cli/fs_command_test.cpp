@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "cluster/support/build_paths.h"
+#include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
 #include "cluster/support/random_bytes.h"
 #include "cluster/support/test_cluster.h"
@@ -82,6 +83,25 @@ TEST_F(FsCommandTest, CopiesFilesOfAnySize) {
 TEST_F(FsCommandTest, PrintsOnlyRegularFiles) {
   ASSERT_EQ(run_fs({"mkdir", "/run"}).exit_status, 0);
   EXPECT_THAT(run_fs({"cat", "/run"}).error_output, HasSubstr("/run: not a regular file"));
+}
+
+TEST_F(FsCommandTest, PutAndMkdirApplyTheUmask) {
+  ASSERT_THAT(
+      run_command(
+          {"sh", "-c",
+           R"(umask 027 && "$0" fs put /f --config "$1" </dev/null && "$0" fs mkdir /d --config "$1")",
+           kTetherfsBinary, cluster.get_client_config()}),
+      has_exit_status(0));
+  const auto client = create_client(cluster);
+  EXPECT_EQ(get_value(client->lookup_path("/f")).mode, 0640);
+  EXPECT_EQ(get_value(client->lookup_path("/d")).mode, 0750);
+}
+
+TEST_F(FsCommandTest, SealedTreeOptionRemovesNoUnsealedFile) {
+  ASSERT_THAT(run_fs({"put", "/f"}, "content"), has_exit_status(0));
+  EXPECT_THAT(run_fs({"rm", "--sealed-tree", "/f"}), has_failure(1, "/f: not sealed"));
+  ASSERT_THAT(run_fs({"seal", "/f"}), has_exit_status(0));
+  EXPECT_THAT(run_fs({"rm", "--sealed-tree", "/f"}), has_exit_status(0));
 }
 
 }  // namespace

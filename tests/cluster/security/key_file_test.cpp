@@ -89,5 +89,16 @@ TEST_F(KeyFileTest, ServerRefusesAKeyThatItsAuthorityDidNotSign) {
   EXPECT_THAT(use_key(path), has_failure(1, "does not trust the authority of the key in"));
 }
 
+TEST(StorePermissionTest, StoreIsPrivateInAPublicDataDirectory) {
+  using std::filesystem::perms;
+  const TestCluster cluster(1);
+  const std::filesystem::path data = cluster.get_server_directory(1) / "data";
+  cluster.stop();
+  for (const auto& path : {data, data / "store"}) std::filesystem::permissions(path, perms{0755});
+  cluster.start();
+  EXPECT_TRUE(wait_until(
+      [&] { return std::filesystem::status(data / "store").permissions() == perms::owner_all; }));
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test
