@@ -32,3 +32,9 @@ A holder's commit must never wait for a query of its file. So any other write fi
 ## Costs
 
 At first a reader revoked an appender that was cut off in a burst, which lost appends that had returned. It [no longer does](limit-revocation.md). A dead holder delays `stat` and `ls -l` once, by up to 15 s.
+
+## Removal
+
+Mounts no longer buffer appends: a crash [lost appends that had returned](bugs/crash-loses-returned-appends.md), which 42d504e had promised to keep.
+Commit 34beb6b2 holds the client's code, in `src/client/data/append_burst.h` and its callers. `>> out` again costs a commit per `write`, as in the first row of the table above.
+Servers still replay and serve exclusive registrations, and grant none from feature version 6.

@@ -50,7 +50,6 @@ enum class PlantedBug : std::uint8_t {
   kReadIgnoresExclusiveWriter,
   kChangeIgnoresExclusiveWriter,
   kExclusiveBesideOtherWriter,
-  kExclusivityEndsBeforeCommit,
   kTruncationSupersedesLaterLoss,
   kNoDirectoryBarrier,
   kSubtreeIgnoresIntents,

@@ -57,7 +57,6 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"read-ignores-exclusive-writer", PlantedBug::kReadIgnoresExclusiveWriter},
       {"change-ignores-exclusive-writer", PlantedBug::kChangeIgnoresExclusiveWriter},
       {"exclusive-beside-other-writer", PlantedBug::kExclusiveBesideOtherWriter},
-      {"exclusivity-ends-before-commit", PlantedBug::kExclusivityEndsBeforeCommit},
       {"late-loss-blocks-rerun", PlantedBug::kLateLossBlocksRerun},
       {"no-directory-barrier", PlantedBug::kNoDirectoryBarrier},
       {"subtree-ignores-intents", PlantedBug::kSubtreeIgnoresIntents},

@@ -55,9 +55,6 @@ class ExtendedFile : public File {
   // does, and its commit has not begun.
   [[nodiscard]] virtual bool continues_hole_write(std::uint64_t offset) const = 0;
 
-  // File::append, which is buffered if it continues a burst of appends through this File. It is
-  // visible to every client when it returns, and durable after a flush.
-  virtual Task<Result<void>> append_in_burst(Context context, std::string data) = 0;
   // Returns where this File's last append has ended, unless an earlier call has returned that.
   virtual std::optional<std::uint64_t> take_append_end_offset() = 0;
 

@@ -6,7 +6,6 @@
 
 #include "base/planted_bug.h"
 #include "client/recovery/recovery.h"
-#include "vfs/page_cache.h"
 #include "vfs/resize.h"
 
 namespace tetherfs::vfs {
@@ -103,10 +102,6 @@ Task<Result<void>> store_write(Services& services, Context context, OpenFile& de
   if (skip_written_bytes(services, context.operation_id, request) > 0 &&
       (position != WritePosition::kEnd || request.data.empty()))
     position = WritePosition::kOffset;
-  // Each append would write the last page back, which ends a burst.
-  if (position == WritePosition::kEnd && !is_synchronous(request) &&
-      !may_be_modified(*descriptor.get_inode()))
-    return descriptor.get_file().append_in_burst(std::move(context), std::move(request.data));
   if (position == WritePosition::kEnd)
     return descriptor.get_file().append(std::move(context), std::move(request.data));
   if (position == WritePosition::kAmbiguousAsync)

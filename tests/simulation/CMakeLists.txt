@@ -126,8 +126,6 @@ if(TETHERFS_PLANTED_BUGS)
               ambiguous-write-overwrites create-reuses-inode barrier-skips-pages no-page-baselines
               no-local-writer-barrier no-remote-writer-barrier no-open-barrier no-truncation-barrier
               no-directory-barrier earlier-callback-ends-barrier revoked-writer-commits
-              read-ignores-exclusive-writer change-ignores-exclusive-writer
-              exclusivity-ends-before-commit
               no-abandoned-mark loss-report-ignored)
     add_simulation_test(mounts_detect_${bug} tetherfs_simulator --workload mounts
                         --planted-bug ${bug} --seeds 1000 --expect-violations 1)

@@ -6,7 +6,6 @@
 #include <tuple>
 #include <utility>
 
-#include "base/probe.h"
 #include "client/data/file_reader.h"
 #include "client/operations/queries.h"
 
@@ -93,34 +92,23 @@ class BufferedFile final : public ExtendedFile {
   }
 
   Task<Result<void>> append(Context context, std::string data) override {
-    writer_.end_burst();
-    const auto change = co_await commit_append(start_call(context), std::move(data));
-    if (!change) co_return change.error();
-    co_return {};
-  }
-
-  Task<Result<void>> append_in_burst(Context context, std::string data) override {
     const Call call = start_call(context);
-    // A commit may clear those bits.
-    if (data.empty() || data.size() > kMaxChunkBytes ||
-        (state_->cache.get_attributes().mode & (S_ISUID | S_ISGID)) != 0)
-      writer_.end_burst();
-    if (co_await writer_.start_burst(call, descriptor_)) {
-      is_writer_ = has_written_ = true;
-      Descriptor descriptor = descriptor_;
-      descriptor.appends = true;
-      const auto status =
-          co_await writer_.write(call, descriptor, /*offset=*/0, data, /*baseline=*/{});
-      if (status) {
-        hit_probe<"client.append_buffered">();
-        append_end_offset_ = writer_.get_buffer().get_end_offset();
-      }
-      if (!status.has_error(Error::kWouldBlock)) co_return status;
+    const Mutation mutation = [&](std::optional<Timestamp> time) {
+      WriteTarget target = get_write_target(time);
+      target.appends = true;
+      return client::write(session_, call, target, 0, data);
+    };
+    Task<Result<FileChange>> commit = writer_.commit_unbuffered(call, mutation);
+    if (const auto status = co_await prepare_mutation(call); !status) co_return status;
+    if (const auto status = get_status(); !status) co_return status;
+    const auto change = co_await files_.apply_change(call, id_, std::move(commit));
+    if (change.has_error(Error::kNoSpace) || change.has_error(Error::kQuotaExceeded)) {
+      writer_.record_credentials(call.credentials);
+      co_await writer_.handle_failed_write(call, descriptor_, change.error());
     }
-    const auto change = co_await commit_append(call, std::move(data));
     if (!change) co_return change.error();
-    if (session_.is_feature_active(protocol::Feature::kRegisteredWriters))
-      writer_.record_append(descriptor_, *change);
+    append_end_offset_ = change->attributes.size;
+    files_.get_lost_writes().record_append(id_, change->attributes.size - data.size(), data.size());
     co_return {};
   }
 
@@ -318,27 +306,6 @@ class BufferedFile final : public ExtendedFile {
       if (const auto committed = get_status(); !committed) co_return committed;
     }
     co_return status;
-  }
-
-  Task<Result<FileChange>> commit_append(Call call, std::string data) {
-    const Mutation mutation = [&](std::optional<Timestamp> time) {
-      WriteTarget target = get_write_target(time);
-      target.appends = true;
-      return client::write(session_, call, target, 0, data);
-    };
-    Task<Result<FileChange>> commit = writer_.commit_unbuffered(call, mutation);
-    if (const auto status = co_await prepare_mutation(call); !status) co_return status.error();
-    if (const auto status = get_status(); !status) co_return status.error();
-    const std::uint64_t length = data.size();
-    const auto change = co_await files_.apply_change(call, id_, std::move(commit));
-    if (change.has_error(Error::kNoSpace) || change.has_error(Error::kQuotaExceeded)) {
-      writer_.record_credentials(call.credentials);
-      co_await writer_.handle_failed_write(call, descriptor_, change.error());
-    }
-    if (!change) co_return change.error();
-    append_end_offset_ = change->attributes.size;
-    files_.get_lost_writes().record_append(id_, change->attributes.size - length, length);
-    co_return change;
   }
 
   // An unbuffered mutation names no registration, so only the client can refuse a revoked File.

@@ -35,6 +35,14 @@ struct WriteBlock {
   };
 
   [[nodiscard]] bool is_inline() const { return data.size() <= max_inline_bytes; }
+  // Returns how many extents its commit has. An inline range takes one per kMaxInlineBytes.
+  [[nodiscard]] std::size_t count_extents() const {
+    if (!is_inline()) return ranges.size();
+    std::size_t extent_count = 0;
+    for (const Range& range : ranges)
+      extent_count += (range.length + kMaxInlineBytes - 1) / kMaxInlineBytes;
+    return extent_count;
+  }
 
   std::vector<Range> ranges;
   SharedBytes data;                            // The bytes of all ranges, concatenated.

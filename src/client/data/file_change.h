@@ -18,7 +18,6 @@ struct FileChange {
     change.truncation_time =
         protocol::decode_time(static_cast<std::int64_t>(reply.writer().truncation_version()));
     change.is_published = reply.writer().is_published();
-    change.has_exclusive_writer = reply.writer().has_exclusive_writer();
     return change;
   }
 
@@ -36,7 +35,6 @@ struct FileChange {
   // increase, so this is a version and is never compared with a clock.
   Timestamp truncation_time{};
   bool is_published = false;  // As in WriterUpdateReply.
-  bool has_exclusive_writer = false;
 };
 
 }  // namespace tetherfs::client

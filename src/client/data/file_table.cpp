@@ -202,7 +202,6 @@ Task<Result<Attributes>> FileTable::wait_for_unmapped_pages(Call call, ObjectId 
 
 Task<Result<Attributes>> FileTable::mutate(const Call& call, ObjectId file,
                                            Task<Result<FileChange>> mutation) {
-  if (const auto state = find(file)) state->writer.end_burst();
   const auto change = co_await apply_change(call, file, std::move(mutation));
   if (!change) co_return change.error();
   co_return change->attributes;

@@ -111,7 +111,7 @@ class FileTable {
   // Runs `mutation`, which changes `file` without buffering, after the writes that are buffered.
   Task<Result<Attributes>> mutate(const Call& call, ObjectId file,
                                   Task<Result<FileChange>> mutation);
-  // As mutate, but it does not end a burst of appends.
+  // As mutate, but it returns the whole reply.
   Task<Result<FileChange>> apply_change(const Call& call, ObjectId file,
                                         Task<Result<FileChange>> mutation);
   // Each implements the method of Client with that name.

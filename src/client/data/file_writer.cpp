@@ -71,25 +71,7 @@ Task<Result<void>> FileWriter::prepare_fill(runtime::MonotonicTime deadline) {
   co_return status;
 }
 
-Task<bool> FileWriter::start_burst(const Call& call, Descriptor descriptor) {
-  if (burst_.try_request(descriptor.id, loop_.get_monotonic_time())) {
-    record_credentials(call.credentials);
-    wake();
-  }
-  while (burst_.is_starting()) {
-    if (update_error_ || !co_await changed_.wait(call.deadline)) end_burst();
-  }
-  co_return burst_.get_state() == AppendBurst::State::kHeld;
-}
-
-void FileWriter::end_burst() {
-  const bool is_ending = burst_.get_state() == AppendBurst::State::kEnding;
-  burst_.request_end();
-  if (burst_.may_be_exclusive() && !is_ending) request_release();
-}
-
 Task<Result<void>> FileWriter::drain(runtime::MonotonicTime deadline, Release release) {
-  if (release != Release::kNever) end_burst();
   const bool awaits_release =
       release == Release::kAlways || (release == Release::kAfterWrites && has_writes_);
   if (awaits_release) request_release();
@@ -122,10 +104,8 @@ Task<Result<std::optional<Attributes>>> FileWriter::drain_with_changes(
 }
 
 Task<void> FileWriter::drain_for_callback() {
-  end_burst();
   std::ignore = co_await drain(runtime::kNoDeadline);
-  while (unreported_loss_ || burst_.get_state() == AppendBurst::State::kEnding)
-    co_await changed_.wait();
+  while (unreported_loss_ || may_be_exclusive_) co_await changed_.wait();
 }
 
 bool FileWriter::is_unconfirmed() const {
@@ -210,12 +190,6 @@ Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descrip
     const auto status =
         co_await wait_for_admission(call, descriptor, source.sequence, is_write_back);
     if (!status) co_return status;
-    if (descriptor.appends) {
-      offset = burst_.get_end_offset();
-      if (!is_valid_range(offset, data.size())) co_return Error::kFileTooLarge;
-      burst_.add_bytes(data.size());
-      buffer_.reserve_block_bytes(data.size());
-    }
     const std::size_t byte_count = buffer_.write(source, offset, data, baseline);
     record_arrival();
     session_.get_operations().record_accepted_bytes(call.operation_id, byte_count);
@@ -246,13 +220,8 @@ Task<Result<void>> FileWriter::wait_for_admission(const Call& call, Descriptor d
     }
     // The page may hold stores from before the revocation, whichever File the kernel has chosen.
     if (evictions_.get_task_count() > 0) co_return Error::kWriterRevoked;
-    // The leader may have suspended the exclusivity, so that queries would miss this append.
-    if (registration_.is_expired()) end_burst();
-    if (descriptor.appends && burst_.get_state() != AppendBurst::State::kHeld)
-      co_return Error::kWouldBlock;
-    // The commit of another write may query the file, which waits for the end of the exclusivity.
-    if (!descriptor.appends) end_burst();
-    if (burst_.get_state() == AppendBurst::State::kEnding) {
+    // The commit of a write may query the file, which waits for the end of the exclusivity.
+    if (may_be_exclusive_) {
       if (update_error_) co_return *update_error_;
       if (!co_await changed_.wait(call.deadline)) co_return Error::kUnavailable;
     } else if (!buffer_.has_space()) {

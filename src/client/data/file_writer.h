@@ -7,7 +7,6 @@
 #include <span>
 #include <string_view>
 
-#include "client/data/append_burst.h"
 #include "client/data/cached_file.h"
 #include "client/data/descriptor_errors.h"
 #include "client/data/registration.h"
@@ -22,9 +21,6 @@ struct Descriptor {
   std::uint64_t error_count_at_open = 0;  // As in DescriptorErrors.
   bool is_synchronous = false;            // As in WriteSource.
   bool requires_hole = false;             // As in WriteSource.
-  // The write ignores its offset. Outside a burst it fails with Error::kWouldBlock and has no
-  // effect.
-  bool appends = false;
 };
 
 // Stores one client's writes to one file, and holds its registration while any may be unstored.
@@ -80,17 +76,6 @@ class FileWriter {
   Task<Result<void>> prepare_fill(runtime::MonotonicTime deadline);
   // Call after an external cache is added or removed.
   void handle_cache_change() { wake(); }
-
-  // Appends
-
-  // Returns whether an append of `descriptor` can be buffered now.
-  Task<bool> start_burst(const Call& call, Descriptor descriptor);
-  // For an append that could have been buffered, and was committed by itself.
-  void record_append(Descriptor descriptor, const FileChange& change) {
-    burst_.record_append(descriptor.id, loop_.get_monotonic_time(), change);
-  }
-  // Stores the buffered appends and ends the exclusivity, in the background.
-  void end_burst();
 
   // Each waits until the earlier writes are committed, or lost and reported. It fails only at the
   // deadline.
@@ -189,7 +174,6 @@ class FileWriter {
   Task<Result<FileChange>> send_update(
       proto::WriterUpdate::Action action,
       proto::WriterUpdate::Exclusivity exclusivity = proto::WriterUpdate::UNCHANGED);
-  Task<void> acquire_exclusivity();
   Task<void> end_exclusivity();
   Task<void> register_writer();
   Task<void> write_back_before_expiry();
@@ -220,7 +204,9 @@ class FileWriter {
   std::uint64_t requested_block_number_ = 0;  // Sealed as soon as no earlier block remains.
 
   Registration registration_{loop_, services_.poller, file_};
-  AppendBurst burst_;
+  // A predecessor of feature version 5 may have left an exclusive registration. Until that has
+  // ended, the servers answer no query about the file, and no write is accepted.
+  bool may_be_exclusive_ = false;
   std::optional<Credentials> credentials_;
   std::size_t waiter_count_ = 0;  // Of the writes and fills that have yet to use it.
   bool has_writes_ = false;       // Under this registration.

@@ -31,7 +31,7 @@ Task<void> FileWriter::run() {
     if (update_error_ && loop_.get_monotonic_time() >= retry_time_) update_error_.reset();
     if (std::optional<Task<void>> step = select_step()) {
       co_await *step;
-      if (burst_.may_be_exclusive() && !registration_.may_exist()) burst_.record_end();
+      may_be_exclusive_ &= registration_.may_exist();
       mark_changed();
       changed_.notify_all();
     } else {
@@ -59,7 +59,7 @@ bool FileWriter::has_work() const {
 }
 
 bool FileWriter::needs_registration() const {
-  return waiter_count_ > 0 || burst_.is_starting() || external_caches_.needs_registration();
+  return waiter_count_ > 0 || external_caches_.needs_registration();
 }
 
 bool FileWriter::can_release() const {
@@ -74,18 +74,11 @@ bool FileWriter::can_release() const {
 std::optional<Task<void>> FileWriter::select_step() {
   const State state = registration_.get_state();
   if (state == State::kChanging) return std::nullopt;
-  if (burst_.get_state() == AppendBurst::State::kHeld &&
-      loop_.get_monotonic_time() >= release_time_)
-    end_burst();
   // Without a valid registration no later write is accepted, so the open block is complete.
   if (unreported_loss_ || state == State::kRevoked ||
       (!buffer_.has_sealed_blocks() && !buffer_.has_removed(requested_block_number_))) {
     buffer_.seal();
   }
-  const bool is_burst_ending =
-      state == State::kHeld && burst_.get_state() == AppendBurst::State::kEnding;
-  if (is_burst_ending && is_planted(PlantedBug::kExclusivityEndsBeforeCommit))
-    return end_exclusivity();
   if (buffer_.has_batch()) return commit_batch();
   if (update_error_) return std::nullopt;
   if (buffer_.is_empty()) {
@@ -94,9 +87,7 @@ std::optional<Task<void>> FileWriter::select_step() {
                               : state != State::kAbsent && evictions_.get_task_count() == 0) {
       return release_registration();
     }
-    if (is_burst_ending) return end_exclusivity();
-    if (burst_.is_starting() && (state == State::kAbsent || state == State::kHeld))
-      return acquire_exclusivity();
+    if (state == State::kHeld && may_be_exclusive_) return end_exclusivity();
   }
   if (state == State::kAbsent && needs_registration() && can_register()) return register_writer();
   if (state == State::kHeld && registration_.is_expired()) return confirm_registration();
@@ -166,17 +157,8 @@ Task<Result<FileChange>> FileWriter::send_update(Update::Action action,
   co_return result;
 }
 
-Task<void> FileWriter::acquire_exclusivity() {
-  burst_.start_acquisition();
-  mark_changed();
-  const Update::Action action = registration_.is_held() ? Update::KEEP : Update::REGISTER;
-  burst_.finish_acquisition(co_await send_update(action, Update::ACQUIRE));
-  release_time_ = loop_.get_monotonic_time() + kIdleTimeout;
-  is_release_requested_ = burst_.get_state() != AppendBurst::State::kHeld;
-}
-
 Task<void> FileWriter::end_exclusivity() {
-  if (co_await send_update(Update::KEEP, Update::END)) burst_.record_end();
+  if (co_await send_update(Update::KEEP, Update::END)) may_be_exclusive_ = false;
 }
 
 Task<void> FileWriter::register_writer() {
@@ -260,7 +242,6 @@ void FileWriter::record_loss(Error error, std::span<const WriteBlock::Range> ran
     update_error_.reset();
   }
   unreported_loss_ = error;
-  burst_.request_end();
   services_.lost_writes.record_loss(file_, error, ranges);
   cache_.record_loss();
   if (error == Error::kWriterRevoked) {

@@ -233,7 +233,7 @@ std::size_t WriteBuffer::count_batch_blocks() const {
   std::size_t inline_bytes = 0;
   HoleRange hole;
   for (const SealedBlock& sealed : sealed_blocks_) {
-    extent_count += sealed.block.ranges.size();
+    extent_count += sealed.block.count_extents();
     if (sealed.block.is_inline()) inline_bytes += sealed.block.data.size();
     if (!sealed.upload_status || !*sealed.upload_status || !sealed.baseline.empty() ||
         sealed.source.lease != first.source.lease ||

@@ -89,10 +89,6 @@ class WriteBuffer {
   void restore_write(const proto::SavedWrite& saved, std::string_view bytes,
                      runtime::StateStore::Record record);
   void seal();
-  // Makes the next write of `byte_count`, at most kMaxChunkBytes, a part of one commit.
-  void reserve_block_bytes(std::size_t byte_count) {
-    if (open_block_.get_free_bytes() < byte_count) seal();
-  }
   // Seals the open block and commits `changes` with it, unless they have expired by then. Returns
   // false and does nothing if there is no open block of the same user.
   bool attach_changes(const std::shared_ptr<AttachedChanges>& changes);

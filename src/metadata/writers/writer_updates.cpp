@@ -75,6 +75,7 @@ void apply_writer_update(const LocalMutation& mutation, Object& file, const Upda
     file.is_exclusivity_suspended = false;
     file.has_exclusive_writer =
         update.exclusivity() == Update::ACQUIRE &&
+        !mutation.state.header.has_feature(protocol::Feature::kUnbufferedAppends) &&
         (file.registration_count == 1 || is_planted(PlantedBug::kExclusiveBesideOtherWriter));
   }
 }

@@ -52,6 +52,11 @@ class DescriptorTable {
   [[nodiscard]] std::optional<bool>& get_root_write_access(std::uint64_t descriptor) {
     return descriptors_.at(descriptor).root_write_access;
   }
+  // Whether the file is named like a SQLite journal or log. It is empty until the name is known.
+  // The reference is valid until `descriptor` is removed.
+  [[nodiscard]] std::optional<bool>& get_database_log_flag(std::uint64_t descriptor) {
+    return descriptors_.at(descriptor).is_database_log;
+  }
   // `lock_owner` identifies the descriptor table of a writer. 0 stands for
   // an unknown one, and for one that was killed.
   void record_writer(std::uint64_t descriptor, std::uint64_t lock_owner);
@@ -85,6 +90,7 @@ class DescriptorTable {
     vfs::OpenFile* file = nullptr;
     std::uint32_t mode = 0;
     std::optional<bool> root_write_access;
+    std::optional<bool> is_database_log;
     absl::btree_set<std::uint64_t> writers;
     DirectoryStream stream;
   };

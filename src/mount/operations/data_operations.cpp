@@ -6,6 +6,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "mount/kernel_types.h"
+#include "mount/operations/database_writes.h"
 #include "mount/operations/operations.h"
 #include "mount/upcall.h"
 
@@ -75,6 +76,7 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
     if (state.permissions.is_refreshing(node)) co_await state.permissions.delay_write();
     const auto admitted = co_await state.wal_indexes.admit_io(state.nodes.get_object(node));
     if (!admitted) co_return admitted.error();
+    if (co_await may_commit_transaction(upcall, file.fh)) file.flags |= O_DSYNC;
   }
   vfs::WriteRequest request{.thread = upcall.get_thread(),
                             .offset = offset,

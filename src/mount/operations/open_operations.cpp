@@ -5,6 +5,7 @@
 
 #include "client/cache/cache_view.h"
 #include "mount/kernel_types.h"
+#include "mount/operations/database_writes.h"
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
 #include "mount/upcall.h"
@@ -178,7 +179,9 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
   entry.attr.st_size =
       static_cast<off_t>(state.files.create(upcall.get_caller(), entry.ino, *file, *descriptor));
   state.permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
-  co_return CreateReply{entry, add_file_descriptor(upcall, *file, **descriptor)};
+  const fuse_file_info reply = add_file_descriptor(upcall, *file, **descriptor);
+  state.descriptors.get_database_log_flag(reply.fh) = is_database_log_name(name.name);
+  co_return CreateReply{entry, reply};
 }
 
 Task<Reply> release_descriptor(Upcall upcall, fuse_ino_t node, ObjectId object,

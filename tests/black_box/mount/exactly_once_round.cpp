@@ -39,7 +39,7 @@ class ExactlyOnceRound final : public Round {
       MountCaller& caller = worker.caller;
       const OpenObject first = caller.open_directory(first_directory_);
       const OpenObject second = caller.open_directory(second_directory_);
-      const OpenObject log = *caller.open({first, "log"}, O_WRONLY | O_APPEND | O_DSYNC);
+      const OpenObject log = *caller.open({first, "log"}, O_WRONLY | O_APPEND);
       const std::string name = fmt::format("worker-{}", worker.index);
       VersionBounds& line_count = line_counts_[worker.index];
       for (int count = 0; count < kLinesPerWorker; ++count) {

@@ -66,7 +66,7 @@ class FollowRound final : public Round {
 
  private:
   void append_lines(MountCaller& caller) {
-    const OpenObject file = *caller.open({caller.get_top(), path_}, O_WRONLY | O_APPEND | O_DSYNC);
+    const OpenObject file = *caller.open({caller.get_top(), path_}, O_WRONLY | O_APPEND);
     for (int count = 0; count < kLineCount; ++count) {
       const int line = line_count_.begin_write();
       delay_.reset_delay();

@@ -83,7 +83,7 @@ class TruncateRound final : public Round {
 
   void change_sizes(const Worker& worker) {
     MountCaller& caller = worker.caller;
-    const OpenObject file = open_file(caller, O_WRONLY | O_APPEND | O_DSYNC);
+    const OpenObject file = open_file(caller, O_WRONLY | O_APPEND);
     for (std::size_t version = 1; version < sizes_.size(); ++version) {
       const std::size_t old_size = sizes_[version - 1];
       const std::size_t size = sizes_[version];

@@ -35,7 +35,6 @@ Task<void> BurstScenario::run_thread(Application application) {
 Task<void> BurstScenario::append_records(Application application, int record_count) {
   const auto file = co_await application.open_file(get_name(), O_WRONLY | O_CREAT | O_APPEND);
   if (!check_status(application, "open", file)) co_return;
-  std::vector<std::size_t> written_indexes;
   for (; record_count > 0; --record_count) {
     const std::size_t index = records_.size();
     records_.push_back({.started_at = record_event()});
@@ -46,12 +45,10 @@ Task<void> BurstScenario::append_records(Application application, int record_cou
     record_unstored_write(application);
     records_[index].returned_at = record_event();
     returned_byte_count_ += kRecordBytes;
-    written_indexes.push_back(index);
     co_await application.sleep_for(get_random().generate_duration({0ms, 30ms}));
   }
   const auto status = co_await application.close_file(**file);
-  if (!check_status(application, "close", status)) co_return;
-  for (const std::size_t index : written_indexes) records_[index].is_stored = true;
+  check_status(application, "close", status);
 }
 
 Task<void> BurstScenario::check_sizes(Application application) {
@@ -68,7 +65,7 @@ Task<void> BurstScenario::check_sizes(Application application) {
     } else {
       size = content.error();
     }
-    if (check_status(application, "size_query", size) && *size < min_size && !are_faults_active())
+    if (check_status(application, "size_query", size) && *size < min_size)
       report_violation(
           application,
           fmt::format("the size is {}, but appends of {} bytes had returned", *size, min_size));
@@ -97,7 +94,7 @@ Task<void> BurstScenario::check_final_state(Application application) {
     latest_start = std::max(latest_start, records_[index].started_at);
   }
   for (std::size_t index = 0; index < records_.size(); ++index) {
-    if (records_[index].is_stored && !found_indexes.contains(index))
+    if (records_[index].returned_at != kNever && !found_indexes.contains(index))
       report_violation(application, fmt::format("the stored record {} is lost", index));
   }
 }

@@ -6,10 +6,9 @@
 
 namespace tetherfs::simulation::mounts {
 
-// One thread at a time appends a long run of records through one descriptor, so that its mount
-// buffers them. The others append single records, query the size or read the
-// file. Without faults, every size includes each append that had returned, and the records are in
-// the order of their calls. With faults, they are whole, and each closed one is there once.
+// One thread at a time appends a long run of records through one descriptor. The others append
+// single records, query the size or read the file. With or without faults, every size includes each
+// append that had returned, and the records are whole and in the order of their calls.
 class BurstScenario final : public Scenario {
  public:
   using Scenario::Scenario;
@@ -21,7 +20,6 @@ class BurstScenario final : public Scenario {
   struct Record {
     EventIndex started_at = 0;
     EventIndex returned_at = kNever;
-    bool is_stored = false;
   };
 
   Task<void> append_records(Application application, int record_count);

@@ -166,6 +166,7 @@ TEST_F(WriterBarrierTest, SilentWriterIsRevokedOnlyOnConflict) {
 }
 
 TEST_F(WriterBarrierTest, CallerWithoutPermissionRevokesNoWriter) {
+  lower_feature_version(5);
   ASSERT_TRUE(send(make_chmod(file_, 0644)));
   Update acquisition = make_update(Update::REGISTER);
   acquisition.set_exclusivity(Update::ACQUIRE);
@@ -250,20 +251,6 @@ TEST_F(WriterBarrierTest, OnlyARenameThatSucceedsRevokesASilentWriter) {
   EXPECT_TRUE(send_update(Update::KEEP, "data"));
   EXPECT_TRUE(send(make_publication(make_host("writer", "reboot"))));
   EXPECT_TRUE(send_update(Update::KEEP, "more").has_error(Error::kWriterRevoked));
-}
-
-TEST_F(WriterBarrierTest, QueryDoesNotRevokeAStalledExclusiveWriter) {
-  Update acquisition = make_update(Update::REGISTER);
-  acquisition.set_exclusivity(Update::ACQUIRE);
-  ASSERT_TRUE(send(make_write(acquisition)));
-  proto::Request request = make_request(get_partition(file_));
-  request.mutable_query()->mutable_get_attributes()->add_objects(to_underlying(file_));
-  const Call& query = start(request);
-  proto::Request poll = make_poll();
-  *poll.mutable_poll_writer_callbacks()->add_running_callbacks() = receive_callback();
-  for (int poll_count = 0; poll_count < 21; ++poll_count) ASSERT_TRUE(send(poll));
-  EXPECT_FALSE(is_waiting(query));
-  EXPECT_TRUE(send_update(Update::RELEASE, "data"));
 }
 
 }  // namespace

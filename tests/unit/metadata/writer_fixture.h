@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/shard_context.h"
+#include "metadata/state/header.h"
 #include "metadata/state/tables.h"
 #include "protocol/conversions.h"
 #include "unit/metadata/transactions/transaction_fixture.h"
@@ -130,6 +131,14 @@ class WriterTest : public ThreeDirectoryTest {
 
   MapRowStore& get_store() { return replicas_[to_underlying(get_partition(file_))].get_store(); }
   void fail_over() { replicas_[to_underlying(get_partition(file_))].fail_over(); }
+
+  void lower_feature_version(std::uint32_t version) {
+    cluster_map_.set_feature_version(version);
+    Header header(get_store());
+    header.load();
+    header.update([&](proto::PartitionHeader& record) { record.set_feature_version(version); });
+    fail_over();
+  }
 
  private:
   std::uint64_t open_count_ = 0;

@@ -265,13 +265,7 @@ TEST_F(WriterMarkTest, ClientOfAnEarlierReleaseWaitsForRegistrationsAndGetsAKnow
 
 class WriterUpgradeTest : public WriterMarkTest {
  protected:
-  WriterUpgradeTest() {
-    cluster_map_.set_feature_version(4);
-    Header header(get_store());
-    header.load();
-    header.update([](proto::PartitionHeader& record) { record.set_feature_version(4); });
-    fail_over();
-  }
+  WriterUpgradeTest() { lower_feature_version(4); }
 };
 
 TEST_F(WriterUpgradeTest, RegistrationWaitsForTheFeatureVersion) {

@@ -90,6 +90,23 @@ TEST_F(InlineWriteTest, ClientUploadsChunksWhileTheBacklogIsFull) {
   EXPECT_EQ(count_written_chunks(), 3);
 }
 
+TEST_F(InlineWriteTest, BatchCountsEachExtentOfAnInlineRange) {
+  const Attributes attributes =
+      simulation_.run_task(writer_->create_file({}, kRootId, "file", {})).value().attributes;
+  const auto header_file = writer_->open_file(attributes, std::nullopt);
+  const auto record_file = writer_->open_file(attributes, std::nullopt);
+  constexpr std::size_t kHeaderBytes = 2 * kMaxInlineBytes + 1;
+  // Each change of the File seals a block. The three blocks have kMaxExtentsPerWrite ranges.
+  const auto write_blocks = [&]() -> Task<Result<void>> {
+    EXPECT_TRUE(co_await header_file->write({}, 0, make_content(kHeaderBytes)));
+    for (std::size_t index = 1; index < kMaxExtentsPerWrite - 1; ++index)
+      EXPECT_TRUE(co_await record_file->write({}, kHeaderBytes + 2 * index, "x"));
+    co_return co_await record_file->flush({});
+  };
+  ASSERT_TRUE(simulation_.run_task(record_file->write({}, kHeaderBytes, "x")));
+  EXPECT_TRUE(simulation_.run_task(write_blocks()));
+}
+
 // The trash or an open descriptor may keep it for days.
 TEST_F(InlineWriteTest, RemovedFileIsCompactedToo) {
   const ObjectId file = write_file("file", kMaxInlineWriteBytes);

@@ -1,0 +1,21 @@
+// A database may commit a transaction with a write and an unlock, and ignore the result of the
+// unlock. Only the write can then report a failure, so it must not be buffered.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "mount/upcall.h"
+
+namespace tetherfs::mount {
+
+// SQLite locks the database, and neither its rollback journal nor its write-ahead log.
+[[nodiscard]] inline bool is_database_log_name(std::string_view name) {
+  return name.ends_with("-journal") || name.ends_with("-wal");
+}
+
+// Returns whether a write through `descriptor` must be stored before it returns: the mount has a
+// lock on its file, or has any lock and the file is a database's log.
+Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor);
+
+}  // namespace tetherfs::mount
