@@ -144,7 +144,7 @@ TEST_F(MountExpiredLockTest, ReadAheadThatFillsTheKernelsQueueDoesNotDeadlock) {
   ASSERT_EQ(get_errno(ftruncate(holder.get(), kRequestCount * kStride)), 0);
   ASSERT_EQ(get_errno(flock(holder.get(), LOCK_EX)), 0);
   ASSERT_EQ(get_errno(close(dup(holder.get()))), 0);  // Its RELEASE may now be pending.
-  const FileDescriptor writer = open_file(a / "data", O_WRONLY);
+  const FileDescriptor writer = open_file(a / "output", O_WRONLY | O_CREAT);
   const FileDescriptor next_holder = open_file(b / "data", O_RDONLY);
   ASSERT_EQ(write(writer.get(), "x", 1), 1);
   kill(mount_a->get_pid(), SIGSTOP);
