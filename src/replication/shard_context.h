@@ -42,6 +42,10 @@ struct ShardContext {
   absl::AnyInvocable<void(GroupId)> schedule_output;
   // False if the disk is too full to keep entries for an unreachable member.
   absl::AnyInvocable<bool()> has_spare_disk_space = [] { return true; };
+  // Returns the bytes that the store can write without waiting, as last measured.
+  absl::AnyInvocable<std::uint64_t()> get_store_free_bytes = [] { return UINT64_MAX; };
+  // True while the log and the store have only the disk's reserve left.
+  absl::AnyInvocable<bool()> is_reserve_in_use = [] { return false; };
 };
 
 }  // namespace tetherfs::replication

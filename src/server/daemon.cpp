@@ -195,7 +195,8 @@ class Threads {
             .chunk_executors = {chunk_writers_.get_executors(), chunk_readers_.get_executors()},
             .get_cpu_time = get_process_cpu_time,
             .get_disk_space = [&reserve] { return reserve.get_space(); },
-            .measure_disk_space = [&reserve] { return reserve.measure_space(); }};
+            .measure_disk_space = [&reserve] { return reserve.measure_space(); },
+            .get_store_free_bytes = [&reserve] { return reserve.get_store_free_bytes(); }};
   }
 
   void follow_descriptor_limit() {

@@ -59,6 +59,8 @@ struct ServerRuntime {
   // Both describe `disk`, and must be thread-safe. The first must not block.
   std::function<proto::Space()> get_disk_space = [] { return proto::Space(); };
   std::function<proto::Space()> measure_disk_space = [] { return proto::Space(); };
+  // Returns the bytes that the store can write without waiting. Thread-safe, and must not block.
+  std::function<std::uint64_t()> get_store_free_bytes = [] { return UINT64_MAX; };
   // Why the disk or the store may lack something that the server has acknowledged. Empty if the
   // machine shows no such sign. The server then still learns of a rollback from its peers.
   std::string old_disk_evidence;

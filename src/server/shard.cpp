@@ -114,6 +114,10 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   replicas_.get_context().has_spare_disk_space = [this, min_bytes = 8 * options.log.budget_bytes] {
     return runtime_.get_disk_space().available_bytes() >= min_bytes;
   };
+  replicas_.get_context().get_store_free_bytes = runtime_.get_store_free_bytes;
+  replicas_.get_context().is_reserve_in_use = [this] {
+    return runtime_.get_disk_space().available_bytes() == 0;
+  };
   router_.set_local_handler(local_requests_,
                             std::bind_front(&Dispatcher::handle_if_leader, &dispatcher_));
   pool_.set_close_handler(

@@ -73,8 +73,14 @@ void LogCompactor::tick() {
 }
 
 void LogCompactor::extend_catch_up_period(runtime::MonotonicTime now) {
+  // On a full disk, a snapshot holds back only a short log, and none that would take the reserve.
+  const storage::WriteAheadLog& log = replica_.shard.log;
+  if (log.is_disk_full() && (!log.can_retain_entries() || replica_.shard.is_reserve_in_use())) {
+    catch_up_end_time_ = runtime::MonotonicTime::min();
+    return;
+  }
   const bool is_sending = std::ranges::any_of(snapshot_senders_, [](const auto& sender) {
-    return sender.second.find_accepted_index().has_value();
+    return sender.second.find_accepted_index() && !sender.second.is_stalled();
   });
   if (!is_sending) return;
   catch_up_end_time_ = std::max(catch_up_end_time_, now) + 2 * replica_.shard.options.tick_interval;

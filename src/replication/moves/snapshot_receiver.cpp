@@ -1,13 +1,24 @@
 #include "replication/moves/snapshot_receiver.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <spdlog/spdlog.h>
 
+#include "base/limits.h"
 #include "base/probe.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::replication {
+namespace {
+
+// Returns the bytes that a snapshot must leave free, so that a compaction of one of its tables can
+// later free the space of an erased state.
+std::uint64_t get_margin_bytes(const proto::SnapshotChunk& chunk) {
+  return std::min<std::uint64_t>(chunk.cell_bytes(), 40 * kMebibyte);
+}
+
+}  // namespace
 
 SnapshotReceiver::SnapshotReceiver(ReplicaParts replica, runtime::Callback on_store_replaced)
     : replica_(replica), on_store_replaced_(std::move(on_store_replaced)) {}
@@ -24,13 +35,16 @@ void SnapshotReceiver::handle_chunk(ServerId sender, Term term, proto::SnapshotC
       chunk_write_.cancel_all();
       abandon_transfer();
     }
-  } else if (!is_current() && chunk.sequence() == 0 && !begin_transfer(sender, transfer_id)) {
+  } else if (!is_current() && chunk.sequence() == 0 && !begin_transfer(sender, chunk)) {
     hit_probe<"replication.snapshot_deferred">();
     return respond(sender, transfer_id, /*is_deferred=*/true);
   }
 
   if (!is_current() || chunk.sequence() != transfer_->next_sequence ||
       chunk_write_.get_task_count() > 0) {
+    respond(sender, transfer_id);
+  } else if (replica_.shard.get_store_free_bytes() < get_margin_bytes(chunk)) {
+    abandon_transfer();
     respond(sender, transfer_id);
   } else {
     chunk_write_.spawn(store_chunk(sender, std::move(chunk), std::move(is_cell_valid)));
@@ -52,16 +66,29 @@ void SnapshotReceiver::cancel() {
   transfer_.reset();
 }
 
-bool SnapshotReceiver::begin_transfer(ServerId sender, std::uint64_t transfer_id) {
-  chunk_write_.cancel_all();
+bool SnapshotReceiver::has_space(const proto::SnapshotChunk& first_chunk) {
+  const std::uint64_t required_bytes = first_chunk.cell_bytes() + get_margin_bytes(first_chunk);
+  const std::uint64_t free_bytes = replica_.shard.get_store_free_bytes();
+  const bool was_short = std::exchange(lacks_space_, free_bytes < required_bytes);
+  if (lacks_space_ && !was_short) {
+    spdlog::warn("group {} cannot catch up: its snapshot needs {} bytes, and {} are free",
+                 to_underlying(replica_.group), required_bytes, free_bytes);
+  }
+  return !lacks_space_;
+}
+
+bool SnapshotReceiver::begin_transfer(ServerId sender, const proto::SnapshotChunk& first_chunk) {
+  // On a stalled disk, each new transfer would occupy a slot of its sender.
+  if (chunk_write_.get_task_count() > 0) return false;
   if (transfer_) {
     hit_probe<"replication.snapshot_superseded">();
     abandon_transfer();
   }
+  if (!has_space(first_chunk)) return false;
   TransferLimiter::Slot slot = replica_.shard.limiters.inbound.try_acquire_slot();
   if (!slot) return false;
   replica_.store.begin_snapshot();
-  transfer_ = Transfer{.id = transfer_id, .sender = sender, .slot = std::move(slot)};
+  transfer_ = Transfer{.id = first_chunk.transfer_id(), .sender = sender, .slot = std::move(slot)};
   return true;
 }
 

@@ -17,7 +17,7 @@ namespace tetherfs::replication {
 // Receives a leader's snapshot and installs it:
 //
 // 1. Chunks are stored beside the current state, which stays in use. A crash, a change of
-//    leader and a timeout discard them.
+//    leader, a timeout and a lack of space discard them.
 // 2. The store switches to the snapshot and syncs. That sync is the commit point. Meanwhile the log
 //    describes the old state, so the replica receives no message and applies no entry.
 // 3. The log is reset. After a crash that loses this step, recovery finds the store ahead of the
@@ -47,8 +47,9 @@ class SnapshotReceiver {
     runtime::Duration idle_time{};
   };
 
-  // Returns false if the server has no free slot.
-  [[nodiscard]] bool begin_transfer(ServerId sender, std::uint64_t transfer_id);
+  [[nodiscard]] bool has_space(const proto::SnapshotChunk& first_chunk);
+  // Returns false if the server lacks a slot or the space, or still writes an earlier chunk.
+  [[nodiscard]] bool begin_transfer(ServerId sender, const proto::SnapshotChunk& first_chunk);
   void abandon_transfer();
   Task<void> store_chunk(ServerId sender, proto::SnapshotChunk chunk,
                          storage::CellValidator is_cell_valid);
@@ -59,6 +60,7 @@ class SnapshotReceiver {
   runtime::Callback on_store_replaced_;
   std::optional<Transfer> transfer_;
   bool is_installing_ = false;
+  bool lacks_space_ = false;  // For the last snapshot that was offered.
   runtime::TaskScope chunk_write_;
 };
 

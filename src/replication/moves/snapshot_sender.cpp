@@ -14,7 +14,7 @@ namespace {
 constexpr std::uint64_t kMaxRetransmitTimeouts = 8;
 // Extends ReplicationOptions::snapshot_timeout for a receiver that answers retransmissions. Its
 // first table waits for a sync of its whole store.
-constexpr std::int64_t kMaxTimeoutsPerChunk = 30;
+constexpr std::uint64_t kMaxTimeoutsPerChunk = 30;
 
 }  // namespace
 
@@ -29,6 +29,7 @@ void SnapshotSender::try_start() {
   reader_ = replica_.store.create_snapshot_reader();
   proto::SnapshotChunk& chunk = *message_.mutable_snapshot_chunk();
   chunk.set_transfer_id(replica_.shard.loop.generate_random());
+  chunk.set_cell_bytes(replica_.store.get_cell_bytes());
   *chunk.mutable_metadata() =
       replica_.node.get_log().describe_prefix(reader_->get_position().index);
   send_new_chunk();
@@ -36,7 +37,7 @@ void SnapshotSender::try_start() {
 
 void SnapshotSender::handle_response(const proto::SnapshotResponse& response) {
   const proto::SnapshotChunk& chunk = message_.snapshot_chunk();
-  if (!slot_ || response.transfer_id() != chunk.transfer_id()) return;
+  if (!reader_ || response.transfer_id() != chunk.transfer_id()) return;
   silent_ticks_ = 0;
   if (response.is_ended()) {
     replica_.node.on_snapshot_ended(receiver_);
@@ -58,20 +59,30 @@ void SnapshotSender::handle_response(const proto::SnapshotResponse& response) {
 }
 
 void SnapshotSender::tick() {
-  if (slot_ && !is_chunk_in_flight_) return;
+  if (reader_ && !is_chunk_in_flight_) return;
   ++silent_ticks_;
   if (++waited_ticks_ < retry_ticks_) return;
-  if (!slot_) return try_start();
+  if (!reader_) return try_start();
   const ReplicationOptions& options = replica_.shard.options;
-  const std::int64_t timeout_ticks = options.snapshot_timeout / options.tick_interval;
-  if (std::cmp_greater_equal(silent_ticks_, timeout_ticks) ||
-      std::cmp_greater_equal(waited_ticks_, kMaxTimeoutsPerChunk * timeout_ticks)) {
+  // The reader keeps the store from freeing what has been deleted since it was opened.
+  if (silent_ticks_ >= get_timeout_ticks() ||
+      waited_ticks_ >= kMaxTimeoutsPerChunk * get_timeout_ticks() ||
+      (is_stalled() && replica_.shard.log.is_disk_full())) {
     return replica_.node.on_snapshot_ended(receiver_);
   }
+  if (is_stalled()) slot_.reset();
   hit_probe<"replication.snapshot_chunk_retransmitted">();
   retry_ticks_ +=
       std::min(retry_ticks_, kMaxRetransmitTimeouts * options.raft.election_timeout_ticks);
   replica_.send(receiver_, message_);
+}
+
+std::uint64_t SnapshotSender::get_timeout_ticks() const {
+  return replica_.shard.options.snapshot_timeout / replica_.shard.options.tick_interval;
+}
+
+bool SnapshotSender::is_stalled() const {
+  return is_chunk_in_flight_ && waited_ticks_ >= get_timeout_ticks();
 }
 
 std::optional<LogIndex> SnapshotSender::find_accepted_index() const {
@@ -98,8 +109,8 @@ Task<void> SnapshotSender::send_chunks(bool compresses) {
       acknowledgement_ = runtime::Promise<std::monostate>(loop);
       chunk_bytes = choose_chunk_bytes(last_bytes);
     }
-    co_await runtime::sleep_for(
-        loop, slot_->reserve_bandwidth(loop.get_monotonic_time(), read.data.size()));
+    co_await runtime::sleep_for(loop, replica_.shard.limiters.outbound.reserve_bandwidth(
+                                          loop.get_monotonic_time(), read.data.size()));
     last_bytes = read.get_uncompressed_size();
     sent_bytes_ += last_bytes;
     chunk.set_sequence(chunk.sequence() + 1);

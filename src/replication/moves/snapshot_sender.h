@@ -23,8 +23,12 @@ class SnapshotSender {
 
   void handle_response(const proto::SnapshotResponse& response);
   // Starts a waiting transfer, retransmits an unacknowledged chunk at doubling intervals, and ends
-  // a transfer that has stalled for ReplicationOptions::snapshot_timeout.
+  // a transfer whose receiver is silent for ReplicationOptions::snapshot_timeout. A stalled
+  // transfer gives its slot to other receivers, and ends if this server's disk is full.
   void tick();
+
+  // True while the receiver has not stored a chunk within ReplicationOptions::snapshot_timeout.
+  [[nodiscard]] bool is_stalled() const;
 
   // Returns the index of the snapshot, once the receiver has accepted it.
   [[nodiscard]] std::optional<LogIndex> find_accepted_index() const;
@@ -32,6 +36,7 @@ class SnapshotSender {
 
  private:
   void try_start();
+  [[nodiscard]] std::uint64_t get_timeout_ticks() const;
   [[nodiscard]] std::size_t choose_chunk_bytes(std::size_t last_bytes) const;
   Task<void> send_chunks(bool compresses);
   void send_new_chunk();
@@ -39,8 +44,8 @@ class SnapshotSender {
   ReplicaParts replica_;
   ServerId receiver_;
   TransferLimiter::Slot slot_;
-  std::shared_ptr<storage::SnapshotReader> reader_;
-  proto::RaftMessage message_;  // The last chunk.
+  std::shared_ptr<storage::SnapshotReader> reader_;  // Null while the transfer waits to start.
+  proto::RaftMessage message_;                       // The last chunk.
   bool is_chunk_in_flight_ = false;
   runtime::Promise<std::monostate> acknowledgement_{replica_.shard.loop};
   std::uint64_t sent_bytes_ = 0;  // Before compression.

@@ -201,6 +201,7 @@ void DiskReserve::refresh() {
   lacks_inodes_ = !inodes.has_space(1);
   available_bytes_ = usage->get_available_bytes();
   used_bytes_ = usage->used_bytes;
+  store_free_bytes_ = measure_space_for_store();
   is_reclaiming_ =
       available_bytes_ <= kMaxChunkBytes + chunk::get_builtin_repair_reserve(bytes.total) +
                               (is_reclaiming_ ? kReclaimFactor * compaction_bytes_ : 0);

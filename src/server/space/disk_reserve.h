@@ -38,6 +38,8 @@ class DiskReserve {
   [[nodiscard]] proto::Space get_space() const;
   // The same, from a new measurement.
   [[nodiscard]] proto::Space measure_space() const;
+  // Returns the bytes that the store could write without waiting at the last measurement.
+  [[nodiscard]] std::uint64_t get_store_free_bytes() const { return store_free_bytes_; }
 
   // Makes the log and the store follow this object, which must outlive them.
   void configure_storage(storage::LogOptions& log, storage::RocksDbOptions& store);
@@ -68,6 +70,7 @@ class DiskReserve {
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::uint64_t> available_bytes_ = 0;
   std::atomic<std::uint64_t> used_bytes_ = 0;
+  std::atomic<std::uint64_t> store_free_bytes_ = UINT64_MAX;
   std::atomic<bool> lacks_inodes_ = false;
   std::atomic<bool> is_full_ = false;
   // The log and the store free space promptly. Begins when there is no space for a chunk.

@@ -232,6 +232,75 @@ TEST_F(MoveTest, SnapshotOutlastsAWriteThatExceedsItsTimeout) {
   EXPECT_EQ(cluster->sum_counter(&Counters::snapshots_sent), 1);
 }
 
+TEST_F(MoveTest, StalledReceiverDoesNotKeepTheSlotFromAnother) {
+  ClusterOptions options = make_slow_snapshot_options();
+  options.replication.max_concurrent_snapshots = 1;
+  start_with_spares(options);
+  cluster->crash_server(kServer3);
+  run_for(1s);
+  ASSERT_TRUE(cluster->commit_commands(70));
+  run_for(1s);
+  cluster->start_server(kServer3);
+  ASSERT_TRUE(cluster->wait_until([&] { return cluster->sum_counter(&Counters::snapshots_sent); }));
+  run_for(1s);
+  cluster->get_store_executor(kServer3).set_paused(true);
+  start_move(kServer4, kServer3);
+  finish_move();
+}
+
+TEST_F(MoveTest, StalledSnapshotDoesNotHoldBackTheLog) {
+  const ClusterOptions options = make_slow_snapshot_options();
+  start_with_spares(options);
+  start_move(kServer4, kServer3);
+  run_for(1s);
+  cluster->get_store_executor(kServer4).set_paused(true);
+  ASSERT_TRUE(cluster->commit_commands(70));
+  const auto count_compactions = [&] {
+    return cluster->get_host(kServer1).get_counters().log_compactions;
+  };
+  const std::uint64_t compaction_count = count_compactions();
+  run_for(4 * options.replication.snapshot_timeout);
+  EXPECT_GT(count_compactions(), compaction_count);
+}
+
+TEST_F(MoveTest, SnapshotDoesNotHoldBackALogThatUsesTheReserve) {
+  ClusterOptions options = make_tiny_options();
+  options.replication.snapshot_bytes_per_second = 50;
+  options.log.get_available_bytes = [] { return 0; };
+  start_with_spares(options);
+  cluster->get_host(kServer1).get_context().is_reserve_in_use = [] { return true; };
+  start_move(kServer4, kServer3);
+  run_for(1s);
+  ASSERT_EQ(cluster->sum_counter(&Counters::snapshots_sent), 1);
+  const Counters& counters = cluster->get_host(kServer1).get_counters();
+  const std::uint64_t compaction_count = counters.log_compactions;
+  ASSERT_TRUE(cluster->commit_commands(70));
+  run_for(3s);
+  ASSERT_EQ(cluster->sum_counter(&Counters::snapshots_installed), 0);
+  EXPECT_GT(counters.log_compactions, compaction_count);
+}
+
+TEST_F(MoveTest, SnapshotWaitsUntilItFitsAndEndsIfItsSpaceIsTaken) {
+  start_with_spares(make_slow_snapshot_options());
+  const std::uint64_t stored_bytes = cluster->get_replica(kServer1).get_status().stored_bytes();
+  const auto set_free_bytes = [&](std::uint64_t free_bytes) {
+    cluster->get_host(kServer4).get_context().get_store_free_bytes = [=] { return free_bytes; };
+  };
+  set_free_bytes(stored_bytes);
+  start_move(kServer4, kServer3);
+  run_for(5s);
+  EXPECT_EQ(cluster->sum_counter(&Counters::snapshots_sent), 0);
+
+  set_free_bytes(2 * stored_bytes);
+  ASSERT_TRUE(cluster->wait_until([&] { return cluster->has_cells(kServer4); }));
+  set_free_bytes(0);
+  run_for(5s);
+  EXPECT_FALSE(cluster->has_cells(kServer4));
+
+  set_free_bytes(2 * stored_bytes);
+  finish_move();
+}
+
 TEST_F(MoveTest, AbandonedSnapshotLeavesNoCellsAndFreesItsSlots) {
   ClusterOptions options = make_slow_snapshot_options();
   options.replication.max_concurrent_snapshots = 1;
