@@ -83,7 +83,8 @@ void Node::handle_heartbeat_request(ServerId leader, const proto::HeartbeatReque
 }
 
 bool Node::commit_if_present(const proto::SnapshotMetadata& prefix) {
-  if (log_.contains(prefix.index(), prefix.term())) {
+  if (!detect_divergence(prefix.index(), prefix.term()) &&
+      log_.contains(prefix.index(), prefix.term())) {
     commit_index_ = std::max(commit_index_, prefix.index());
   }
   return prefix.index() <= commit_index_;

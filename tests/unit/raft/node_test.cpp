@@ -61,6 +61,19 @@ TEST_F(NodeTest, LaterTermWithinTheCompactedPrefixShowsDivergence) {
   EXPECT_TRUE(get_node(kB).has_diverged());
 }
 
+TEST_F(NodeTest, SnapshotThatContradictsACommittedEntryShowsDivergence) {
+  propose_commands(kA, 10);
+  group->run_ticks(3);
+  proto::SnapshotMetadata snapshot;
+  snapshot.set_index(get_node(kB).get_commit_index());
+  snapshot.set_term(get_node(kB).get_term());
+  ASSERT_TRUE(get_node(kB).commit_if_present(snapshot));
+  ASSERT_FALSE(get_node(kB).has_diverged());
+  snapshot.set_term(9);
+  ASSERT_TRUE(get_node(kB).commit_if_present(snapshot));
+  EXPECT_TRUE(get_node(kB).has_diverged());
+}
+
 TEST_F(NodeTest, PreVoteOfOneFollowerDoesNotDisturbTheLeader) {
   group->set_isolated(kB, true);
   get_node(kB).suspect_peer(kA);
