@@ -1,11 +1,13 @@
 """Usage: rolling_upgrade.py OLD_BINARY NEW_BINARY
 
 Upgrades three servers one at a time, while mounts of both releases publish files and read each
-other's. No call may fail, and every published file must be complete.
+other's. No call may fail, and every published file must be complete. If the old release has
+takeovers, the new one then takes over a mount with running jobs.
 """
 import concurrent.futures
 import contextlib
 import errno
+import fcntl
 import itertools
 import mmap
 import os
@@ -18,6 +20,8 @@ import threading
 from testbed import SERVER_COUNT, Testbed, wait_until
 
 FILE_SIZES = (1, 3000, 33_000, 1_500_000)
+# Releases from this feature version on have writable mappings and takeovers.
+REGISTERED_WRITERS_VERSION = 5
 
 
 def generate_content(name):
@@ -106,6 +110,28 @@ def try_mapped_store(writer, reader):
     return True
 
 
+def check_takeover(testbed, mountpoint, reader):
+    """Open descriptors keep their unstored writes, their appends and their lock."""
+    lines = [f"line {index}\n".encode() for index in range(2000)]
+    name, log_name = f"inherited-{mountpoint.name}", f"log-{mountpoint.name}"
+    with open(mountpoint / "staging" / name, "wb", buffering=0) as file, \
+            open(mountpoint / log_name, "ab", buffering=0) as log, \
+            open(mountpoint / "lock", "wb") as lock, open(reader / "lock", "wb") as other_lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        file.write(b"before ")
+        for index, line in enumerate(lines):
+            if index == len(lines) - 10:
+                testbed.take_over_mount(mountpoint)
+            log.write(line)
+        file.write(b"after")
+        published = (reader / "staging" / name).rename(reader / "results" / name)
+        assert published.read_bytes() == b"before after", "the takeover has lost a write"
+        assert (reader / log_name).read_bytes() == b"".join(lines), "the takeover has lost appends"
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(other_lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            raise AssertionError("the takeover has lost a lock")
+
+
 def run_upgrade(testbed):
     testbed.start_old_servers()
     old_version = testbed.get_feature_version()
@@ -126,10 +152,15 @@ def run_upgrade(testbed):
             testbed.upgrade_server(stage)
         if stage == SERVER_COUNT:
             wait_until(lambda: testbed.get_feature_version() > old_version, "the version rises")
-        else:
+        elif old_version < REGISTERED_WRITERS_VERSION:
             assert not try_mapped_store(new, old), "no server knows of a writable mapping"
         for pair, publisher in zip(pairs, publishers):
             check_buffered_write(*pair, stage)
+            publisher.wait_for_progress()
+    if old_version >= REGISTERED_WRITERS_VERSION:
+        check_takeover(testbed, second_old, new)
+        check_takeover(testbed, old, new)
+        for publisher in publishers:
             publisher.wait_for_progress()
     stop.set()
     for publisher in publishers:

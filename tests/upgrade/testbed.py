@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import pathlib
 import select
 import signal
 import subprocess
@@ -53,18 +54,34 @@ class Testbed(contextlib.ExitStack):
     def get_feature_version(self):
         return json.loads(self.run_admin_command("status", "--wait", "--json"))["feature_version"]
 
+    def start_daemon(self, binary, mountpoint, *options):
+        daemon = self.daemons[mountpoint] = subprocess.Popen(
+            [binary, "mount", "--foreground", *options, "--config", self.cluster / "client.toml",
+             mountpoint])
+        self.callback(daemon.wait, TIMEOUT_SECONDS)
+        self.callback(daemon.terminate)
+        return daemon
+
+    def take_over_mount(self, mountpoint):
+        predecessor = self.daemons[mountpoint]
+        self.start_daemon(self.new_binary, mountpoint, "--takeover")
+        predecessor.wait(TIMEOUT_SECONDS)
+
     def start_mount(self, binary, name):
         mountpoint = self.directory / name
         mountpoint.mkdir()
-        daemon = self.daemons[mountpoint] = subprocess.Popen(
-            [binary, "mount", "--foreground", "--config", self.cluster / "client.toml", mountpoint])
         self.callback(subprocess.run, ["fusermount3", "-uzq", mountpoint])
-        self.callback(daemon.wait, TIMEOUT_SECONDS)
-        self.callback(daemon.terminate)
+        daemon = self.start_daemon(binary, mountpoint)
         wait_until(lambda: mountpoint.is_mount() or daemon.poll() is not None, f"{name} is mounted")
         assert daemon.poll() is None, f"the daemon of {name} has exited"
         return mountpoint
 
     def kill_daemon(self, mountpoint):
-        self.daemons[mountpoint].kill()
-        self.daemons[mountpoint].wait()
+        """Also kills its reaper, which would start a successor."""
+        daemon = self.daemons[mountpoint]
+        daemon.send_signal(signal.SIGSTOP)
+        for children in pathlib.Path(f"/proc/{daemon.pid}/task").glob("*/children"):
+            for child in children.read_text().split():
+                os.kill(int(child), signal.SIGKILL)
+        daemon.kill()
+        daemon.wait()

@@ -1,6 +1,7 @@
 // Data directories that an earlier release wrote open whole. See fixtures/write_fixture.sh.
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/xattr.h>
 
 #include <filesystem>
 #include <map>
@@ -42,7 +43,7 @@ void extract_fixture(const fs::path& archive, const fs::path& directory) {
   const auto authority = runtime::KeyAuthority::create(directory / "authority", file_system);
   authority.issue_key(directory / "client.key", {.role = runtime::Role::kClient});
   authority.issue_key(directory / "admin.key", {.role = runtime::Role::kAdmin});
-  for (std::uint32_t id = 1; id <= kServerCount; ++id) {
+  for (std::uint32_t id = 1; fs::exists(directory / fmt::format("server-{}", id)); ++id) {
     const fs::path path = directory / fmt::format("server-{}", id);
     authority.issue_key(path / "server.key",
                         {.role = runtime::Role::kServer, .server = ServerId{id}});
@@ -191,11 +192,42 @@ TEST_P(ReleasedDataTest, KilledClusterOpensWholeAndSurvivesAForcedRecovery) {
   EXPECT_THAT(run_admin_command(cluster, {"fsck"}), has_exit_status(0));
 }
 
-// Written by commits 1e70493, 41a3df7 and 42d504e, the last also with --recover.
+class ReleasedFeaturesTest : public ReleasedDataTest {};
+
+TEST_P(ReleasedFeaturesTest, StripesTrashQuotasAclsSealsAndMarksKeepTheirEffect) {
+  const RestorableCluster cluster(kServerCount + 1, {}, std::bind_front(extract_fixture, archive_));
+  ASSERT_TRUE(wait_until(
+      [&] { return get_status(cluster)["feature_version"] == protocol::kMaxFeatureVersion; }));
+  cluster.wait_until_replicated();
+  EXPECT_GT(get_status(cluster)["coding"]["stripe_count"], 0);
+  const TestMount mount(cluster, "mount");
+  expect_saved_state(cluster, mount);
+
+  const fs::path features = mount.get_path() / "features";
+  EXPECT_THAT(run_tetherfs({"trash", "restore", "/features/removed", "--since", "3650d", "--config",
+                            cluster.get_admin_config()}),
+              has_exit_status(0));
+  EXPECT_EQ(read_text_file(features / "removed"), "private\n");
+  EXPECT_GT(getxattr((features / "acl").c_str(), "system.posix_acl_access", nullptr, 0), 0);
+  EXPECT_EQ(get_errno(unlink((features / "sealed/file").c_str())), EPERM);
+  EXPECT_EQ(get_errno(rename((features / "incomplete").c_str(), (features / "output").c_str())),
+            EIO);
+  EXPECT_EQ(get_errno(truncate((features / "acl").c_str(), 0)), 0);
+  EXPECT_THAT(run_command({"dd", "if=/dev/zero", "count=6", "conv=fsync",
+                           "of=" + (features / "acl").string()}),
+              has_failure(1, "quota exceeded"));
+}
+
+// Written by commit 34beb6b2 with --features.
+INSTANTIATE_TEST_SUITE_P(, ReleasedFeaturesTest,
+                         testing::Values("feature-version-5-features.tar.xz"));
+
+// Written by commits 1e70493, 41a3df7, 42d504e, which also ran with --recover, and 34beb6b2.
 INSTANTIATE_TEST_SUITE_P(, ReleasedDataTest,
                          testing::Values("release-0.1.0.tar.xz", "feature-version-3.tar.xz",
                                          "feature-version-4.tar.xz",
-                                         "feature-version-4-recovered.tar.xz"));
+                                         "feature-version-4-recovered.tar.xz",
+                                         "feature-version-5.tar.xz"));
 
 }  // namespace
 }  // namespace tetherfs::cluster_test
