@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/repairs.h"
+
 namespace tetherfs::rpc {
 namespace {
 
@@ -13,7 +15,9 @@ enum class Privilege : std::uint8_t { kProjectClient, kSquashedClient, kClient, 
 
 Privilege get_required_privilege(const Request& request) {
   switch (request.body_case()) {
-    case Request::kMutation:  // A repair takes an inaccessible entry for a missing one.
+    case Request::kMutation:
+      if (protocol::is_exempt_repair(request.mutation())) return Privilege::kAdmin;
+      // A repair takes an inaccessible entry for a missing one.
       return request.mutation().has_repair_entry() || request.mutation().has_relink_orphan()
                  ? Privilege::kClient
                  : Privilege::kProjectClient;

@@ -306,19 +306,24 @@ std::vector<ForcedRecovery> start_history(const client::ClientConfig& config,
   return recoveries;
 }
 
+// A restored server may have fragments of the chosen logs' stripes, although its own log is not
+// chosen.
 std::vector<proto::ServerInfo> list_removed_survivors(
     const ClusterHealth& health, const std::vector<ForcedRecovery>& recoveries) {
   std::vector<proto::ServerInfo> survivors;
   for (const ServerHealth& server : health.removed_servers) {
-    if (std::ranges::count(recoveries, ServerId{server.info.id()}, &ForcedRecovery::survivor) > 0) {
+    const bool is_restored =
+        !server.error && !server.follows_other_history && server.status.is_recovering();
+    if (is_restored ||
+        std::ranges::count(recoveries, ServerId{server.info.id()}, &ForcedRecovery::survivor) > 0) {
       survivors.push_back(server.info);
     }
   }
   return survivors;
 }
 
-// The other servers drop the messages of a removed one. It leaves again once its replicas have
-// moved.
+// The other servers drop the messages of a removed one. It leaves again once its replicas and
+// fragments have moved.
 void readmit_survivors(const client::ClientConfig& config, const ClusterHealth& health,
                        const std::vector<ForcedRecovery>& recoveries, double timeout_seconds) {
   for (const proto::ServerInfo& server : list_removed_survivors(health, recoveries)) {

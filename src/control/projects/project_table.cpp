@@ -40,7 +40,7 @@ Refusal check_retention(std::uint64_t retention_seconds) {
                      protocol::kMaxTrashRetention.count());
 }
 
-Refusal create_project(const proto::Project& project, proto::ProjectTable& table,
+Refusal create_project(const proto::Project& project, std::uint64_t id, proto::ProjectTable& table,
                        proto::ChangeProjectsReply& reply) {
   if (!is_project_name(project.name())) {
     return fmt::format(
@@ -69,13 +69,17 @@ Refusal create_project(const proto::Project& project, proto::ProjectTable& table
     if (other.root() == project.root()) {
       return fmt::format("the directory is already the root of project {}", other.name());
     }
+    if (other.id() == id) return fmt::format("the id {} is in use; run the command again", id);
   }
   if (table.projects_size() >= protocol::kMaxProjectCount) {
     return fmt::format("the limit of {} projects is reached", protocol::kMaxProjectCount);
   }
-  table.set_last_project_id(table.last_project_id() + 1);
+  if (id == 0) {
+    id = table.last_project_id() + 1;
+    table.set_last_project_id(id);
+  }
   proto::Project& added = *table.add_projects() = project;
-  added.set_id(table.last_project_id());
+  added.set_id(id);
   reply.set_project(added.id());
   return {};
 }
@@ -135,12 +139,19 @@ Refusal set_quota(const proto::ChangeProjectsRequest::SetQuota& change,
 
 }  // namespace
 
+// The range lies above every id of the counter, and is exact in JSON.
+std::uint64_t make_project_id(std::uint64_t random_value) {
+  constexpr std::uint64_t kFirstRandomId = std::uint64_t{1} << 52;
+  return kFirstRandomId + random_value % kFirstRandomId;
+}
+
 proto::ChangeProjectsReply apply_project_change(const proto::ChangeProjectsRequest& request,
                                                 proto::ProjectTable& table) {
   proto::ChangeProjectsReply reply;
   switch (request.change_case()) {
     case proto::ChangeProjectsRequest::kCreateProject:
-      reply.set_refusal(create_project(request.create_project(), table, reply));
+      reply.set_refusal(
+          create_project(request.create_project(), request.new_project_id(), table, reply));
       break;
     case proto::ChangeProjectsRequest::kRemoveProject:
       remove_project(request.remove_project(), table);

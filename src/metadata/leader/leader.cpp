@@ -20,6 +20,8 @@
 #include "metadata/writers/subtree_reads.h"
 #include "metadata/writers/writer_administration.h"
 #include "protocol/extent.h"
+#include "protocol/features.h"
+#include "protocol/repairs.h"
 #include "protocol/request_cost.h"
 #include "runtime/timer.h"
 
@@ -136,6 +138,10 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
   if (!term_.state.is_initialized()) return return_status(Error::kUnavailable);
   // The sender has a later cluster map than this server.
   if (needs_feature_version_5(request) && !writer_monitor_.is_enabled()) {
+    return return_status(Error::kOverloaded);
+  }
+  if (protocol::is_exempt_repair(request.mutation()) &&
+      !protocol::is_feature_active(term_.shard.cluster_map, protocol::Feature::kRepairExemptions)) {
     return return_status(Error::kOverloaded);
   }
   placement_.count_request();

@@ -92,7 +92,7 @@ MutationResult apply_create(const proto::CreateRequest& request, const LocalMuta
   }
   const auto admitted =
       state.usage.check_growth(get_usage_scope(object), {request.content().size(), 1});
-  if (!admitted) return admitted.error();
+  if (!admitted && !request.is_repair()) return admitted.error();
   const auto naming = static_cast<FileNaming>(request.naming());
   if (naming == FileNaming::kNamed && !check_entries_recalled(execution.get_plan()))
     return Error::kConflict;

@@ -13,11 +13,11 @@ class LinkMove {
  public:
   LinkMove(Execution& execution, const EntryState& entry, const Link& old_link,
            const Link& new_link, std::optional<std::int64_t> write_barrier_time,
-           std::optional<std::int64_t> expected_change_time = std::nullopt)
+           std::optional<std::int64_t> expected_change_time = std::nullopt, bool is_repair = false)
       : execution_(execution), entry_(entry), old_link_(old_link), new_link_(new_link) {
     const EntryTarget moved = *entry.target;
     Step step{moved.id, Step::MoveLink{old_link, new_link, entry.requires_owner,
-                                       expected_change_time, write_barrier_time}};
+                                       expected_change_time, write_barrier_time, is_repair}};
     if (moved.is_directory() && old_link.directory != new_link.directory) {
       directory_move_ = {moved.id, new_link.directory};
       result_ = execution.mark_directory(std::move(step));
@@ -119,15 +119,17 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   }
 
   // The barrier precedes the intents, but the rename's own errors precede its verdict.
-  const auto subtree_status = check_subtree(execution, *source_entry);
+  const auto subtree_status =
+      request.is_repair() ? Result<void>() : check_subtree(execution, *source_entry);
   if (subtree_status.has_error(Error::kConflict)) return Error::kConflict;
 
   // These steps run before any result is used, so that they are prepared in one round.
   const auto target_step =
       execution.run_step({target.directory, Step::SetEntry{target.name, moved}});
-  const LinkMove move(execution, *source_entry, source, target, get_step_barrier_time(request),
-                      request.has_source_change_time() ? std::optional(request.source_change_time())
-                                                       : std::nullopt);
+  const LinkMove move(
+      execution, *source_entry, source, target, get_step_barrier_time(request),
+      request.has_source_change_time() ? std::optional(request.source_change_time()) : std::nullopt,
+      request.is_repair());
   const auto source_target = plan_source_target(request, source, *source_entry, execution);
   if (!target_step) return target_step.error();
   const EntryState& target_entry = target_step->entry;
@@ -148,12 +150,13 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
     execution.discard_steps();
     return {};
   }
-  if (!source_entry->is_writable) return source_entry->get_write_error();
+  if (!source_entry->is_writable && !request.is_repair()) return source_entry->get_write_error();
   if (!target_entry.is_writable) return target_entry.get_write_error();
   if (const auto status = move.check_step_result(); !status) return status.error();
 
   // Its result is used later, so that it is prepared in one round with the next step.
-  auto retagged = move.inherit_project(target_entry.project);
+  // The step of a repair queues a retag, which checks no quota.
+  auto retagged = request.is_repair() ? StepResult() : move.inherit_project(target_entry.project);
   if (mode == RenameMode::kExchange) {
     if (const auto status = check_subtree(execution, target_entry); !status) return status.error();
     const LinkMove reverse_move(execution, target_entry, target, source,

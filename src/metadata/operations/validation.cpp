@@ -226,6 +226,7 @@ class Validator {
     check_id(request.target_directory());
     check_host(request.host());
     require(request.mode() <= to_underlying(RenameMode::kNoReplaceWithWhiteout));
+    require(!request.is_repair() || request.mode() == to_underlying(RenameMode::kNoReplace));
   }
 
   void check_repair_entry(const proto::RepairEntryRequest& request) {
@@ -237,6 +238,12 @@ class Validator {
     require(request.type() == to_underlying(ObjectType::kFile) ||
             request.type() == to_underlying(ObjectType::kSymlink) ||
             is_type_without_content(request.type()));
+  }
+
+  void check_retag(const proto::RetagRequest& request) {
+    require(!request.has_root_project(), Error::kUnsupported);
+    check_id(request.object());
+    check_entry(request.link());
   }
 
   void check_trash_listing(const proto::ListTrashRequest& request) {
@@ -286,8 +293,9 @@ class Validator {
         return check_local(mutation.relink_orphan().object());
       case proto::Mutation::kPurgeTrash:
         return check_trash_purge(mutation.purge_trash());
-      case proto::Mutation::kPurgeEntry:
-      case proto::Mutation::kRetag:  // Only the leader itself starts one.
+      case proto::Mutation::kRetag:
+        return check_retag(mutation.retag());
+      case proto::Mutation::kPurgeEntry:  // Only the leader itself starts one.
       case proto::Mutation::OPERATION_NOT_SET:
         return require(false, Error::kUnsupported);
     }

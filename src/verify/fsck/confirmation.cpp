@@ -52,6 +52,8 @@ Task<void> judge_project(ClusterReader& reader, ObjectId child, FsckReport& repo
   if (!parent || parent->is_retag_pending() || parent->tag().project() == before->tag().project()) {
     co_return;
   }
+  // The entries of a removed sealed tree have no path, and only await their purge.
+  if (is_removed_sealed_tree(co_await reader.get_attributes(parent_id))) co_return;
   const auto get_version = [](const proto::GetProjectReply& reply) {
     return std::tuple(reply.retag_count(), reply.link_version(), reply.is_retag_pending());
   };

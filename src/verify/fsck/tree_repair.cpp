@@ -68,7 +68,8 @@ class TreeRepairer {
         caller_(caller),
         options_(options),
         reader_(loop, caller, map, options.request_timeout),
-        follows_recovery_(map.awaits_tree_repair()) {}
+        follows_recovery_(map.awaits_tree_repair()),
+        is_exempt_(protocol::is_feature_active(map, protocol::Feature::kRepairExemptions)) {}
 
   Task<RepairReport> repair_tree() {
     co_await find_suspects();
@@ -81,6 +82,8 @@ class TreeRepairer {
     const std::vector<ObjectName> cycles = co_await find_cycles();
     if (!cycles.empty()) co_await create_lost_and_found();
     co_await repair_all(cycles, &TreeRepairer::break_cycle);
+    const std::vector<ObjectName> mistagged_links = co_await find_wrong_projects();
+    co_await repair_all(mistagged_links, &TreeRepairer::retag_object);
     co_await list_removed_paths();
     if (reader_.has_failed()) record_failure(Error::kUnavailable);
     co_return report_;
@@ -115,7 +118,13 @@ class TreeRepairer {
       const auto records_by_id = co_await read_records(std::move(suspects));
       for (const auto& [id, records] : records_by_id) add_mismatches(id, records);
     }
-    if (sums.has_failed()) record_failure(Error::kNoSpace);
+    project_suspects_.clear();
+    while (is_exempt_) {
+      const std::vector<ObjectId> suspects = found.project_sums.take_nonzero_objects();
+      if (suspects.empty()) break;
+      project_suspects_.insert(project_suspects_.end(), suspects.begin(), suspects.end());
+    }
+    if (sums.has_failed() || found.project_sums.has_failed()) record_failure(Error::kNoSpace);
   }
 
   void add_mismatches(ObjectId id, const ObjectRecords& records) {
@@ -171,14 +180,26 @@ class TreeRepairer {
     FsckReport report;
     co_await confirm_unreachable_directories(reader_, detached_directories_, report);
     report_.has_unconfirmed_cycle = report.has_unconfirmed_cycle;
-    std::vector<ObjectId> directories(report.defects.size());
-    std::ranges::transform(report.defects, directories.begin(), &Defect::object);
-    std::ranges::sort(directories);
-    const auto records_by_id = co_await read_records(std::move(directories));
+    co_return co_await list_links(report.defects);
+  }
+
+  // A recovered partition may have lost retags that the parents' partitions have finished.
+  Task<std::vector<ObjectName>> find_wrong_projects() {
+    FsckReport report;
+    co_await confirm_projects(reader_, std::move(project_suspects_), report);
+    co_return co_await list_links(report.defects);
+  }
+
+  Task<std::vector<ObjectName>> list_links(const std::vector<Defect>& defects) {
+    std::vector<ObjectId> objects(defects.size());
+    std::ranges::transform(defects, objects.begin(), &Defect::object);
+    std::ranges::sort(objects);
+    const auto records_by_id = co_await read_records(std::move(objects));
     std::vector<ObjectName> links;
     for (const auto& [id, records] : records_by_id) {
+      if (!records.attributes) continue;
       for (const EntryName& link : records.links)
-        links.push_back({id, ObjectType::kDirectory, link});
+        links.push_back({id, records.attributes->type, link});
     }
     co_return links;
   }
@@ -254,6 +275,7 @@ class TreeRepairer {
     rename.set_target_directory(to_underlying(lost_and_found_));
     rename.set_target_name(make_lost_and_found_entry(link).name);
     rename.set_mode(to_underlying(RenameMode::kNoReplace));
+    rename.set_is_repair(is_exempt_);
     const auto result = co_await send_mutation(link.entry.directory, std::move(mutation));
     // A client has renamed the directory since the scan, which need not have ended the cycle.
     if (result.has_error(Error::kWouldBlock) || result.has_error(Error::kNotFound)) {
@@ -261,6 +283,19 @@ class TreeRepairer {
     } else {
       record_result(result, report_.relocated_count);
     }
+  }
+
+  // Has an effect only for the object's first link.
+  Task<void> retag_object(const ObjectName& link) {
+    proto::Mutation mutation;
+    proto::RetagRequest& retag = *mutation.mutable_retag();
+    retag.set_object(to_underlying(link.object));
+    retag.mutable_link()->set_directory(to_underlying(link.entry.directory));
+    retag.mutable_link()->set_name(link.entry.name);
+    const auto result = co_await send_mutation(link.entry.directory, std::move(mutation));
+    // The mutation that has removed or moved the link has also handled the project.
+    if (result || result.has_error(Error::kNotFound) || result.has_error(Error::kStale)) co_return;
+    record_failure(result.error());
   }
 
   EntryName make_lost_and_found_entry(const ObjectName& link) {
@@ -279,6 +314,9 @@ class TreeRepairer {
     creation.set_name(name);
     creation.set_type(to_underlying(ObjectType::kDirectory));
     creation.set_mode(S_IRWXU);
+    creation.set_is_repair(is_exempt_);
+    // Another partition would check the quota.
+    creation.set_partition(to_underlying(get_partition(kRootId)));
     const auto result = co_await send_mutation(kRootId, std::move(mutation));
     if (!result) co_return record_failure(result.error());
     lost_and_found_ = ObjectId{result->mutation().attributes().id()};
@@ -308,6 +346,7 @@ class TreeRepairer {
   const FsckOptions& options_;
   ClusterReader reader_;
   bool follows_recovery_;
+  bool is_exempt_;  // See protocol::is_exempt_repair.
   std::uint64_t client_id_ = loop_.generate_random();
   std::uint64_t last_sequence_ = 0;
   std::set<std::uint64_t> pending_sequences_;
@@ -318,6 +357,7 @@ class TreeRepairer {
   std::set<EntryName> removed_names_;
   std::set<EntryName> relinked_names_;
   std::vector<ObjectId> detached_directories_;
+  std::vector<ObjectId> project_suspects_;
   ObjectId lost_and_found_{};
   std::uint64_t last_entry_number_ = 0;
   RepairReport report_;

@@ -35,6 +35,7 @@ struct RepairReport {
 // 2. A parent link without an entry gets one. If its directory is absent or its name is in use, the
 //    link moves to a new directory in the root, which only root may enter.
 // 3. One directory of each cycle moves there too.
+// 4. An object that lacks the project of its directory gets it.
 //
 // No object is deleted. Clients may change the tree meanwhile, and the call is safe to repeat.
 Task<RepairReport> repair_tree(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,

@@ -44,6 +44,28 @@ void create_links(const TestCluster& cluster, ObjectId file, ObjectId directory)
   }
 }
 
+TEST(FsckCommandTest, RemovedProjectInARemovedSealedTreeIsNoDefect) {
+  const TestCluster cluster;
+  const auto client = create_client(cluster);
+  get_value(client->create_directory(create_top_directory(*client, "reference", 1), "human"));
+  for (Arguments command : {Arguments{"project", "create", "/reference/human", "human", "--wait"},
+                            {"fs", "seal", "/reference"},
+                            {"fs", "rm", "--sealed-tree", "/reference"},
+                            {"project", "remove", "human"}}) {
+    command.insert(command.end(), {"--config", cluster.get_admin_config()});
+    const CommandResult result = run_tetherfs(command);
+    ASSERT_EQ(result.exit_status, 0) << result.output;
+  }
+  // The partitions have applied the removal once they have applied a later change.
+  create_top_directory(*client, "later", 1);
+  ASSERT_EQ(run_tetherfs({"project", "create", "/later", "later", "--wait", "--config",
+                          cluster.get_admin_config()})
+                .exit_status,
+            0);
+  const CommandResult result = run_fsck(cluster);
+  EXPECT_EQ(result.exit_status, 0) << result.output;
+}
+
 TEST(FsckCommandTest, CountsTheRecordsOfAnIdleTree) {
   const TestCluster cluster;
   const auto client = create_client(cluster);

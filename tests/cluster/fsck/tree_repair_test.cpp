@@ -14,6 +14,7 @@
 #include "base/ids.h"
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/recovery/restore_fixture.h"
+#include "cluster/security/key_commands.h"
 #include "cluster/server/membership_fixture.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
@@ -170,6 +171,46 @@ TEST_F(TreeRepairTest, CycleMovesToLostAndFound) {
   get_value(client_->rename(kRootId, "intact", restored_, "intact"));
   restore_partition();
   expect_path(file, "/lost\\+found-[0-9]+/1-intact/restored/file");
+}
+
+TEST_F(TreeRepairTest, CycleWithAnIncompleteFileLeavesAProjectAtItsQuota) {
+  cluster_.expect_subcommand_success({"project", "create", "/", "all", "--wait"});
+  cluster_.expect_subcommand_success({"project", "create", "/intact", "lab", "--wait"});
+  const ObjectId file = create_file(intact_, "file");
+  const ObjectId inner = get_value(client_->create_directory(intact_, "a", {.partition = 0})).id;
+  const ObjectId outer = get_value(client_->create_directory(inner, "b", {.partition = 1})).id;
+  get_value(client_->rename(intact_, "file", inner, "file"));
+  cluster_.back_up_running_server(restored_server_);
+  get_value(client_->rename(inner, "b", intact_, "b"));
+  get_value(client_->rename(intact_, "a", outer, "a"));
+  cluster_.expect_subcommand_success({"quota", "set", "--project", "all", "--files", "1"});
+  cluster_.expect_subcommand_success({"quota", "set", "--project", "lab", "--bytes", "10"});
+  {
+    BlockingFile output = client_->open_file(get_value(client_->get_attributes(file)));
+    ASSERT_TRUE(
+        wait_until([&] { return !output.write(0, std::string(100, 'x')) || !output.flush(); }));
+  }
+  ASSERT_FALSE(client_->rename(inner, "file", inner, "published"));
+  ASSERT_FALSE(client_->create_file(kRootId, "refused"));
+  restore_partition();
+  expect_path(file, "/lost\\+found-[0-9]+/.*a/file");
+}
+
+TEST_F(TreeRepairTest, ObjectsGetTheProjectThatTheRestoredPartitionHasLost) {
+  const ObjectId moved = create_top_directory(*client_, "moved", 0);
+  create_file(get_value(client_->create_directory(moved, "a", {.partition = 1})).id, "file");
+  cluster_.expect_subcommand_success({"project", "create", "/intact", "lab", "--wait"});
+  const auto config =
+      write_config_for_key(cluster_, issue_key(cluster_, "lab.key", {"--project", "lab"}));
+  const auto can_read_file = [&] {
+    return run_tetherfs({"fs", "cat", "--config", config, "/moved/a/file"}).output == "file";
+  };
+  cluster_.back_up_running_server(restored_server_);
+  get_value(client_->rename(kRootId, "moved", intact_, "moved"));
+  ASSERT_TRUE(wait_until(can_read_file));
+  cluster_.expect_subcommand_success({"project", "create", "/intact", "lab", "--wait"});
+  restore_partition();
+  EXPECT_TRUE(wait_until(can_read_file));
 }
 
 TEST_F(TreeRepairTest, CycleThatClientsChangeIsRepaired) {

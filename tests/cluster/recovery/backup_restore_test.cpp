@@ -86,6 +86,52 @@ TEST(BackupRestoreTest, RestoredClusterKeepsLaterRevocationsAndServerIds) {
   }
 }
 
+TEST(BackupRestoreTest, KeyOfALostProjectDoesNotReachALaterOne) {
+  RestorableCluster cluster(3, {"--partitions", "3"});
+  const ObjectId directory = create_top_directory(*create_client(cluster), "shared", 0);
+  get_value(create_client(cluster)->create_file(directory, "file", {.content = "secret"}));
+  cluster.stop();
+  cluster.back_up_data({1, 2, 3});
+  cluster.start();
+  cluster.expect_subcommand_success({"project", "create", "/shared", "guests", "--wait"});
+  const fs::path config =
+      write_config_for_key(cluster, issue_key(cluster, "guest.key", {"--project", "guests"}));
+  const Arguments read_command = {"fs", "cat", "--config", config, "/file"};
+  ASSERT_THAT(run_tetherfs(read_command), has_output("secret"));
+
+  cluster.stop();
+  cluster.restore_data({1, 2, 3});
+  cluster.start_servers({1, 2, 3});
+  ASSERT_NO_FATAL_FAILURE(recover_cluster(cluster));
+  cluster.expect_subcommand_success({"project", "create", "/shared", "patients", "--wait"});
+  EXPECT_THAT(run_tetherfs(read_command), has_failure(1, "permission denied"));
+}
+
+// The logs of servers 1 and 2 suffice for every group, but their fragments do not.
+TEST(BackupRestoreTest, RestoreReadsTheFragmentsOfServersThatWereRemovedLater) {
+  RestorableCluster cluster(5, {"--partitions", "2", "--replicas", "5", "--cores", "1"});
+  cluster.expect_success({"configure", "--erasure-code=3+2", "--encode-after-seconds=0"});
+  const SavedFiles files(cluster);
+  ASSERT_TRUE(wait_until([&] {
+    const nlohmann::json status = get_status(cluster);
+    return status["state"] == "healthy" && status["coding"]["replicated_bytes"] == 0;
+  }));
+  cluster.stop();
+  cluster.back_up_data({1, 2, 3, 4, 5});
+  grow_cluster(cluster, 8);
+  const std::string config_with_servers = read_text_file(cluster.get_admin_config());
+  for (const char* server : {"3", "4", "5"}) cluster.expect_success({"remove-server", server});
+
+  cluster.stop();
+  cluster.restore_data({1, 2, 3, 4, 5});
+  for (const int server : {6, 7, 8}) fs::remove_all(cluster.get_data_path(server));
+  write_text_file(cluster.get_admin_config(), config_with_servers);
+  cluster.start_servers({1, 2, 3, 4, 5, 6, 7, 8});
+  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster, 1).last_server_id() == 8; }));
+  ASSERT_NO_FATAL_FAILURE(recover_cluster(cluster));
+  files.expect_intact();
+}
+
 // Only server 1 has a backup, and all its replicas have moved away since.
 class MovedBackupTest : public testing::Test {
  protected:

@@ -108,6 +108,11 @@ void RestorableCluster::expect_success(Arguments admin_command) const {
   EXPECT_THAT(run_admin_command(*this, std::move(admin_command)), has_exit_status(0));
 }
 
+void RestorableCluster::expect_subcommand_success(Arguments admin_command) const {
+  admin_command.insert(admin_command.end(), {"--config", get_admin_config()});
+  EXPECT_THAT(run_tetherfs(admin_command), has_exit_status(0));
+}
+
 void RestorableCluster::wait_until_settled() const {
   expect_success({"status", "--wait", "--timeout-seconds=80"});
 }

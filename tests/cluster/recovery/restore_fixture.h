@@ -41,6 +41,8 @@ class RestorableCluster : public TestCluster {
 
   // Fails the test unless the command exits with status 0.
   void expect_success(Arguments admin_command) const;
+  // The same for a command of two words, such as `project create`.
+  void expect_subcommand_success(Arguments admin_command) const;
   // Returns when every group is fully replicated and none moves.
   void wait_until_settled() const;
   // Returns when no partition has an intent.
