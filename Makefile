@@ -87,25 +87,27 @@ test-debian-kernel:
 	cmake --build build/release -j $(JOBS) --target cluster_test kernel_contract_test
 	scripts/test_on_debian_kernel.sh build/release
 
-# A rolling upgrade from the previous release, which is built once from the git history.
-PREVIOUS_RELEASE = 34beb6b2
-PREVIOUS_SOURCE = build/$(PREVIOUS_RELEASE)
-PREVIOUS_BINARY = $(PREVIOUS_SOURCE)/build/release/tetherfs
-ifeq ($(shell git cat-file -t $(PREVIOUS_RELEASE) 2>/dev/null),commit)
-build-previous-release: $(PREVIOUS_BINARY)
-test-upgrade: test-packages build $(PREVIOUS_BINARY)
-	/usr/bin/python3 -B tests/upgrade/rolling_upgrade.py $(PREVIOUS_BINARY) build/release/tetherfs
+# A rolling upgrade from each of these releases, which are built once from the git history.
+PREVIOUS_RELEASES = 42d504e 34beb6b2
+PREVIOUS_BINARIES = $(PREVIOUS_RELEASES:%=build/%/build/release/tetherfs)
+OLDEST_RELEASE = $(firstword $(PREVIOUS_RELEASES))
+ifeq ($(shell git cat-file -t $(OLDEST_RELEASE) 2>/dev/null),commit)
+build-previous-release: $(PREVIOUS_BINARIES)
+test-upgrade: test-packages build $(PREVIOUS_BINARIES)
+	for binary in $(PREVIOUS_BINARIES); do \
+	  /usr/bin/python3 -B tests/upgrade/rolling_upgrade.py $$binary build/release/tetherfs || exit; \
+	done
 else
 build-previous-release test-upgrade:
-	@echo "SKIPPED $@: this checkout lacks commit $(PREVIOUS_RELEASE)." \
+	@echo "SKIPPED $@: this checkout lacks commit $(OLDEST_RELEASE)." \
 	  "Use a full clone, or run 'git fetch --unshallow'." >&2
 endif
 
-$(PREVIOUS_BINARY):
-	mkdir -p $(PREVIOUS_SOURCE)
-	git archive --output $(PREVIOUS_SOURCE)/source.tar $(PREVIOUS_RELEASE)
-	tar -x -f $(PREVIOUS_SOURCE)/source.tar -C $(PREVIOUS_SOURCE)
-	$(MAKE) -C $(PREVIOUS_SOURCE) build JOBS=$(JOBS)
+$(PREVIOUS_BINARIES): build/%/build/release/tetherfs:
+	mkdir -p build/$*
+	git archive --output build/$*/source.tar $*
+	tar -x -f build/$*/source.tar -C build/$*
+	$(MAKE) -C build/$* build JOBS=$(JOBS)
 
 # The SPIN models with larger bounds. Each search takes up to several minutes and gigabytes.
 test-large-models: test-packages
