@@ -8,6 +8,7 @@
 #include "mount/operations/database_writes.h"
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
+#include "mount/unchecked_access.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -123,9 +124,12 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
        upcall.get_context().credentials != context.credentials)) {
     co_return Error::kStale;
   }
-  if (file && file->is_sealed && (to_access_mask(flags) & kAccessWrite) != 0)
-    co_return Error::kSealed;
-  if (file && (flags & O_TRUNC) != 0) {
+  if (!file) co_return file;
+  const auto is_confirmed = co_await confirm_unchecked_access(upcall, *file, to_access_mask(flags));
+  if (!is_confirmed) co_return is_confirmed.error();
+  if (!*is_confirmed) co_return Error::kStale;
+  if (file->is_sealed && (to_access_mask(flags) & kAccessWrite) != 0) co_return Error::kSealed;
+  if ((flags & O_TRUNC) != 0) {
     file = co_await upcall.get_client().wait_for_writers(context, *file);
     if (!file) co_return file;
     file = co_await upcall.get_client().set_attributes(context, existing.id, {.size = 0},

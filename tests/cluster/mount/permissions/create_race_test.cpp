@@ -1,0 +1,92 @@
+// The kernel does not check the permissions of a file that a CREATE returns.
+#include <linux/capability.h>
+#include <sys/xattr.h>
+
+#include <array>
+#include <atomic>
+#include <thread>
+
+#include "cluster/mount/support/mount_calls.h"
+#include "cluster/mount/support/proxied_mount_fixture.h"
+#include "cluster/support/run_as.h"
+#include "tetherfs/acl.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+void drop_capabilities() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
+}
+
+class MountCreateRaceTest : public ProxiedMountTest,
+                            public testing::WithParamInterface<PidNamespace> {
+ protected:
+  MountCreateRaceTest() {
+    pid_namespace = GetParam();
+    server_count = 1;
+  }
+
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "other users require root";
+    ProxiedMountTest::SetUp();
+    if (IsSkipped()) return;
+    fs::create_directory(b / "shared");
+    const std::string acl = encode_acl({{.tag = AclTag::kOwner, .permissions = 7},
+                                        {.tag = AclTag::kOwningGroup},
+                                        {.tag = AclTag::kGroup, .id = 3001, .permissions = 7},
+                                        {.tag = AclTag::kGroup, .id = 3002, .permissions = 7},
+                                        {.tag = AclTag::kMask, .permissions = 7},
+                                        {.tag = AclTag::kOther}});
+    ASSERT_EQ(
+        setxattr((b / "shared").c_str(), "system.posix_acl_access", acl.data(), acl.size(), 0), 0);
+  }
+
+  // Opens a name with O_CREAT. Between its LOOKUP and its CREATE, the other mount gives that name
+  // to a file of the group 3002 with `mode`.
+  int open_during_publication(const Credentials& user, mode_t mode, bool has_capabilities = false) {
+    fs::remove(b / "shared/result");
+    write_text_file(b / "tmp", "secret");
+    EXPECT_EQ(get_errno(chown((b / "tmp").c_str(), 1002, 3002)), 0);
+    EXPECT_EQ(get_errno(chmod((b / "tmp").c_str(), mode)), 0);
+    std::atomic<bool> has_create = false;
+    proxy->discard_frames([&](const ClusterProxy::Frame& frame) {
+      if (!frame.envelope.request().mutation().has_create()) return false;
+      has_create = true;
+      return true;
+    });
+    const std::jthread publisher([&] {
+      EXPECT_TRUE(wait_until([&] { return has_create.load(); }));
+      EXPECT_EQ(try_rename(b / "tmp", b / "shared/result"), 0);
+      proxy->heal();
+    });
+    int error = 0;
+    run_as(user, [&] {
+      if (!has_capabilities) drop_capabilities();
+      error = try_open(a / "shared/result", O_CREAT | O_RDWR);
+    });
+    return error;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Namespaces, MountCreateRaceTest,
+                         testing::Values(PidNamespace::kShared, PidNamespace::kOwn));
+
+TEST_P(MountCreateRaceTest, OnlyTheCallersGroupsCount) {
+  const Credentials outsider{.uid = 1001, .gid = 2001, .supplementary_groups = {3001}};
+  const Credentials member{.uid = 1001, .gid = 2001, .supplementary_groups = {3002}};
+  EXPECT_EQ(open_during_publication(outsider, 0660), EACCES);
+  EXPECT_EQ(open_during_publication(member, 0660), 0);
+  EXPECT_EQ(open_during_publication(member, 0606), EACCES);
+}
+
+TEST_P(MountCreateRaceTest, RootNeedsItsCapabilities) {
+  EXPECT_EQ(open_during_publication({}, 0660), EACCES);
+  EXPECT_EQ(open_during_publication({}, 0660, /*has_capabilities=*/true), 0);
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
