@@ -84,7 +84,8 @@ std::uint32_t Session::get_effective_uid(const Credentials& credentials) const {
 
 Call Session::start_call(Context context) const {
   Call call{.credentials = std::move(context.credentials),
-            .sequence = fence_.allocate_sequence(),
+            .sequence = operations_.select_fence_sequence(
+                context.operation_id, fence_.allocate_sequence(), fence_.has_locks()),
             .operation_id = context.operation_id};
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   const auto max_timeout =
@@ -221,6 +222,17 @@ void Session::set_identity(std::uint64_t client_id, std::uint64_t first_number) 
   client_id_ = client_id;
   sequencer_.set_last_sequence(first_number);
   fence_.set_last_sequence(first_number);
+}
+
+void Session::add_seed_servers(std::vector<SeedServer> servers) {
+  if (servers.empty() || has_cluster_map()) return;
+  for (const proto::ServerInfo& configured : router_.get_cluster_map()->servers()) {
+    std::erase_if(servers,
+                  [&](const SeedServer& server) { return server.id == ServerId{configured.id()}; });
+    servers.push_back({ServerId{configured.id()}, configured.address()});
+  }
+  std::ranges::sort(servers, {}, &SeedServer::id);
+  router_.set_cluster_map(rpc::make_seed_map(servers));
 }
 
 Task<void> Session::resend_mutation(OperationLog::InheritedMutation& inherited) {

@@ -145,6 +145,11 @@ class Session {
 
   // Call before the first request. Later sequence numbers exceed `first_number`.
   void set_identity(std::uint64_t client_id, std::uint64_t first_number);
+  // Call before the first request. Adds those of `servers` whose ids the config file lacks.
+  void add_seed_servers(std::vector<SeedServer> servers);
+  void set_map_handler(rpc::Router::MapHandler handler) {
+    router_.set_map_handler(std::move(handler));
+  }
   [[nodiscard]] OperationLog& get_operations() { return operations_; }
   // Sets the result of `inherited`. Waits without limit.
   Task<void> resend_mutation(OperationLog::InheritedMutation& inherited);
@@ -176,7 +181,7 @@ class Session {
   TransferWindow small_upload_window_{loop_};
   TransferWindow large_upload_window_{loop_};
   RequestSequencer sequencer_;
-  OperationLog operations_{sequencer_};
+  mutable OperationLog operations_{sequencer_};  // start_call saves a sequence number.
   LockLeases lock_leases_{loop_};
   mutable LockFence fence_{lock_leases_};  // start_call allocates a sequence number.
   std::map<GroupId, MutationWindow> mutation_windows_;

@@ -270,7 +270,6 @@ void Mount::connect_session(const MountOptions& options) {
   connection_.device =
       runtime::FileDescriptor(fcntl(fuse_session_fd(session_.get()), F_DUPFD_CLOEXEC, 0));
   if (!options.allows_direct_mmap) remove_direct_mmap_flag(init);
-  if (!options.has_acls) remove_acl_flag(init);
   connection_.description.set_init_upcall(init.mem, init.size);
   process_init_upcall();
 }

@@ -33,7 +33,6 @@ struct MountOptions {
   // False before Feature::kRegisteredWriters. The mount then works as before Linux 6.6, which lets
   // it refuse the shared mappings of a descriptor.
   bool allows_direct_mmap = true;
-  bool has_acls = false;            // The setting of the cluster.
   std::string source = "tetherfs";  // The first column of the mount table.
   std::string metrics_address;      // Empty serves no metrics.
   std::string key_restrictions{};   // Those that every daemon of a new mount must have.

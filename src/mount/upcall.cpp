@@ -83,6 +83,20 @@ Task<std::uint64_t> choose_entry_size(const Upcall& upcall, const fuse_entry_par
   }
 }
 
+// A second run of these handlers would have another effect: an FSYNC consumes the error that it
+// reports, and an exchange would swap the saved dentries back. Call before the next commit.
+void save_unrepeatable_result(const Upcall& upcall, const Reply& reply) {
+  const UpcallHeader& header = upcall.get_header();
+  UpcallLog& upcalls = upcall.get_state().saved.get_upcalls();
+  const auto* error = std::get_if<Error>(&reply);
+  if (header.opcode == FUSE_FSYNC && error != nullptr)
+    upcalls.save_result(header.id, to_errno(*error));
+  if ((header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2) &&
+      std::holds_alternative<EmptyReply>(reply) && !upcall.get_caller().is_daemon) {
+    upcalls.save_result(header.id, /*error=*/0);
+  }
+}
+
 Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result) {
   MountState& state = upcall.get_state();
   NodeTable& nodes = state.nodes;
@@ -92,6 +106,7 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
     co_await discard_state_of_earlier_call(upcall);
   }
   Reply reply = co_await handler;
+  save_unrepeatable_result(upcall, reply);
   if (const auto* error = std::get_if<Error>(&reply); error != nullptr && to_errno(*error) == EIO)
     co_await log_io_error(upcall, std::move(operand), *error);
   // The handle of a removed FIFO is stale, and its open sends only a GETATTR.

@@ -281,7 +281,6 @@ int run_mount(const MountArguments& arguments) {
   if (!options.metrics_address.empty()) validate_metrics_address(options.metrics_address);
   const auto root = read_root(arguments, subdirectory);
   if (!root) return report_unusable_cluster(arguments, root.error());
-  options.has_acls = true;
   options.allows_direct_mmap = root->has_registered_writers;
   if (!options.allows_direct_mmap && !arguments.is_read_only) {
     spdlog::warn(

@@ -78,6 +78,14 @@ void add_block(proto::Mutation& mutation, const WriteBlock& block) {
 // if the range needs several. If the extents cannot be read, only its length is bounded.
 Task<WriteBlock::Range> select_hole_step(Session& session, const Call& call, ObjectId file,
                                          std::uint64_t offset, std::uint64_t end_offset) {
+  // The extents no longer show which steps a predecessor has chosen.
+  if (const proto::Mutation* inherited =
+          session.get_operations().find_applied_mutation(call.operation_id);
+      inherited != nullptr && inherited->write().keeps_size() &&
+      inherited->write().extents_size() == 1) {
+    const proto::Extent& extent = inherited->write().extents(0);
+    co_return WriteBlock::Range{extent.offset(), extent.length()};
+  }
   int extent_count = 0;
   for (std::uint64_t position = offset;
        position + kMaxExtentsPerHoleStep < std::min(end_offset, offset + kMaxWriteBytes);) {

@@ -36,6 +36,11 @@ Task<Result<T>> publish(Session& session, const Call& call,
   }
 }
 
+// A predecessor has made the checks, and the names may since have passed to other objects.
+bool is_already_published(Session& session, const Call& call) {
+  return session.get_operations().find_applied_mutation(call.operation_id) != nullptr;
+}
+
 // Returns the objects that `entries` name. The rename itself reports an entry that is invalid.
 Task<Result<std::vector<DirectoryEntry>>> find_objects(Session& session, const Call& call,
                                                        std::vector<EntryOperand> entries) {
@@ -58,7 +63,8 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
     if (mode == RenameMode::kExchange) entries.push_back(target);
     return find_objects(session, call, std::move(entries));
   };
-  if (files.has_running_writer() || !lost_writes.is_empty()) {
+  if ((files.has_running_writer() || !lost_writes.is_empty()) &&
+      !is_already_published(session, call)) {
     const auto objects = co_await find_moved_objects();
     if (!objects) co_return objects.error();
     for (const DirectoryEntry& object : *objects) {
@@ -81,8 +87,10 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
 
 Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Call call,
                                          ObjectId object, EntryOperand entry) {
-  if (const auto status = co_await files.prepare_publication(call, object); !status)
-    co_return status.error();
+  if (!is_already_published(session, call)) {
+    if (const auto status = co_await files.prepare_publication(call, object); !status)
+      co_return status.error();
+  }
   const auto linked = co_await publish<Attributes>(session, call, [&] {
     return create_link(session, call, object, entry.directory, entry.name);
   });

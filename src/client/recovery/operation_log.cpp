@@ -57,6 +57,13 @@ void OperationLog::attach_store(runtime::StateStore& store, RunningPredicate is_
         runtime::parse_saved_message<proto::SavedAcceptedBytes>(record.get_bytes()).byte_count();
     operation.accepted_bytes_record = std::move(record);
   }
+  for (auto& record : store.take_records(proto::SAVED_OPERATION_FENCE)) {
+    if (!is_running_(record.get_key())) continue;
+    Operation& operation = operations_[record.get_key()];
+    operation.inherited_fence_sequence =
+        runtime::parse_saved_message<proto::SavedOperationFence>(record.get_bytes()).sequence();
+    operation.fence_record = std::move(record);
+  }
 }
 
 void OperationLog::finish_recovery() {
@@ -86,6 +93,23 @@ runtime::StateStore::Record OperationLog::save_mutation(const Call& call, GroupI
   return record;
 }
 
+// Each later request for an unlock commits the record.
+std::uint64_t OperationLog::select_fence_sequence(std::uint64_t operation_id,
+                                                  std::uint64_t sequence, bool has_locks) {
+  if (store_ == nullptr || operation_id == 0) return sequence;
+  const auto operation = operations_.find(operation_id);
+  const bool is_known = operation != operations_.end();
+  if (is_known && operation->second.inherited_fence_sequence != 0)
+    sequence = operation->second.inherited_fence_sequence;
+  if (has_locks && !(is_known && operation->second.fence_record) && is_running_(operation_id)) {
+    proto::SavedOperationFence saved;
+    saved.set_sequence(sequence);
+    operations_[operation_id].fence_record =
+        runtime::save_message(*store_, proto::SAVED_OPERATION_FENCE, operation_id, saved);
+  }
+  return sequence;
+}
+
 void OperationLog::retain_mutation(std::uint64_t operation_id, Retention retention) {
   if (store_ != nullptr && operation_id != 0 && is_running_(operation_id))
     operations_[operation_id].retentions.push_back(std::move(retention));
@@ -104,6 +128,19 @@ bool OperationLog::finish_operation(std::uint64_t operation_id) {
   return !operations_.empty() && operations_.erase(operation_id) > 0;
 }
 
+void OperationLog::start_repetition(std::uint64_t operation_id, std::uint64_t default_sequence) {
+  Operation& operation = operations_[operation_id];
+  if (operation.inherited_fence_sequence == 0)
+    operation.inherited_fence_sequence = default_sequence;
+  // Version 1 of the saved state has only these.
+  for (const InheritedMutation& inherited : operation.inherited_mutations) {
+    if (inherited.fence_sequence != 0) {
+      operation.inherited_fence_sequence =
+          std::min(operation.inherited_fence_sequence, inherited.fence_sequence);
+    }
+  }
+}
+
 std::vector<OperationLog::InheritedMutation*> OperationLog::list_unresolved_mutations(
     std::uint64_t operation_id) {
   std::vector<InheritedMutation*> mutations;
@@ -117,6 +154,13 @@ std::vector<OperationLog::InheritedMutation*> OperationLog::list_unresolved_muta
 bool OperationLog::has_inherited_result(std::uint64_t operation_id) const {
   const auto operation = operations_.find(operation_id);
   return operation != operations_.end() && !operation->second.inherited_mutations.empty();
+}
+
+const proto::Mutation* OperationLog::find_applied_mutation(std::uint64_t operation_id) const {
+  if (!has_inherited_result(operation_id)) return nullptr;
+  const auto& mutations = operations_.at(operation_id).inherited_mutations;
+  const auto inherited = std::ranges::find_if(mutations, &InheritedMutation::may_be_applied);
+  return inherited != mutations.end() ? &inherited->mutation : nullptr;
 }
 
 std::optional<Result<proto::MutationReply>> OperationLog::take_inherited_result(

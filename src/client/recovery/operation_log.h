@@ -70,6 +70,10 @@ class OperationLog {
   [[nodiscard]] runtime::StateStore::Record save_mutation(const Call& call, GroupId partition,
                                                           std::uint64_t session_index,
                                                           const proto::Mutation& mutation);
+  // Returns the LockFence sequence for a call of the operation. That is `sequence`, unless the
+  // operation is repeated. `has_locks` makes it save the first one.
+  [[nodiscard]] std::uint64_t select_fence_sequence(std::uint64_t operation_id,
+                                                    std::uint64_t sequence, bool has_locks);
   // Call when the mutation has succeeded, or may have.
   void retain_mutation(std::uint64_t operation_id, Retention retention);
   // Call when a write has entered a buffer.
@@ -79,10 +83,14 @@ class OperationLog {
 
   // For a repeated operation
 
+  // Gives the operation the LockFence sequence that was saved with it, or else `default_sequence`.
+  void start_repetition(std::uint64_t operation_id, std::uint64_t default_sequence);
   // The caller sets the result of each, before it repeats the operation.
   [[nodiscard]] std::vector<InheritedMutation*> list_unresolved_mutations(
       std::uint64_t operation_id);
   [[nodiscard]] bool has_inherited_result(std::uint64_t operation_id) const;
+  // Returns the first inherited mutation that may have been applied and was not taken, or null.
+  [[nodiscard]] const proto::Mutation* find_applied_mutation(std::uint64_t operation_id) const;
   // Returns the result of the inherited mutation that has the purpose of `mutation`, once.
   [[nodiscard]] std::optional<Result<proto::MutationReply>> take_inherited_result(
       std::uint64_t operation_id, const proto::Mutation& mutation);
@@ -95,6 +103,8 @@ class OperationLog {
     std::list<InheritedMutation> inherited_mutations;
     std::uint64_t accepted_byte_count = 0;
     runtime::StateStore::Record accepted_bytes_record;
+    std::uint64_t inherited_fence_sequence = 0;  // Not 0 for a repeated operation.
+    std::optional<runtime::StateStore::Record> fence_record;
   };
 
   RequestSequencer& sequencer_;

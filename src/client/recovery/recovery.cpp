@@ -28,7 +28,26 @@ void Recovery::attach_store(runtime::StateStore& store,
   session_.set_identity(identity.client_id(), store.get_first_number());
   files_.get_poller().set_identity(identity.writer_session(), store.get_first_number());
   session_.get_operations().attach_store(store, std::move(is_running));
+  first_fence_sequence_ = session_.get_lock_fence().allocate_sequence();
   locks_.attach_store(store);
+
+  std::vector<SeedServer> servers;
+  for (const auto& [id, address] : identity.server_addresses())
+    servers.push_back({ServerId{id}, address});
+  session_.add_seed_servers(std::move(servers));
+  session_.set_map_handler([this, identity](const rpc::SharedClusterMap& map) mutable {
+    identity.clear_server_addresses();
+    for (const proto::ServerInfo& server : map->servers())
+      (*identity.mutable_server_addresses())[server.id()] = server.address();
+    identity_ = runtime::save_message(*store_, proto::SAVED_CLIENT, /*key=*/0, identity);
+  });
+
+  // `recover` may wait for one partition for longer than the others keep their orphans.
+  for (const auto& record : store.peek_records(proto::SAVED_DESCRIPTOR)) {
+    const auto saved = runtime::parse_saved_message<proto::SavedDescriptor>(record.get_bytes());
+    open_reporter_.retain(open_objects_.emplace_back(ObjectId{saved.object()}));
+  }
+  open_reporter_.report_at_once();
 }
 
 Task<void> Recovery::recover() {
@@ -47,10 +66,12 @@ Task<void> Recovery::recover() {
 void Recovery::finish_recovery() {
   for (const auto& state : std::exchange(restored_files_, {})) state->writer.resume();
   locks_.resume_changes();
+  for (const ObjectId object : std::exchange(open_objects_, {})) open_reporter_.release(object);
   open_reporter_.report_at_once();
 }
 
 Task<void> Recovery::recover_operation(std::uint64_t operation_id) {
+  session_.get_operations().start_repetition(operation_id, first_fence_sequence_);
   for (auto* inherited : session_.get_operations().list_unresolved_mutations(operation_id)) {
     co_await session_.resend_mutation(*inherited);
     proto::WriterUpdate update = inherited->get_writer_update();
@@ -71,7 +92,7 @@ void Recovery::finish_operation(std::uint64_t operation_id) {
 }
 
 bool Recovery::has_inherited_result(std::uint64_t operation_id) const {
-  return session_.get_operations().has_inherited_result(operation_id);
+  return session_.get_operations().find_applied_mutation(operation_id) != nullptr;
 }
 
 std::uint64_t Recovery::get_written_byte_count(std::uint64_t operation_id) const {

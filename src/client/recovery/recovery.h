@@ -52,6 +52,9 @@ class Recovery {
   LockManager& locks_;
   runtime::StateStore* store_ = nullptr;
   runtime::StateStore::Record identity_;
+  // Precedes the inherited unlocks, which an operation without a saved sequence may precede too.
+  std::uint64_t first_fence_sequence_ = 0;
+  std::vector<ObjectId> open_objects_;  // Retained until the Files retain them.
   std::vector<std::shared_ptr<FileState>> restored_files_;
   std::set<std::uint64_t> restored_registrations_;
 };

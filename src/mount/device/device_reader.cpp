@@ -49,8 +49,13 @@ DeviceReader::DeviceReader(runtime::EpollEventLoop& loop, MountState& state,
 }
 
 Task<void> DeviceReader::repeat_upcall(std::uint64_t id) {
+  UpcallLog& upcalls = state_.saved.get_upcalls();
+  if (const std::optional<int> error = upcalls.find_result(id)) {
+    write_raw_reply(state_.session, {.unique = id}, *error);
+    co_return upcalls.record_reply(id);
+  }
   co_await state_.client.get_recovery().recover_operation(id);
-  const std::span<const char> saved = state_.saved.get_upcalls().get_bytes(id);
+  const std::span<const char> saved = upcalls.get_bytes(id);
   std::vector<char> bytes(saved.begin(), saved.end());
   dispatch_upcall({.size = bytes.size(), .mem = bytes.data()});
 }

@@ -74,10 +74,6 @@ void remove_direct_mmap_flag(fuse_buf& upcall) {
     static_cast<InitUpcall*>(upcall.mem)->arguments.flags2 &= ~std::uint32_t{kDirectMmapFlag >> 32};
 }
 
-void remove_acl_flag(fuse_buf& upcall) {
-  static_cast<InitUpcall*>(upcall.mem)->arguments.flags &= ~FUSE_POSIX_ACL;
-}
-
 bool has_acl_flag(std::string_view upcall) {
   InitUpcall init{};
   std::memcpy(&init, upcall.data(), std::min(sizeof init, upcall.size()));

@@ -19,8 +19,7 @@ namespace tetherfs::mount {
 
 // Removes the offer of FUSE_DIRECT_IO_ALLOW_MMAP from the INIT in `upcall`.
 void remove_direct_mmap_flag(fuse_buf& upcall);
-// Removes FUSE_POSIX_ACL from an INIT. Successors get the changed upcall, and so know the outcome.
-void remove_acl_flag(fuse_buf& upcall);
+// Release 0.2.0 has removed FUSE_POSIX_ACL from the saved INIT if ACLs were off.
 [[nodiscard]] bool has_acl_flag(std::string_view upcall);
 
 }  // namespace tetherfs::mount

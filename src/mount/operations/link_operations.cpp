@@ -2,6 +2,7 @@
 #include <string>
 
 #include "base/access.h"
+#include "client/recovery/recovery.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
 #include "mount/upcall.h"
@@ -37,7 +38,8 @@ Task<Result<Attributes>> link_node(const Upcall& upcall, fuse_ino_t node, Object
   MountState& state = upcall.get_state();
   const Context context = upcall.get_context();
   const ObjectId id = state.nodes.get_object(node);
-  if (context.credentials.uid != 0) {
+  if (context.credentials.uid != 0 &&
+      !state.client.get_recovery().has_inherited_result(context.operation_id)) {
     const auto object = co_await state.client.get_attributes(context, id, Via::kDescriptor);
     if (!object) co_return object;
     // The kernel tests these two bits before its GETATTR.

@@ -13,6 +13,7 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::seconds kCleanUpInterval{5};
+constexpr std::size_t kNodesPerBatch = 2048;
 
 }  // namespace
 
@@ -26,11 +27,11 @@ void SavedMount::attach_store(runtime::StateStore& store) {
     state_.nodes.get_saved_nodes().mark_changed(node);
     store_->commit();
   });
-  attach_nodes();
   attach_threads();
 }
 
 Task<void> SavedMount::recover() {
+  co_await attach_nodes();
   co_await state_.client.get_recovery().recover();
   attach_descriptors();
   state_.files.restore_baselines();
@@ -107,7 +108,8 @@ void SavedMount::remove_answered_upcalls() {
       [this](std::uint64_t id) { state_.client.get_recovery().finish_operation(id); });
 }
 
-void SavedMount::attach_nodes() {
+// Millions of nodes take longer than the lease of a lock, so the client must run in between.
+Task<void> SavedMount::attach_nodes() {
   const auto encode = [this](fuse_ino_t node, proto::SavedNode& saved) {
     const auto permissions = state_.permissions.find_permissions(node);
     if (node == FUSE_ROOT_ID ? !state_.permissions.contains(node)
@@ -142,8 +144,9 @@ void SavedMount::attach_nodes() {
     }
     if (saved.is_sealed()) state_.sealed_inodes.restore_inode(node, saved.is_interior());
   };
-  state_.nodes.get_saved_nodes().attach<proto::SavedNode>(*store_, proto::SAVED_NODE, encode,
-                                                          restore);
+  auto restore_batch = state_.nodes.get_saved_nodes().attach_in_batches<proto::SavedNode>(
+      *store_, proto::SAVED_NODE, encode, restore);
+  while (restore_batch(kNodesPerBatch)) co_await runtime::sleep_for(state_.loop, {});
 }
 
 void SavedMount::attach_threads() {

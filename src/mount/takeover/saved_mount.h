@@ -36,7 +36,7 @@ class SavedMount {
   void remove_answered_upcalls();
 
  private:
-  void attach_nodes();
+  Task<void> attach_nodes();
   void attach_threads();
   void attach_descriptors();
   void attach_locks();

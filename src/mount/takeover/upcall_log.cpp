@@ -49,6 +49,10 @@ void UpcallLog::attach_store(runtime::StateStore& store, int device) {
       upcalls_.emplace(header.unique, std::move(record));
     }
   }
+  for (Record& record : store.take_records(proto::SAVED_RESULT)) {
+    if (const std::uint64_t id = record.get_key(); contains(id))
+      results_.emplace(id, std::move(record));
+  }
   allocate_read_buffer();
 }
 
@@ -65,6 +69,20 @@ void UpcallLog::save_upcall() {
   store_->commit();
 }
 
+void UpcallLog::save_result(std::uint64_t id, int error) {
+  if (!contains(id)) return;
+  const Record& record = results_[id] = store_->add_record(proto::SAVED_RESULT, id, sizeof error);
+  std::memcpy(record.get_bytes().data(), &error, sizeof error);
+}
+
+std::optional<int> UpcallLog::find_result(std::uint64_t id) const {
+  const auto result = results_.find(id);
+  if (result == results_.end()) return std::nullopt;
+  int error = 0;
+  std::memcpy(&error, result->second.get_bytes().data(), sizeof error);
+  return error;
+}
+
 void UpcallLog::record_reply(std::uint64_t id) {
   const std::scoped_lock lock(mutex_);
   answered_ids_.push_back(id);
@@ -74,6 +92,7 @@ void UpcallLog::remove_answered_upcalls(absl::FunctionRef<void(std::uint64_t)> o
   if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) removed_ids_.swap(answered_ids_);
   for (const std::uint64_t id : removed_ids_) {
     upcalls_.erase(id);
+    results_.erase(id);
     on_removal(id);
   }
   removed_ids_.clear();

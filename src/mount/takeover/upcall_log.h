@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,10 @@ class UpcallLog {
   // Call after each successful read, before the upcall is changed. Commits the store. The memory of
   // that read stays valid until remove_answered_upcalls.
   void save_upcall();
+  // For an upcall whose reply is only `error`, which may be 0. After the next commit, a successor
+  // sends that reply instead of running the handler again.
+  void save_result(std::uint64_t id, int error);
+  [[nodiscard]] std::optional<int> find_result(std::uint64_t id) const;
   // Call after the reply was written.
   void record_reply(std::uint64_t id);
   void remove_answered_upcalls(absl::FunctionRef<void(std::uint64_t id)> on_removal);
@@ -41,6 +46,7 @@ class UpcallLog {
   runtime::StateStore* store_ = nullptr;
   runtime::StateStore::Record read_buffer_;
   absl::flat_hash_map<std::uint64_t, runtime::StateStore::Record> upcalls_;
+  absl::flat_hash_map<std::uint64_t, runtime::StateStore::Record> results_;
   std::vector<std::uint64_t> removed_ids_;
 
   std::mutex mutex_;

@@ -44,17 +44,28 @@ class SavedTable {
   // message)` returns false if the key is absent, and must neither mark a key nor commit.
   template <typename Message, typename Encode, typename Restore>
   void attach(StateStore& store, StateStore::RecordType type, Encode encode, Restore restore) {
+    attach_in_batches<Message>(store, type, std::move(encode), std::move(restore))(SIZE_MAX);
+  }
+  // As `attach`, but only the result calls `restore`: for up to its argument's number of records.
+  // It returns whether any remain, and until then no other key may be marked.
+  template <typename Message, typename Encode, typename Restore>
+  [[nodiscard]] auto attach_in_batches(StateStore& store, StateStore::RecordType type,
+                                       Encode encode, Restore restore) {
     store_ = &store;
     save_key_ = [&store, type, encode, message = Message()](std::uint64_t key) mutable {
       message.Clear();
       return encode(key, message) ? std::optional(save_message(store, type, key, message))
                                   : std::nullopt;
     };
-    for (StateStore::Record& record : store.take_records(type)) {
-      const std::uint64_t key = record.get_key();
-      const auto message = parse_saved_message<Message>(record.get_bytes());
-      if (records_.try_emplace(key, std::move(record)).second) restore(key, message);
-    }
+    return [this, restore, records = store.take_records(type),
+            index = std::size_t{0}](std::size_t max_count) mutable {
+      for (; index < records.size() && max_count > 0; ++index, --max_count) {
+        const std::uint64_t key = records[index].get_key();
+        const auto message = parse_saved_message<Message>(records[index].get_bytes());
+        if (records_.try_emplace(key, std::move(records[index])).second) restore(key, message);
+      }
+      return index < records.size();
+    };
   }
 
   // Call after the change, or before it if no commit can come in between.

@@ -57,6 +57,10 @@ class StateStore {
   // Returns the records that earlier stores have left, by ascending key. A second call returns
   // none.
   [[nodiscard]] std::vector<Record> take_records(RecordType type);
+  // Returns those that take_records would, in any order.
+  [[nodiscard]] std::span<const Record> peek_records(RecordType type) {
+    return recovered_records_[type];
+  }
   // The caller fills the bytes before the next commit. Aborts if the file cannot grow.
   [[nodiscard]] Record add_record(RecordType type, std::uint64_t key, std::size_t byte_count);
   // Includes the changed keys of each SavedTable. Makes no system call unless the file must grow.
