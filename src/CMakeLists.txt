@@ -51,12 +51,14 @@ set_target_properties(tetherfs_c_api PROPERTIES OUTPUT_NAME tetherfs SOVERSION 0
 set_target_properties(tetherfs_base tetherfs_protocol tetherfs_runtime tetherfs_rpc tetherfs_client
                       PROPERTIES POSITION_INDEPENDENT_CODE ON)
 
-# It needs only glibc, because a program may bring its own libstdc++.
+# It needs only glibc, because a program may bring its own libstdc++. Lazy binding would save all
+# registers on the stack of a signal handler.
 add_library(tetherfs_preload MODULE preload/preload.cpp)
 target_include_directories(tetherfs_preload PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_options(tetherfs_preload PRIVATE -fno-exceptions -fno-delete-null-pointer-checks
                        -fno-sanitize=all)
-target_link_options(tetherfs_preload PRIVATE -nostdlib++ -fno-sanitize=all LINKER:--as-needed)
+target_link_options(tetherfs_preload PRIVATE -nostdlib++ -fno-sanitize=all LINKER:--as-needed
+                    LINKER:-z,now)
 set_target_properties(tetherfs_preload PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS cli/*.cpp)

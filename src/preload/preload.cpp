@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <climits>
 #include <cstdio>
 #include <optional>
 #include <string_view>
@@ -19,12 +18,16 @@
 namespace tetherfs::preload {
 namespace {
 
+// A signal handler may have a stack of only 8 KiB, so a longer path takes the ordinary call.
+constexpr std::size_t kMaxDirectoryBytes = 1023;
+
 struct PathArgument {
   PathArgument(int base, const char* full_path) : base_directory(base), path(full_path) {
     if (path == nullptr) return;
     std::string_view text = path;
     directory = {path, text.rfind('/') + 1};
-    is_valid = text.size() < PATH_MAX && text.size() - directory.size() <= kMaxNameBytes;
+    is_valid =
+        directory.size() <= kMaxDirectoryBytes && text.size() - directory.size() <= kMaxNameBytes;
     text.remove_prefix(directory.size());
     if (is_valid) std::ranges::copy(text, name.begin());
   }
@@ -42,7 +45,7 @@ class ParentDirectory {
   // send_ioctl fails unless the kernel lets the caller change the directory.
   explicit ParentDirectory(const PathArgument& path) {
     if (!path.is_valid) return;
-    std::array<char, PATH_MAX> directory{'.'};
+    std::array<char, kMaxDirectoryBytes + 1> directory{'.'};
     std::ranges::copy(path.directory, directory.begin());
     descriptor_ = static_cast<int>(syscall(SYS_openat, path.base_directory, directory.data(),
                                            O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -79,15 +82,19 @@ int send_unlink(const PathArgument& file) {
 int send_rename(const PathArgument& source, const PathArgument& target, unsigned flags) {
   if (!target.is_valid) return -1;
   RenameRequest request{.source_name = source.name, .target_name = target.name, .flags = flags};
-  const ParentDirectory source_parent(source);
+  // Each parent is closed before the next is opened. Its descriptor could otherwise take the number
+  // of a closed one that the other path starts from.
+  std::optional<std::uint64_t> target_mount_id;
   if (source.base_directory != target.base_directory || source.directory != target.directory) {
     const ParentDirectory target_parent(target);
-    const std::optional<std::uint64_t> mount_id = source_parent.read_mount_id();
-    if (!mount_id || mount_id != target_parent.read_mount_id() ||
+    target_mount_id = target_parent.read_mount_id();
+    if (!target_mount_id ||
         target_parent.send_ioctl(kGetTokenIoctl, &request.target) != kSuccessResult) {
       return -1;
     }
   }
+  const ParentDirectory source_parent(source);
+  if (target_mount_id && target_mount_id != source_parent.read_mount_id()) return -1;
   return source_parent.send_ioctl(kRenameIoctl, &request);
 }
 

@@ -83,11 +83,13 @@ Task<Reply> rename_file(Upcall upcall, ObjectId directory, preload::RenameReques
     target.directory = ObjectId{request.target.directory};
   }
   const Context context = upcall.get_unprivileged_context();
-  // A directory is left to the kernel, which then moves its dentry and the mounts below it.
+  // A directory is left to the kernel, which then moves its dentry and the mounts below it. So is
+  // an open file, whose dentry gives its path in /proc.
   if (!client.get_recovery().has_inherited_result(context.operation_id)) {
     const auto entry = co_await client.lookup_entry(context, directory, source.name);
     if (!entry) co_return entry.error();
     if (entry->type == ObjectType::kDirectory) co_return Error::kIsDirectory;
+    if (upcall.get_state().descriptors.is_open(entry->id)) co_return Error::kUnsupported;
   }
   const RenameMode mode = request.flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
   co_return make_mutation_reply(

@@ -2,8 +2,10 @@
 #include <fcntl.h>
 #include <sys/inotify.h>
 #include <sys/mount.h>
+#include <ucontext.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <cstdio>
@@ -35,7 +37,7 @@ class MountPreloadTest : public MountTest {
     library_ = dlopen(path.c_str(), RTLD_NOW);
     ASSERT_NE(library_, nullptr) << path;
     fs::create_directory(a / "output");
-    write_text_file(a / "file", "result");
+    write_text_file(b / "file", "result");
   }
 
   [[nodiscard]] int rename_with_library(const fs::path& source, const fs::path& target,
@@ -58,12 +60,13 @@ TEST_F(MountPreloadTest, FilesBypassTheKernelAndDirectoriesDoNot) {
     int byte_count = 0;
     return ioctl(events.get(), FIONREAD, &byte_count) != 0 || byte_count > 0;
   };
-  const FileDescriptor file = open_file(a / "file", O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(b / "file", O_WRONLY | O_APPEND);
   ASSERT_EQ(try_write(file, "s"), 0);
+  ASSERT_EQ(try_stat(a / "file"), 0);
   ASSERT_EQ(rename_with_library(a / "file", a / "output/file"), 0);
   for (const fs::path& mount : {a, b}) {
     EXPECT_EQ(try_stat(mount / "file"), ENOENT);
-    EXPECT_EQ(read_content(mount / "output/file"), "results");
+    EXPECT_EQ(fs::file_size(mount / "output/file"), 7);
   }
   ASSERT_EQ(rename_with_library(a / "output/file", a / "old"), 0);
   ASSERT_EQ(rename_with_library(a / "old", a / "older"), 0);
@@ -75,6 +78,55 @@ TEST_F(MountPreloadTest, FilesBypassTheKernelAndDirectoriesDoNot) {
   ASSERT_EQ(rename_with_library(a / "output", a / "done"), 0);
   EXPECT_TRUE(has_event());
   for (const fs::path& mount : {a, b}) EXPECT_THAT(list_names(mount), ElementsAre("done"));
+}
+
+TEST_F(MountPreloadTest, DescriptorHasThePathAfterItsRename) {
+  const FileDescriptor file = open_file(a / "file", O_WRONLY | O_APPEND);
+  ASSERT_EQ(try_write(file, "s"), 0);
+  ASSERT_EQ(rename_with_library(a / "file", a / "output/file"), 0);
+  EXPECT_EQ(fs::read_symlink("/proc/self/fd/" + std::to_string(file.get())), a / "output/file");
+  for (const fs::path& mount : {a, b}) {
+    EXPECT_EQ(try_stat(mount / "file"), ENOENT);
+    EXPECT_EQ(read_content(mount / "output/file"), "results");
+  }
+}
+
+TEST_F(MountPreloadTest, RenameFromOrToAClosedDescriptorChangesNothing) {
+  const auto function = reinterpret_cast<decltype(&renameat)>(dlsym(library_, "renameat"));
+  write_text_file(b / "other", "unrelated");
+  const int closed_descriptor = open_file(a / "output", O_RDONLY).get();
+  EXPECT_EQ(get_errno(function(AT_FDCWD, (a / "file").c_str(), closed_descriptor, "other")), EBADF);
+  EXPECT_EQ(get_errno(function(closed_descriptor, "file", AT_FDCWD, (a / "other").c_str())), EBADF);
+  EXPECT_EQ(rename_with_library(a / "file",
+                                "/proc/self/fd/" + std::to_string(closed_descriptor) + "/other"),
+            ENOENT);
+  EXPECT_EQ(read_content(b / "other"), "unrelated");
+}
+
+// SIGSTKSZ is 8 KiB, of which the kernel's signal frame takes up to 3.4 KiB with AVX-512.
+TEST_F(MountPreloadTest, CallsUseLessThanFourKibibytesOfStack) {
+  static const auto rename_file = reinterpret_cast<decltype(&rename)>(dlsym(library_, "rename"));
+  static const auto unlink_file = reinterpret_cast<decltype(&unlink)>(dlsym(library_, "unlink"));
+  const fs::path source = a / "file";
+  const fs::path target = a / "output/file";
+  constexpr char kUnusedByte = 0x5a;
+  std::vector<char> stack(65536, kUnusedByte);
+  ucontext_t caller{};
+  ucontext_t callee{};
+  ASSERT_EQ(getcontext(&callee), 0);
+  callee.uc_stack = {.ss_sp = stack.data(), .ss_size = stack.size()};
+  callee.uc_link = &caller;
+  void (*const make_calls)(const char*, const char*) = [](const char* from, const char* to) {
+    rename_file(from, to);
+    unlink_file(to);
+  };
+  makecontext(&callee, reinterpret_cast<void (*)()>(make_calls), 2, source.c_str(), target.c_str());
+  ASSERT_EQ(swapcontext(&caller, &callee), 0);
+  EXPECT_LT(
+      stack.end() - std::ranges::find_if(stack, [](char byte) { return byte != kUnusedByte; }),
+      4096);
+  EXPECT_EQ(try_stat(source), ENOENT);
+  EXPECT_EQ(try_stat(target), ENOENT);
 }
 
 TEST_F(MountPreloadTest, ErrorsAreThoseOfTheSystemCalls) {
