@@ -34,8 +34,13 @@ the new bytes.
 | Dropped inside the native call that opened it | Published only if it is compressed or an export's script | DuckDB closes the others on success. After a failure it calls `isfile` and `rm` for some plans, which discards the file, and for others nothing |
 
 A finalizer cannot raise, so a loss there sets the exit status 120, as Python does for its standard streams. Storing each write at once would report most
-such errors earlier, but costs a commit per write, and nothing identifies DuckDB at the `open`. `pyarrow.fs.copy_files` can be identified and writes
-1 MiB at a time, so it gets that.
+such errors earlier, but costs a commit per write, and nothing identifies DuckDB at the `open`. `pyarrow.fs.copy_files` writes
+blocks of one length, so a file of pyarrow gets that until the lengths differ. Its other writers pay two commits per file.
+
+A first version looked for the opening call in all threads. Under 16 threads, Python 3.11.2 returned a string as a frame's `f_back`, so only the
+calling thread's frames are read.
 
 Tested with fsspec 2022.11 and 2026.9, and with the pandas, pyarrow and DuckDB of conda-forge: 16 writers, run twice, at a quota and in an outage.
-One still exits with 0 after a loss: an unclosed compressed stream of pyarrow, whose destructor calls `close` and only prints its error.
+Three cases remain. An unclosed compressed stream of pyarrow hides an error of its last writes, because its destructor only prints the error of `close`.
+An unclosed stream of pyarrow over an existing name gives only the warning. A compressed `COPY` of DuckDB whose query fails can leave a partial file at an unused
+name, as it does on a local disk.

@@ -1,5 +1,6 @@
 """An fsspec output is published whole, or its writer learns that it is not."""
 
+import concurrent.futures
 import contextlib
 import errno
 import gc
@@ -177,6 +178,15 @@ def test_copy_files_of_pyarrow_gets_the_error_from_write(file_system, client, fu
         module["copy_files"](file_system, f"{full_directory}/file",
                              operator.methodcaller("write", bytes(100_000)))
     assert client.listdir(full_directory) == []
+
+
+def test_threads_publish_concurrently(file_system, client, directory):
+    def write_released_file(index):
+        file_system.open(f"{directory}/{index}", "wb").write(b"data")
+
+    with concurrent.futures.ThreadPoolExecutor(16) as executor:
+        list(executor.map(write_released_file, range(300)))
+    assert sorted(map(int, client.listdir(directory))) == list(range(300))
 
 
 def test_output_in_a_collected_cycle_is_not_published(file_system, client, directory):

@@ -1,4 +1,7 @@
-"""What the call stack tells about a writer. fsspec's files get no signal of success or failure."""
+"""What the call stack tells about a writer. fsspec's files get no signal of success or failure.
+
+It reads only the calling thread's frames. Python 3.11 can free those of others during a traversal.
+"""
 
 import sys
 import threading
@@ -12,12 +15,8 @@ def _iterate_frames(frame: FrameType | None) -> Iterator[FrameType]:
         frame = frame.f_back
 
 
-def _iterate_running_frames() -> Iterator[FrameType]:
-    top_frames = sys._current_frames()
-    # A reference to this frame would be a cycle, which would delay the release of files.
-    top_frames[threading.get_ident()] = sys._getframe(2)
-    for top_frame in top_frames.values():
-        yield from _iterate_frames(top_frame)
+def _get_package(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__", "")).partition(".")[0]
 
 
 class Opener:
@@ -28,10 +27,11 @@ class Opener:
 
     def __init__(self) -> None:
         self.adapter_packages: set[str] = set()  # Those that open the file on its behalf.
+        self._thread_id = threading.get_ident()
         self._call: object = None
         self._instruction = -1
         for frame in _iterate_frames(sys._getframe(1)):
-            package = frame.f_globals.get("__name__", "").partition(".")[0]
+            package = _get_package(frame)
             if package in ("fsspec", "pyarrow"):
                 self.adapter_packages.add(package)
             elif package != "tetherfs":
@@ -39,21 +39,24 @@ class Opener:
                 break
 
     def is_running(self) -> bool:
-        return self._call is None or self._find_instruction() is not None
+        return self._call is None or self._is_native_worker() or self._find_instruction() >= 0
 
     def is_in_opening_call(self) -> bool:
         """Returns whether the library function that has opened the file is still running."""
-        return self._call is None or self._find_instruction() == self._instruction
+        return (self._call is None or self._find_instruction() == self._instruction
+                or not self.adapter_packages and self._is_native_worker())
 
-    def _find_instruction(self) -> int | None:
-        return next((frame.f_lasti for frame in _iterate_running_frames()
-                     if (id(frame), frame.f_code) == self._call), None)
+    def _is_native_worker(self) -> bool:
+        """Returns whether the caller is a thread of a library, which works for the opener."""
+        return threading.get_ident() != self._thread_id and all(
+            _get_package(frame) == "tetherfs" for frame in _iterate_frames(sys._getframe(1)))
 
-
-def is_function_running(module_name: str, function_name: str) -> bool:
-    return any(frame.f_code.co_name == function_name
-               and frame.f_globals.get("__name__") == module_name
-               for frame in _iterate_running_frames())
+    def _find_instruction(self) -> int:
+        """Returns -1 if the call is not on the calling thread's stack."""
+        for frame in _iterate_frames(sys._getframe(1)):
+            if (id(frame), frame.f_code) == self._call:
+                return frame.f_lasti
+        return -1
 
 
 def is_leaving_with_block(error: BaseException) -> bool:

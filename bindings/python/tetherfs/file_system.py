@@ -17,11 +17,10 @@ from fsspec.config import apply_config
 from fsspec.core import get_compression
 
 from tetherfs.attributes import Attributes, convert_attributes
-from tetherfs.call_stack import is_function_running
 from tetherfs.client import Client, resolve_config_path
 from tetherfs.errors import StaleHandleError
 from tetherfs.fsspec_files import (CompressedAppendFile, CompressingFile, InputFile,
-                                   ReadWriteOutputFile, SynchronousOutputFile, TextOutputFile,
+                                   PyarrowOutputFile, ReadWriteOutputFile, TextOutputFile,
                                    WriteOnlyOutputFile)
 from tetherfs.fsspec_moves import check_moves, is_pattern, plan_moves
 from tetherfs.fsspec_output import Output, OutputTransaction
@@ -246,8 +245,8 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
             self.transaction.files.append(output)
         if raw.readable():
             return ReadWriteOutputFile(raw, output)
-        if compression is None and is_function_running("pyarrow.fs", "copy_files"):
-            return SynchronousOutputFile(raw, output)
+        if compression is None and output.is_opened_by_pyarrow():
+            return PyarrowOutputFile(raw, output)
         return WriteOnlyOutputFile(raw, output)
 
     def _find_native_output(self, path: Any) -> Output | None:

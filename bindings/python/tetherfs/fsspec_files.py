@@ -124,17 +124,26 @@ class ReadWriteOutputFile(OutputFile, io.BufferedRandom):  # type: ignore[misc]
     pass
 
 
-class SynchronousOutputFile(WriteOnlyOutputFile):
-    """Stores each write before it returns, for a writer that ignores the error of `close`."""
+class PyarrowOutputFile(WriteOnlyOutputFile):
+    """Stores each write before it returns, as long as all earlier ones had the same length.
+
+    pyarrow.fs.copy_files writes so, and ignores the error of `close`.
+    """
+
+    def __init__(self, raw: RawFile, output: Output) -> None:
+        super().__init__(raw, output)
+        self._write_lengths: set[int] = set()
 
     def write(self, buffer: Any) -> int:
-        try:
-            length = super().write(buffer)
-            self.flush()
-            cast(RawFile, self.raw).sync()
-        except BaseException:
-            self.discard()
-            raise
+        length = super().write(buffer)
+        if len(self._write_lengths) <= 1:
+            self._write_lengths.add(length)
+            try:
+                self.flush()
+                cast(RawFile, self.raw).sync()
+            except BaseException:
+                self._output.abandon(super().close)
+                raise
         return length
 
 

@@ -54,6 +54,9 @@ class Output:
         error = sys.exc_info()[1]
         return None if error is self._opening_error else error
 
+    def is_opened_by_pyarrow(self) -> bool:
+        return "pyarrow" in self._opener.adapter_packages
+
     def is_owned_by_native_call(self) -> bool:
         """Returns whether a running native function, such as a query of DuckDB, has opened it."""
         return (self.is_open and not self._opener.adapter_packages
@@ -85,10 +88,8 @@ class Output:
         if not self.is_open or self._process_id != os.getpid():
             return
         if self._publication.has_failed_write() or (
-                "pyarrow" in self._opener.adapter_packages and self._opener.is_in_opening_call()):
-            # The writer has seen an error, which a transaction must report too.
-            self.discard(close_streams)
-            self.has_ended = False
+                self.is_opened_by_pyarrow() and self._opener.is_in_opening_call()):
+            self.abandon(close_streams)
         elif (is_in_cycle or sys.is_finalizing() or self.get_new_error() is not None
               or not self._opener.is_running()):
             self._store(close_streams)
@@ -119,6 +120,11 @@ class Output:
         with contextlib.suppress(OSError, ValueError):
             close_streams()
         self._publication.discard()
+
+    def abandon(self, close_streams: CloseFunction) -> None:
+        """Discards the file after an error of its writer, which a transaction must report too."""
+        self.discard(close_streams)
+        self.has_ended = False
 
     def _store(self, close_streams: CloseFunction) -> None:
         self.is_open = False
