@@ -19,15 +19,11 @@ namespace tetherfs::c_api {
 class Connection {
  public:
   // Throws SetupError for an unusable config file.
-  Connection(const std::filesystem::path& config_path, Context context, std::uint32_t umask)
-      : config_path_(std::filesystem::absolute(config_path)),
-        context_(std::move(context)),
-        umask_(umask),
-        thread_(config_path) {}
-
+  [[nodiscard]] static std::shared_ptr<Connection> open_connection(
+      const std::filesystem::path& config_path, Context context, std::uint32_t umask);
   // Returns a new connection with the settings of this one, which may be inherited.
   [[nodiscard]] std::shared_ptr<Connection> open_copy() const {
-    return std::make_shared<Connection>(config_path_, context_, umask_);
+    return open_connection(config_path_, context_, umask_);
   }
 
   [[nodiscard]] Client& get_client() const { return thread_.get_client(); }
@@ -65,6 +61,12 @@ class Connection {
   }
 
  private:
+  Connection(const std::filesystem::path& config_path, Context context, std::uint32_t umask)
+      : config_path_(std::filesystem::absolute(config_path)),
+        context_(std::move(context)),
+        umask_(umask),
+        thread_(config_path) {}
+
   const std::filesystem::path config_path_;
   const Context context_;
   const std::uint32_t umask_;

@@ -52,6 +52,8 @@ Task<Status> write_range(Connection& connection, OpenFile& file, std::uint64_t o
 
 Task<Status> truncate_file(Connection& connection, OpenFile& file, std::uint64_t size) {
   if (!file.is_writable()) co_return get_read_only_failure();
+  const auto prepared = co_await file.content->prepare_truncation(connection.get_context());
+  if (!prepared) co_return file.record_write_error(prepared.error());
   const auto result = co_await connection.get_client().set_attributes(
       connection.get_context(), file.id, {.size = size}, Via::kDescriptor);
   if (!result) co_return file.record_write_error(result.error());

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "c_api/path_walk.h"
+#include "client/extended_client.h"
 
 namespace tetherfs::c_api {
 namespace {
@@ -34,6 +35,12 @@ Task<Status> open_existing(Connection& connection, ObjectId object, int flags, V
   if (via == Via::kHandle && attributes->link_count == 0) co_return Error::kStale;
   if (attributes->type == ObjectType::kDirectory) co_return Error::kIsDirectory;
   if (attributes->type != ObjectType::kFile) co_return Failure(EINVAL, "not a regular file");
+  if (access_mode != O_RDONLY) {
+    // The size, the reads and the truncation must follow the unstored writes of other clients.
+    attributes = co_await dynamic_cast<client::ExtendedClient&>(client).wait_for_writers(
+        connection.get_context(), *attributes);
+    if (!attributes) co_return attributes.error();
+  }
   if ((flags & O_TRUNC) != 0) {
     attributes =
         co_await client.set_attributes(connection.get_context(), object, {.size = 0}, Via::kHandle);

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "c_api/connection.h"
+#include "client/extended_file.h"
 
 namespace tetherfs::c_api {
 
@@ -20,14 +21,16 @@ struct OpenFile {
 
   ObjectId id{};
   int flags = 0;
-  std::unique_ptr<File> content;
+  std::unique_ptr<client::ExtendedFile> content;
   bool has_failed_write = false;
 };
 
 [[nodiscard]] inline std::shared_ptr<OpenFile> open_content(Connection& connection,
                                                             const Attributes& file, int flags) {
-  return std::make_shared<OpenFile>(file.id, flags,
-                                    connection.get_client().open_file(file, std::nullopt));
+  File& content = *connection.get_client().open_file(file, std::nullopt).release();
+  return std::make_shared<OpenFile>(
+      file.id, flags,
+      std::unique_ptr<client::ExtendedFile>(&dynamic_cast<client::ExtendedFile&>(content)));
 }
 
 }  // namespace tetherfs::c_api

@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "runtime/descriptor_watcher.h"
+#include "runtime/threads/fork_lock.h"
 #include "runtime/threads/processor_load.h"
 #include "runtime/threads/thread_main.h"
 
@@ -70,6 +71,7 @@ void EpollEventLoop::run() {
 void EpollEventLoop::start(std::string thread_name) {
   thread_ = std::thread([this, name = std::move(thread_name)] {
     set_thread_name(name);
+    const ForkLock fork_lock;
     run();
   });
 }
@@ -100,6 +102,7 @@ void EpollEventLoop::run_iteration(MonotonicTime deadline) {
                         !received_.empty() || timers_.get_next_expiry() <= now ||
                         !deferred_.empty() || !deferred_until_idle_.empty();
   if (!has_work) return;  // Polling is not busy time.
+  const std::unique_lock fork_lock = ForkLock::lock_current_thread();
   dispatch_events();
   run_batch(received_);
   while (timers_.get_next_expiry() <= now && !is_stopped_) timers_.take_next()();

@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import pickle
 import random
+import signal
 import subprocess
 import sys
 
@@ -247,3 +248,82 @@ def test_collection_of_a_cycle_stores_its_open_files(cluster, client, directory,
     subprocess.run([sys.executable, "-c", program], check=True)
     assert sorted(client.listdir(directory)) == ["file", "finalized"]
     assert read_file(client, f"{directory}/file") == b"data"
+
+
+def test_writable_open_follows_the_buffered_writes_of_another_client(client, other_client,
+                                                                     directory):
+    with other_client.open(f"{directory}/log", "wb") as first_file:
+        first_file.write(b"step 1\n")
+        first_file.flush()
+        with client.open(f"{directory}/log", "r+b") as file:
+            file.seek(0, os.SEEK_END)
+            file.write(b"step 2\n")
+    assert read_file(client, f"{directory}/log") == b"step 1\nstep 2\n"
+
+
+def test_revoked_file_cannot_truncate_the_output_of_its_rerun(cluster, client, directory):
+    program = f"""if True:
+        import os, signal, sys, tetherfs
+        file = tetherfs.Client({cluster.config!r}).open("{directory}/out.tmp", "wb").detach()
+        file.write(b"stale")
+        os.kill(os.getpid(), signal.SIGSTOP)
+        for function in (file.sync, lambda: file.truncate(1)):
+            try:
+                function()
+            except OSError as error:
+                print(error.errno)
+    """
+    # A job that is delayed for a second before it stops has no registration to revoke.
+    error_numbers = []
+    for _ in range(5):
+        with subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE) as job:
+            try:
+                os.waitpid(job.pid, os.WUNTRACED)
+                write_file(client, f"{directory}/out.tmp", b"output of the rerun")
+                client.rename(f"{directory}/out.tmp", f"{directory}/out")
+            finally:
+                job.send_signal(signal.SIGCONT)
+            if error_numbers := [int(line) for line in job.stdout]:
+                break
+    assert error_numbers == [errno.EIO, errno.EIO]
+    assert read_file(client, f"{directory}/out") == b"output of the rerun"
+
+
+def test_child_that_is_forked_while_other_threads_connect_can_connect(cluster):
+    program = f"""if True:
+        import os, signal, threading, tetherfs
+        def connect_client():
+            tetherfs.Client({cluster.config!r}).stat("/")
+        def connect_repeatedly():
+            while True:
+                connect_client()
+        for _ in range(4):
+            threading.Thread(target=connect_repeatedly, daemon=True).start()
+        for _ in range(150):
+            if os.fork() == 0:
+                signal.alarm(60)
+                connect_client()
+                os._exit(0)
+            if os.wait()[1] != 0:
+                os._exit(1)
+        os._exit(0)
+    """
+    subprocess.run([sys.executable, "-c", program], check=True)
+
+
+def test_exit_handler_of_the_c_library_can_get_an_error(cluster, directory):
+    # exit(3) destroys thread-local objects before the handler, which gets ECHILD in a child.
+    program = f"""if True:
+        import ctypes, os, tetherfs
+        library, libc = ctypes.CDLL("libtetherfs.so.0"), ctypes.CDLL(None)
+        client = tetherfs.Client({cluster.config!r})
+        file = client.open("{directory}/file", "wb")
+        try:
+            client.stat("{directory}/absent")
+        except FileNotFoundError:
+            libc["__cxa_atexit"](library.tetherfs_sync_file, file.raw._pointer, None)
+        if os.fork() == 0:
+            libc.exit(0)
+        os._exit(os.wait()[1] != 0)
+    """
+    subprocess.run([sys.executable, "-c", program], check=True)
