@@ -85,3 +85,7 @@ Together they took the listing of 300 files from 274–326 ms to 155–266, on t
 
 `MountEntryCacheTest` stops the daemon at random points, and restarts it. With the planted bug `outdated-entry-is-kept`, its four tests of remote changes failed.
 The three rules for races within one `rmdir` or `rename` have no test that forces their window.
+
+## Removal
+
+The mechanism was [deleted](bugs/entry-timeout-deadlock.md) after 34beb6b2, which holds its code.

@@ -53,3 +53,7 @@ The request does not say which inode the kernel has, so no reply is right for bo
 overlayfs copies a file up through `O_TMPFILE` if a test at mount time succeeds. A comment in `ovl_copy_up_tmpfile` says that it must record the linked dentry,
 because the unnamed one cannot be revalidated. The daemon cannot tell whether a kernel has that correction, so it fails the test: a file of mode 0 in a directory of mode 0.
 overlayfs then copies up through a rename. No kernel without the correction was run.
+
+## The upper layer is refused
+
+Testers found more faults of these kinds, so a mount now [fails overlayfs's test of `RENAME_WHITEOUT`](bugs/overlay-upper-layer.md).

@@ -53,3 +53,7 @@ Library clients do not ask for such grants, so that their handles become stale i
 ## Checks
 
 `SealedTreeFaultTest` races changes against the seal and crashes servers during it and during the purge. The linearizability model has no sealed objects.
+
+## Later changes
+
+The kernel now caches only on [a mount of the tree itself](bugs/sealed-directory-hides-move.md), [for one second](bugs/revoked-key-reads-sealed-tree.md), and [no listings](bugs/sealed-listing-and-blocks.md).

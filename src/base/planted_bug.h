@@ -112,7 +112,6 @@ enum class PlantedBug : std::uint8_t {
   kObservedTimeIgnored,
   kOnlyFirstExtentStored,
   kKernelCachesDirectories,
-  kOutdatedEntryIsKept,
   kLeaseCountedFromReply,
   kBatchRenewalPassesRecall,
   kNoAncestryCheck,

@@ -118,7 +118,6 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"open-report-ignored", PlantedBug::kOpenReportIgnored},
       {"observed-time-ignored", PlantedBug::kObservedTimeIgnored},
       {"only-first-extent-stored", PlantedBug::kOnlyFirstExtentStored},
-      {"outdated-entry-is-kept", PlantedBug::kOutdatedEntryIsKept},
       {"kernel-caches-directories", PlantedBug::kKernelCachesDirectories},
       {"lease-counted-from-reply", PlantedBug::kLeaseCountedFromReply},
       {"batch-renewal-passes-recall", PlantedBug::kBatchRenewalPassesRecall},

@@ -183,8 +183,6 @@ void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
     state.orphan_opens.remove_node(node);
     state.permissions.remove_node(node);
     state.acls.remove_node(node);
-    state.sealed_inodes.remove_node(node);
-    state.entry_cache.remove_node(node);
     state.files.forget(node);
     if (const auto fifo = state.retained_fifos.extract(node)) state.client.release(fifo.mapped());
   }

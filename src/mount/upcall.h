@@ -10,7 +10,6 @@
 #include "client/extended_client.h"
 #include "mount/bind_sources.h"
 #include "mount/cache/directory_attributes.h"
-#include "mount/cache/entry_cache.h"
 #include "mount/cache/kernel_acls.h"
 #include "mount/cache/sealed_inodes.h"
 #include "mount/data/descriptor_table.h"
@@ -28,6 +27,7 @@
 #include "mount/node_table.h"
 #include "mount/permission_refresher.h"
 #include "mount/prefetch/operand_prefetcher.h"
+#include "mount/takeover/inherited_timeouts.h"
 #include "mount/takeover/saved_mount.h"
 #include "mount/threads/killed_callers.h"
 #include "mount/threads/operand_tracker.h"
@@ -68,10 +68,9 @@ struct MountState {
   WorkerPool workers{loop};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   ReplyWriter replies{};
-  EntryCache entry_cache{loop,        session,     client, nodes, syscall_threads,
-                         permissions, reconnector, saved};
   KernelAcls acls{};
-  SealedInodes sealed_inodes{loop, session, client, nodes, workers};
+  SealedInodes sealed_inodes{loop, client, nodes};
+  InheritedTimeouts inherited_timeouts{loop, *this};
   DescriptorTable descriptors{client};
   BackgroundBarrier background_barrier{loop, descriptors, syscall_threads};
   FuseKernel kernel{loop,        session, workers,           syscall_threads,

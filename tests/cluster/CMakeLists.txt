@@ -49,11 +49,6 @@ foreach(source ${preload_sources})
   add_dependencies(cluster_test ${name})
 endforeach()
 
-add_executable(entry_detection_test EXCLUDE_FROM_ALL mount/names/entry_cache_test.cpp
-               mount/support/mount_calls.cpp mount/support/mount_data_calls.cpp)
-target_link_libraries(entry_detection_test PRIVATE tetherfs_cluster_support GTest::gtest_main)
-add_dependencies(entry_detection_test tetherfs)
-
 add_executable(bench_detection_test EXCLUDE_FROM_ALL planted/bench_detection_test.cpp
                bench/bench_process.cpp support/build_paths.cpp support/process.cpp
                support/test_cluster.cpp)
@@ -61,11 +56,6 @@ target_link_libraries(bench_detection_test PRIVATE tetherfs_base GTest::gmock GT
 add_dependencies(bench_detection_test tetherfs)
 
 if(TETHERFS_PLANTED_BUGS)
-  add_test(NAME mount.detects_outdated-entry-is-kept
-           COMMAND entry_detection_test --gtest_filter=*.RemoteExchangeIsVisibleAtOnce)
-  set_tests_properties(mount.detects_outdated-entry-is-kept PROPERTIES LABELS planted TIMEOUT 300
-                       ENVIRONMENT TETHERFS_PLANTED_BUG=outdated-entry-is-kept
-                       PASS_REGULAR_EXPRESSION "outdated entry" SKIP_REGULAR_EXPRESSION SKIPPED)
   gtest_discover_tests(bench_detection_test DISCOVERY_MODE PRE_TEST
                        PROPERTIES LABELS planted TIMEOUT 300 PROCESSORS 2)
 endif()

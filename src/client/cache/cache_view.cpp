@@ -18,7 +18,7 @@ CacheView::CacheView(MetadataCache& cache, const Credentials& caller, GroupList 
 
 template <typename T>
 Hit<T> CacheView::make_hit(T value, std::uint64_t version) {
-  if (is_sealed_) return {std::move(value), version, runtime::kNoDeadline};
+  if (is_sealed_) return {std::move(value), version, cache_.sealed_expiry_.monotonic};
   const runtime::MonotonicTime expiry = session_->expiry.monotonic;
   if (expiry - now_.monotonic < kRenewalMargin) cache_.start_renewal(partition_, *session_);
   return {std::move(value), version, expiry};
@@ -97,7 +97,8 @@ const CachedObject* CacheView::find_object(ObjectId id) {
   const CachedObject* object =
       cache_.objects_.find_object(id, session_ != nullptr ? session_->epoch : 0);
   is_sealed_ = object != nullptr && object->epoch == kSealedEpoch;
-  if (is_sealed_ || session_ == nullptr) return object;
+  if (is_sealed_) return now_.is_before(cache_.sealed_expiry_) ? object : nullptr;
+  if (session_ == nullptr) return object;
   if (object != nullptr) session_->use_time = now_.monotonic;
   return now_.is_before(session_->expiry) ? object : nullptr;
 }

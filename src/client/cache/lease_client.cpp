@@ -116,7 +116,7 @@ Task<Result<proto::Response>> LeaseClient::call_and_apply(proto::Request request
   }
   if (response->has_lease()) apply_update(response->lease(), send_time);
   if (response->has_sealed_grants()) {
-    cache_.install_sealed_grants(response->sealed_grants(),
+    cache_.install_sealed_grants(response->sealed_grants(), send_time,
                                  router_.get_cluster_map()->parameters().name_hash_seed());
   }
   co_return response;

@@ -23,6 +23,9 @@ void close_session(LeaseSession& session) {
   session.is_closed = true;
 }
 
+// As long as the longest lease, which bounds the use of a cache after its key's revocation.
+constexpr std::chrono::milliseconds kSealedGrantLifetime{400};
+
 // Returns the object at which `query` starts, or 0.
 std::uint64_t get_first_object(const proto::Query& query) {
   if (query.has_lookup()) return query.lookup().directory();
@@ -120,11 +123,13 @@ void MetadataCache::prepare_sealed_query(proto::Request& request) {
   if (request.query().has_read()) request.mutable_query()->mutable_read()->clear_starts_snapshot();
 }
 
-void MetadataCache::install_sealed_grants(const proto::LeaseUpdate& update,
+void MetadataCache::install_sealed_grants(const proto::LeaseUpdate& update, LeaseTime send_time,
                                           std::uint64_t name_hash_seed) {
   if (!is_enabled_ || !accepts_sealed_grants_) return;
   name_hash_seed_ = name_hash_seed;
   install_grants(update, kSealedEpoch);
+  const LeaseTime expiry = send_time + kSealedGrantLifetime;
+  if (expiry.monotonic > sealed_expiry_.monotonic) sealed_expiry_ = expiry;
 }
 
 std::vector<GroupId> MetadataCache::close_sessions() {

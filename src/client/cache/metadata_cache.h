@@ -57,11 +57,14 @@ class MetadataCache {
 
   // Sealed trees
 
-  // Caches their interior without a lease, so that it also outlives their removal.
+  // Caches their interior without a session, so that it also outlives their removal.
   void accept_sealed_grants() { accepts_sealed_grants_ = true; }
   // Asks for such grants, and lets any replica answer a query about an object that has them.
   void prepare_sealed_query(proto::Request& request);
-  void install_sealed_grants(const proto::LeaseUpdate& update, std::uint64_t name_hash_seed);
+  // Makes all such grants usable for one lease duration from `send_time`, because a server has
+  // accepted the client's key since then.
+  void install_sealed_grants(const proto::LeaseUpdate& update, LeaseTime send_time,
+                             std::uint64_t name_hash_seed);
   void drop_sealed_grants() { objects_.erase_sealed_objects(); }
 
   // Data that a grant covers without containing it. Each is ignored unless its version is granted.
@@ -89,6 +92,7 @@ class MetadataCache {
   const RenewalHandler start_renewal_;
   bool is_enabled_;
   bool accepts_sealed_grants_ = false;
+  LeaseTime sealed_expiry_{};
 
   absl::flat_hash_map<GroupId, LeaseSession> sessions_;
   const std::size_t max_listing_entries_;  // For a listing of several pages.

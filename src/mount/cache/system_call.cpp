@@ -77,9 +77,6 @@ constexpr auto kCallsThatCheckTheLastDirectory = std::to_array<long>({
 constexpr auto kFramesOf32BitCalls =
     std::to_array<std::string_view>({"ia32_", "int80_", "_syscall_32", "_svc_compat"});
 
-constexpr auto kLookupFrames = std::to_array<std::string_view>(
-    {" fuse_lookup", " fuse_dentry_revalidate", " fuse_atomic_open"});
-
 // Returns the native number of the i386 calls open_by_handle_at and pwritev2, and otherwise
 // `number`. x86-64 has no call with either number.
 long translate_32_bit_number(long number) {
@@ -164,6 +161,13 @@ class ProcFileCache {
 
 }  // namespace
 
+bool SystemCall::is_link_of_name() const {
+#ifdef SYS_link
+  if (number == SYS_link) return true;
+#endif
+  return number == SYS_linkat && static_cast<int>(arguments[4]) == 0;
+}
+
 bool SystemCall::is_replacing_rename() const {
   return is_rename && (number != SYS_renameat2 || static_cast<int>(arguments[4]) == 0);
 }
@@ -246,6 +250,8 @@ std::optional<std::uint64_t> read_non_data_page_count(pid_t thread) {
 std::optional<bool> parse_permission_check(std::string_view stack) {
   if (stack.find(" fuse_getattr+") != std::string_view::npos) return false;
   if (stack.find(" fuse_permission+") != std::string_view::npos) return true;
+  // fuse_getattr has no frame if the compiler has made its last call a jump.
+  if (stack.find(" vfs_getattr") != std::string_view::npos) return false;
   return std::nullopt;
 }
 
@@ -266,13 +272,6 @@ std::optional<KernelStack> parse_kernel_stack(std::string_view stack) {
 
 std::optional<KernelStack> read_kernel_stack(pid_t thread) {
   return parse_kernel_stack(read_stack(thread));
-}
-
-bool is_in_lookup(pid_t thread) {
-  const std::string stack = read_stack(thread);
-  return absl::c_any_of(kLookupFrames, [&stack](std::string_view frame) {
-    return stack.find(frame) != std::string::npos;
-  });
 }
 
 std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address) {

@@ -19,6 +19,8 @@ struct SystemCall {
   [[nodiscard]] bool may_be_rename() const {
     return is_rename || (may_return_attributes && !is_lock_free);
   }
+  // True only for a link(2) without flags, whose source is a name and not a descriptor.
+  [[nodiscard]] bool is_link_of_name() const;
   // True only for a rename(2) without flags.
   [[nodiscard]] bool is_replacing_rename() const;
   [[nodiscard]] bool is_chown() const;
@@ -67,10 +69,6 @@ struct KernelStack {
 [[nodiscard]] std::optional<KernelStack> parse_kernel_stack(std::string_view stack);
 // Has the conditions of read_permission_check.
 [[nodiscard]] std::optional<KernelStack> read_kernel_stack(pid_t thread);
-
-// Returns whether the kernel stack of `thread` shows a function that installs the reply to a
-// LOOKUP. May wait for an execve(2), so call it on a SyscallThread.
-[[nodiscard]] bool is_in_lookup(pid_t thread);
 
 // Returns the string at `address`, if absolute paths mean to `thread` what they mean to the daemon.
 // May wait for a page fault on the mount, so call it on a SyscallThread.

@@ -1,5 +1,7 @@
 #include "mount/data/descriptor_table.h"
 
+#include <algorithm>
+
 namespace tetherfs::mount {
 
 std::uint64_t DescriptorTable::add(ObjectId object, vfs::OpenFile* file, std::uint32_t mode) {
@@ -17,6 +19,13 @@ void DescriptorTable::remove(std::uint64_t descriptor) {
   open_counts_.erase(object);
   creations_.erase(object);
   client_.release(object);
+}
+
+bool DescriptorTable::is_open_for_caller(const Attributes& object) const {
+  if (!is_open(object.id) || object.type != ObjectType::kFile) return is_open(object.id);
+  return std::ranges::any_of(descriptors_, [&](const auto& entry) {
+    return entry.second.object == object.id && entry.second.file != nullptr;
+  });
 }
 
 void DescriptorTable::record_writer(std::uint64_t descriptor, std::uint64_t lock_owner) {

@@ -42,6 +42,8 @@ class DescriptorTable {
   [[nodiscard]] std::optional<Attributes> take_creation(pid_t thread, ObjectId file);
 
   [[nodiscard]] bool is_open(ObjectId object) const { return open_counts_.contains(object); }
+  // Like is_open, but ignores the daemon's own descriptors of a regular file.
+  [[nodiscard]] bool is_open_for_caller(const Attributes& object) const;
   [[nodiscard]] vfs::OpenFile* find_open_file(std::uint64_t descriptor) const {
     return descriptors_.at(descriptor).file;
   }

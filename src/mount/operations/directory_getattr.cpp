@@ -1,7 +1,6 @@
 #include "mount/operations/directory_getattr.h"
 
 #include "client/cache/cache_view.h"
-#include "mount/cache/cached_operands.h"
 #include "mount/kernel_types.h"
 #include "mount/threads/current_call.h"
 #include "mount/tree/path_check.h"
@@ -15,20 +14,21 @@ namespace {
 bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
-  if (state.is_stopping || upcall.find_walker() != nullptr) return false;
+  if (state.is_stopping || upcall.find_walker() != nullptr ||
+      state.inherited_timeouts.has_timeouts()) {
+    return false;
+  }
   const auto hit =
       client::CacheView(state.client.get_cache(), {}).find_attributes(state.nodes.get_object(node));
   if (!hit || has_saved_state(upcall) ||
       state.nodes.get_directories().has_duplicate_on_path(node) ||
-      !is_path_confirmed_by_cache(state, node) || !state.entry_cache.are_entries_confirmed(node) ||
-      (upcall.get_call().follows_file_lookup() && may_have_lost_source(upcall, node)) ||
+      !is_path_confirmed_by_cache(state, node) ||
       !state.permissions.record_reply(thread, node, to_stat(hit->value))) {
     return false;
   }
   state.threads.record_get_attributes(thread);
   std::ignore = upcall.get_call().record_get_attributes(node);
-  upcall.get_call().record_confirmation(state.nodes.get_directories().start_observation());
-  state.sealed_inodes.record_directory(node, hit->value);
+  if (node == FUSE_ROOT_ID) state.sealed_inodes.record_root(hit->value.is_sealed);
   upcall.send_reply(hit->value);
   return true;
 }
@@ -57,14 +57,12 @@ bool try_answer_own_root_check(const Upcall& upcall) {
 Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
+  if (state.inherited_timeouts.has_timeouts()) co_await state.inherited_timeouts.wait_for_expiry();
   if (DentryWalker* walker = upcall.find_walker()) {
-    if (!co_await state.entry_cache.expire_entries(walker->list_changes()))
-      co_return InterruptedReply{};
     const auto attributes = co_await walker->answer_get_attributes(state.nodes.get_object(node));
     co_return attributes ? Reply(*attributes) : attributes.error();
   }
   state.threads.record_get_attributes(thread);
-  const bool follows_file_lookup = upcall.get_call().follows_file_lookup();
   const auto path_status = co_await check_path(upcall, node);
   if (!path_status) co_return path_status.error();
   const auto attributes = co_await state.directory_attributes.get_attributes(thread, node);
@@ -74,11 +72,7 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
     const bool is_refreshed = co_await state.permissions.wait_for_refresh(thread, node, values);
     if (!is_refreshed) co_return Error::kStale;
   }
-  if (!state.syscall_threads.contains(thread)) {
-    const auto status = co_await confirm_cached_entries(upcall, node, follows_file_lookup);
-    if (!status) co_return status.error();
-    state.sealed_inodes.record_directory(node, *attributes);
-  }
+  if (node == FUSE_ROOT_ID) state.sealed_inodes.record_root(attributes->is_sealed);
   co_return *attributes;
 }
 
@@ -86,12 +80,7 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
 
 void serve_directory_getattr(fuse_req_t request, fuse_ino_t node) {
   const Upcall upcall(request);
-  EntryCache& entries = upcall.get_state().entry_cache;
-  if (EntryRefresher* refresher = entries.find_refresher(upcall.get_thread()))
-    return upcall.send_reply(refresher->answer_get_attributes(node));
   upcall.get_state().directory_users.record_caller(upcall.get_thread());
-  entries.record_upcall(upcall.get_thread());
-  if (upcall.get_call().follows_lookup_of(node)) entries.record_traversal(node);
   if (try_answer_from_cache(upcall, node)) return;
   if (node == FUSE_ROOT_ID && try_answer_own_root_check(upcall)) return;
   Upcall::serve(request, get_directory_attributes, node);

@@ -4,7 +4,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/cache/cache_view.h"
-#include "mount/cache/cached_operands.h"
+#include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
 #include "mount/tree/path_check.h"
@@ -114,9 +114,9 @@ std::optional<fuse_ino_t> find_node_to_move(const Upcall& upcall, const NodeEntr
   if (absl::c_linear_search(nodes, source)) return std::nullopt;
   const auto node = dentries.find_movable_node(object, entry.parent);
   // An open directory may be locked, so it keeps one inode. check_path moves that back when needed,
-  // unless it is in a sealed directory and so gets no GETATTR.
+  // unless the kernel caches attributes and so sends no GETATTR.
   if (!node && !nodes.empty() && upcall.get_state().descriptors.is_open(object) &&
-      !upcall.get_state().sealed_inodes.is_sealed(entry.parent))
+      !upcall.get_state().sealed_inodes.is_caching_enabled())
     return nodes.front();
   return node;
 }
@@ -209,17 +209,15 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
     if (object->type != ObjectType::kDirectory) {
       co_return upcall.make_entry(*object, choose_file_node(upcall, entry, *object));
     }
-    const bool is_source = co_await may_be_cached_source(upcall, entry, object->id);
     const auto moved_node = find_node_to_move(upcall, entry, object->id);
-    if (moved_node && remaining_count > 0 && !is_source) {
+    if (moved_node && remaining_count > 0) {
       const DentryMove move{*moved_node, object->id, entry, observation};
       moved_nodes.push_back(*moved_node);
       const bool is_prepared = co_await state.reconnector.prepare_lookup(move);
       remaining_count = is_prepared ? remaining_count - 1 : 0;
       continue;
     }
-    fuse_ino_t node = is_source ? state.nodes.add_directory_node(object->id) : 0;
-    if (!is_source) node = co_await choose_directory_node(upcall, entry, object->id);
+    const fuse_ino_t node = co_await choose_directory_node(upcall, entry, object->id);
     Dentry& dentry = dentries.attach_lookup_result(node, object->id, entry);
     dentry.confirm_entry(observation);
     if (upcall.get_thread() == kUnknownThread) dentry.is_pinned = true;
@@ -252,7 +250,6 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   MountState& state = upcall.get_state();
   DentryTable& dentries = state.nodes.get_directories();
   const bool is_repeated = upcall.get_call().find_repeated_result(entry).has_value();
-  state.entry_cache.record_upcall(upcall.get_thread());
   const bool is_valid = co_await start_lookup(upcall, entry);
   const std::optional<fuse_ino_t> cached_node = dentries.find_hashed_node(entry);
   if (!is_valid) {
@@ -268,49 +265,36 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   if (!is_directory) dentries.unhash_entry(entry);
   const bool is_invalidated = cached_node && state.nodes.get_object(*cached_node) != object;
   upcall.get_call().finish_lookup(is_directory ? reply->ino : 0, is_invalidated ? *cached_node : 0);
-  upcall.get_call().get_lookup().end = dentries.start_observation();
   if (!reply) co_return to_entry_error(reply.error());
   if (upcall.get_thread() != kUnknownThread) {
     state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
   }
-  if (is_directory && !state.sealed_inodes.is_sealed(entry.parent))
-    state.entry_cache.add_timeout(upcall.get_thread(), upcall.get_header().id, entry, *reply);
   co_return *reply;
 }
 
 Task<Reply> lookup_sealed_name(Upcall upcall, NodeEntry entry) {
   MountState& state = upcall.get_state();
   // The kernel has omitted the GETATTR between two components, so they would look like a rename.
-  if (CallState& call = upcall.get_call();
-      !call.find_repeated_result(entry) &&
-      state.sealed_inodes.is_sealed(call.get_lookup().entry.parent)) {
+  if (CallState& call = upcall.get_call(); !call.find_repeated_result(entry)) {
     call.finish_call();
     state.threads.record_get_attributes(upcall.get_thread());
   }
+  const ObjectId directory = get_directory(upcall, entry);
+  const auto parent = co_await state.client.get_attributes(upcall.get_context_without_groups(),
+                                                           directory, Via::kDescriptor);
   // Unless the kernel checks ACLs, only a LOOKUP applies that of the parent.
-  if (!state.acls.is_enabled()) {
-    const auto parent = co_await state.client.get_attributes(
-        upcall.get_context_without_groups(), get_directory(upcall, entry), Via::kDescriptor);
-    if (!parent || parent->has_access_acl) co_return co_await lookup_name(upcall, entry);
-  }
+  if (!parent || !parent->is_sealed || (parent->has_access_acl && !state.acls.is_enabled()))
+    co_return co_await lookup_name(upcall, entry);
   // Unlike lookup_name, this reports a removed directory, and returns no sample of old attributes.
-  const Context context =
-      upcall.get_permitted_context(get_directory(upcall, entry), kAccessExecute);
-  const auto object =
-      co_await state.client.lookup(context, get_directory(upcall, entry), entry.name);
-  if (object && object->type == ObjectType::kDirectory) {
-    for (const fuse_ino_t node : state.nodes.get_directories().list_nodes(object->id)) {
-      if (!co_await state.entry_cache.confirm_entries(node)) co_return Error::kStale;
-    }
-  }
+  const Context context = upcall.get_permitted_context(directory, kAccessExecute);
+  const auto object = co_await state.client.lookup(context, directory, entry.name);
   Reply reply = co_await lookup_name(upcall, entry);
-  if (auto* found = std::get_if<fuse_entry_param>(&reply)) {
-    if (object && ObjectId{found->attr.st_ino} == object->id &&
-        state.sealed_inodes.is_sealed(entry.parent))
-      state.sealed_inodes.record_entry(entry, *object, *found);
-  } else if (object.has_error(Error::kNotFound) && state.sealed_inodes.is_interior(entry.parent) &&
-             entry.parent != FUSE_ROOT_ID) {
-    co_return SealedInodes::make_absence_reply();
+  if (object.has_error(Error::kNotFound)) co_return SealedInodes::make_absence_reply();
+  auto* found = std::get_if<fuse_entry_param>(&reply);
+  if (found != nullptr && object && object->is_sealed &&
+      ObjectId{found->attr.st_ino} == object->id) {
+    if (object->type == ObjectType::kDirectory) found->attr = to_stat(*object);
+    SealedInodes::add_entry_timeout(*found);
   }
   co_return reply;
 }
@@ -328,7 +312,7 @@ Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
   if (DentryWalker* walker = upcall.find_walker()) {
     return lookup_for_walker(upcall, walker, std::move(entry));
   }
-  if (upcall.get_state().sealed_inodes.is_sealed(entry.parent))
+  if (upcall.get_state().sealed_inodes.is_caching_enabled())
     return lookup_sealed_name(upcall, std::move(entry));
   return lookup_name(upcall, std::move(entry));
 }
@@ -337,9 +321,6 @@ Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
 
 void add_lookup_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    const Upcall upcall(request);
-    if (auto* refresher = upcall.get_state().entry_cache.find_refresher(upcall.get_thread()))
-      return upcall.send_reply(refresher->answer_lookup({parent, name}));
     Upcall::serve(request, lookup, NodeEntry{parent, name});
   };
   operations.forget = [](fuse_req_t request, fuse_ino_t node, std::uint64_t count) {

@@ -2,9 +2,9 @@
 #include <string>
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "base/whiteout.h"
-#include "mount/cache/cached_operands.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
@@ -58,8 +58,6 @@ Task<client::EntryOperand> start_removal(const Upcall& upcall, const NodeEntry& 
   std::optional<ObjectId> directory;
   if (const auto node = dentries.find_node(entry)) directory = state.nodes.get_object(*node);
   directory = state.operands.start_removal(upcall.get_thread(), entry, directory);
-  if (const auto node = find_cached_operand(upcall, entry))
-    directory = state.nodes.get_object(*node);
   if (directory && !dentries.find_hashed_node(entry)) {
     // The kernel may mark a directory as deleted that already is.
     const auto attributes = co_await state.client.get_attributes(
@@ -80,7 +78,6 @@ Task<Error> to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error
 void record_removal(const Upcall& upcall, const NodeEntry& entry) {
   upcall.get_state().prefetcher.record_removal({get_directory(upcall, entry), entry.name});
   upcall.get_state().nodes.record_removal(entry);
-  upcall.get_state().entry_cache.forget_operand(entry);
 }
 
 Task<Reply> remove_file(Upcall upcall, NodeEntry entry) {
@@ -95,8 +92,6 @@ Task<Reply> remove_file(Upcall upcall, NodeEntry entry) {
 }
 
 Task<Reply> remove_directory(Upcall upcall, NodeEntry entry) {
-  const EntryCache::Exclusion exclusion(upcall.get_state().entry_cache, entry);
-  if (!co_await upcall.get_state().entry_cache.expire_entry(entry)) co_return Error::kStale;
   client::EntryOperand operand = co_await start_removal(upcall, entry);
   // After EINTR or ENOENT the kernel invalidates the entry.
   const absl::Cleanup suspect_entry = [&, &dentries = upcall.get_state().nodes.get_directories()] {
@@ -118,16 +113,36 @@ Result<RenameMode> to_rename_mode(unsigned flags) {
   return Error::kInvalidArgument;
 }
 
+// overlayfs tests RENAME_WHITEOUT at each mount, between two temporary names in its work directory.
+// No later rename of an overlay has that form. See journal/overlayfs.md.
+Task<bool> is_overlay_probe(const Upcall& upcall, const NodeEntry& source,
+                            const NodeEntry& target) {
+  const Dentry* parent = upcall.get_state().nodes.get_directories().find(source.parent);
+  if (parent == nullptr || parent->entry.name != "work" || source.parent != target.parent ||
+      !source.name.starts_with('#') || !target.name.starts_with('#')) {
+    co_return false;
+  }
+  const auto directory = co_await upcall.get_client().get_attributes(
+      upcall.get_context_without_groups(), get_directory(upcall, source), Via::kDescriptor);
+  co_return directory && (directory->mode & ACCESSPERMS) == 0;
+}
+
 Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsigned flags) {
   if (DentryWalker* walker = upcall.find_walker())
     co_return make_empty_reply(walker->answer_rename());
   const auto mode = to_rename_mode(flags);
   if (!mode) co_return mode.error();
-  EntryCache& entries = upcall.get_state().entry_cache;
-  const EntryCache::Exclusion source_exclusion(entries, source);
-  const EntryCache::Exclusion target_exclusion(entries, target);
-  if (!co_await entries.expire_entry(source)) co_return Error::kStale;
-  if (!co_await entries.expire_entry(target)) co_return Error::kStale;
+  if (flags == RENAME_WHITEOUT) {
+    const bool is_probe = co_await is_overlay_probe(upcall, source, target);
+    if (is_probe) {
+      spdlog::warn(
+          "refusing an overlayfs mount by thread {}: TetherFS cannot hold its upperdir and "
+          "workdir. "
+          "Put them on a local file system; lowerdir may be on TetherFS",
+          upcall.get_thread());
+      co_return Error::kInvalidArgument;
+    }
+  }
   const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), target);
   RenameOperand source_operand{source, {get_directory(upcall, source), source.name}};
   RenameOperand target_operand{target, co_await start_removal(upcall, target)};
@@ -140,8 +155,6 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
       upcall.get_permitted_context(target_operand.operand.directory, kAccessExecute).credentials,
       source_operand.operand, target_operand.operand);
   upcall.get_state().nodes.record_rename(source, target, *mode == RenameMode::kExchange);
-  entries.forget_operand(source);
-  entries.forget_operand(target);
   if (file && may_replace) {
     co_await upcall.get_state().link_counts.prepare_removal(*file, upcall.get_thread());
   }

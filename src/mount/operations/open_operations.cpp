@@ -16,8 +16,6 @@ namespace {
 
 fuse_file_info add_directory_descriptor(const Upcall& upcall, ObjectId directory) {
   fuse_file_info reply{};
-  reply.keep_cache = reply.cache_readdir =
-      upcall.get_state().sealed_inodes.is_interior(upcall.get_header().node);
   reply.fh = upcall.get_state().descriptors.add(directory);
   return reply;
 }
@@ -69,7 +67,7 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   }
   if (!object) co_return object.error();
   if (object->is_sealed && (access_mask & kAccessWrite) != 0) co_return Error::kSealed;
-  if (object->link_count == 0 && !state.descriptors.is_open(id)) {
+  if (object->link_count == 0 && !state.descriptors.is_open_for_caller(*object)) {
     const bool is_stale = co_await is_orphan_refused(upcall, *object);
     if (is_stale) co_return Error::kStale;
   } else {
@@ -143,21 +141,12 @@ FileNaming get_naming(const Upcall& upcall, int flags) {
   return (flags & O_EXCL) != 0 ? FileNaming::kNeverNamed : FileNaming::kUnnamed;
 }
 
-// overlayfs tests for O_TMPFILE with the mode 0 in its work directory, which has the mode 0 too. If
-// that works, many kernels keep the unnamed dentry of each file that they copy up. No LOOKUP can
-// revalidate such a dentry. See journal/overlayfs.md.
-bool is_overlay_probe(const MountState& state, fuse_ino_t directory, mode_t mode) {
-  const auto permissions = state.permissions.find_permissions(directory);
-  return permissions && ((permissions->mode | mode) & ALLPERMS) == 0;
-}
-
 Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flags) {
   MountState& state = upcall.get_state();
   const ObjectId directory = get_directory(upcall, name);
   const Context context = upcall.get_context();
   const FileNaming naming = get_naming(upcall, flags);
   const bool is_named = naming == FileNaming::kNamed;
-  if (!is_named && is_overlay_probe(state, name.parent, mode)) co_return Error::kUnsupported;
   if (is_named)
     state.prefetcher.record_creation(context.credentials, upcall.get_thread(), directory,
                                      name.name);

@@ -120,12 +120,8 @@ Task<void> SavedMount::attach_nodes() {
       saved.set_uid(permissions->uid);
       saved.set_gid(permissions->gid);
     }
-    if (const auto* threads = state_.entry_cache.find_installing_threads(node)) {
-      saved.set_may_have_entry_timeout(true);
-      saved.mutable_installing_threads()->Add(threads->begin(), threads->end());
-    }
-    saved.set_is_sealed(state_.sealed_inodes.is_sealed(node));
-    saved.set_is_interior(state_.sealed_inodes.is_interior(node));
+    state_.inherited_timeouts.encode(node, saved);
+    if (node == FUSE_ROOT_ID) saved.set_is_cached_root(state_.sealed_inodes.is_caching_enabled());
     saved.set_is_retained_fifo(state_.retained_fifos.contains(node));
     if (state_.files.contains(node)) state_.files.encode_inode(node, *saved.mutable_inode());
     return true;
@@ -137,16 +133,13 @@ Task<void> SavedMount::attach_nodes() {
     state_.permissions.restore(node, saved.mode() != 0 ? std::optional(permissions) : std::nullopt);
     if (saved.is_retained_fifo()) state_.client.retain(state_.retained_fifos[node] = object);
     if (saved.has_inode()) state_.files.restore_inode(node, object, saved.inode());
-    if (const auto& threads = saved.installing_threads(); saved.may_have_entry_timeout()) {
-      const proto::SavedEntry& entry = saved.dentry().entry();
-      state_.entry_cache.restore_timeout(node, {entry.parent(), entry.name()},
-                                         {threads.begin(), threads.end()});
-    }
-    if (saved.is_sealed()) state_.sealed_inodes.restore_inode(node, saved.is_interior());
+    state_.inherited_timeouts.restore(node, saved);
+    if (node == FUSE_ROOT_ID) state_.sealed_inodes.record_root(saved.is_cached_root());
   };
   auto restore_batch = state_.nodes.get_saved_nodes().attach_in_batches<proto::SavedNode>(
       *store_, proto::SAVED_NODE, encode, restore);
   while (restore_batch(kNodesPerBatch)) co_await runtime::sleep_for(state_.loop, {});
+  state_.inherited_timeouts.start_expiry();
 }
 
 void SavedMount::attach_threads() {

@@ -73,9 +73,4 @@ std::optional<fuse_ino_t> CallState::find_result(const NodeEntry& entry) const {
   return std::nullopt;
 }
 
-ObservationId CallState::get_lookup_end(const NodeEntry& entry) const {
-  if (lookup_.entry == entry) return lookup_.end;
-  return source_lookup_ && source_lookup_->entry == entry ? source_lookup_->end : ObservationId{};
-}
-
 }  // namespace tetherfs::mount

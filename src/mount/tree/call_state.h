@@ -21,7 +21,6 @@ class CallState {
     NodeEntry entry;
     fuse_ino_t directory = 0;            // The node in the reply, if that is a directory.
     std::optional<Attributes> object{};  // The last successful result.
-    ObservationId end{};
   };
 
   struct Check {
@@ -84,18 +83,6 @@ class CallState {
   // Returns the directory node that the thread's last two lookups found at `entry`, or 0 for
   // another result. Returns nothing if neither was of `entry`.
   [[nodiscard]] std::optional<fuse_ino_t> find_result(const NodeEntry& entry) const;
-  // Returns the end of the lookup of find_result, or a value before every observation.
-  [[nodiscard]] ObservationId get_lookup_end(const NodeEntry& entry) const;
-  // Returns whether the previous upcall found a non-directory, and followed no other LOOKUP.
-  [[nodiscard]] bool follows_file_lookup() const {
-    return is_after_lookup_ && !source_lookup_ && lookup_.object && lookup_.directory == 0;
-  }
-  [[nodiscard]] bool follows_lookup_of(fuse_ino_t directory) const {
-    return is_after_lookup_ && lookup_.directory == directory;
-  }
-  // When the EntryCache last let a GETATTR of the thread be answered.
-  void record_confirmation(ObservationId time) { last_confirmation_ = time; }
-  [[nodiscard]] ObservationId get_last_confirmation() const { return last_confirmation_; }
 
   // Call for each RENAME and MKDIR.
   void finish_call() { *this = {}; }
@@ -108,7 +95,6 @@ class CallState {
   bool is_after_lookup_ = false;
   fuse_ino_t last_get_attributes_node_ = 0;
   fuse_ino_t invalidated_node_ = 0;
-  ObservationId last_confirmation_{};
   // The GETATTRs that a mutation would send next, in order.
   absl::InlinedVector<fuse_ino_t, kMaxLockedCheckCount> locked_nodes_;
   fuse_ino_t outdated_parent_ = 0;

@@ -87,6 +87,10 @@ class DentryTable {
   // Returns the name that `node` has while its real name is being looked up.
   [[nodiscard]] static std::string make_temporary_name(fuse_ino_t node);
 
+  // With entry timeouts, the kernel may use a hashed dentry without a LOOKUP.
+  void enable_entry_timeouts() { has_entry_timeouts_ = true; }
+  [[nodiscard]] bool has_entry_timeouts() const { return has_entry_timeouts_; }
+
   [[nodiscard]] bool is_empty() const { return dentries_.empty(); }
   // The result is valid until the next call that adds or removes a node.
   [[nodiscard]] Dentry* find(fuse_ino_t node);
@@ -179,6 +183,7 @@ class DentryTable {
   runtime::SavedTable* saved_nodes_;
   std::uint64_t last_sequence_ = 0;
   std::size_t alias_count_ = 0;
+  bool has_entry_timeouts_ = false;
   absl::flat_hash_map<fuse_ino_t, Dentry> dentries_;
   absl::flat_hash_map<NodeEntry, fuse_ino_t, EntryHash> nodes_by_entry_;
   absl::btree_set<std::pair<ObjectId, fuse_ino_t>> nodes_by_object_;

@@ -50,19 +50,6 @@ bool DentryWalker::is_waiting_for_lock() const {
   return (awaited_mover_ != nullptr ? *awaited_mover_ : *thread_).is_waiting_for_lock();
 }
 
-DentryWalker::Changes DentryWalker::list_changes() const {
-  Changes changes;
-  if (script_.absent_entry) changes.entries.push_back(*script_.absent_entry);
-  if (const std::optional<DentryMove>& move = script_.lookup) {
-    changes.entries.push_back(move->target);
-    const Dentry* dentry = dentries_.find(move->node);
-    const bool is_stationary = !script_.rename && dentry != nullptr &&
-                               dentry->entry == move->target && dentry->is_verified();
-    (is_stationary ? changes.stationary_node : changes.moved_node) = move->node;
-  }
-  return changes;
-}
-
 Task<int> DentryWalker::move_by_lookup(DentryMove move) {
   // Also lets the caller that started the job allow a takeover.
   if (open_node_ == 0) co_await open_node(FUSE_ROOT_ID);
@@ -124,8 +111,9 @@ bool DentryWalker::is_takeover_refused(const DentryMove& move) const {
   return control_.takeover_count == 0 && is_takeover(move);
 }
 
-Task<bool> DentryWalker::would_detach_mount(DentryMove move) {
+Task<bool> DentryWalker::must_keep_other_node(DentryMove move) {
   if (!is_takeover(move)) co_return false;
+  if (dentries_.has_entry_timeouts()) co_return true;
   co_return co_await contains_mount(move.target);
 }
 

@@ -49,13 +49,6 @@ class DentryWalker {
     Attributes attributes;
   };
 
-  // What the system call in progress must look up, because it may change it.
-  struct Changes {
-    std::vector<NodeEntry> entries;
-    fuse_ino_t moved_node = 0;
-    fuse_ino_t stationary_node = 0;  // The call only passes through its entry.
-  };
-
   // Notifies `move_finished` whenever it resets a Dentry::mover.
   DentryWalker(Client& client, NodeTable& nodes, SyscallThreadPool& threads,
                SyscallThreadPool::Handle thread, client::Notifier& move_finished,
@@ -63,7 +56,6 @@ class DentryWalker {
 
   [[nodiscard]] pid_t get_thread() const { return thread_->get_id(); }
   [[nodiscard]] bool is_waiting_for_lock() const;
-  [[nodiscard]] Changes list_changes() const;
 
   // Moves a dentry with a lookup. Between two parents that fails with ESTALE unless the mount's
   // rename lock and the old parent's lock are free.
@@ -75,8 +67,9 @@ class DentryWalker {
   Task<int> unhash_node(fuse_ino_t node);
   // Returns whether `move` needs a takeover that WalkerControl does not allow.
   [[nodiscard]] bool is_takeover_refused(const DentryMove& move) const;
-  // Returns whether `move` needs a takeover that would make the kernel detach a mount.
-  Task<bool> would_detach_mount(DentryMove move);
+  // Returns whether `move` needs a takeover that would make the kernel detach a mount, or that an
+  // entry timeout would prevent.
+  Task<bool> must_keep_other_node(DentryMove move);
   // If `move` is background work and would detach a mount in another directory that still exists,
   // returns the move that gives that directory its temporary name.
   Task<std::optional<DentryMove>> find_prerequisite_move(DentryMove move);

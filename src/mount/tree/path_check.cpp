@@ -228,6 +228,12 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   co_return Result<void>();
 }
 
+Task<bool> is_path_current(MountState& state, fuse_ino_t node) {
+  const Result<void> status =
+      co_await check_entries(state, state.nodes.get_directories().list_path(node));
+  co_return status.has_value();
+}
+
 Task<bool> is_outdated_ancestor(MountState& state, fuse_ino_t ancestor, fuse_ino_t node) {
   std::vector<fuse_ino_t> path = state.nodes.get_directories().list_path(node);
   const auto end = std::ranges::find(path, ancestor);

@@ -271,8 +271,8 @@ Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node,
       reconnections_.at(node)->renamed_nodes.insert(prerequisite->node);
       if (const int error = co_await walker.move_by_lookup(*prerequisite)) co_return error;
     }
-    const bool keeps_mounts = co_await walker.would_detach_mount(move);
-    if (keeps_mounts) move.target.name = DentryTable::make_temporary_name(move.node);
+    const bool keeps_other_node = co_await walker.must_keep_other_node(move);
+    if (keeps_other_node) move.target.name = DentryTable::make_temporary_name(move.node);
     int error = co_await walker.move_by_lookup(move);
     if (error != 0 && walker.is_takeover_refused(move)) {
       // getcwd(2) must fail rather than return the temporary name.
@@ -288,7 +288,7 @@ Task<int> Reconnector::try_reconnect(DentryWalker& walker, fuse_ino_t node,
       if (rename_error == 0) error = 0;
     }
     if (error != 0) co_return error;
-    if (keeps_mounts && move.node == node) co_await walker.unhash_node(node);
+    if (keeps_other_node && move.node == node) co_await walker.unhash_node(node);
     parent = move.node;
   }
   for (const fuse_ino_t removed_node : std::views::reverse(removed_nodes)) {

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "mount/cache/cached_operands.h"
 #include "mount/implied_groups.h"
 
 namespace tetherfs::mount {
@@ -11,7 +10,6 @@ namespace {
 // The kernel moves the dentry that it looked up, whatever other threads have found since. Returns 0
 // unless that is a directory.
 fuse_ino_t find_operand_node(const Upcall& upcall, const NodeEntry& entry) {
-  if (const auto node = find_cached_operand(upcall, entry)) return *node;
   const DentryTable& dentries = upcall.get_state().nodes.get_directories();
   // An identified caller without that lookup is in overlayfs, which renames only hashed dentries.
   const auto last_node = upcall.get_thread() == kUnknownThread ? dentries.find_node(entry)

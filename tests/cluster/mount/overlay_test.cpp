@@ -1,4 +1,4 @@
-// overlayfs with its layers on a mount, and the calls that it needs.
+// overlayfs with its lower layer on a mount, and the calls that it needs.
 #include <sys/xattr.h>
 
 #include "cluster/mount/support/container_fixture.h"
@@ -11,14 +11,16 @@ namespace {
 namespace fs = std::filesystem;
 using testing::ElementsAre;
 
-// Needs the shell variable `options`.
+// Needs the shell variables `options` and `local`, which is an empty directory outside the mount.
 constexpr const char* kOverlayScript = R"(
-  mount_overlay() { mount -t overlay overlay -o "lowerdir=lower,upperdir=upper,workdir=work$options" merged; }
+  mount_overlay() {
+    mount -t overlay overlay -o "lowerdir=lower,upperdir=$local/upper,workdir=$local/work$options" merged
+  }
   print_tree() {
     find merged -mindepth 1 -printf '%p %y %m %U:%G %l\n' | sort
     grep -r '' merged | sort
   }
-  mkdir -p upper work merged lower/{kept,removed/inner,replaced,moved}
+  mkdir -p "$local"/{upper,work} merged lower/{kept,removed/inner,replaced,moved}
   for name in appended unlinked renamed target linked owned {kept,removed/inner,replaced,moved}/file; do
     echo "$name" > "lower/$name"
   done
@@ -43,48 +45,51 @@ constexpr const char* kOverlayScript = R"(
   umount merged
   mount_overlay
   print_tree
+  cd "$local"
   find upper -type c | sort
 )";
 
-using MountOverlayTest = ContainerScriptTest;
+class MountOverlayTest : public ContainerScriptTest {
+ protected:
+  void expect_local_overlay(Root root, const std::string& options) const {
+    const fs::path parent = cluster->get_scratch_directory() / "layers";
+    fs::create_directory(parent);
+    fs::permissions(parent, fs::perms::all);
+    expect_local_behavior(root, fmt::format("options={} local=$(mktemp -d -p '{}'){}", options,
+                                            parent.string(), kOverlayScript));
+  }
+};
 
 TEST_F(MountOverlayTest, RootsOverlayBehavesAsOnALocalFileSystem) {
-  expect_local_behavior(Root::kOfHost, kOverlayScript);
+  expect_local_overlay(Root::kOfHost, "");
 }
 
 TEST_F(MountOverlayTest, OverlayWithAllFeaturesBehavesAsOnALocalFileSystem) {
-  expect_local_behavior(
-      Root::kOfHost, std::string("options=,index=on,redirect_dir=on,metacopy=on") + kOverlayScript);
+  expect_local_overlay(Root::kOfHost, ",index=on,redirect_dir=on,metacopy=on");
 }
 
 TEST_F(MountOverlayTest, RootlessOverlayBehavesAsOnALocalFileSystem) {
-  expect_local_behavior(Root::kOfUserNamespace, std::string("options=,userxattr") + kOverlayScript);
+  expect_local_overlay(Root::kOfUserNamespace, ",userxattr");
 }
 
-TEST_F(MountOverlayTest, FileTakesTheNameOfADirectoryThatTheKernelHadCached) {
-  expect_local_behavior(Root::kOfHost, R"(
-    mkdir lower upper upper/name work merged
-    touch lower/name
-    mount -t overlay overlay -o lowerdir=lower,upperdir=upper,workdir=work merged
-    for count in {1..15}; do ls merged/name; sleep 0.1; done
-    mv merged/name merged/moved
-    echo content > merged/name
-    cat upper/name)");
-}
-
-using KnownIssueOverlayTest = ContainerScriptTest;
-
-TEST_F(KnownIssueOverlayTest, HardLinkIsStaleAfterItsFirstNameIsReplaced) {
-  const CommandResult result = run_script(Root::kOfHost, a, R"(
-    mount_overlay() { mount -t overlay overlay -o lowerdir=lower,upperdir=upper,workdir=work merged; }
-    mkdir lower upper work merged
-    mount_overlay
-    (cd merged; echo old > first; ln first second; cat second; touch new; mv new first; sleep 0.1; cat second)
-    umount merged
-    mount_overlay
-    cat merged/second)");
-  EXPECT_EQ(result.output, "old\nold\n");
-  EXPECT_THAT(result.error_output, testing::HasSubstr("Stale file handle"));
+TEST_F(MountOverlayTest, UpperLayerIsRefusedAndKeepsItsFiles) {
+  for (const char* name : {"lower", "upper", "work", "merged"}) {
+    fs::create_directory(a / name);
+    ASSERT_EQ(get_errno(chown((a / name).c_str(), kUserId, kUserId)), 0);
+  }
+  write_text_file(a / "upper/file", "content");
+  for (const auto& [root, options] : {std::pair(Root::kOfUserNamespace, ",userxattr"),
+                                      {Root::kOfHost, ""},
+                                      {Root::kOfHost, ",index=on"}}) {
+    const CommandResult result = run_script(
+        root, a,
+        fmt::format(
+            "mount -t overlay overlay -o lowerdir=lower,upperdir=upper,workdir=work{} merged",
+            options));
+    EXPECT_THAT(result, has_exit_status(32)) << options;
+  }
+  EXPECT_EQ(read_content(b / "upper/file"), "content");
+  EXPECT_THAT(mount_a->stop_daemon(), testing::HasSubstr("cannot hold its upperdir"));
 }
 
 TEST_F(MountOverlayTest, AnyUsersRenameLeavesAWhiteoutOnlyIfItSucceeds) {

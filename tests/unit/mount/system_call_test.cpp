@@ -39,6 +39,9 @@ TEST(SystemCallTest, CallsWithHiddenOpenFlagsMayEndWithoutAnUpcall) {
 TEST(SystemCallTest, KernelStackSeparatesAPathWalkFromTheEndOfAStat) {
   EXPECT_EQ(parse_permission_check("[<0>] fuse_permission+0x1/0x2\n[<0>] vfs_statx+0x1/0x2"), true);
   EXPECT_EQ(parse_permission_check("[<0>] fuse_getattr+0x1/0x2 [fuse]"), false);
+  EXPECT_EQ(
+      parse_permission_check("[<0>] fuse_do_getattr+0x1/0x2\n[<0>] vfs_getattr_nosec+0x1/0x2"),
+      false);
   EXPECT_EQ(parse_permission_check("[<0>] fuse_do_getattr+0x1/0x2"), std::nullopt);
 }
 

@@ -1,11 +1,15 @@
-// Calls on mount a use directory names that its kernel has cached.
+// Calls on mount a use directories that its kernel has often looked up.
+#include <sys/xattr.h>
+
 #include <csignal>
 #include <cstdio>
+#include <future>
 #include <latch>
 #include <random>
 
+#include "cluster/mount/support/daemon_pause.h"
+#include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_name_fixture.h"
-#include "cluster/mount/support/reply_count.h"
 #include "cluster/support/run_as.h"
 
 namespace tetherfs::cluster_test {
@@ -17,16 +21,12 @@ using namespace std::chrono_literals;
 class MountEntryCacheTest : public MountNameTest {
  protected:
   void SetUp() override {
-    if (read_text_file("/proc/self/stack").empty())
-      GTEST_SKIP() << "entries are cached only with kernel stacks";
     MountNameTest::SetUp();
     if (!IsSkipped() && !HasFatalFailure()) create_directories({"current", "other"});
   }
 
-  // Returns when a stat of `name` sends only the two GETATTRs.
   void cache_entry(const std::string& name = "current") const {
-    ASSERT_TRUE(
-        repeat_until_cached(mount_a->get_pid(), 2, [&] { EXPECT_EQ(try_stat(a / name), 0); }));
+    for (int count = 0; count < 20; ++count) EXPECT_EQ(try_stat(a / name), 0);
   }
 
   void exchange_remotely() const {
@@ -45,11 +45,49 @@ class MountEntryCacheTest : public MountNameTest {
   }
 };
 
-TEST_F(MountEntryCacheTest, StatAtDepthNineTakesElevenUpcalls) {
-  create_directories({"1/2/3/4/5/6/7/8"});
-  write_text_file(b / "1/2/3/4/5/6/7/8/file", "");
-  EXPECT_TRUE(repeat_until_cached(mount_a->get_pid(), 11,
-                                  [&] { EXPECT_EQ(try_stat(a / "1/2/3/4/5/6/7/8/file"), 0); }));
+// name_to_handle_at(2) ends with the LOOKUP of "current".
+TEST_F(MountEntryCacheTest, HandleOpensAfterTheRemoteRenameOfABusyParent) {
+  create_directories({"current/results"});
+  KernelHandle handle(b / "current/results");
+  const FileDescriptor root = open_file(a, O_RDONLY);
+  cache_entry();
+  std::this_thread::sleep_for(1s);
+  const KernelHandle parent_handle(a / "current");
+  fs::rename(b / "current", b / "published");
+  EXPECT_EQ(try_fstat(handle.open_on(root)), 0);
+}
+
+TEST_F(MountEntryCacheTest, LookupOnAStoppedMountBlocksNoOtherThread) {
+  const TestMount stopped_mount(*cluster, "stopped");
+  const FileDescriptor stopped_root = open_file(stopped_mount.get_path(), O_RDONLY);
+  KernelHandle handle(b / "other");
+  cache_entry();
+  std::this_thread::sleep_for(1s);
+  std::jthread blocked_thread;
+  std::future<void> user;
+  const auto pause = pause_daemon(stopped_mount.get_pid());
+  std::latch has_looked_up(1);
+  blocked_thread = std::jthread([&] {
+    const KernelHandle current_handle(a / "current");
+    has_looked_up.count_down();
+    EXPECT_TRUE(handle.open_on(stopped_root).is_open());
+  });
+  has_looked_up.wait();
+  ASSERT_TRUE(wait_until([] { return is_waiting_for_daemon(getpid()); }));
+  user = std::async(std::launch::async, [&] {
+    exchange_remotely();
+    EXPECT_EQ(try_stat(a / "other"), 0);
+  });
+  EXPECT_EQ(user.wait_for(kDefaultTimeout), std::future_status::ready);
+}
+
+TEST_F(MountEntryCacheTest, OpenDirectoryAcceptsAnAttributeAfterTheRenameOfABusyChild) {
+  write_text_file(b / "file", "");
+  const FileDescriptor root = open_file(a, O_RDONLY);
+  cache_entry();
+  ASSERT_EQ(try_open(a / "file", O_PATH), 0);
+  fs::rename(b / "current", b / "renamed");
+  EXPECT_EQ(get_errno(fsetxattr(root.get(), "user.state", "1", 1, /*flags=*/0)), 0);
 }
 
 TEST_F(MountEntryCacheTest, RemoteExchangeIsVisibleAtOnce) {
@@ -61,7 +99,7 @@ TEST_F(MountEntryCacheTest, RemoteExchangeIsVisibleAtOnce) {
   }
 }
 
-// The last upcall of each thread is a LOOKUP, whose reply may have a timeout.
+// The last upcall of each thread is a LOOKUP.
 TEST_F(MountEntryCacheTest, ExchangeIsVisibleIfTheCallerOfALookupSendsNoFurtherUpcall) {
   const std::array<std::function<void(const std::stop_token&)>, 3> continuations{
       [](const std::stop_token&) {},
@@ -90,9 +128,8 @@ TEST_F(MountEntryCacheTest, ExchangeIsVisibleIfTheCallerOfALookupSendsNoFurtherU
 TEST_F(MountEntryCacheTest, ParentOfAnOpenDirectoryFollowsItsMoveBetweenCachedNames) {
   create_directories({"current/job"});
   const FileDescriptor job = open_file(a / "current/job", O_PATH);
-  ASSERT_TRUE(repeat_until_cached(mount_a->get_pid(), 5, [&] {
-    for (const char* path : {"current/job", "other"}) EXPECT_EQ(try_stat(a / path), 0);
-  }));
+  cache_entry("current/job");
+  cache_entry("other");
   fs::rename(b / "current/job", b / "other/job");
 
   struct stat parent{};

@@ -3,8 +3,10 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_name_fixture.h"
+#include "cluster/mount/support/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -78,6 +80,40 @@ TEST_F(MountRemovedObjectTest, HandleOfARemovedFileIsStaleAfterAnOpenHasRacedAnU
     fs::remove(b / "second");
     ASSERT_EQ(get_errno(handle.open_on(root).get()), ESTALE) << "round " << round;
   }
+}
+
+// The daemon keeps the descriptor of a write-back for 500 ms. The last RELEASE may follow the
+// close.
+TEST_F(MountRemovedObjectTest, HandleOfARemovedFileIsStaleAfterAWriteBack) {
+  const FileDescriptor root = open_file(a, O_RDONLY);
+  const auto is_stale_soon = [&] {
+    write_text_file(a / "output.tmp", "old");
+    KernelHandle handle(a / "output.tmp");
+    {
+      const FileDescriptor file = open_file(a / "output.tmp", O_RDWR);
+      const SharedMapping mapping(file, 3);
+      mapping.store("new");
+      fs::rename(a / "output.tmp", a / "output");
+    }
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(400);
+    fs::remove(a / "output");
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    return get_errno(handle.open_on(root).get()) == ESTALE &&
+           std::chrono::steady_clock::now() < deadline;
+  };
+  EXPECT_TRUE(wait_until(is_stale_soon));
+}
+
+using KnownIssueRemovedObjectTest = MountRemovedObjectTest;
+
+TEST_F(KnownIssueRemovedObjectTest, HandleOfARemovedFileOpensWithPathFlag) {
+  write_text_file(b / "file", "");
+  KernelHandle handle(a / "file");
+  const FileDescriptor cached_inode = open_file(a / "file", O_PATH);
+  const FileDescriptor root = open_file(a, O_RDONLY);
+  fs::remove(b / "file");
+  ASSERT_EQ(get_errno(handle.open_on(root).get()), ESTALE);
+  expect_known_issue(handle.open_on(root, O_PATH).is_open(), "the handle opens with O_PATH");
 }
 
 TEST_F(MountRemovedObjectTest, RemovedFileThatNothingRetainsCannotBeReopened) {

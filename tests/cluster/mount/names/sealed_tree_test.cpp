@@ -1,11 +1,16 @@
 // `tetherfs fs seal`, as mounts see it.
+#include <dirent.h>
 #include <sys/file.h>
+
+#include <latch>
 
 #include <gmock/gmock.h>
 
+#include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/mount/support/reply_count.h"
 #include "cluster/mount/support/shared_mapping.h"
+#include "cluster/security/key_commands.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -26,6 +31,10 @@ class MountSealedTreeTest : public MountNameTest {
     arguments.insert(arguments.begin(), "fs");
     arguments.insert(arguments.end(), {"--config", cluster->get_client_config()});
     return run_tetherfs(arguments);
+  }
+
+  void seal_tree(const std::string& path) const {
+    EXPECT_EQ(run_fs_command({"seal", path}).exit_status, 0);
   }
 };
 
@@ -64,6 +73,128 @@ TEST_F(MountSealedTreeTest, WarmStatOnItsOwnMountSendsNoUpcall) {
     EXPECT_EQ(get_stat(mount.get_path() / "inner/file").st_size, 7);
     EXPECT_EQ(try_stat(mount.get_path() / "inner/absent"), ENOENT);
   }));
+}
+
+TEST_F(MountSealedTreeTest, SuccessorKeepsCachingOnItsOwnMount) {
+  seal_tree("/top");
+  TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
+  ASSERT_EQ(try_stat(mount.get_path() / "inner/file"), 0);
+  mount.restart_daemon();
+  EXPECT_TRUE(repeat_until_cached(
+      mount.get_pid(), 0, [&] { EXPECT_EQ(try_stat(mount.get_path() / "inner/absent"), ENOENT); }));
+}
+
+TEST_F(MountSealedTreeTest, DotDotStaysInAChrootThatWasMovedIntoASealedDirectory) {
+  create_directories({"staging/root/usr/lib"});
+  write_text_file(b / "outside", "");
+  std::latch has_entered(1);
+  std::latch is_sealed(1);
+  const std::jthread job([&] {
+    run_in_directory(a / "staging/root/usr/lib", [&] {
+      EXPECT_EQ(get_errno(chroot((a / "staging/root").c_str())), 0);
+      const FileDescriptor open_directory = open_file("/usr", O_RDONLY);
+      has_entered.count_down();
+      is_sealed.wait();
+      EXPECT_EQ(try_open("../../../../outside", O_RDONLY), ENOENT);
+    });
+  });
+  has_entered.wait();
+  move_to_second_inode("staging/root", "top/root");
+  EXPECT_EQ(try_stat(a / "top/root/usr/lib"), 0);
+  seal_tree("/top");
+  EXPECT_EQ(try_stat(a / "top/root/usr/lib"), 0);
+  is_sealed.count_down();
+}
+
+TEST_F(MountSealedTreeTest, DotDotFollowsAMoveOutOfADirectoryThatIsThenSealed) {
+  create_directories({"top/inner/run", "top/archive"});
+  write_text_file(b / "top/archive/file", "new parent");
+  const FileDescriptor run = open_file(a / "top/inner/run", O_PATH);
+  fs::rename(b / "top/inner/run", b / "top/archive/run");
+  seal_tree("/top");
+  ASSERT_EQ(get_errno(mkdir((a / "top/archive/run").c_str(), S_IRWXU)), EEXIST);
+  ASSERT_EQ(read_content(a / "top/inner/file"), "content");
+  EXPECT_EQ(read_content(make_relative_path(run, "../file")), "new parent");
+}
+
+TEST_F(MountSealedTreeTest, HandleOfASecondInodeOpensBesideTheFirst) {
+  create_directories({"old/job"});
+  const FileDescriptor first_inode = open_file(a / "old/job", O_PATH);
+  move_to_second_inode("old/job", "top/job");
+  KernelHandle handle(a / "top/job");
+  seal_tree("/top");
+  const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
+  for (const auto& [root, top] : {std::pair(b, b / "top"), {mount.get_path(), mount.get_path()}}) {
+    const ino_t expected_inode = get_stat(top / "job").st_ino;
+    const std::jthread user = start_loop([&] { EXPECT_EQ(try_stat(top / "job"), 0); });
+    const FileDescriptor job = handle.open_on(root);
+    ASSERT_TRUE(job.is_open()) << root;
+    EXPECT_EQ(get_stat(make_relative_path(job, ".")).st_ino, expected_inode);
+    EXPECT_EQ(read_content(make_relative_path(job, "../inner/file")), "content");
+  }
+}
+
+TEST_F(MountSealedTreeTest, RenameThroughASealedDirectorySucceedsAfterAChmod) {
+  fs::create_symlink(a, b / "top/inner/link");
+  seal_tree("/top");
+  const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
+  for (const fs::path& top : {a / "top", mount.get_path()}) {
+    run_in_directory(top, [&] {
+      write_text_file(a / "output.tmp", "");
+      fs::permissions(a / "output.tmp", fs::perms::owner_read);
+      EXPECT_EQ(try_rename("inner/link/output.tmp", "inner/link/output"), 0);
+    });
+  }
+}
+
+// 128 entries of 32 bytes fill one page of the kernel's cache of a listing.
+TEST_F(MountSealedTreeTest, ListingContinuesAtThePositionOfARemovedEntry) {
+  const fs::path directory = b / "top/inner";
+  for (int index = 0; index < 126; ++index) write_text_file(directory / std::to_string(index), "");
+  using Stream = std::unique_ptr<DIR, int (*)(DIR*)>;
+  Stream stream(opendir(directory.c_str()), closedir);
+  constexpr int kSkippedCount = 12;
+  std::string name;
+  for (int count = 0; count < kSkippedCount; ++count) name = readdir(stream.get())->d_name;
+  const long position = telldir(stream.get());
+  fs::remove(directory / name);
+  seal_tree("/top");
+  const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
+  for (int count = 0; count < 2; ++count)
+    ASSERT_EQ(list_names(mount.get_path() / "inner").size(), 126);
+  stream.reset(opendir((mount.get_path() / "inner").c_str()));
+  seekdir(stream.get(), position);
+  int entry_count = 0;
+  while (readdir(stream.get()) != nullptr) ++entry_count;
+  EXPECT_EQ(entry_count, 129 - kSkippedCount);
+}
+
+// The servers remove the extents of a large truncation in the background.
+TEST_F(MountSealedTreeTest, BlocksOfATruncatedFileFallAfterItsSeal) {
+  {
+    const FileDescriptor file = open_file(b / "top/sparse", O_CREAT | O_WRONLY);
+    const std::string block(4096, 'x');
+    for (off_t index = 0; index < 6000; ++index)
+      ASSERT_EQ(get_errno(pwrite(file.get(), block.data(), block.size(), index * 65536)), 0);
+  }
+  fs::resize_file(b / "top/sparse", 4096);
+  seal_tree("/top");
+  std::ignore = get_stat(a / "top/sparse");
+  const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
+  for (const fs::path& top : {mount.get_path(), a / "top"})
+    EXPECT_TRUE(wait_until([&] { return get_stat(top / "sparse").st_blocks == 8; })) << top;
+}
+
+TEST_F(MountSealedTreeTest, RevokedKeyReadsNothingOnItsOwnMount) {
+  seal_tree("/top");
+  const fs::path key = issue_key(*cluster, "guest.key", {"--read-only"});
+  const TestMount mount(*cluster, "sealed",
+                        {"--subdir", "/top", "--config", write_config_for_key(*cluster, key)});
+  const fs::path file = mount.get_path() / "inner/file";
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(read_content(file), "content");
+  require_key_command(*cluster, {"revoke", get_key_id(key)});
+  EXPECT_TRUE(wait_until([&] { return try_open(file, O_RDONLY) != 0; }));
+  EXPECT_TRUE(wait_until([&] { return try_stat(file) != 0; }));
 }
 
 TEST_F(MountSealedTreeTest, StateFromBeforeTheSealIsNotCached) {

@@ -113,7 +113,7 @@ TEST_F(SealedTreeTest, TopMovesAsAUnitAndOnlyItsOwnerRemovesItExplicitly) {
   EXPECT_TRUE(run(client_->lookup_path({}, "/shared/top/inner")).has_error(Error::kNotFound));
 }
 
-TEST_F(SealedTreeTest, EveryReplicaServesTheInteriorAndClientsKeepItWithoutALease) {
+TEST_F(SealedTreeTest, EveryReplicaServesTheInteriorAndClientsKeepItWhileOneAnswers) {
   constexpr int kClientCount = 30;
   constexpr int kDepth = 20;
   std::vector<ObjectId> directories{top_};
@@ -138,10 +138,16 @@ TEST_F(SealedTreeTest, EveryReplicaServesTheInteriorAndClientsKeepItWithoutALeas
   for (const auto& [server, initial_count] : initial_counts) {
     EXPECT_LT(cluster_.get_counter(server, "queries") - initial_count,
               kClientCount * kDepth * 3 / 4);
-    cluster_.stop_server(server);
   }
   run_for(1min);
-  walk_tree(*clients.front());
+  Client& client = *clients.front();
+  const std::uint64_t initial_hit_count = client.get_counters().hit_count;
+  walk_tree(client);
+  EXPECT_EQ(client.get_counters().hit_count - initial_hit_count, kDepth - 2);
+  for (const std::uint32_t server : {1, 2, 3}) cluster_.stop_server(server);
+  run_for(400ms);
+  EXPECT_TRUE(
+      run(client.lookup({.timeout = 1s}, directories[1], "next")).has_error(Error::kUnavailable));
 }
 
 class SealedTreeFaultTest : public SealedTreeTest, public testing::WithParamInterface<int> {

@@ -1,0 +1,13 @@
+# A deleted file's handle opened after a write-back
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A mapped file was renamed, closed and unlinked. Its handle opened for another 500 ms.
+
+**Cause.** A deleted file opens on a mount that has it open. The daemon keeps a descriptor of its own for 500 ms after a write-back, and counted that.
+
+**Fix.** Only callers' descriptors count.
+
+**Still open.** With `O_PATH`, `open_by_handle_at` sends no upcall if the kernel has the inode, and a mount is not told of a remote deletion. The descriptor is of the right object, shows 0 links or `ESTALE`, and cannot be reopened.
+
+**Tests.** `HandleOfARemovedFileIsStaleAfterAWriteBack`, and the expected failure `HandleOfARemovedFileOpensWithPathFlag`.
