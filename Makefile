@@ -7,7 +7,7 @@ SHELL_FILES = .ci/run $(shell find examples packaging scripts specs tests -name 
 # What each CMake preset builds, and the labels of the tests that it runs.
 TARGETS_release = all
 LABELS_release = unit|simulation|cluster|model|package
-TARGETS_planted = writer_detection_test property_test tetherfs_black_box bench_detection_test entry_detection_test tetherfs_simulator
+TARGETS_planted = writer_detection_test property_test tetherfs_black_box bench_detection_test tetherfs_simulator
 LABELS_planted = planted
 TARGETS_asan = tetherfs unit_tests tetherfs_simulator tetherfs_fuzzer
 LABELS_asan = unit|simulation|fuzz
@@ -97,6 +97,8 @@ test-upgrade: test-packages build $(PREVIOUS_BINARIES)
 	for binary in $(PREVIOUS_BINARIES); do \
 	  /usr/bin/python3 -B tests/upgrade/rolling_upgrade.py $$binary build/release/tetherfs || exit; \
 	done
+	/usr/bin/python3 -B tests/upgrade/kernel_cache_takeover.py \
+	  build/34beb6b2/build/release/tetherfs build/release/tetherfs
 else
 build-previous-release test-upgrade:
 	@echo "SKIPPED $@: this checkout lacks commit $(OLDEST_RELEASE)." \

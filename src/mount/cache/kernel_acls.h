@@ -12,8 +12,8 @@ namespace tetherfs::mount {
 
 // What the kernel has been told about access ACLs.
 //
-// Each permission check drops the inode's ACL and sends GETATTR. For a caller other than the owner,
-// a GETXATTR follows. So only a sealed inode keeps its ACL, and no change needs an invalidation.
+// Each permission check sends GETATTR. For a caller other than the owner, a GETXATTR follows. Only
+// the mount of a sealed tree lets the kernel cache that reply, so no change needs an invalidation.
 class KernelAcls {
  public:
   // The kernel checks ACLs only if FUSE_POSIX_ACL was negotiated.

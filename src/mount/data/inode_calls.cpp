@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <filesystem>
 #include <optional>
@@ -106,6 +107,13 @@ Task<std::unique_ptr<vfs::InodeLock>> InodeCalls::lock_inode(fuse_ino_t node, pi
 bool InodeCalls::is_opening(fuse_ino_t node, pid_t thread) const {
   const auto entry = calls_.find(thread);
   return entry != calls_.end() && entry->second->node == node && entry->second->opens_node;
+}
+
+bool InodeCalls::is_refreshing_size(fuse_ino_t node) const {
+  return std::ranges::any_of(calls_, [node](const auto& entry) {
+    const Call& call = *entry.second;
+    return call.node == node && !call.opens_node && !call.lock_request;
+  });
 }
 
 void InodeCalls::record_own_get_attributes(fuse_ino_t node, pid_t thread) {

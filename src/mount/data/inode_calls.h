@@ -36,6 +36,8 @@ class InodeCalls {
 
   // Returns whether `thread` is in call_with_descriptor for `node`.
   [[nodiscard]] bool is_opening(fuse_ino_t node, pid_t thread) const;
+  // Returns whether lower_size waits for the kernel to accept a reply for `node`.
+  [[nodiscard]] bool is_refreshing_size(fuse_ino_t node) const;
   // Call for each GETATTR of a SyscallThread.
   void record_own_get_attributes(fuse_ino_t node, pid_t thread);
   // Await for each SETATTR of a SyscallThread, and then reply with an error.

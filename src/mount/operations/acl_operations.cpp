@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include <chrono>
 #include <string>
 #include <utility>
 
@@ -9,9 +10,13 @@
 #include "client/cache/cache_view.h"
 #include "mount/threads/current_call.h"
 #include "mount/upcall.h"
+#include "runtime/timer.h"
 
 namespace tetherfs::mount {
 namespace {
+
+constexpr std::chrono::milliseconds kRefreshPollInterval{1};
+constexpr int kMaxRefreshPollCount = 100;
 
 // An empty `acl` is none.
 Reply make_acl_reply(MountState& state, fuse_ino_t node, std::string acl, std::size_t max_bytes) {
@@ -46,7 +51,7 @@ Task<Reply> make_removed_acl_reply(Upcall upcall, fuse_ino_t node, Attributes ob
   co_return make_acl_reply(upcall.get_state(), node, std::move(acl), max_bytes);
 }
 
-Task<Reply> fetch_acl(Upcall upcall, fuse_ino_t node, std::size_t max_bytes) {
+Task<Reply> fetch_access_acl(Upcall upcall, fuse_ino_t node, std::size_t max_bytes) {
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
   const Context context = upcall.get_context_without_groups();
@@ -65,31 +70,67 @@ Task<Reply> fetch_acl(Upcall upcall, fuse_ino_t node, std::size_t max_bytes) {
   }
 }
 
+Task<Reply> get_access_acl(Upcall upcall, fuse_ino_t node, std::size_t max_bytes) {
+  MountState& state = upcall.get_state();
+  // The permissions of a directory stay cached while other clients change its entries.
+  const Credentials root;
+  if (const auto hit = client::CacheView(state.client.get_cache(), root)
+                           .find_permissions(state.nodes.get_object(node))) {
+    const auto& directory = *hit->value;
+    if (directory.access_acl.empty() && state.acls.has_had_acl(node)) {
+      const Attributes object{.mode = directory.mode, .uid = directory.uid};
+      co_return co_await make_removed_acl_reply(upcall, node, object, max_bytes);
+    }
+    co_return make_acl_reply(
+        state, node,
+        directory.access_acl.empty() ? "" : apply_mode_to_acl(directory.access_acl, directory.mode),
+        max_bytes);
+  }
+  // The daemon's own calls must not wait for the partitions of their paths. The kernel caches no
+  // error, and lets root override this one.
+  if (state.syscall_threads.contains(upcall.get_thread()) &&
+      fuse_req_ctx(upcall.get_request())->uid == 0) {
+    co_return Error::kAccessDenied;
+  }
+  co_return co_await fetch_access_acl(upcall, node, max_bytes);
+}
+
+// The invalidation would also end the attribute timeout of such a node.
+bool is_cached_as_sealed(MountState& state, fuse_ino_t node) {
+  if (!state.sealed_inodes.is_caching_enabled()) return false;
+  if (state.nodes.is_connected_directory(node)) return true;
+  const Credentials root;
+  const auto hit = client::CacheView(state.client.get_cache(), root)
+                       .find_attributes(state.nodes.get_object(node));
+  return hit && hit->value.is_sealed;
+}
+
+// The kernel keeps an ACL without a timeout, unless the inode is invalidated during the GETXATTR.
+// That also discards the reply to a statx(2) of the daemon, which a loop of these calls could
+// starve.
+Task<Reply> prevent_caching(Upcall upcall, fuse_ino_t node, Task<Reply> handler) {
+  MountState& state = upcall.get_state();
+  Reply reply = co_await handler;
+  if (is_cached_as_sealed(state, node)) co_return reply;
+  for (int count = 0;
+       count < kMaxRefreshPollCount && !upcall.get_caller().is_daemon &&
+       (state.permissions.is_refreshing(node) || state.kernel.get_calls().is_refreshing_size(node));
+       ++count) {
+    co_await runtime::sleep_for(state.loop, kRefreshPollInterval);
+  }
+  state.kernel.discard_replies(state.nodes.get_kernel_node(node));
+  co_return reply;
+}
+
 }  // namespace
 
 void serve_access_acl(fuse_req_t request, fuse_ino_t node, std::size_t max_bytes) {
   const Upcall upcall(request);
-  MountState& state = upcall.get_state();
-  // The permissions of a directory stay cached while other clients change its entries.
-  const Credentials root;
-  client::CacheView view(state.client.get_cache(), root);
-  if (const auto hit = view.find_permissions(state.nodes.get_object(node))) {
-    const auto& directory = *hit->value;
-    if (directory.access_acl.empty() && state.acls.has_had_acl(node)) {
-      return Upcall::serve(request, make_removed_acl_reply, node,
-                           Attributes{.mode = directory.mode, .uid = directory.uid}, max_bytes);
-    }
-    return upcall.send_reply(make_acl_reply(
-        state, node,
-        directory.access_acl.empty() ? "" : apply_mode_to_acl(directory.access_acl, directory.mode),
-        max_bytes));
-  }
-  // The daemon's own calls must not wait for the partitions of their paths. The kernel caches no
-  // error, and lets root override this one.
-  if (state.syscall_threads.contains(upcall.get_thread()) && fuse_req_ctx(request)->uid == 0) {
-    return upcall.send_reply(Error::kAccessDenied);
-  }
-  Upcall::serve(request, fetch_acl, node, max_bytes);
+  serve_acl(upcall, node, get_access_acl(upcall, node, max_bytes));
+}
+
+void serve_acl(const Upcall& upcall, fuse_ino_t node, Task<Reply> handler) {
+  upcall.spawn(prevent_caching(upcall, node, std::move(handler)), CancelOn::kFatalSignal);
 }
 
 }  // namespace tetherfs::mount

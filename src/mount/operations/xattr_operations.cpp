@@ -100,6 +100,10 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
           XattrReply{describe_key_restrictions(upcall.get_client().get_principal()), size});
     if (refuse_unsupported_name(request, name)) return;
     if (name == kAccessAclName) return serve_access_acl(request, node, size);
+    if (name == kDefaultAclName) {
+      const Upcall upcall(request);
+      return serve_acl(upcall, node, get_xattr(upcall, get_object(request, node), name, size));
+    }
     Upcall::serve(request, get_xattr, get_object(request, node), name, size);
   };
   operations.listxattr = [](fuse_req_t request, fuse_ino_t node, std::size_t size) {
