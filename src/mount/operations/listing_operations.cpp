@@ -1,7 +1,10 @@
 #include <algorithm>
+#include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "mount/data/spill_directory.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
 #include "mount/upcall.h"
@@ -20,6 +23,13 @@ struct ListingRequest {
   std::size_t max_bytes = 0;
 };
 
+std::unique_ptr<DirectoryReader> open_reader(const Upcall& upcall, Context context,
+                                             ObjectId directory, ListingOptions options) {
+  options.spill_directory =
+      choose_spill_directory(upcall.get_state().syscall_threads.get_mount_device().value_or(0));
+  return upcall.get_client().open_directory(std::move(context), directory, std::move(options));
+}
+
 // Includes "." and "..".
 Task<Result<Entries>> read_entries(const Upcall& upcall, const ListingRequest& request) {
   if (upcall.get_state().nodes.is_placeholder(request.node)) co_return Entries();
@@ -33,12 +43,11 @@ Task<Result<Entries>> read_entries(const Upcall& upcall, const ListingRequest& r
                                      {"..", *parent, ObjectType::kDirectory, kDotDotCookie}};
     stream.restart(
         request.after_cookie,
-        client.open_directory(context, request.directory, {.after_cookie = request.after_cookie}),
+        open_reader(upcall, context, request.directory, {.after_cookie = request.after_cookie}),
         std::move(dots));
   }
   if (const auto options = stream.find_missing_reader()) {
-    stream.set_reader(
-        upcall.get_client().open_directory(upcall.get_context(), request.directory, *options));
+    stream.set_reader(open_reader(upcall, upcall.get_context(), request.directory, *options));
   }
   co_return co_await stream.read_entries(request.after_cookie);
 }

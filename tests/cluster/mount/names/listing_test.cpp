@@ -10,6 +10,7 @@
 #include "base/limits.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/mount_threads.h"
 #include "cluster/support/cluster_access.h"
 
 namespace tetherfs::cluster_test {
@@ -126,6 +127,26 @@ TEST_F(MountListingTest, ReaderContinuesOnANewLeaderAndAfterARestart) {
   cluster->stop();
   cluster->start();
   EXPECT_EQ(get_value(read_rest(late_reader, late_first_page)), names);
+}
+
+// The unread pages exceed the daemon's 256 MiB, so it writes them to temporary files.
+TEST_F(MountListingTest, MountOnTheDirectoryOfTemporaryFilesServesSlowReaders) {
+  if (geteuid() != 0 || a.string().starts_with("/var/tmp/"))
+    GTEST_SKIP() << "covering /var/tmp requires root, and a scratch directory outside it";
+  constexpr int kStreamCount = 200;
+  const ObjectId directory = get_value(client->create_directory(kRootId, "long")).id;
+  run_concurrently(kThreadCount, [&](int thread) {
+    for (int index = thread; index < kEntryCount; index += kThreadCount)
+      ASSERT_TRUE(client->create_file(directory, fmt::format("{:0255}", index)));
+  });
+  ASSERT_EQ(get_errno(unshare(CLONE_NEWNS)), 0);
+  ASSERT_EQ(get_errno(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr)), 0);
+  const TestMount covering_mount(*cluster, "covering");
+  const auto cover = create_bind_mount(covering_mount.get_path(), "/var/tmp");
+  std::vector<Stream> streams;
+  while (streams.size() < kStreamCount)
+    ASSERT_EQ(read_names(streams.emplace_back(open_stream("/var/tmp/long")), 1).size(), 1);
+  EXPECT_EQ(read_names(streams.back()).size(), kEntryCount - 1);
 }
 
 TEST_F(MountListingTest, SeekdirShowsTheSameSnapshotOrFails) {
