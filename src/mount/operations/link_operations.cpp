@@ -1,10 +1,13 @@
 #include <fstream>
 #include <string>
+#include <utility>
 
 #include "base/access.h"
 #include "client/recovery/recovery.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
+#include "mount/threads/current_call.h"
+#include "mount/tree/path_check.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -52,11 +55,51 @@ Task<Result<Attributes>> link_node(const Upcall& upcall, fuse_ino_t node, Object
   co_return co_await state.client.create_link(context, id, directory, name);
 }
 
-// Only the kernel may resolve the operands again. A lookup under a parent that it resolved earlier
-// could find a file that never had the source path. ESTALE makes it repeat the call, once.
+// Links the object that has replaced `node` at `source`. Fails with Error::kStale if an ancestor
+// has moved, because that object may then never have had the path. Each further attempt needs
+// another replacement.
+Task<Result<void>> link_replacement(const Upcall& upcall, fuse_ino_t node, const NodeEntry& source,
+                                    ObjectId directory, const std::string& name) {
+  MountState& state = upcall.get_state();
+  const Context context = upcall.get_context();
+  const std::string path = state.nodes.get_directories().get_path(source.parent);
+  for (ObjectId previous_id = state.nodes.get_object(node);;) {
+    const auto object =
+        co_await state.client.lookup(context, get_directory(upcall, source), source.name);
+    if (!object) co_return to_entry_error(object.error());
+    if (std::exchange(previous_id, object->id) == object->id)
+      co_return Error::kNotFound;  // `directory` was removed.
+    const bool is_current = co_await is_path_current(state, source.parent);
+    if (!is_current || state.nodes.get_directories().get_path(source.parent) != path)
+      co_return Error::kStale;
+    if (object->type == ObjectType::kDirectory) co_return Error::kNotPermitted;
+    const auto permitted = co_await check_link_permission(state.client, context, *object);
+    if (permitted.has_error(Error::kStale)) continue;
+    if (!permitted) co_return permitted;
+    const auto linked = co_await state.client.create_link(context, object->id, directory, name);
+    if (linked) co_return Result<void>();
+    if (!linked.has_error(Error::kStale)) co_return linked.error();
+  }
+}
+
+// The reply names `node`, because the kernel refuses another file type, and holds the lock of that
+// inode. It has no timeout, so the next use of the new name looks it up.
+Task<Reply> serve_replaced_link(const Upcall& upcall, fuse_ino_t node, const NodeEntry& source,
+                                ObjectId directory, const std::string& name) {
+  const auto orphan = co_await upcall.get_client().get_attributes(
+      upcall.get_context_without_groups(), upcall.get_state().nodes.get_object(node),
+      Via::kDescriptor);
+  if (!orphan) co_return orphan.error();
+  const auto status = co_await link_replacement(upcall, node, source, directory, name);
+  if (!status) co_return status.error();
+  co_return upcall.make_mutation_reply(orphan, node);
+}
+
+// After ESTALE the kernel resolves both paths again, but only once.
 Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std::string name) {
   MountState& state = upcall.get_state();
   const ObjectId object = state.nodes.get_object(node);
+  const auto source_entry = state.operands.find_link_source(upcall.get_thread(), object);
   const bool was_refused = state.operands.start_link(upcall.get_thread()) == object;
   state.files.start_link(upcall.get_caller(), node);
   const auto linked = co_await link_node(upcall, node, directory, name);
@@ -67,9 +110,14 @@ Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std:
   const auto source = co_await state.client.get_attributes(upcall.get_context_without_groups(),
                                                            object, Via::kHandle);
   if (source) co_return Error::kNotFound;  // `directory` was removed.
-  if (source.has_error(Error::kStale))
-    state.operands.record_link_refusal(upcall.get_thread(), object);
-  co_return source.error();
+  if (!source.has_error(Error::kStale)) co_return source.error();
+  if (source_entry) {
+    const SystemCall call = co_await wait_for_system_call(upcall);
+    if (call.is_link_of_name())
+      co_return co_await serve_replaced_link(upcall, node, *source_entry, directory, name);
+  }
+  state.operands.record_link_refusal(upcall.get_thread(), object);
+  co_return Error::kStale;
 }
 
 }  // namespace

@@ -118,6 +118,11 @@ void OperandTracker::encode(pid_t thread, proto::SavedThread& saved) {
   if (state.refused_entry) encode_entry(*state.refused_entry, *saved.mutable_refused_entry());
   saved.set_may_have_ended(state.may_have_ended);
   saved.set_refused_link_source(to_underlying(state.refused_link_source.value_or(ObjectId{})));
+  for (const auto& [object, entry] : state.link_sources) {
+    proto::SavedThread::LinkSource& source = *saved.add_link_sources();
+    source.set_object(to_underlying(object));
+    encode_entry(entry, *source.mutable_entry());
+  }
 }
 
 void OperandTracker::restore(pid_t thread, const proto::SavedThread& saved) {
@@ -128,6 +133,8 @@ void OperandTracker::restore(pid_t thread, const proto::SavedThread& saved) {
   if (saved.has_refused_entry()) state.refused_entry = decode_entry(saved.refused_entry());
   state.may_have_ended = saved.may_have_ended();
   state.refused_link_source = decode_object(saved.refused_link_source());
+  for (const proto::SavedThread::LinkSource& source : saved.link_sources())
+    state.link_sources.emplace_back(ObjectId{source.object()}, decode_entry(source.entry()));
 }
 
 void DescriptorTable::restore(std::uint64_t descriptor, ObjectId object, vfs::OpenFile* file,

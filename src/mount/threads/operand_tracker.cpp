@@ -1,5 +1,6 @@
 #include "mount/threads/operand_tracker.h"
 
+#include <ranges>
 #include <utility>
 
 #include "mount/threads/thread_tracker.h"
@@ -22,6 +23,12 @@ bool OperandTracker::record_lookup(pid_t thread, const NodeEntry& entry,
   state.last_entry = entry;
   state.file = object && !is_directory ? std::optional(object->id) : std::nullopt;
   state.directory = is_directory && !is_refused_entry ? std::optional(object->id) : std::nullopt;
+  if (state.refused_link_source && state.file && thread != kUnknownThread) {
+    constexpr std::size_t kMaxLinkSourceCount = 16;  // The target's path may have symbolic links.
+    if (state.link_sources.size() == kMaxLinkSourceCount)
+      state.link_sources.erase(state.link_sources.begin());
+    state.link_sources.emplace_back(*state.file, entry);
+  }
   return is_directory && is_refused_entry;
 }
 
@@ -37,6 +44,7 @@ std::optional<ObjectId> OperandTracker::start_removal(pid_t thread, const NodeEn
   // The lookup stays, because a successor may serve this upcall again.
   state.refused_entry.reset();
   state.refused_link_source.reset();
+  state.link_sources.clear();
   state.may_have_ended = false;
   if (thread == kUnknownThread) state = {};
   return directory;
@@ -44,6 +52,13 @@ std::optional<ObjectId> OperandTracker::start_removal(pid_t thread, const NodeEn
 
 void OperandTracker::record_refusal(pid_t thread, NodeEntry entry) {
   threads_[thread].refused_entry = std::move(entry);
+}
+
+std::optional<NodeEntry> OperandTracker::find_link_source(pid_t thread, ObjectId object) {
+  for (const auto& [source, entry] : std::views::reverse(threads_[thread].link_sources)) {
+    if (source == object) return entry;
+  }
+  return std::nullopt;
 }
 
 std::optional<ObjectId> OperandTracker::start_link(pid_t thread) {

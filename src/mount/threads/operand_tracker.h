@@ -3,6 +3,8 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "mount/node_table.h"
 #include "mount/threads/thread_map.h"
@@ -41,6 +43,8 @@ class OperandTracker {
   // Call before that upcall is answered with ESTALE.
   void record_refusal(pid_t thread, NodeEntry entry);
 
+  // Returns where `thread` has found `object` since its last LINK, if that was refused.
+  [[nodiscard]] std::optional<NodeEntry> find_link_source(pid_t thread, ObjectId object);
   // Call for each LINK. Returns the source of the thread's previous one, if that was refused.
   [[nodiscard]] std::optional<ObjectId> start_link(pid_t thread);
   // Call before that upcall is answered with ESTALE.
@@ -64,6 +68,8 @@ class OperandTracker {
     std::optional<NodeEntry> refused_entry;
     bool may_have_ended = false;  // The last lookup failed or was of `refused_entry`.
     std::optional<ObjectId> refused_link_source;
+    // The non-directories that were found since that refusal, the latest last.
+    std::vector<std::pair<ObjectId, NodeEntry>> link_sources;
   };
 
   ThreadMap<Thread> threads_;

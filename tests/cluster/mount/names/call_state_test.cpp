@@ -43,6 +43,38 @@ TEST_F(MountCallStateTest, LinkOfAReplacedSourceLinksItsReplacementOfAnotherFile
   EXPECT_TRUE(fs::is_fifo(a / "locked/target"));
 }
 
+TEST_F(MountCallStateTest, LinkSucceedsWhileItsSourceIsReplacedWithOtherFileTypes) {
+  write_text_file(b / "source", "");
+  fs::create_directory_symlink(".", b / "self");
+  const auto client = create_client(*cluster);
+  const std::jthread file_writer = start_loop([&] {
+    EXPECT_TRUE(client->create_file(kRootId, "file"));
+    EXPECT_TRUE(client->rename(kRootId, "file", kRootId, "source"));
+  });
+  const std::jthread symlink_writer = start_loop([&] {
+    EXPECT_TRUE(client->create_symlink(kRootId, "symlink", "target"));
+    EXPECT_TRUE(client->rename(kRootId, "symlink", kRootId, "source"));
+  });
+  for (int round = 0; round < 100; ++round) {
+    const std::string name = std::to_string(round);
+    ASSERT_EQ(try_link(a / "source", a / "self" / name), 0) << "round " << round;
+    ASSERT_EQ(fs::symlink_status(a / name).type(), fs::symlink_status(b / name).type());
+  }
+}
+
+TEST_F(MountCallStateTest, FstatSucceedsAfterThatOfAChildThatLeftTheMountedDirectory) {
+  create_directories({"lab/runs/7"});
+  const TestMount mount(*cluster, "lab", {"--subdir", "/lab"});
+  const FileDescriptor root = open_file(mount.get_path(), O_RDONLY);
+  const FileDescriptor child = open_file(mount.get_path() / "runs/7", O_RDONLY);
+  std::array handles{KernelHandle(mount.get_path() / "runs/7"),
+                     KernelHandle(mount.get_path() / "runs")};
+  fs::rename(b / "lab/runs/7", b / "7");
+  // Each descriptor has the same number, so all calls have the same registers.
+  for (std::size_t count = 0; count < 8; ++count)
+    EXPECT_EQ(try_fstat(handles.at(count % 2).open_on(root, O_PATH)), 0) << count;
+}
+
 TEST_F(MountCallStateTest, LinkNeverLinksAFileThatReplacedItsSourceAfterAnAncestorMoved) {
   create_directories({"job"});
   for (const char* name : {"job/source", "replacement"}) write_text_file(b / name, name);

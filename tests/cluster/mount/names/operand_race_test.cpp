@@ -71,8 +71,8 @@ TEST_P(MountOperandRaceTest, ConcurrentRenamesOntoOneFileNameAllSucceed) {
   });
 }
 
-// The kernel repeats a call once, so only two replacements during one call may fail it.
-TEST_P(MountOperandRaceTest, LinkIsStaleOnlyIfItsSourceNameIsReplacedTwice) {
+// The kernel repeats a call once. For a further replacement, the daemon needs a thread id.
+TEST_P(MountOperandRaceTest, LinkOfAReplacedNameIsStaleOnlyWithoutAThreadId) {
   const auto client = create_client(*cluster);
   get_value(client->create_file(kRootId, "source"));
   std::atomic<int> started_count = 0;
@@ -97,7 +97,8 @@ TEST_P(MountOperandRaceTest, LinkIsStaleOnlyIfItsSourceNameIsReplacedTwice) {
     const fs::path target = a / std::to_string(round);
     const int earlier_count = finished_count;
     const int error = get_errno(link((a / "source").c_str(), target.c_str()));
-    const bool may_be_stale = started_count - earlier_count >= 2;
+    const bool may_be_stale =
+        pid_namespace == PidNamespace::kOwn && started_count - earlier_count >= 2;
     ASSERT_THAT(error, testing::AnyOf(0, may_be_stale ? ESTALE : 0)) << "round " << round;
     ASSERT_EQ(try_stat(target), error == 0 ? 0 : ENOENT) << "round " << round;
   }
