@@ -3,11 +3,14 @@
 #include <cstdlib>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include <CLI/CLI.hpp>
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "base/probe.h"
@@ -80,7 +83,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
 #ifdef TETHERFS_PLANTED_BUGS
   CLI::Option* bug = cli::add_planted_bug_option(app, arguments.planted_bug);
   app.add_option("--expect-violations", arguments.expected_violation_count,
-                 "Succeed as soon as this many seeds have a violation, and fail if fewer do")
+                 "Succeed as soon as this many seeds have a violation and pass without the bug")
       ->needs(bug);
 #endif
 }
@@ -147,24 +150,44 @@ bool check_coverage(const Counters& probe_hit_counts, const std::vector<std::str
   return is_complete;
 }
 
+// The child process inherits the absence of the planted bug.
+void start_control_run(SeedPool& pool, std::uint64_t seed) {
+#ifdef TETHERFS_PLANTED_BUGS
+  const PlantedBug bug = std::exchange(planted_bug, PlantedBug::kNone);
+  const absl::Cleanup restore_bug = [bug] { planted_bug = bug; };
+#endif
+  pool.start_seed(seed);
+}
+
 // Returns whether the run succeeded.
 bool run_seeds(const Arguments& arguments) {
   Totals totals;
-  const auto has_expected_violations = [&] {
-    return arguments.expected_violation_count > 0 &&
-           totals.seed_counts[Outcome::kViolation] >= arguments.expected_violation_count;
-  };
+  const bool is_search = arguments.expected_violation_count > 0;
+  // A violation detects the planted bug only if its seed passes a control run without that bug.
+  std::set<std::uint64_t> control_seeds;
+  std::uint64_t detection_count = 0;
   SeedPool pool(std::bind_front(run_workloads, std::cref(arguments)));
   std::uint64_t started_count = 0;
   do {
     while (started_count < arguments.seed_count && pool.get_running_count() < arguments.job_count) {
       pool.start_seed(arguments.first_seed + started_count++);
     }
-    report_seed(arguments, pool.wait_for_seed(), totals);
+    const FinishedSeed finished = pool.wait_for_seed();
+    if (control_seeds.contains(finished.seed)) {
+      detection_count += finished.result.outcome == Outcome::kPassed ? 1 : 0;
+      fmt::print("seed {} without the planted bug: {}\n", finished.seed,
+                 get_name(finished.result.outcome));
+      continue;
+    }
+    report_seed(arguments, finished, totals);
+    if (is_search && finished.result.outcome == Outcome::kViolation) {
+      control_seeds.insert(finished.seed);
+      start_control_run(pool, finished.seed);
+    }
   } while ((started_count < arguments.seed_count || pool.get_running_count() > 0) &&
-           !has_expected_violations());
+           (!is_search || detection_count < arguments.expected_violation_count));
   print_totals(totals);
-  if (arguments.expected_violation_count > 0) return has_expected_violations();
+  if (is_search) return detection_count >= arguments.expected_violation_count;
   if (arguments.is_coverage_required &&
       !check_coverage(totals.probe_hit_counts, arguments.coverage_prefixes))
     return false;

@@ -25,11 +25,6 @@ constexpr LockOwner kOtherOwner{.token = 2};
 constexpr std::uint32_t kCounterBytes = 20;
 constexpr int kHeldPeriodCount = 2;
 
-// A mutation that is in flight at the expiry of a lock is not sent again.
-bool is_fencing_error(Error error) {
-  return error == Error::kLockLost || error == Error::kOutcomeUnknown;
-}
-
 Task<Result<void>> lock_file(Client& client, ObjectId file) {
   return client.set_lock(make_unlimited_context(), file, kOwner, {LockMode::kExclusive},
                          OnLockConflict::kWait);
@@ -142,7 +137,7 @@ class LockedCounter {
   bool record_failure(Error error, WallTime start, WallTime lock_start) {
     // The lock request renewed the lease at `lock_start` or later.
     const bool may_have_expired = get_wall_time() - lock_start >= checker_.get_context().lock_lease;
-    const bool is_fenced = may_have_expired && is_fencing_error(error);
+    const bool is_fenced = may_have_expired && error == Error::kLockLost;
     if (!is_fenced && !checker_.is_permitted_failure(error, start)) {
       transcript_.report_violation(checker_, "only a lock whose lease has ended may fail a call");
     }
@@ -183,7 +178,7 @@ Task<void> hold_lock(Checker& checker, std::size_t client_index, ObjectId file) 
     const auto written =
         co_await transcript.record_call(client_index, "write", write_text(client, file, "held"));
     contact.record_answer(start);
-    if (!written && is_fencing_error(written.error()) && contact.may_have_missed(lease)) {
+    if (written.has_error(Error::kLockLost) && contact.may_have_missed(lease)) {
       checker.add_count("expired_without_contact");
       co_return;
     }
