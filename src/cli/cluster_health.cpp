@@ -180,6 +180,10 @@ bool is_server_slow(const ClusterHealth& health, const ServerHealth& server) {
 
 std::vector<std::string> describe_problems(const ClusterHealth& health) {
   std::vector<std::string> problems;
+  if (health.map->awaits_tree_repair()) {
+    problems.emplace_back(
+        "a forced recovery has not repaired the tree, so replaced files are kept");
+  }
   for (const ServerHealth& server : health.servers) {
     if (server.status.is_recovering()) {
       problems.push_back(fmt::format("server {} is recovering from an empty, old or corrupt disk",

@@ -78,6 +78,10 @@ std::vector<Remedy> list_remedies(const ClusterHealth& health, const fs::path& c
       has_group([](const GroupHealth& group) { return group.digests.has_conflict; })) {
     add_command("Find the affected files", "fsck");
   }
+  if (health.map->awaits_tree_repair() && health.is_available()) {
+    add_command("Finish the forced recovery, unless it still runs", "force-recovery",
+                " --accept-data-loss");
+  }
   if (has_server(is_server_full) || !describe_space_shortage(health).empty() ||
       has_group([](const GroupHealth& group) {
         return !group.placement.has_move() &&

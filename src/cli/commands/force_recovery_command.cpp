@@ -382,8 +382,11 @@ int force_recovery(const Arguments& arguments) {
   if (needs_recovery) validate_releases(health);
   print_plan(health, recoveries, arguments.is_json);
   if (!arguments.is_confirmed) {
-    if (!needs_recovery) return kExitSuccess;
-    throw SetupError("nothing was changed; add --accept-data-loss to run this recovery");
+    if (needs_recovery)
+      throw SetupError("nothing was changed; add --accept-data-loss to run this recovery");
+    if (!health.map->awaits_tree_repair()) return kExitSuccess;
+    throw SetupError(
+        "the last recovery has not repaired the tree; add --accept-data-loss to finish it");
   }
 
   // An interrupted run may have recovered every group, and left the repair.

@@ -48,6 +48,7 @@ bool lacks_disk_space(const ClusterHealth& health) {
 
 const char* get_cluster_state_name(const ClusterHealth& health) {
   if (!health.is_fully_replicated()) return get_health_name(health);
+  if (health.map->awaits_tree_repair()) return "degraded";
   if (lacks_disk_space(health)) return "full";
   const bool has_slow_server = std::ranges::any_of(
       health.servers, [&](const ServerHealth& server) { return is_server_slow(health, server); });
@@ -229,7 +230,9 @@ int print_status(const StatusArguments& arguments) {
   const std::string file_system_id = format_config_id(to_underlying(config.file_system));
   (arguments.is_json ? print_json : print_text)(file_system_id, health,
                                                 list_remedies(health, arguments.config_path));
-  return health.is_fully_replicated() && !lacks_disk_space(health) ? kExitSuccess : kExitFailure;
+  const bool is_healthy = health.is_fully_replicated() && !health.map->awaits_tree_repair() &&
+                          !lacks_disk_space(health);
+  return is_healthy ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace

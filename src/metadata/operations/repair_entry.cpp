@@ -13,14 +13,15 @@ bool names_object(const Result<EntryState>& entry, ObjectId object) {
   return entry && entry->target && entry->target->id == object;
 }
 
-MutationResult remove_stale_entry(const Link& name, ObjectId object, Execution& execution) {
+MutationResult remove_stale_entry(const Link& name, ObjectId object, bool is_dry_run,
+                                  Execution& execution) {
   const auto entry = execution.inspect_entry(name);
   if (!entry) return entry.error();
   if (!names_object(entry, object)) return Error::kWouldBlock;
   const auto removed = execution.remove_link(name, *entry);
   if (removed.has_error(Error::kConflict)) return Error::kConflict;
   if (!is_link_absent(removed)) return Error::kWouldBlock;
-  execution.set_entry(name, std::nullopt);
+  is_dry_run ? execution.discard_steps() : execution.set_entry(name, std::nullopt);
   return {};
 }
 
@@ -48,7 +49,7 @@ MutationResult plan_repair_entry(const proto::RepairEntryRequest& request, Execu
   if (!is_root(execution.get_caller())) return Error::kNotPermitted;
   const Link name{ObjectId{request.directory()}, request.name()};
   const ObjectId object{request.object()};
-  if (!request.has_link()) return remove_stale_entry(name, object, execution);
+  if (!request.has_link()) return remove_stale_entry(name, object, request.is_dry_run(), execution);
   return add_missing_entry(name, {object, static_cast<ObjectType>(request.type())},
                            decode(request.link()), execution);
 }

@@ -117,6 +117,7 @@ void Channel::on_frame(std::string_view frame) {
 
 void Channel::complete_handshake(const proto::HelloReply& reply) {
   const std::string refusal = find_refusal(reply, connection_->get_peer(), endpoint_.server);
+  server_.is_replaced = connection_->get_peer().server != endpoint_.server;
   if (reply.is_at_capacity()) return handle_full_server(refusal);
   if (!refusal.empty()) return handle_refusal(refusal);
 

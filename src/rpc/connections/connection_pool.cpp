@@ -33,6 +33,11 @@ void ConnectionPool::set_address(ServerId server, const std::string& address) {
   servers_[server].address = address;
 }
 
+bool ConnectionPool::is_replaced(ServerId server) const {
+  const auto entry = servers_.find(server);
+  return entry != servers_.end() && entry->second.is_replaced;
+}
+
 void ConnectionPool::set_servers(const proto::ClusterMap& map) {
   std::set<ServerId> removed_servers;
   for (const auto& [id, server] : servers_) removed_servers.insert(id);

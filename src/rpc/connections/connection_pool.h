@@ -82,6 +82,8 @@ class ConnectionPool {
   void add_trust_policy(const runtime::TrustPolicy& policy) { network_.add_trust_policy(policy); }
   // Whether a server has refused the pool's key as revoked, and no handshake has succeeded since.
   [[nodiscard]] bool is_key_revoked() const { return is_key_revoked_; }
+  // Whether another server of the cluster has the address of `server`.
+  [[nodiscard]] bool is_replaced(ServerId server) const;
 
   // Returns the count from the server's latest handshake. It may be out of date after a restart, so
   // a receiver must tolerate traffic for a group of another shard.
@@ -167,6 +169,7 @@ class ConnectionPool {
     ShardIndex saturated_shard = 0;
     runtime::MonotonicTime saturation_end_time = runtime::MonotonicTime::min();
     runtime::LogThrottle capacity_log;
+    bool is_replaced = false;  // Another server has answered the last handshake.
 
     [[nodiscard]] bool is_suspected(runtime::MonotonicTime now) const {
       return is_unresponsive || now < suspicion_end_time;

@@ -181,6 +181,9 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
         record_history_refusal(route, *attempt->server, *result);
       } else if (result && predates_recovery(*result, *cluster_map_)) {
         result = Error::kInterrupted;
+      } else if (result.has_error(Error::kIncompatible) && attempt->server &&
+                 !cluster_map_->partitions().empty() && pool_.is_replaced(*attempt->server)) {
+        result = Error::kUnavailable;  // The map is outdated, unlike a config file's wrong id.
       }
       if (result) {
         observe_time(Timestamp(runtime::Duration(result->time())),

@@ -139,7 +139,7 @@ class TreeRepairer {
   }
 
   // Precedes the removal of the stale entries, because a repeated repair would not find their
-  // names. If an entry proves to be valid, its orphan moves to lost+found.
+  // names.
   Task<void> relink_replaced_orphans() {
     std::map<EntryName, ObjectId> stale_targets;
     for (const ObjectName& name : stale_entries_) stale_targets[name.entry] = name.object;
@@ -157,8 +157,24 @@ class TreeRepairer {
           }
         });
     for (const auto& [name, orphan] : best_orphans) {
-      co_await relink_orphan(orphan, name, stale_targets.at(name));
+      const ObjectId target = stale_targets.at(name);
+      if (co_await confirm_stale_entry({target, ObjectType::kFile, name}))
+        co_await relink_orphan(orphan, name, target);
     }
+  }
+
+  // A client that moves an object during the scans makes its entry a suspect. Before feature
+  // version 6, only the removal of the entry confirms it.
+  Task<bool> confirm_stale_entry(ObjectName name) {
+    if (!is_exempt_) {
+      co_await remove_entry(name);
+      co_return removed_names_.contains(name.entry);
+    }
+    proto::Mutation mutation = make_entry_removal(name);
+    mutation.mutable_repair_entry()->set_is_dry_run(true);
+    const auto result = co_await send_mutation(name.entry.directory, std::move(mutation));
+    if (!result && result.error() != Error::kStale) record_failure(result.error());
+    co_return result.has_value();
   }
 
   Task<void> relink_orphan(const ReplacedOrphan& orphan, const EntryName& name,

@@ -12,12 +12,14 @@
 #include <gmock/gmock.h>
 
 #include "base/ids.h"
+#include "cli/admin_connection.h"
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/security/key_commands.h"
 #include "cluster/server/membership_fixture.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
+#include "rpc/routing/router.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -292,6 +294,26 @@ TEST_F(TreeRepairTest, UndoneRenameReturnsTheReplacedFile) {
   expect_path(old_version, "/intact/output");
 }
 
+TEST_F(TreeRepairTest, StatusAndPlanReportAnUnfinishedRepair) {
+  // The first step of a recovery, as a command leaves it that is then killed.
+  proto::Request request;
+  request.set_group(to_underlying(kControlGroup));
+  request.mutable_change_membership()->mutable_start_history()->add_chain(std::uint64_t{1} << 50);
+  cli::AdminConnection connection(client::load_client_config(cluster_.get_admin_config()));
+  rpc::Router router(connection.loop, connection.pool,
+                     std::make_shared<const proto::ClusterMap>(read_stored_map(cluster_, 1)));
+  ASSERT_TRUE(connection.run_task(
+      router.call(request, connection.loop.get_monotonic_time() + kDefaultTimeout)));
+  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster_, 1).awaits_tree_repair(); }));
+  EXPECT_THAT(run_admin_command(cluster_, {"force-recovery"}),
+              has_failure(1, "has not repaired the tree"));
+  const CommandResult status = run_admin_command(cluster_, {"status"});
+  EXPECT_EQ(status.exit_status, 1);
+  EXPECT_THAT(status.output, testing::HasSubstr("Finish the forced recovery"));
+  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+  cluster_.wait_until_replicated();
+}
+
 class KnownIssueTreeRepairTest : public TreeRepairTest {
  protected:
   KnownIssueTreeRepairTest() : TreeRepairTest(/*orphan_grace_seconds=*/"1") {}
@@ -306,6 +328,17 @@ TEST_F(KnownIssueTreeRepairTest, UndoneRenameLeavesNoEntryIfTheReplacedFileWasFr
     return client_->get_attributes(old_version, Via::kDescriptor).has_error(Error::kStale);
   }));
   EXPECT_THAT(restore_partition(), testing::HasSubstr("/intact/output"));
+  expect_known_issue(!has_entry(intact_, "output"), "the name has neither version of the file");
+}
+
+TEST_F(KnownIssueTreeRepairTest, UndoneRenameLeavesNoEntryIfTheReplacedFileHasAnotherLink) {
+  const ObjectId old_version = create_file(intact_, "output");
+  get_value(client_->create_link(old_version, intact_, "archive"));
+  create_file(restored_, "temporary");
+  cluster_.back_up_running_server(restored_server_);
+  get_value(client_->rename(restored_, "temporary", intact_, "output"));
+  restore_partition();
+  expect_path(old_version, "/intact/archive");
   expect_known_issue(!has_entry(intact_, "output"), "the name has neither version of the file");
 }
 

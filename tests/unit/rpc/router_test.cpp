@@ -266,6 +266,27 @@ TEST_F(RouterTest, IsIncompatibleOnlyIfEveryCandidateRefuses) {
   EXPECT_THAT(call_leader(), fails_with(Error::kIncompatible));
 }
 
+TEST_F(RouterTest, ServersWhoseAddressesWereReusedAreUnavailable) {
+  start_server(9);
+  auto cluster_map = std::make_shared<proto::ClusterMap>(*make_cluster_map());
+  for (proto::ServerInfo& server : *cluster_map->mutable_servers())
+    server.set_address(get_address(9));
+  router.emplace(loop, *pool, cluster_map);
+  EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kUnavailable));
+}
+
+// The horizon can be ahead of every right clock, but this mutation was never executed.
+using KnownIssueRouterTest = RouterTest;
+
+TEST_F(KnownIssueRouterTest, MutationBehindTheSessionHorizonFailsAfterALostAttempt) {
+  get_handler(1).set_error(Error::kInterrupted, 2);
+  get_handler(2).set_error(Error::kOutcomeUnknown);
+  get_handler(2).response.set_time(1000);
+  EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kOutcomeUnknown));
+  EXPECT_EQ(get_handler(2).requests.size(), 1)
+      << "the known issue is gone: replace this test and its entry";
+}
+
 TEST_F(RouterTest, PinnedRouterAsksOnlyItsServer) {
   reset_router({.pinned_server = ServerId{4}});
   get_handler(4).set_error(Error::kNotLeader, 1);

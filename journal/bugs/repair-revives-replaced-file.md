@@ -1,0 +1,13 @@
+# The tree repair brought back a file that a client had replaced
+
+**Found by** an independent tester (a model), with 480 partitions and clients that renamed during `force-recovery`.
+
+**Symptom.** A replaced version returned to its published name or to `lost+found`, and its stale handle opened again, although no log entry was lost.
+
+**Cause.** The scans of two partitions show different instants, so the entry of a file that moves meanwhile looks stale. Every repair confirmed its defect in a transaction,
+except the one that gives a replaced orphan its link back.
+
+**Fix.** That step first runs the removal of the entry as a dry run. A really stale entry cannot change afterwards, because a client's removal or replacement of it fails.
+Below feature version 6 the real removal comes first, so an interruption between the two steps leaves the name absent.
+
+**Test.** `ConcurrentTreeRepairTest.FileThatAClientHasReplacedDoesNotReturn`.
