@@ -8,6 +8,9 @@
 
 **Fix.** Only callers' descriptors count.
 
+The handle of a freed object of a removed sealed tree opened too, because its grant is never recalled. Only the mount of a sealed tree now has such grants. It resolves its root's path every 10 s, and
+stops using them once that is stale. The servers free nothing for 1.75 grace periods, 525 s by default. An object of another sealed tree that was opened there by its handle is not covered.
+
 **Still open.** With `O_PATH`, `open_by_handle_at` sends no upcall if the kernel has the inode, and a mount is not told of a remote deletion. The descriptor is of the right object, shows 0 links or `ESTALE`, and cannot be reopened.
 
-**Tests.** `HandleOfARemovedFileIsStaleAfterAWriteBack`, and the expected failure `HandleOfARemovedFileOpensWithPathFlag`.
+**Tests.** `HandleOfARemovedFileIsStaleAfterAWriteBack`, `HandleOfAFreedFileBecomesStaleOnItsOwnMount`, and the expected failure `HandleOfARemovedFileOpensWithPathFlag`.

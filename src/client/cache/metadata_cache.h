@@ -59,6 +59,11 @@ class MetadataCache {
 
   // Caches their interior without a session, so that it also outlives their removal.
   void accept_sealed_grants() { accepts_sealed_grants_ = true; }
+  // Also drops those that it has.
+  void refuse_sealed_grants() {
+    accepts_sealed_grants_ = false;
+    drop_sealed_grants();
+  }
   // Asks for such grants, and lets any replica answer a query about an object that has them.
   void prepare_sealed_query(proto::Request& request);
   // Makes all such grants usable for one lease duration from `send_time`, because a server has

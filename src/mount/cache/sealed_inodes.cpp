@@ -1,6 +1,7 @@
 #include "mount/cache/sealed_inodes.h"
 
 #include <chrono>
+#include <vector>
 
 #include "client/cache/cache_view.h"
 #include "mount/kernel_types.h"
@@ -12,6 +13,8 @@ namespace {
 // Bounds how long the kernel answers after the revocation of the key or the removal of the tree.
 constexpr double kTimeoutSeconds = 1;
 constexpr std::chrono::seconds kRecoveryPollInterval{1};
+// Far below the default orphan grace period, before whose end no object is freed.
+constexpr std::chrono::seconds kRemovalPollInterval{10};
 
 }  // namespace
 
@@ -22,6 +25,7 @@ void SealedInodes::record_root(bool is_sealed) {
   nodes_.get_directories().enable_entry_timeouts();
   client_.get_cache().accept_sealed_grants();
   watcher_.spawn(watch_for_recovery());
+  watcher_.spawn(watch_for_removal());
 }
 
 void SealedInodes::add_entry_timeout(fuse_entry_param& reply) {
@@ -63,6 +67,17 @@ Task<void> SealedInodes::watch_for_recovery() {
     version = client_.get_recovery_version();
     client_.get_cache().drop_sealed_grants();
   }
+}
+
+Task<void> SealedInodes::watch_for_removal() {
+  const std::vector handles{client_.get_handle(nodes_.get_root_object())};
+  const Context context{.timeout = kRemovalPollInterval};
+  for (bool is_removed = false; !is_removed;) {
+    co_await runtime::sleep_for(loop_, kRemovalPollInterval);
+    const auto paths = co_await client_.resolve_paths(context, handles);
+    is_removed = paths.front().has_error(Error::kStale);
+  }
+  client_.get_cache().refuse_sealed_grants();
 }
 
 }  // namespace tetherfs::mount

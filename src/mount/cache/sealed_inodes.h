@@ -34,6 +34,8 @@ class SealedInodes {
   [[nodiscard]] bool has_final_attributes(const struct stat& file) const;
   // A forced recovery can lose a seal.
   Task<void> watch_for_recovery();
+  // The servers free the objects of a removed tree without recalling their grants.
+  Task<void> watch_for_removal();
 
   runtime::EventLoop& loop_;
   client::ExtendedClient& client_;

@@ -101,7 +101,8 @@ TEST_F(MountRemovedObjectTest, HandleOfARemovedFileIsStaleAfterAWriteBack) {
     return get_errno(handle.open_on(root).get()) == ESTALE &&
            std::chrono::steady_clock::now() < deadline;
   };
-  EXPECT_TRUE(wait_until(is_stale_soon));
+  // The descriptor of an earlier round may end by chance, but not in consecutive rounds.
+  EXPECT_TRUE(wait_until([&] { return is_stale_soon() && is_stale_soon() && is_stale_soon(); }));
 }
 
 using KnownIssueRemovedObjectTest = MountRemovedObjectTest;

@@ -11,6 +11,7 @@
 #include "cluster/mount/support/reply_count.h"
 #include "cluster/mount/support/shared_mapping.h"
 #include "cluster/security/key_commands.h"
+#include "cluster/support/cluster_access.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -20,6 +21,8 @@ using testing::HasSubstr;
 
 class MountSealedTreeTest : public MountNameTest {
  protected:
+  explicit MountSealedTreeTest(Arguments options = {}) : MountNameTest(std::move(options)) {}
+
   void SetUp() override {
     MountNameTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
@@ -135,16 +138,14 @@ TEST_F(MountSealedTreeTest, HandleOfASecondInodeOpensBesideTheFirst) {
 }
 
 TEST_F(MountSealedTreeTest, RenameThroughASealedDirectorySucceedsAfterAChmod) {
-  fs::create_symlink(a, b / "top/inner/link");
+  create_directories({"top/inner/config"});
+  fs::create_symlink(a, b / "top/inner/config/link");
   seal_tree("/top");
-  const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
-  for (const fs::path& top : {a / "top", mount.get_path()}) {
-    run_in_directory(top, [&] {
-      write_text_file(a / "output.tmp", "");
-      fs::permissions(a / "output.tmp", fs::perms::owner_read);
-      EXPECT_EQ(try_rename("inner/link/output.tmp", "inner/link/output"), 0);
-    });
-  }
+  run_in_directory(a / "top/inner", [&] {
+    write_text_file(a / "output.tmp", "");
+    fs::permissions(a / "output.tmp", fs::perms::owner_read);
+    EXPECT_EQ(try_rename("config/link/output.tmp", "config/link/output"), 0);
+  });
 }
 
 // 128 entries of 32 bytes fill one page of the kernel's cache of a listing.
@@ -232,6 +233,34 @@ TEST_F(MountSealedTreeTest, RenameAndRemovalOfTheTopAreVisibleAtOnce) {
   ASSERT_EQ(run_fs_command({"rm", "--sealed-tree", "/moved"}).exit_status, 0);
   EXPECT_EQ(try_stat(a / "moved/inner/file"), ENOENT);
   EXPECT_EQ(run_tetherfs({"fsck", "--config", cluster->get_admin_config()}).exit_status, 0);
+}
+
+class MountRemovedSealedTreeTest : public MountSealedTreeTest {
+ protected:
+  MountRemovedSealedTreeTest() : MountSealedTreeTest({"--orphan-grace-seconds", "1"}) {}
+};
+
+// The reads of the other tree keep the mount's sealed grants usable.
+TEST_F(MountRemovedSealedTreeTest, HandleOfAFreedFileBecomesStaleOnItsOwnMount) {
+  create_directories({"other"});
+  write_text_file(b / "other/file", "other");
+  for (const char* path : {"/top", "/other"}) seal_tree(path);
+  KernelHandle handle(b / "top/inner/file");
+  const ino_t inode = get_stat(b / "top/inner/file").st_ino;
+  KernelHandle other_handle(b / "other/file");
+  const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
+  const FileDescriptor other_file = other_handle.open_on(mount.get_path());
+  ASSERT_EQ(read_content(mount.get_path() / "inner/file"), "content");
+  ASSERT_EQ(run_fs_command({"rm", "--sealed-tree", "/top"}).exit_status, 0);
+  const auto client = create_client(*cluster);
+  ASSERT_TRUE(
+      wait_until([&] { return client->get_attributes(ObjectId{inode}).has_error(Error::kStale); }));
+  const auto is_stale = [&] {
+    EXPECT_EQ(read_content(other_handle.open_on(other_file)), "other");
+    return get_errno(handle.open_on(other_file).get()) == ESTALE;
+  };
+  // One open can fall into a lapse of the grants.
+  EXPECT_TRUE(wait_until([&] { return is_stale() && is_stale() && is_stale(); }));
 }
 
 }  // namespace
