@@ -195,18 +195,20 @@ std::optional<proto::ChunkRecord> Catalog::find_coded(ChunkKey key) const {
                                                   make_column(key));
 }
 
-Task<std::optional<Catalog::CodedChunk>> Catalog::load_coded(ChunkKey key) const {
-  if (!header_.has_stripe_totals()) co_return std::nullopt;
-  if (!store_.prefetch_cells({kCodedChunkTable, key.term}, make_column(key), 0)) {
-    co_await store_.wait_for_prefetches();
-  }
-  std::optional<proto::ChunkRecord> record = find_coded(key);
-  if (!record) co_return std::nullopt;
+bool Catalog::prefetch_coded(ChunkKey key) const {
+  if (!header_.has_stripe_totals()) return true;
+  if (!store_.prefetch_cells({kCodedChunkTable, key.term}, make_column(key), 0)) return false;
+  const std::optional<proto::ChunkRecord> record = find_coded(key);
+  if (!record) return true;
   const ChunkKey stripe_key = get_key(record->location().stripe());
-  if (!store_.prefetch_cells({kStripeTable, stripe_key.term}, make_column(stripe_key), 0)) {
+  return store_.prefetch_cells({kStripeTable, stripe_key.term}, make_column(stripe_key), 0);
+}
+
+Task<std::optional<Catalog::CodedChunk>> Catalog::load_coded(ChunkKey key) const {
+  // One round for the chunk, and one for its stripe.
+  for (int round = 0; round < 2 && !prefetch_coded(key); ++round)
     co_await store_.wait_for_prefetches();
-    record = find_coded(key);
-  }
+  std::optional<proto::ChunkRecord> record = find_coded(key);
   auto stripe = record ? stripes_.find_stripe(get_key(record->location().stripe())) : std::nullopt;
   if (!record || !stripe) co_return std::nullopt;
   co_return CodedChunk{std::move(*record), std::move(*stripe)};

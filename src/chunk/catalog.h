@@ -49,6 +49,8 @@ class Catalog {
   [[nodiscard]] std::optional<proto::ChunkRecord> find_coded(ChunkKey key) const;
   // Loads the records in the background. Returns nothing unless the chunk is coded.
   Task<std::optional<CodedChunk>> load_coded(ChunkKey key) const;
+  // Returns whether load_coded would not read the disk. Otherwise it starts the read.
+  [[nodiscard]] bool prefetch_coded(ChunkKey key) const;
   [[nodiscard]] bool is_listed(ChunkKey key) const { return find_chunk(key).has_value(); }
   [[nodiscard]] bool is_replicated(ChunkKey key) const;
   // A chunk below the watermark that is not listed never will be. That holds at every applied

@@ -109,6 +109,9 @@ Result<proto::OfferChunksReply> ChunkGroup::answer_offer(
 Task<Result<proto::ReadChunkReply>> ChunkGroup::read_chunk(const proto::ReadChunkRequest& range,
                                                            const proto::KeyScope& scope) {
   if (!is_valid(range.chunk(), range.length())) co_return Error::kInvalidArgument;
+  // The reader tries another replica at once.
+  if (shard_.is_data_directory_stalled() && !catalog_.prefetch_coded(get_key(range.chunk())))
+    co_return Error::kUnavailable;
   const Result<void> status = co_await read_guard_.authorize_read(range, scope);
   if (!status) co_return status.error();
   const ChunkKey key = get_key(range.chunk());
@@ -196,6 +199,7 @@ void ChunkGroup::fill_status(proto::ReplicaStatus& status) const {
   status.set_chunk_bytes(catalog_.get_byte_count());
   status.set_stored_bytes(status.stored_bytes() + catalog_.get_replicated_bytes());
   status.set_missing_chunk_count(files_.get_missing_count());
+  status.set_missing_chunk_digest(files_.get_missing_digest());
   status.set_lost_chunk_count(files_.get_lost_count());
   status.set_is_reconciling_chunks(files_.is_reconciling());
   proto::ScrubStatus& scrub = *status.mutable_scrub();

@@ -87,6 +87,7 @@ struct ShardContext {
   FetchWindow& fetch_window;
   // Like chunk_client.call_replica, but may send `request` from another thread.
   ServerCaller call_server;
+  std::function<bool()> is_data_directory_stalled;
 
   WriteAdmission write_admission{
       loop,

@@ -41,16 +41,17 @@ std::uint64_t count_stripes_of_other_codes(const proto::StripeTotals& totals,
   return stripe_count;
 }
 
-// Returns the capacity of the data disks that exceeds the share of their failure domain.
+// Returns the capacity of the data disks that exceeds the share of their server or failure domain.
 std::uint64_t count_unusable_bytes(const proto::ClusterMap& map) {
   protocol::DomainBytes domains;
   std::uint64_t total_bytes = 0;
   for (const proto::ServerInfo& server : map.servers()) {
+    std::uint64_t server_bytes = 0;
     for (const proto::DiskRecord& disk : server.disks()) {
-      if (disk.state() != proto::DiskRecord::ACTIVE) continue;
-      domains[protocol::get_failure_domain(map, server.id())] += disk.capacity_bytes();
-      total_bytes += disk.capacity_bytes();
+      if (disk.state() == proto::DiskRecord::ACTIVE) server_bytes += disk.capacity_bytes();
     }
+    domains[protocol::get_failure_domain(map, server.id())].push_back(server_bytes);
+    total_bytes += server_bytes;
     if (server.disks().empty()) return 0;  // The map lacks the size of a data directory.
   }
   const proto::ErasureCode& code = map.coding().code();

@@ -122,7 +122,8 @@ proto::ClusterMap change_membership(const client::ClientConfig& config,
 std::string describe_map_distribution(const ClusterHealth& health, std::uint64_t version) {
   const bool is_distributed = health.map->version() >= version &&
                               std::ranges::all_of(health.servers, [&](const ServerHealth& server) {
-                                return server.error || server.status.map_version() >= version;
+                                return server.error || server.status.is_disk_stalled() ||
+                                       server.status.map_version() >= version;
                               });
   return is_distributed
              ? ""

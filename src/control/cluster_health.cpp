@@ -77,6 +77,12 @@ bool has_every_recoverable_chunk(const proto::ReplicaStatus& replica) {
          !replica.is_reconciling_chunks();
 }
 
+MissingChunks get_missing_chunks(const proto::ReplicaStatus& replica) {
+  MissingChunks chunks{.count = replica.missing_chunk_count()};
+  if (replica.has_missing_chunk_digest()) chunks.digest = replica.missing_chunk_digest();
+  return chunks;
+}
+
 bool can_become_available(const GroupHealth& group) {
   return !group.is_available() && group.has_answering_majority();
 }
@@ -147,6 +153,8 @@ std::vector<GroupHealth> evaluate_groups(const proto::ClusterMap& map,
           !absl::c_linear_search(group.leader->in_sync_servers(), server))
         continue;
       group.caught_up_servers.push_back(server);
+      if (!replica->second->is_reconciling_chunks())
+        group.missing_chunks[server] = get_missing_chunks(*replica->second);
       if (has_every_recoverable_chunk(*replica->second) && !recovering_servers.contains(server))
         group.in_sync_servers.push_back(server);
     }

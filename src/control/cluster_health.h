@@ -7,6 +7,7 @@
 
 #include "base/limits.h"
 #include "control/digest_comparison.h"
+#include "control/missing_chunks.h"
 #include "protocol/cluster.pb.h"
 #include "rpc/connections/connection_pool.h"
 #include "rpc/routing/router.h"
@@ -51,6 +52,7 @@ struct GroupHealth {
   std::vector<std::uint32_t> caught_up_servers;
   // Those of them that also hold every chunk, and whose servers are not recovering.
   std::vector<std::uint32_t> in_sync_servers;
+  MissingChunksByServer missing_chunks;
   int answering_replica_count = 0;  // Among those of `placement.servers`.
   // No majority of the voters in the newest log answers. A move adds a voter to
   // `placement.servers`.

@@ -11,6 +11,7 @@ namespace tetherfs::control {
 const ClusterObservation& ClusterMonitor::record_poll(const ClusterHealth& health,
                                                       runtime::MonotonicTime now) {
   const runtime::Duration elapsed = now - std::exchange(last_poll_time_, now).value_or(now);
+  observation_.map_version = health.map ? health.map->version() : 0;
   for (const ServerHealth& server : health.servers) record_server(server, elapsed);
   for (const GroupHealth& group : health.groups) record_group(group, now, elapsed);
   return observation_;
@@ -41,6 +42,11 @@ void ClusterMonitor::record_server(const ServerHealth& health, runtime::Duration
     server.chunk_capacity_bytes = chunk_space.total_bytes();
   }
   server.disks.assign(health.status.disks().begin(), health.status.disks().end());
+  server.map_version = health.status.map_version();
+  server.mapped_failed_disks.clear();
+  for (const proto::DiskRecord& disk : health.info.disks()) {
+    if (disk.state() >= proto::DiskRecord::FAILED) server.mapped_failed_disks.push_back(disk.id());
+  }
 }
 
 void ClusterMonitor::record_group(const GroupHealth& health, runtime::MonotonicTime now,
@@ -62,6 +68,7 @@ void ClusterMonitor::record_group(const GroupHealth& health, runtime::MonotonicT
   group.coding.reset();
   group.caught_up_servers = health.caught_up_servers;
   group.in_sync_servers = health.in_sync_servers;
+  group.missing_chunks = health.missing_chunks;
   group.digests = health.digests;
   const std::uint32_t old_leader =
       std::exchange(group.leader, health.leader ? health.leader->leader() : 0);

@@ -40,25 +40,6 @@ std::optional<Refusal> check_code(const proto::ClusterMap& map, const proto::Era
       server_count, server_counts.size(), usable_count)};
 }
 
-bool may_have_stripes(const proto::ClusterMap& map, const ClusterObservation& observation) {
-  return map.coding().is_conversion_enabled() ||
-         std::ranges::any_of(map.chunk_groups(), [&](const proto::GroupPlacement& group) {
-           const auto& coding = observation.get_group(group.group()).coding;
-           return coding ? coding->totals().stripe_count() > 0 : map.coding().has_code();
-         });
-}
-
-bool has_faulty_disk(const proto::ServerInfo& server, const ServerObservation& observed) {
-  const auto is_failed = [](const proto::DiskRecord& disk) {
-    return disk.state() >= proto::DiskRecord::FAILED;
-  };
-  const auto is_offline = [](const proto::DiskStatus& disk) {
-    return disk.condition() != proto::DiskStatus::ONLINE;
-  };
-  return !observed.is_reachable || std::ranges::any_of(server.disks(), is_failed) ||
-         std::ranges::any_of(observed.disks, is_offline);
-}
-
 }  // namespace
 
 std::optional<Refusal> change_coding_policy(proto::ClusterMap& map,
@@ -83,68 +64,18 @@ std::optional<Refusal> change_coding_policy(proto::ClusterMap& map,
   return std::nullopt;
 }
 
+bool may_have_stripes(const proto::ClusterMap& map, const ClusterObservation& observation) {
+  return map.coding().is_conversion_enabled() ||
+         std::ranges::any_of(map.chunk_groups(), [&](const proto::GroupPlacement& group) {
+           const auto& coding = observation.get_group(group.group()).coding;
+           return coding ? coding->totals().stripe_count() > 0 : map.coding().has_code();
+         });
+}
+
 std::optional<Refusal> check_code_capacity(const proto::ClusterMap& map,
                                            const ClusterObservation& observation) {
   if (!map.coding().has_code() || !may_have_stripes(map, observation)) return std::nullopt;
   return check_code(map, map.coding().code());
-}
-
-std::optional<Refusal> check_stripe_availability(const proto::ClusterMap& map,
-                                                 const ClusterObservation& observation,
-                                                 std::uint32_t server) {
-  if (!may_have_stripes(map, observation)) return std::nullopt;
-  const protocol::FailureDomain domain = protocol::get_failure_domain(map, server);
-  for (const proto::ServerInfo& other : map.servers()) {
-    const bool may_be_down = other.state() == proto::ServerInfo::DRAINED ||
-                             other.drained_start_id() != 0 ||
-                             !observation.get_server(other.id()).is_reachable;
-    if (!may_be_down || protocol::get_failure_domain(map, other.id()) == domain) continue;
-    if (is_permanent(other) || may_hold_fragments(map, observation, other.id(), map.version())) {
-      return Refusal{fmt::format("server {} of another failure domain is down or drained, and a "
-                                 "stripe survives only one domain",
-                                 other.id()),
-                     true};
-    }
-  }
-  for (const proto::GroupPlacement& group : map.chunk_groups()) {
-    const auto& coding = observation.get_group(group.group()).coding;
-    if (coding && coding->missing_fragment_count() > coding->lost_fragment_count()) {
-      return Refusal{fmt::format("{} lacks {} fragments; wait for their repair",
-                                 describe_group(group.group()), coding->missing_fragment_count()),
-                     true};
-    }
-  }
-  return std::nullopt;
-}
-
-// A stripe has at most one fragment on each server.
-std::optional<Refusal> check_spare_fragments(const proto::ClusterMap& map,
-                                             const ClusterObservation& observation,
-                                             std::uint32_t server) {
-  if (!may_have_stripes(map, observation)) return std::nullopt;
-  std::uint32_t parity_count = map.coding().has_code() ? map.coding().code().parity_count()
-                                                       : protocol::kMinParityFragmentCount;
-  bool may_lack_fragments = false;
-  bool has_corrupt_fragments = false;
-  for (const proto::GroupPlacement& group : map.chunk_groups()) {
-    const auto coding = observation.get_group(group.group()).coding.value_or(proto::CodingStatus());
-    may_lack_fragments |= coding.map_version() < map.version() ||
-                          coding.missing_fragment_count() + coding.offline_fragment_count() > 0;
-    has_corrupt_fragments |=
-        coding.totals().corrupt_fragment_count() > coding.lost_fragment_count();
-    for (const auto& use : coding.totals().codes())
-      parity_count = std::min(parity_count, use.code().parity_count());
-  }
-  const auto faulty_count =
-      std::ranges::count_if(map.servers(), [&](const proto::ServerInfo& other) {
-        return other.id() != server && has_faulty_disk(other, observation.get_server(other.id()));
-      });
-  if (!has_corrupt_fragments && (!may_lack_fragments || faulty_count < parity_count))
-    return std::nullopt;
-  return Refusal{
-      "stripes lack other fragments, and may need those of this disk; wait for the repair, or run "
-      "disk remove",
-      true};
 }
 
 bool may_hold_fragments(const proto::ClusterMap& map, const ClusterObservation& observation,

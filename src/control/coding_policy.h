@@ -17,14 +17,9 @@ namespace tetherfs::control {
 [[nodiscard]] std::optional<Refusal> check_code_capacity(const proto::ClusterMap& map,
                                                          const ClusterObservation& observation);
 
-// Returns why a stripe may be unreadable while the failure domain of `server` is down.
-[[nodiscard]] std::optional<Refusal> check_stripe_availability(
-    const proto::ClusterMap& map, const ClusterObservation& observation, std::uint32_t server);
-
-// Returns why a stripe may be lost with a further disk of `server`.
-[[nodiscard]] std::optional<Refusal> check_spare_fragments(const proto::ClusterMap& map,
-                                                           const ClusterObservation& observation,
-                                                           std::uint32_t server);
+// False if no group has a stripe, and none is being made.
+[[nodiscard]] bool may_have_stripes(const proto::ClusterMap& map,
+                                    const ClusterObservation& observation);
 
 // True unless each leader has reported that `server`, which is not active, has no fragment and gets
 // none. The reports must be from `min_map_version` or later.

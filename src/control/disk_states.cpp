@@ -7,8 +7,7 @@
 
 #include "base/config_file.h"
 #include "base/limits.h"
-#include "control/coding_policy.h"
-#include "protocol/cluster_map.h"
+#include "control/redundancy.h"
 #include "protocol/features.h"
 
 namespace tetherfs::control {
@@ -35,13 +34,6 @@ MappedDisk find_disk(proto::ClusterMap& map, std::uint64_t disk_id) {
   return {};
 }
 
-// Returns null unless the server is reachable and has the disk attached.
-const DiskStatus* find_attached_disk(const ServerObservation& server, std::uint64_t disk_id) {
-  const auto disk = std::ranges::find(
-      server.disks, disk_id, [](const DiskStatus& status) { return status.record().id(); });
-  return server.is_reachable && disk != server.disks.end() && disk->has_space() ? &*disk : nullptr;
-}
-
 void merge_record(const DiskRecord& reported, proto::ServerInfo& server) {
   DiskRecord* record = find_record(server, reported.id());
   if (reported.state() == DiskRecord::REMOVED) {
@@ -66,36 +58,6 @@ Refusal refuse_unknown_disk(const proto::ClusterMap& map, std::uint64_t disk_id)
     return {"data disks are unused until every server supports feature version 5"};
   }
   return {fmt::format("there is no disk {}", format_config_id(disk_id)), true};
-}
-
-// Such a server still reports the chunks of that disk as present.
-bool uses_failed_disk(const proto::ClusterMap& map, const ClusterObservation& observation,
-                      std::uint32_t server) {
-  const proto::ServerInfo* info = protocol::find_server(map, ServerId{server});
-  return info != nullptr && std::ranges::any_of(info->disks(), [&](const DiskRecord& record) {
-           return record.state() >= DiskRecord::FAILED &&
-                  find_attached_disk(observation.get_server(server), record.id()) != nullptr;
-         });
-}
-
-std::optional<Refusal> check_other_replicas(const proto::ClusterMap& map,
-                                            const ClusterObservation& observation,
-                                            std::uint32_t server) {
-  const auto is_other_replica = [&](std::uint32_t other) {
-    return other != server && !uses_failed_disk(map, observation, other);
-  };
-  for (const proto::GroupPlacement& group : map.chunk_groups()) {
-    if (!protocol::has_replica_on(group, ServerId{server}) ||
-        std::ranges::any_of(observation.get_group(group.group()).in_sync_servers,
-                            is_other_replica)) {
-      continue;
-    }
-    return Refusal{fmt::format("no other server has every chunk of {}, so the disk may hold the "
-                               "only copy of one; wait for the repair, or run disk remove",
-                               describe_group(group.group())),
-                   true};
-  }
-  return std::nullopt;
 }
 
 // The files of every disk that is being removed must fit on the active disks. A refusal is
@@ -150,9 +112,8 @@ std::optional<Refusal> fail_disk(proto::ClusterMap& map, const ClusterObservatio
   if (record == nullptr) return refuse_unknown_disk(map, disk_id);
   if (record->state() >= DiskRecord::FAILED) return std::nullopt;
   const ServerObservation& observed = observation.get_server(server->id());
-  if (!observed.is_reachable || find_attached_disk(observed, disk_id) != nullptr) {
-    if (auto refusal = check_other_replicas(map, observation, server->id())) return refusal;
-    if (auto refusal = check_spare_fragments(map, observation, server->id())) return refusal;
+  if (!observed.is_reachable || observed.find_attached_disk(disk_id) != nullptr) {
+    if (auto refusal = check_disk_failure(map, observation, server->id())) return refusal;
   }
   record->set_state(DiskRecord::FAILED);
   return std::nullopt;
@@ -170,7 +131,7 @@ std::optional<Refusal> remove_disk(proto::ClusterMap& map, const ClusterObservat
   if (!observed.is_reachable) {
     return Refusal{fmt::format("server {} does not answer", server->id()), true};
   }
-  if (find_attached_disk(observed, disk_id) == nullptr) {
+  if (observed.find_attached_disk(disk_id) == nullptr) {
     return Refusal{"its files cannot be read; mount it, or run disk fail first"};
   }
   if (record->state() == DiskRecord::REMOVING) return std::nullopt;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
+#include <utility>
 
 #include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
@@ -11,19 +13,88 @@
 namespace tetherfs::control {
 namespace {
 
-// Returns how many bytes of files fit into `domains`, once they are converted.
-std::uint64_t compute_file_bytes(const protocol::DomainBytes& domains,
-                                 const proto::ClusterMap& map) {
+// Returns how many bytes of files fit into `domains`, once as many as possible are converted.
+std::uint64_t compute_file_bytes(protocol::DomainBytes domains, const proto::ClusterMap& map) {
   const proto::ErasureCode& code = map.coding().code();
+  std::uint64_t coded_bytes = 0;
   if (map.coding().is_conversion_enabled() && protocol::is_code_valid(code)) {
     const std::uint32_t fragment_count = protocol::get_fragment_count(code);
-    const std::uint64_t raw_bytes =
-        protocol::compute_usable_bytes(domains, fragment_count, code.parity_count());
-    if (raw_bytes > 0) return raw_bytes / fragment_count * code.data_count();
+    const std::uint64_t length =
+        protocol::compute_usable_bytes(domains, fragment_count, code.parity_count()) /
+        fragment_count;
+    coded_bytes = length * code.data_count();
+    for (auto& [domain, servers] : domains) {
+      std::uint64_t domain_bytes = length * code.parity_count();
+      for (std::uint64_t& byte_count : servers) {
+        const std::uint64_t fragment_bytes = std::min({byte_count, length, domain_bytes});
+        byte_count -= fragment_bytes;
+        domain_bytes -= fragment_bytes;
+      }
+    }
   }
   const auto replica_count = static_cast<std::uint32_t>(std::max<std::size_t>(
       std::min<std::size_t>(control::get_group_size(map), domains.size()), 1));
-  return protocol::compute_usable_bytes(domains, replica_count, 1) / replica_count;
+  return coded_bytes + protocol::compute_usable_bytes(domains, replica_count, 1) / replica_count;
+}
+
+enum class SpaceKind : std::uint8_t { kChunks, kMetadata };
+
+// Counts a data disk that does not answer as empty. Returns nothing if the size is unknown.
+std::optional<proto::Space> estimate_space(const ServerHealth& server, SpaceKind kind) {
+  if (server.error && !is_permanent(server.info)) return proto::Space();
+  if (server.error && (kind == SpaceKind::kMetadata || server.info.disks().empty()))
+    return std::nullopt;
+  if (kind == SpaceKind::kMetadata) return server.status.disk_space();
+  proto::Space space = server.get_chunk_space();
+  if (server.error || protocol::lacks_writable_disk(space)) {
+    space.Clear();
+    space.set_volume_id(server.info.id());
+  }
+  for (const proto::DiskRecord& record : server.info.disks()) {
+    const auto is_attached = [&](const proto::DiskStatus& disk) {
+      return disk.record().id() == record.id() && disk.has_space();
+    };
+    if (record.state() != proto::DiskRecord::ACTIVE ||
+        std::ranges::any_of(server.status.disks(), is_attached)) {
+      continue;
+    }
+    space.set_total_bytes(space.total_bytes() + record.capacity_bytes());
+    space.set_available_bytes(space.available_bytes() + record.capacity_bytes());
+  }
+  return space;
+}
+
+// Returns the bytes of deleted files that the chunk groups have yet to free, or nothing if that is
+// unknown. A group deletes no fragment until all its voters have logged that.
+std::optional<std::uint64_t> count_reclaimable_bytes(const ClusterHealth& health) {
+  std::uint64_t byte_count = 0;
+  for (const GroupHealth& group : health.groups) {
+    if (!is_chunk_group(GroupId{group.placement.group()})) continue;
+    if (!group.leader) return std::nullopt;
+    if (!group.leader->has_coding() || !health.map->coding().has_code()) continue;
+    if (std::ssize(group.caught_up_servers) < group.leader->membership().voters_size())
+      return std::nullopt;
+    const proto::CodingStatus& coding = group.leader->coding();
+    if (!coding.lacks_conversion_targets())
+      byte_count += protocol::count_excess_garbage_bytes(coding.totals());
+  }
+  return byte_count;
+}
+
+// Returns 0 if the space is unknown.
+double compute_fill_percent(const ClusterHealth& health, SpaceKind kind,
+                            std::uint64_t reclaimable_bytes) {
+  std::map<ServerId, proto::Space> spaces;
+  for (const ServerHealth& server : health.servers) {
+    std::optional<proto::Space> space = estimate_space(server, kind);
+    if (!space) return 0;
+    spaces[ServerId{server.info.id()}] = std::move(*space);
+  }
+  const proto::Space sum =
+      sum_file_system_space(*health.map, [&](ServerId id) { return spaces[id]; });
+  if (sum.total_bytes() == 0) return 0;
+  return 100 * (1 - static_cast<double>(sum.available_bytes() + reclaimable_bytes) /
+                        static_cast<double>(sum.total_bytes()));
 }
 
 }  // namespace
@@ -41,8 +112,8 @@ proto::Space sum_file_system_space(const proto::ClusterMap& map,
     if (space.total_bytes() == 0 || protocol::lacks_writable_disk(space)) continue;
     const protocol::FailureDomain domain = protocol::get_failure_domain(map, server.id());
     const std::uint64_t server_count = server_counts_by_volume[space.volume_id()];
-    total_bytes[domain] += space.total_bytes() / server_count;
-    available_bytes[domain] += space.available_bytes() / server_count;
+    total_bytes[domain].push_back(space.total_bytes() / server_count);
+    available_bytes[domain].push_back(space.available_bytes() / server_count);
   }
   proto::Space sum;
   sum.set_total_bytes(compute_file_bytes(total_bytes, map));
@@ -51,19 +122,14 @@ proto::Space sum_file_system_space(const proto::ClusterMap& map,
 }
 
 double compute_fill_percent(const ClusterHealth& health) {
-  double max_percent = 0;
-  for (const bool is_metadata : {false, true}) {
-    const proto::Space sum = sum_file_system_space(*health.map, [&](ServerId id) {
-      const ServerHealth* server = health.find_server(id);
-      if (server == nullptr || server->error) return proto::Space();
-      return is_metadata ? server->status.disk_space() : server->get_chunk_space();
-    });
-    if (sum.total_bytes() == 0) continue;
-    const double available_fraction =
-        static_cast<double>(sum.available_bytes()) / static_cast<double>(sum.total_bytes());
-    max_percent = std::max(max_percent, 100 * (1 - available_fraction));
-  }
-  return max_percent;
+  const std::optional<std::uint64_t> reclaimable_bytes = count_reclaimable_bytes(health);
+  if (!reclaimable_bytes) return 0;
+  // Without data disks, the data directories hold the fragments.
+  const bool has_data_disks = std::ranges::any_of(
+      health.map->servers(), [](const auto& server) { return !server.disks().empty(); });
+  return std::max(
+      compute_fill_percent(health, SpaceKind::kChunks, *reclaimable_bytes),
+      compute_fill_percent(health, SpaceKind::kMetadata, has_data_disks ? 0 : *reclaimable_bytes));
 }
 
 }  // namespace tetherfs::control

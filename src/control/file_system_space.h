@@ -11,7 +11,8 @@ namespace tetherfs::control {
 [[nodiscard]] proto::Space sum_file_system_space(
     const proto::ClusterMap& map, absl::FunctionRef<proto::Space(ServerId)> get_space);
 
-// Returns the used part of the space for file data or for metadata, whichever is higher.
+// Returns the used part of the space for file data or for metadata, whichever is higher. The result
+// is a lower bound: space that is unknown or waits to be freed counts as available.
 [[nodiscard]] double compute_fill_percent(const ClusterHealth& health);
 
 }  // namespace tetherfs::control

@@ -14,6 +14,7 @@
 #include "control/disk_states.h"
 #include "control/placement/placement.h"
 #include "control/placement/topology.h"
+#include "control/redundancy.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
 #include "protocol/group_placement.h"
@@ -118,6 +119,27 @@ Outcome check_move(const Topology& topology, const proto::GroupPlacement& group,
   return std::nullopt;
 }
 
+// A chunk must be durable on a majority of the voters, for which a log does not suffice.
+Outcome check_chunk_majority(const Topology& topology, const ClusterObservation& observation,
+                             std::uint32_t group, std::uint32_t server) {
+  const GroupObservation& observed = observation.get_group(group);
+  if (!is_chunk_group(GroupId{group}) || !absl::c_linear_search(observed.voters, server) ||
+      !can_store_chunks(observation.get_server(server))) {
+    return std::nullopt;
+  }
+  std::set<std::uint32_t> missing =
+      find_missing_voters(topology, observed, observed.voters, server);
+  for (const std::uint32_t voter : observed.voters) {
+    if (can_store_chunks(observation.get_server(voter))) continue;
+    missing.insert(voter);
+    if (2 * missing.size() < observed.voters.size()) continue;
+    return Refusal{fmt::format("{} could store no chunk, because server {} has no working disk",
+                               describe_group(group), voter),
+                   true};
+  }
+  return std::nullopt;
+}
+
 Outcome drain_server(proto::ClusterMap& map, const ClusterObservation& observation,
                      ServerInfo& server) {
   const Topology topology(map, observation);
@@ -128,6 +150,8 @@ Outcome drain_server(proto::ClusterMap& map, const ClusterObservation& observati
             check_majority(topology, group->group(), observed, observed.voters, server.id()))
       return refusal;
     if (Outcome refusal = check_move(topology, *group, observed, server.id())) return refusal;
+    if (Outcome refusal = check_chunk_majority(topology, observation, group->group(), server.id()))
+      return refusal;
   }
   if (Outcome refusal = check_stripe_availability(map, observation, server.id())) return refusal;
   // A server in any other state has no leaders to lose.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -7,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control/digest_comparison.h"
+#include "control/missing_chunks.h"
 #include "protocol/disk.pb.h"
 #include "protocol/raft.pb.h"
 #include "protocol/stripe.pb.h"
@@ -27,6 +29,15 @@ struct ServerObservation {
   std::optional<std::uint64_t> chunk_capacity_bytes;
   std::vector<proto::DiskStatus> disks;
   std::optional<runtime::Duration> stall_duration;  // Empty unless its disk is stalled.
+  std::uint64_t map_version = 0;
+  std::vector<std::uint64_t> mapped_failed_disks;  // Failed or removed in the polled map.
+
+  // Returns null unless the server is reachable and has the disk attached.
+  [[nodiscard]] const proto::DiskStatus* find_attached_disk(std::uint64_t disk_id) const {
+    const auto disk = std::ranges::find(
+        disks, disk_id, [](const proto::DiskStatus& status) { return status.record().id(); });
+    return is_reachable && disk != disks.end() && disk->has_space() ? &*disk : nullptr;
+  }
 };
 
 struct GroupObservation {
@@ -35,6 +46,7 @@ struct GroupObservation {
   std::vector<std::uint32_t> voters;
   std::vector<std::uint32_t> caught_up_servers;  // The voters that also answered.
   std::vector<std::uint32_t> in_sync_servers;    // Those of them that hold every chunk.
+  MissingChunksByServer missing_chunks;
 
   // The result of a forced recovery that the placement does not reflect yet.
   std::optional<proto::Membership> forced_membership;
@@ -48,10 +60,11 @@ struct GroupObservation {
   [[nodiscard]] bool has_leader() const { return !voters.empty(); }
 };
 
-// What the control group's leader knows besides the map. Neither member may be iterated.
+// What the control group's leader knows besides the map. Neither table may be iterated.
 struct ClusterObservation {
   absl::flat_hash_map<std::uint32_t, ServerObservation> servers;
   absl::flat_hash_map<std::uint32_t, GroupObservation> groups;
+  std::uint64_t map_version = 0;  // Of the polled map.
 
   // Both return a default value for an id that was not observed.
   [[nodiscard]] const ServerObservation& get_server(std::uint32_t id) const {

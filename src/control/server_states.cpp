@@ -1,21 +1,19 @@
 #include "control/server_states.h"
 
 #include <algorithm>
-#include <chrono>
+#include <optional>
 #include <vector>
 
 #include "base/probe.h"
 #include "control/coding_policy.h"
 #include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
+#include "protocol/server_timeout.h"
 
 namespace tetherfs::control {
 namespace {
 
 using proto::ServerInfo;
-
-// A drain announces maintenance, after which the server is expected back with its data.
-constexpr int kDrainedTimeoutFactor = 10;
 
 bool is_ready(const proto::ClusterMap& map, const ServerInfo& server,
               const ServerObservation& observed, const ControlOptions& options) {
@@ -26,7 +24,7 @@ bool is_ready(const proto::ClusterMap& map, const ServerInfo& server,
     case ServerInfo::DRAINED:
       return observed.start_id != server.drained_start_id();
     case ServerInfo::LOST:
-      return observed.duration >= options.rejoin_delay;
+      return observed.duration >= options.rejoin_delay && !observed.stall_duration;
     default:
       return false;
   }
@@ -46,12 +44,12 @@ void activate_servers(proto::ClusterMap& map, const ClusterObservation& observat
   }
 }
 
+// A voter whose data directory is stalled keeps its groups from deleting fragments.
 bool has_timed_out(const proto::ClusterMap& map, const ServerInfo& server,
                    const ServerObservation& observed) {
-  const std::chrono::seconds timeout(map.policy().lost_server_seconds());
-  return is_permanent(server) && !observed.is_reachable &&
-         observed.duration >=
-             timeout * (server.state() == ServerInfo::DRAINED ? kDrainedTimeoutFactor : 1);
+  const std::optional<runtime::Duration> outage =
+      observed.is_reachable ? observed.stall_duration : observed.duration;
+  return is_permanent(server) && outage >= protocol::get_lost_server_timeout(map, server);
 }
 
 // Returns, by server id, whether the server has replicas of which none can be replaced.
@@ -77,7 +75,8 @@ void declare_lost_servers(proto::ClusterMap& map, const ClusterObservation& obse
   std::vector<ServerInfo*> candidates;
   for (ServerInfo& server : *map.mutable_servers()) {
     const ServerObservation& observed = observation.get_server(server.id());
-    if (is_permanent(server)) reachable_margin += observed.is_reachable ? 1 : -1;
+    if (is_permanent(server))
+      reachable_margin += observed.is_reachable && !observed.stall_duration ? 1 : -1;
     if (has_timed_out(map, server, observed)) candidates.push_back(&server);
   }
   if (candidates.empty() || reachable_margin <= 0) return;

@@ -1,7 +1,6 @@
 #include "protocol/stripe.h"
 
-#include <functional>
-#include <set>
+#include <algorithm>
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
@@ -62,24 +61,34 @@ FailureDomain get_failure_domain(const proto::ClusterMap& map, std::uint32_t ser
   return {info->failure_domain(), 0};
 }
 
-// The largest domains take their maximum of each item, and the others limit the number of items.
+// Searches for the largest sum of the lengths of the items' first parts.
 std::uint64_t compute_usable_bytes(const DomainBytes& domains, std::uint32_t part_count,
                                    std::uint32_t max_domain_count) {
-  std::multiset<std::uint64_t, std::greater<>> sizes;
-  std::uint64_t remaining_bytes = 0;
-  for (const auto& [domain, byte_count] : domains) {
-    sizes.insert(byte_count);
-    remaining_bytes += byte_count;
+  const auto sum_domains = [&](std::uint64_t max_server_bytes, std::uint64_t max_domain_bytes) {
+    std::uint64_t sum = 0;
+    for (const auto& [domain, servers] : domains) {
+      std::uint64_t domain_bytes = 0;
+      for (const std::uint64_t bytes : servers) domain_bytes += std::min(bytes, max_server_bytes);
+      sum += std::min(domain_bytes, max_domain_bytes);
+    }
+    return sum;
+  };
+  std::uint64_t low = 0;
+  for (std::uint64_t high = sum_domains(UINT64_MAX, UINT64_MAX) / part_count; low < high;) {
+    const std::uint64_t length = high - (high - low) / 2;
+    if (sum_domains(length, length * max_domain_count) >= length * part_count) {
+      low = length;
+    } else {
+      high = length - 1;
+    }
   }
-  std::uint32_t remaining_count = part_count;
-  for (const std::uint64_t byte_count : sizes) {
-    if (remaining_count <= max_domain_count ||
-        byte_count / max_domain_count <= remaining_bytes / remaining_count)
-      break;
-    remaining_bytes -= byte_count;
-    remaining_count -= max_domain_count;
-  }
-  return remaining_bytes / remaining_count * part_count;
+  return low * part_count;
+}
+
+std::uint64_t count_excess_garbage_bytes(const proto::StripeTotals& totals) {
+  constexpr std::uint64_t kMaxGarbagePercent = 4;
+  const std::uint64_t max_bytes = 100 * totals.live_bytes() / (100 - kMaxGarbagePercent);
+  return totals.data_bytes() - std::min(totals.data_bytes(), max_bytes);
 }
 
 }  // namespace tetherfs::protocol

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "protocol/cluster.pb.h"
 #include "protocol/stripe.pb.h"
@@ -22,7 +23,7 @@ inline constexpr std::chrono::seconds kDefaultEncodeDelay = std::chrono::hours(6
 
 // A server without a failure domain has one of its own, which its id identifies.
 using FailureDomain = std::pair<std::string, std::uint32_t>;
-using DomainBytes = std::map<FailureDomain, std::uint64_t>;
+using DomainBytes = std::map<FailureDomain, std::vector<std::uint64_t>>;  // Of each server.
 
 [[nodiscard]] bool is_code_valid(const proto::ErasureCode& code);
 [[nodiscard]] bool are_codes_equal(const proto::ErasureCode& first,
@@ -43,9 +44,12 @@ using DomainBytes = std::map<FailureDomain, std::uint64_t>;
 [[nodiscard]] FailureDomain get_failure_domain(const proto::ClusterMap& map, std::uint32_t server);
 
 // Returns how many of the bytes of `domains` can be filled with items that each consist of
-// `part_count` fragments or copies, of which a domain takes at most `max_domain_count`.
+// `part_count` fragments or copies. A server takes one, and a domain at most `max_domain_count`.
 [[nodiscard]] std::uint64_t compute_usable_bytes(const DomainBytes& domains,
                                                  std::uint32_t part_count,
                                                  std::uint32_t max_domain_count);
+
+// Returns the bytes of deleted chunks that the repacking of a group's stripes will free.
+[[nodiscard]] std::uint64_t count_excess_garbage_bytes(const proto::StripeTotals& totals);
 
 }  // namespace tetherfs::protocol

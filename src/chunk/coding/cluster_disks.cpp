@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/cluster_map.h"
+#include "protocol/server_timeout.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::chunk {
@@ -54,16 +55,16 @@ Task<void> ClusterDisks::poll_server(ServerId server) {
     request->mutable_get_disks();
     Result<proto::Response> response = co_await call_server_(server, std::move(request));
     const runtime::MonotonicTime now = loop_.get_monotonic_time();
-    Report& report = reports_[server];
+    Report& report = reports_.try_emplace(server, Report{.change_time = now}).first->second;
     if (response) {
-      if (!report.reply) report.reachable_time = now;
+      if (!report.reply) report.change_time = now;
       for (const DiskStatus& disk : response->disks().disks()) {
         if (disk.condition() == DiskStatus::ONLINE)
           report.last_online_times[disk.record().id()] = now;
       }
       report.reply = std::move(*response->mutable_disks());
-    } else if (response.error() != Error::kOverloaded) {
-      report = {};
+    } else if (response.error() != Error::kOverloaded && report.reply) {
+      report = {.change_time = now};
     }
     co_await runtime::sleep_for(loop_, get_poll_interval());
   }
@@ -87,8 +88,13 @@ DiskCondition ClusterDisks::get_condition(DiskAddress address) const {
   if (report == reports_.end()) return DiskCondition::kOffline;
   const bool is_leaving = server->state() == ServerInfo::REMOVING;
   if (!report->second.reply) {
-    return is_leaving || server->state() == ServerInfo::LOST ? DiskCondition::kMissing
-                                                             : DiskCondition::kOffline;
+    // A server whose replicas have no replacement never becomes lost.
+    const bool has_timed_out =
+        loop_.get_monotonic_time() >=
+        report->second.change_time + protocol::get_lost_server_timeout(map_, *server);
+    return is_leaving || has_timed_out || server->state() == ServerInfo::LOST
+               ? DiskCondition::kMissing
+               : DiskCondition::kOffline;
   }
   return std::max(get_reported_condition(report->second, address.disk),
                   is_leaving ? DiskCondition::kLeaving : DiskCondition::kOnline);
@@ -104,9 +110,15 @@ DiskCondition ClusterDisks::get_reported_condition(const Report& report, std::ui
   }
   const auto online_time = report.last_online_times.find(disk);
   const runtime::MonotonicTime start_time =
-      online_time == report.last_online_times.end() ? report.reachable_time : online_time->second;
+      online_time == report.last_online_times.end() ? report.change_time : online_time->second;
   return loop_.get_monotonic_time() < start_time + options_.disk_timeout ? DiskCondition::kOffline
                                                                          : DiskCondition::kMissing;
+}
+
+std::optional<std::uint64_t> ClusterDisks::find_inventory_id(ServerId server) const {
+  const auto report = reports_.find(server);
+  if (report == reports_.end() || !report->second.reply) return std::nullopt;
+  return report->second.reply->inventory_id();
 }
 
 std::vector<OnlineDisk> ClusterDisks::list_online_disks() const {

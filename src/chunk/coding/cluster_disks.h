@@ -55,13 +55,15 @@ class ClusterDisks {
   // True once every server of the map has answered or failed to.
   [[nodiscard]] bool has_polled_all_servers() const;
   [[nodiscard]] DiskCondition get_condition(DiskAddress address) const;
+  // Returns GetDisksReply.inventory_id, or nothing if the last poll of `server` has failed.
+  [[nodiscard]] std::optional<std::uint64_t> find_inventory_id(ServerId server) const;
   // Returns the disks that are online or leaving.
   [[nodiscard]] std::vector<OnlineDisk> list_online_disks() const;
 
  private:
   struct Report {
     std::optional<proto::GetDisksReply> reply;  // Empty if the last poll failed.
-    runtime::MonotonicTime reachable_time;      // Since when `reply` has had a value.
+    runtime::MonotonicTime change_time;  // Since when `reply` has had a value, or has had none.
     std::map<std::uint64_t, runtime::MonotonicTime> last_online_times;  // By disk.
   };
 

@@ -10,6 +10,7 @@
 #include "chunk/coding/computation.h"
 #include "chunk/coding/fragment_writer.h"
 #include "chunk/coding/reed_solomon.h"
+#include "chunk/disks/repair_reserve.h"
 #include "protocol/chunk_checksum.h"
 #include "protocol/stripe.h"
 #include "runtime/when_all.h"
@@ -21,7 +22,6 @@ using namespace std::chrono_literals;
 
 // The chunks that one round sorts.
 constexpr std::size_t kMaxPlannedChunkCount = 4096;
-constexpr std::uint64_t kMaxGarbagePercent = 4;
 // A replica with less free space than this gets no more chunks soon, so their age is ignored.
 constexpr double kShortSpaceShare = 0.15;
 // In units of ServiceOptions::coding_interval. The delay lets a large write or deletion finish,
@@ -57,31 +57,66 @@ proto::StripeRecord make_stripe(const proto::ErasureCode& code, std::size_t byte
   return stripe;
 }
 
-bool can_place_stripe(const ShardContext& shard, const proto::StripeRecord& stripe) {
-  FragmentPlacement placement(shard.cluster_map, shard.cluster_disks.list_online_disks(), stripe);
+// The chunks of a plan are either all replicated or all coded.
+WriteKind get_write_kind(const StripePlan& plan) {
+  return plan.chunks.front().record.has_location() ? WriteKind::kRepair : WriteKind::kConversion;
+}
+
+FragmentPlacement make_placement(const ShardContext& shard, const proto::StripeRecord& stripe,
+                                 WriteKind kind) {
+  std::vector<OnlineDisk> disks = shard.cluster_disks.list_online_disks();
+  for (OnlineDisk& disk : disks) {
+    if (kind != WriteKind::kConversion) break;
+    disk.free_bytes -=
+        std::min(disk.free_bytes,
+                 get_conversion_margin(disk.total_bytes, disk.address.disk == kBuiltinDisk));
+  }
+  return {shard.cluster_map, std::move(disks), stripe};
+}
+
+bool can_place_stripe(const ShardContext& shard, const proto::StripeRecord& stripe,
+                      WriteKind kind) {
+  FragmentPlacement placement = make_placement(shard, stripe, kind);
   for (int index = 0; index < stripe.fragments_size(); ++index) {
     if (!placement.choose_disk(index, 0)) return false;
   }
   return true;
 }
 
+// True if `chunk`, which is in `stripe`, can be read without decoding.
+bool has_online_fragments(const ShardContext& shard, const proto::StripeRecord& stripe,
+                          const proto::ChunkRecord& chunk) {
+  const std::uint32_t offset = chunk.location().offset();
+  for (std::uint32_t index = offset / stripe.fragment_length();
+       index <= (offset + chunk.length() - 1) / stripe.fragment_length(); ++index) {
+    const proto::FragmentRecord& fragment = stripe.fragments(static_cast<int>(index));
+    if (fragment.is_corrupt() ||
+        shard.cluster_disks.get_condition(get_address(fragment)) > DiskCondition::kLeaving) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
-Converter::Converter(const GroupContext& group, FragmentReconciler& reconciler)
-    : group_(group), reconciler_(reconciler) {
+Converter::Converter(const GroupContext& group, FragmentReconciler& reconciler,
+                     const StripeRepairer& repairer)
+    : group_(group), reconciler_(reconciler), repairer_(repairer) {
   task_.spawn(convert_periodically());
 }
 
 Task<void> Converter::convert_periodically() {
   const runtime::Duration interval = shard_.options.coding_interval;
   runtime::MonotonicTime repacking_time = shard_.loop.get_monotonic_time();
+  runtime::MonotonicTime salvage_time = repacking_time;
   for (bool has_progressed = false;;) {
     co_await runtime::sleep_for(shard_.loop,
                                 std::exchange(has_progressed, false) ? kScanPause : interval);
     const proto::ErasureCode code = shard_.cluster_map.coding().code();
     if (!protocol::is_code_valid(code) || !shard_.cluster_disks.has_polled_all_servers()) continue;
-    lacks_targets_ =
-        !can_place_stripe(shard_, make_stripe(code, code.data_count() * kMaxChunkBytes));
+    const proto::StripeRecord full_stripe = make_stripe(code, code.data_count() * kMaxChunkBytes);
+    lacks_targets_ = !can_place_stripe(shard_, full_stripe, WriteKind::kRepair);
     if (lacks_targets_) continue;
 
     const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
@@ -89,11 +124,27 @@ Task<void> Converter::convert_periodically() {
     if (shard_.cluster_map.coding().is_conversion_enabled()) {
       has_progressed |= co_await write_stripes(code, co_await plan_conversion(code));
     }
+    if (now >= salvage_time) {
+      has_progressed |= co_await write_stripes(code, co_await plan_salvage(code));
+      salvage_time = now + kSettleIntervalCount * interval;
+    }
+    // These two take space until the fragments of the old stripes are deleted.
+    if (!co_await wait_for_all_voters()) continue;
     has_progressed |= co_await write_stripes(code, co_await plan_recoding(code));
     if (now < repacking_time) continue;
     has_progressed |= co_await write_stripes(code, co_await plan_repacking(code));
     repacking_time = now + kSettleIntervalCount * interval;
   }
+}
+
+Task<bool> Converter::wait_for_all_voters() const {
+  constexpr int kMaxPollCount = 16;
+  const LogIndex index = group_.replica.get_applied_index();
+  for (int count = 0; group_.replica.get_fully_replicated_index() < index; ++count) {
+    if (count == kMaxPollCount) co_return false;
+    co_await runtime::sleep_for(shard_.loop, shard_.options.coding_interval / kMaxPollCount);
+  }
+  co_return true;
 }
 
 bool Converter::is_space_short() const {
@@ -152,10 +203,7 @@ Task<std::vector<StripePlan>> Converter::plan_conversion(proto::ErasureCode code
 Task<std::vector<StripePlan>> Converter::plan_repacking(proto::ErasureCode code) {
   std::uint64_t freed_bytes = 0;
   const auto has_excess_garbage = [&] {
-    const proto::StripeTotals& totals = group_.stripes.get_totals();
-    const std::uint64_t data_bytes =
-        totals.data_bytes() - std::min(freed_bytes, totals.data_bytes());
-    return 100 * totals.live_bytes() < (100 - kMaxGarbagePercent) * data_bytes;
+    return protocol::count_excess_garbage_bytes(group_.stripes.get_totals()) > freed_bytes;
   };
   if (!has_excess_garbage()) co_return {};
   std::vector<ListedChunk> chunks;
@@ -166,6 +214,23 @@ Task<std::vector<StripePlan>> Converter::plan_repacking(proto::ErasureCode code)
     hit_probe<"coding.sparse_stripe_repacked">();
     freed_bytes += stripe->data_length() - stripe->live_length();
     co_await runtime::sleep_for(shard_.loop, kScanPause);
+  }
+  co_return plan_stripes(std::move(chunks), code);
+}
+
+// A chunk whose data fragments are intact has no other copy. The stripe is dropped once the files
+// of its other chunks are deleted.
+Task<std::vector<StripePlan>> Converter::plan_salvage(proto::ErasureCode code) {
+  std::vector<ListedChunk> chunks;
+  for (const ChunkKey key : repairer_.list_lost_stripes()) {
+    if (chunks.size() >= kMaxPlannedChunkCount) break;
+    co_await runtime::sleep_for(shard_.loop, kScanPause);
+    const std::optional<proto::StripeRecord> stripe = group_.stripes.find_stripe(key);
+    if (!stripe) continue;
+    for (ListedChunk& chunk : list_live_chunks(key)) {
+      if (!is_deferred(chunk.key) && has_online_fragments(shard_, *stripe, chunk.record))
+        chunks.push_back(std::move(chunk));
+    }
   }
   co_return plan_stripes(std::move(chunks), code);
 }
@@ -191,19 +256,24 @@ Task<std::vector<StripePlan>> Converter::plan_recoding(proto::ErasureCode code) 
   co_return plan_stripes(std::move(chunks), code);
 }
 
-bool Converter::append_live_chunks(ChunkKey stripe, std::vector<ListedChunk>& chunks) const {
+std::vector<ListedChunk> Converter::list_live_chunks(ChunkKey stripe) const {
   const proto::StripeContent content = group_.stripes.get_content(stripe);
-  const std::size_t initial_count = chunks.size();
+  std::vector<ListedChunk> chunks;
   for (const proto::ChunkReference& chunk : content.chunks()) {
     const ChunkKey key = get_key(chunk.id());
     std::optional<proto::ChunkRecord> record = group_.catalog.find_coded(key);
-    if (!record || get_key(record->location().stripe()) != stripe) continue;
-    if (is_deferred(key)) {
-      chunks.resize(initial_count);
-      return false;
-    }
-    chunks.push_back({key, std::move(*record)});
+    if (record && get_key(record->location().stripe()) == stripe)
+      chunks.push_back({key, std::move(*record)});
   }
+  return chunks;
+}
+
+bool Converter::append_live_chunks(ChunkKey stripe, std::vector<ListedChunk>& chunks) const {
+  std::vector<ListedChunk> live_chunks = list_live_chunks(stripe);
+  if (std::ranges::any_of(live_chunks,
+                          [this](const auto& chunk) { return is_deferred(chunk.key); }))
+    return false;
+  std::ranges::move(live_chunks, std::back_inserter(chunks));
   return true;
 }
 
@@ -211,7 +281,7 @@ Task<bool> Converter::write_stripes(proto::ErasureCode code, std::vector<StripeP
   const std::uint64_t initial_count = committed_count_;
   for (StripePlan& plan : plans) {
     const proto::StripeRecord stripe = make_stripe(code, plan.byte_count);
-    if (!can_place_stripe(shard_, stripe)) break;
+    if (!can_place_stripe(shard_, stripe, get_write_kind(plan))) break;
     co_await jobs_.start_job(std::size_t{stripe.fragment_length()} * stripe.fragments_size(),
                              write_stripe(code, std::move(plan)));
   }
@@ -242,8 +312,8 @@ Task<void> Converter::write_stripe(proto::ErasureCode code, StripePlan plan) {
         return encode_with_checksums(code, std::move(chunks));
       });
 
-  FragmentWriter writer(group_, reconciler_,
-                        {shard_.cluster_map, shard_.cluster_disks.list_online_disks(), stripe});
+  const WriteKind kind = get_write_kind(plan);
+  FragmentWriter writer(group_, reconciler_, make_placement(shard_, stripe, kind), kind);
   std::vector<Task<Result<proto::FragmentRecord>>> writes;
   writes.reserve(stripe.fragments_size());
   for (int index = 0; index < stripe.fragments_size(); ++index) {

@@ -9,11 +9,13 @@
 #include "chunk/coding/fragment_reconciler.h"
 #include "chunk/coding/stripe_jobs.h"
 #include "chunk/coding/stripe_packing.h"
+#include "chunk/coding/stripe_repairer.h"
 
 namespace tetherfs::chunk {
 
 // Makes the stripes of a group, during one term of its leader: from replicated chunks that are old
-// enough, and from the live chunks of stripes that have much garbage or an earlier code.
+// enough, and from the live chunks of stripes that have much garbage, an earlier code or too few
+// fragments.
 //
 // It reads and verifies the chunks, encodes them, makes every fragment durable, and then logs
 // AddStripe. That entry is the commit point: the replicas remove their copies when they apply it,
@@ -22,13 +24,16 @@ namespace tetherfs::chunk {
 class Converter {
  public:
   // The references must outlive this object.
-  Converter(const GroupContext& group, FragmentReconciler& reconciler);
+  Converter(const GroupContext& group, FragmentReconciler& reconciler,
+            const StripeRepairer& repairer);
 
   // As CodingStatus.lacks_conversion_targets.
   [[nodiscard]] bool lacks_targets() const { return lacks_targets_; }
 
  private:
   Task<void> convert_periodically();
+  // Returns false if some voter lacks an applied entry after a ServiceOptions::coding_interval.
+  Task<bool> wait_for_all_voters() const;
   [[nodiscard]] bool is_space_short() const;
   [[nodiscard]] runtime::Duration get_age(const ListedChunk& chunk) const;
   // True for a chunk that could not be read a short while ago.
@@ -36,6 +41,8 @@ class Converter {
   Task<std::vector<StripePlan>> plan_conversion(proto::ErasureCode code);
   Task<std::vector<StripePlan>> plan_repacking(proto::ErasureCode code);
   Task<std::vector<StripePlan>> plan_recoding(proto::ErasureCode code);
+  Task<std::vector<StripePlan>> plan_salvage(proto::ErasureCode code);
+  [[nodiscard]] std::vector<ListedChunk> list_live_chunks(ChunkKey stripe) const;
   // Appends none if one is deferred, because the stripe would remain. Returns whether it appended.
   bool append_live_chunks(ChunkKey stripe, std::vector<ListedChunk>& chunks) const;
   // Returns whether any stripe was committed.
@@ -47,6 +54,7 @@ class Converter {
   const GroupContext& group_;
   ShardContext& shard_ = group_.shard;
   FragmentReconciler& reconciler_;
+  const StripeRepairer& repairer_;
   ChunkKey first_replicated_key_;  // No lower chunk is replicated.
   ChunkKey recoding_cursor_;
   absl::btree_map<ChunkKey, runtime::MonotonicTime> retry_times_;

@@ -32,6 +32,13 @@ std::optional<proto::ChunkCommand::ReplaceFragment> make_replacement(
   return std::nullopt;
 }
 
+Task<Result<void>> mark_fragments_absent(const GroupContext& group,
+                                         std::vector<StripeTable::IndexEntry> fragments) {
+  if (fragments.empty() || is_planted(PlantedBug::kFragmentLossIgnored)) co_return {};
+  hit_probe<"coding.absent_fragment_found">();
+  co_return co_await mark_fragments_corrupt(group, std::move(fragments));
+}
+
 }  // namespace
 
 Task<Result<void>> mark_fragments_corrupt(const GroupContext& group,
@@ -103,6 +110,20 @@ std::uint64_t FragmentReconciler::count_retained_fragments() const {
   return fragment_count;
 }
 
+std::set<ServerId> FragmentReconciler::list_degraded_servers() const {
+  std::set<ServerId> servers;
+  const auto add_if_degraded = [&](DiskAddress address) {
+    if (address != kCorruptFragments &&
+        group_.shard.cluster_disks.get_condition(address) > DiskCondition::kLeaving) {
+      servers.insert(address.server);
+    }
+  };
+  for (const auto& [address, count] : group_.stripes.get_fragment_counts())
+    add_if_degraded(address);
+  std::ranges::for_each(committing_disks_, add_if_degraded);
+  return servers;
+}
+
 Task<void> FragmentReconciler::follow_disks() {
   ShardContext& shard = group_.shard;
   for (runtime::MonotonicTime period_start_time = shard.loop.get_monotonic_time();;) {
@@ -125,6 +146,8 @@ Task<void> FragmentReconciler::reconcile_disk(OnlineDisk disk) {
   const std::uint64_t request_count = request_count_;
   Result<void> status;
   if (state.listing_version != get_listing_version(disk)) {
+    // The comparison cannot show the loss of a fragment that is not logged yet.
+    if (committing_disks_.contains(disk.address)) co_return;
     if (active_listing_count_ == kMaxConcurrentListings) co_return;
     state.listing_version = get_listing_version(disk);
     ++active_listing_count_;
@@ -140,13 +163,14 @@ Task<void> FragmentReconciler::reconcile_disk(OnlineDisk disk) {
 }
 
 // A fragment below `watermark` that the catalog has at any later time was durable before the
-// listing began.
+// listing began. Any other may have been written since, so only a second listing decides.
 Task<Result<void>> FragmentReconciler::compare_files(DiskAddress address) {
   const ChunkKey watermark = group_.catalog.get_watermark();
   const Result<std::vector<ChunkKey>> files = co_await list_files(address, watermark);
   if (!files) co_return files.error();
 
   std::vector<ChunkKey> unindexed_keys;
+  std::vector<StripeTable::IndexEntry> undecided_entries;
   auto file = files->begin();
   for (ChunkKey first;;) {
     const auto entries = group_.stripes.list_fragments(address, first, kScanBatch);
@@ -155,12 +179,11 @@ Task<Result<void>> FragmentReconciler::compare_files(DiskAddress address) {
       while (file != files->end() && *file < entry.fragment) unindexed_keys.push_back(*file++);
       if (file != files->end() && *file == entry.fragment) {
         ++file;
-      } else if (entry.fragment < watermark && !is_planted(PlantedBug::kFragmentLossIgnored)) {
-        hit_probe<"coding.absent_fragment_found">();
-        absent_entries.push_back(entry);
+      } else {
+        (entry.fragment < watermark ? absent_entries : undecided_entries).push_back(entry);
       }
     }
-    if (const auto status = co_await mark_fragments_corrupt(group_, std::move(absent_entries));
+    if (const auto status = co_await mark_fragments_absent(group_, std::move(absent_entries));
         !status) {
       co_return status;
     }
@@ -169,6 +192,15 @@ Task<Result<void>> FragmentReconciler::compare_files(DiskAddress address) {
     co_await runtime::sleep_for(group_.shard.loop, kScanPause);
   }
   unindexed_keys.insert(unindexed_keys.end(), file, files->end());
+  if (!undecided_entries.empty()) {
+    const Result<std::vector<ChunkKey>> later_files = co_await list_files(address, watermark);
+    if (!later_files) co_return later_files.error();
+    std::erase_if(undecided_entries, [&](const StripeTable::IndexEntry& entry) {
+      return std::ranges::binary_search(*later_files, entry.fragment);
+    });
+    const auto status = co_await mark_fragments_absent(group_, std::move(undecided_entries));
+    if (!status) co_return status;
+  }
 
   disks_[address].retained_count = 0;
   for (std::size_t key_count = 0; const ChunkKey key : unindexed_keys) {

@@ -46,6 +46,12 @@ class FragmentReconciler {
                                        : *write_map_versions_.begin();
   }
 
+  // Both take the disk of a fragment whose log entry is proposed.
+  void begin_commit(DiskAddress address) { committing_disks_.insert(address); }
+  void end_commit(DiskAddress address) { committing_disks_.extract(address); }
+  // As CodingStatus.degraded_servers.
+  [[nodiscard]] std::set<ServerId> list_degraded_servers() const;
+
   // Returns how many online disks await a listing or a deletion.
   [[nodiscard]] std::uint32_t count_pending_disks() const;
   // As CodingStatus.retained_fragment_count.
@@ -85,6 +91,7 @@ class FragmentReconciler {
   std::uint64_t request_count_ = 0;
   std::size_t active_listing_count_ = 0;
   std::multiset<std::uint64_t> write_map_versions_;
+  std::multiset<DiskAddress> committing_disks_;
   std::map<DiskAddress, DiskState> disks_;
   runtime::TaskScope task_;
 };

@@ -54,14 +54,14 @@ Task<Result<void>> wait_for_bandwidth(FragmentDirectory directory,
   co_return {};
 }
 
-Task<Result<void>> write_fragment(FragmentDirectory directory, SharedChunk content) {
+Task<Result<void>> write_fragment(FragmentDirectory directory, SharedChunk content,
+                                  WriteKind kind) {
   const auto reservation = directory.shard.store_budget.try_reserve(content->data().size());
   if (!reservation) co_return Error::kOverloaded;
   const Result<void> status =
       co_await wait_for_bandwidth(directory, ReadFragmentRequest::REPAIR, content->data().size());
   if (!status) co_return status;
-  co_return co_await write_to_disk(directory.make_call(Queue::kWrite), std::move(content),
-                                   WriteKind::kRepair);
+  co_return co_await write_to_disk(directory.make_call(Queue::kWrite), std::move(content), kind);
 }
 
 Task<Result<void>> store_fragment(FragmentDirectory directory,
@@ -74,8 +74,11 @@ Task<Result<void>> store_fragment(FragmentDirectory directory,
   *content->mutable_chunk() = store.fragment();
   content->set_checksum(store.checksum());
   content->set_data(std::move(*store.mutable_data()));
+  const WriteKind kind =
+      store.excludes_repair_reserve() ? WriteKind::kConversion : WriteKind::kRepair;
   auto write = directory.shard.chunk_queue.submit_operation(
-      directory.group, get_key(store.fragment()), write_fragment(directory, std::move(content)));
+      directory.group, get_key(store.fragment()),
+      write_fragment(directory, std::move(content), kind));
   if (is_planted(PlantedBug::kStripeCommittedBeforeSync)) co_return {};
   co_return co_await write;
 }
@@ -187,6 +190,7 @@ Task<Result<void>> FragmentService::run_operation(proto::Request& request,
 
   const DiskId id =
       request.has_fragment() ? request.fragment().disk() : request.read_fragment().disk();
+  if (id == kBuiltinDisk && shard_.is_data_directory_stalled()) co_return Error::kUnavailable;
   const Result<DataDisk*> disk = shard_.disks.find_disk(id);
   if (!disk) co_return disk.error();
   const Result<void> status = co_await run_on_disk({shard_, **disk, group}, request, response);
@@ -201,6 +205,10 @@ proto::GetDisksReply FragmentService::report_disks() const {
   proto::ShardStatus status;
   shard_.disks.fill_status(shard_.cluster_map, shard_.server, status);
   *reply.mutable_disks() = std::move(*status.mutable_disks());
+  for (proto::DiskStatus& disk : *reply.mutable_disks()) {
+    if (disk.record().id() == kBuiltinDisk && shard_.is_data_directory_stalled())
+      disk.set_condition(proto::DiskStatus::STALLED);
+  }
   return reply;
 }
 

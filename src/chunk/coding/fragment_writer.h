@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,8 +17,8 @@ class FragmentWriter {
  public:
   // The references must outlive this object.
   FragmentWriter(const GroupContext& group, FragmentReconciler& reconciler,
-                 FragmentPlacement placement)
-      : group_(group), reconciler_(reconciler), placement_(std::move(placement)) {
+                 FragmentPlacement placement, WriteKind kind = WriteKind::kRepair)
+      : group_(group), reconciler_(reconciler), placement_(std::move(placement)), kind_(kind) {
     reconciler_.begin_write(map_version_);
   }
   FragmentWriter(const FragmentWriter&) = delete;
@@ -28,16 +29,26 @@ class FragmentWriter {
   // Error::kNoSpace if the placement has no disk, and Error::kCorrupt if `data` fails `checksum`.
   Task<Result<proto::FragmentRecord>> store_fragment(int index, std::string data,
                                                      std::uint64_t checksum);
-  // Logs `command`, which lists stored fragments.
+  // Logs `command`, which lists the stored fragments. Gives Error::kUnavailable, without an effect,
+  // if one of them may have been lost since its write.
   Task<Result<void>> commit_fragments(proto::ChunkCommand command);
 
  private:
+  struct StoredFragment {
+    DiskAddress address;
+    std::optional<std::uint64_t> inventory_id;  // Of its server, before the write.
+  };
+
+  [[nodiscard]] bool is_present(const StoredFragment& fragment) const;
+
   const GroupContext& group_;
   FragmentReconciler& reconciler_;
   FragmentPlacement placement_;
+  WriteKind kind_;
   std::uint64_t map_version_ = group_.shard.cluster_map.version();
   std::shared_ptr<void> watermark_hold_ = group_.leader.hold_watermark();
   std::vector<proto::FragmentRecord> attempts_;
+  std::vector<StoredFragment> stored_fragments_;
 };
 
 }  // namespace tetherfs::chunk

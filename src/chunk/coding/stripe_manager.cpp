@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kMaxSuspectCount = 256;
 // At once. Each stripe keeps as many disks busy as it has fragments.
 constexpr std::size_t kMaxScrubbedStripeCount = 4;
+// In units of ServiceOptions::coding_interval. It covers the restart of a server.
+constexpr int kMaxOutageIntervalCount = 15;
 
 }  // namespace
 
@@ -32,7 +34,9 @@ StripeManager::StripeManager(ShardContext& shard, replication::Replica& replica,
 void StripeManager::begin_term() { start_task_.spawn(start_leader_tasks()); }
 
 Task<void> StripeManager::start_leader_tasks() {
-  while (!shard_.cluster_map.has_coding() && group_.stripes.get_totals().stripe_count() == 0) {
+  // A forced recovery may have lost the code and the stripes, whose fragments remain on the disks.
+  while (!shard_.cluster_map.has_coding() && group_.stripes.get_totals().stripe_count() == 0 &&
+         group_.replica.get_applied_membership().recovery_term() == 0) {
     co_await runtime::sleep_for(shard_.loop, shard_.options.coding_interval);
   }
   shard_.cluster_disks.start_polling();
@@ -66,19 +70,42 @@ void StripeManager::start_scrub() {
 
 Task<ScrubCounts> StripeManager::scrub_stripe(ChunkKey key) {
   const auto stripe = group_.stripes.find_stripe(key).value_or(proto::StripeRecord());
-  std::vector<Task<Result<bool>>> checks;
+  std::vector<Task<ScrubCounts>> checks;
   checks.reserve(stripe.fragments_size());
   for (int index = 0; index < stripe.fragments_size(); ++index) {
-    checks.push_back(verify_fragment(stripe, index));
+    checks.push_back(scrub_fragment(stripe, index));
   }
   ScrubCounts counts;
-  for (const Result<bool> is_corrupt : co_await runtime::when_all(shard_.loop, std::move(checks))) {
-    counts.verified_count += is_corrupt.has_value() ? 1 : 0;
-    counts.defective_count += is_corrupt.value_or(false) ? 1 : 0;
-  }
+  for (const ScrubCounts fragment_counts :
+       co_await runtime::when_all(shard_.loop, std::move(checks)))
+    counts += fragment_counts;
   shard_.counters.fragments_scrubbed += counts.verified_count;
   if (leader_tasks_) leader_tasks_->repairer.check_spread(stripe);
   co_return counts;
+}
+
+// The scrub waits once for each outage of a disk, and then skips its fragments.
+Task<ScrubCounts> StripeManager::scrub_fragment(const proto::StripeRecord& stripe, int index) {
+  const proto::FragmentRecord& fragment = stripe.fragments(index);
+  const DiskAddress address = get_address(fragment);
+  const runtime::Duration interval = shard_.options.coding_interval;
+  for (ScrubCounts counts;;) {
+    const Result<bool> is_corrupt = co_await verify_fragment(stripe, index);
+    if (is_corrupt || is_corrupt.error() == Error::kNotLeader) counts.verified_count = 1;
+    if (is_corrupt.value_or(counts.verified_count != 0)) counts.defective_count = 1;
+    if (is_corrupt) outage_start_times_.erase(address);
+    // A fragment of a failed disk is rebuilt, and an unlisted one is not needed.
+    if (is_corrupt || shard_.cluster_disks.get_condition(address) == DiskCondition::kGone ||
+        !group_.stripes.find_fragment(address.server, get_key(fragment.id()))) {
+      co_return counts;
+    }
+    const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+    if (now > outage_start_times_.try_emplace(address, now).first->second +
+                  kMaxOutageIntervalCount * interval) {
+      co_return ScrubCounts{.skipped_count = 1};
+    }
+    co_await runtime::sleep_for(shard_.loop, interval);
+  }
 }
 
 Task<Result<bool>> StripeManager::verify_fragment(const proto::StripeRecord& stripe, int index) {
@@ -98,6 +125,7 @@ Task<Result<bool>> StripeManager::verify_fragment(const proto::StripeRecord& str
   hit_probe<"coding.corrupt_fragment_found">();
   if (!co_await mark_fragments_corrupt(group_, {{key, get_key(stripe.id())}})) {
     co_await notify_leader(get_key(stripe.id()), index);
+    co_return Error::kNotLeader;
   }
   co_return true;
 }
@@ -134,6 +162,7 @@ void StripeManager::fill_status(proto::ReplicaStatus& status) const {
   proto::ScrubStatus& scrub = *status.mutable_scrub();
   scrub.set_verified_fragment_count(scrubber_.get_pass_counts().verified_count);
   scrub.set_defective_fragment_count(scrubber_.get_pass_counts().defective_count);
+  scrub.set_skipped_fragment_count(scrubber_.get_pass_counts().skipped_count);
   if (scrubber_.is_pass_running()) scrub.set_is_verifying_chunks(true);
   if (!leader_tasks_) return;
 
@@ -147,6 +176,8 @@ void StripeManager::fill_status(proto::ReplicaStatus& status) const {
   coding.set_retained_fragment_count(reconciler.count_retained_fragments());
   coding.set_unreconciled_disk_count(reconciler.count_pending_disks());
   coding.set_lacks_conversion_targets(leader_tasks_->converter.lacks_targets());
+  for (const ServerId server : reconciler.list_degraded_servers())
+    coding.add_degraded_servers(to_underlying(server));
   leader_tasks_->repairer.fill_status(coding);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <utility>
@@ -35,16 +36,18 @@ class StripeManager {
  private:
   struct LeaderTasks {
     explicit LeaderTasks(const GroupContext& group)
-        : reconciler(group), converter(group, reconciler), repairer(group, reconciler) {}
+        : reconciler(group), repairer(group, reconciler), converter(group, reconciler, repairer) {}
 
     FragmentReconciler reconciler;
-    Converter converter;
     StripeRepairer repairer;
+    Converter converter;
   };
 
   Task<void> start_leader_tasks();
   Task<ScrubCounts> scrub_stripe(ChunkKey key);
-  // Returns whether the fragment is corrupt or absent.
+  Task<ScrubCounts> scrub_fragment(const proto::StripeRecord& stripe, int index);
+  // Returns whether the fragment is corrupt or absent. Error::kNotLeader means that it is, but that
+  // this is not logged yet.
   Task<Result<bool>> verify_fragment(const proto::StripeRecord& stripe, int index);
   Task<void> check_suspects();
   Task<void> notify_leader(ChunkKey stripe, int index) const;
@@ -54,6 +57,8 @@ class StripeManager {
   ShardContext& shard_ = group_.shard;
   std::optional<LeaderTasks> leader_tasks_;
   std::set<std::pair<ChunkKey, int>> suspects_;
+  // When the scrub first failed to read each disk that it has not read since.
+  std::map<DiskAddress, runtime::MonotonicTime> outage_start_times_;
   std::uint64_t scrub_listing_request_ = 0;
   Scrubber scrubber_;
   runtime::TaskScope suspect_task_;

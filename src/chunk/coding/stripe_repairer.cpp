@@ -70,7 +70,10 @@ Task<void> StripeRepairer::repair_periodically() {
       publish_lost_stripes();
       while (!uneven_stripes_.empty() && !has_other_due_disk(disks)) {
         const auto move = uneven_stripes_.extract(uneven_stripes_.begin());
+        const std::uint64_t previous_count = replaced_count_;
         co_await move_fragment(move.key(), move.mapped(), shard_.cluster_disks.list_online_disks());
+        const std::optional<proto::StripeRecord> stripe = group_.stripes.find_stripe(move.key());
+        if (stripe && replaced_count_ > previous_count) check_spread(*stripe);
       }
       co_await balance_disks();
       replaced_count_ = 0;
@@ -92,12 +95,16 @@ Task<void> StripeRepairer::repair_disks(const DueDisks& disks) {
   // A stripe has one fragment per disk at most, but any number of corrupt ones.
   int missing_count = disks.contains(kCorruptFragments) ? 1 : 0;
   for (const auto& [address, is_disk_missing] : disks) missing_count += is_disk_missing ? 1 : 0;
+  const bool has_leaving_disk =
+      std::ranges::any_of(disks, [](const auto& disk) { return !disk.second; });
   while (missing_count >= 0) {
     Pass pass{.min_missing_count = missing_count};
     const bool is_complete = co_await run_pass(disks, pass);
     co_await jobs_.wait_for_jobs();
     if (!is_complete) co_return;
-    missing_count = pass.max_skipped_count;
+    // Only a pass for stripes without missing fragments visits the leaving disks.
+    missing_count =
+        std::max(pass.max_skipped_count, has_leaving_disk && missing_count > 0 ? 0 : -1);
   }
 }
 
@@ -288,6 +295,13 @@ void StripeRepairer::publish_lost_stripes() {
   lost_stripes_ = std::exchange(next_lost_stripes_, {});
   lost_fragment_count_ = 0;
   for (const auto& [key, missing_count] : lost_stripes_) lost_fragment_count_ += missing_count;
+}
+
+std::vector<ChunkKey> StripeRepairer::list_lost_stripes() const {
+  std::vector<ChunkKey> keys;
+  keys.reserve(lost_stripes_.size());
+  for (const auto& [key, missing_count] : lost_stripes_) keys.push_back(key);
+  return keys;
 }
 
 void StripeRepairer::fill_status(proto::CodingStatus& status) const {

@@ -29,6 +29,8 @@ class StripeRepairer {
   // Queues a move if another failure domain has at least two fragments fewer, as after its outage.
   void check_spread(const proto::StripeRecord& stripe);
 
+  // Returns the stripes that lacked too many fragments in the last round.
+  [[nodiscard]] std::vector<ChunkKey> list_lost_stripes() const;
   // Sets the fields that describe missing and moving fragments.
   void fill_status(proto::CodingStatus& status) const;
 

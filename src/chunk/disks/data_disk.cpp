@@ -81,7 +81,9 @@ void DataDisk::record_space(proto::Space space) {
 
 bool DataDisk::has_space(std::size_t byte_count, WriteKind kind) const {
   const std::scoped_lock lock(mutex_);
-  const std::uint64_t repair_bytes = kind == WriteKind::kRepair ? space_.repair_bytes() : 0;
+  const std::uint64_t repair_bytes = kind == WriteKind::kNewChunk ? 0 : space_.repair_bytes();
+  if (kind == WriteKind::kConversion)
+    byte_count += get_conversion_margin(space_.total_bytes(), is_builtin());
   return space_.total_bytes() == 0 || space_.available_bytes() + repair_bytes >= byte_count;
 }
 

@@ -48,7 +48,7 @@ struct DiskRuntime {
 };
 
 // Which space a write may use. The last 5% of a data disk are for kRepair.
-enum class WriteKind : std::uint8_t { kNewChunk, kRepair };
+enum class WriteKind : std::uint8_t { kNewChunk, kConversion, kRepair };
 
 // A group has one directory on a disk for each kind.
 enum class FileKind : std::uint8_t { kChunk, kFragment };

@@ -1,5 +1,7 @@
 #include "chunk/repair/chunk_fetcher.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <chrono>
 #include <memory>
@@ -26,17 +28,20 @@ constexpr runtime::Duration kMinBackoff = 10ms;
 constexpr runtime::Duration kMaxBackoff = 5s;
 constexpr runtime::Duration kLostChunkRetryInterval = 5s;
 
+std::uint64_t hash_key(ChunkKey key) { return XXH3_64bits(&key, sizeof key); }
+
 }  // namespace
 
 bool ChunkFetcher::add_chunk(ChunkKey key, Defect defect) {
   const auto [chunk, is_new] = missing_chunks_.try_emplace(key, defect);
   if (!is_new) return defect == Defect::kCorrupt && std::exchange(chunk->second, defect) != defect;
+  missing_digest_ += hash_key(key);
   queue_chunk(key);
   return true;
 }
 
 void ChunkFetcher::remove_chunk(ChunkKey key) {
-  missing_chunks_.erase(key);
+  if (missing_chunks_.erase(key) != 0) missing_digest_ -= hash_key(key);
   lost_chunks_.erase(key);
 }
 

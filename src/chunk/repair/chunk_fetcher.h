@@ -44,6 +44,8 @@ class ChunkFetcher {
   }
   [[nodiscard]] bool is_lost(ChunkKey key) const { return lost_chunks_.contains(key); }
   [[nodiscard]] std::size_t get_missing_count() const { return missing_chunks_.size(); }
+  // As ReplicaStatus.missing_chunk_digest.
+  [[nodiscard]] std::uint64_t get_missing_digest() const { return missing_digest_; }
   [[nodiscard]] std::size_t get_lost_count() const { return lost_chunks_.size(); }
 
  private:
@@ -73,6 +75,7 @@ class ChunkFetcher {
   const Catalog& catalog_;
   ChunkDirectory& directory_;
   absl::btree_map<ChunkKey, Defect> missing_chunks_;
+  std::uint64_t missing_digest_ = 0;
   std::deque<QueuedChunk> queue_;          // May also hold chunks that are no longer missing.
   absl::btree_set<ChunkKey> lost_chunks_;  // A subset of the missing chunks.
   // When a source was first unavailable since the queue was last empty.

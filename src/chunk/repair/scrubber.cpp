@@ -104,8 +104,7 @@ Task<void> Scrubber::scrub_from(PassCursor& cursor) {
     if (keys.empty()) break;
     cursor = {keys.front().get_successor(), cursor.remaining_count - 1};
     const ScrubCounts counts = co_await target_.scrub_item(keys.front());
-    pass_counts_.verified_count += counts.verified_count;
-    pass_counts_.defective_count += counts.defective_count;
+    pass_counts_ += counts;
   }
 }
 

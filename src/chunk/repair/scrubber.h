@@ -15,6 +15,14 @@ namespace tetherfs::chunk {
 struct ScrubCounts {
   std::uint64_t verified_count = 0;
   std::uint64_t defective_count = 0;
+  std::uint64_t skipped_count = 0;
+
+  ScrubCounts& operator+=(const ScrubCounts& other) {
+    verified_count += other.verified_count;
+    defective_count += other.defective_count;
+    skipped_count += other.skipped_count;
+    return *this;
+  }
 };
 
 // The replicated chunks of a replica, or the stripes of a group.

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
@@ -18,7 +19,9 @@ bool depends_on_server(const GroupHealth& group, std::uint32_t server) {
   const auto& voters = group.leader->membership().voters();
   const auto other_count =
       std::ssize(group.caught_up_servers) - std::ranges::count(group.caught_up_servers, server);
-  return group.leader->leader() == server ||
+  // The other replicas may still be fetching chunks from it.
+  const bool has_only_copies = group.in_sync_servers == std::vector{server};
+  return group.leader->leader() == server || has_only_copies ||
          (absl::c_linear_search(voters, server) && 2 * other_count <= voters.size());
 }
 

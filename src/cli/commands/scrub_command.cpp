@@ -45,6 +45,7 @@ struct ScrubReport {
   std::uint64_t verified_file_count = 0;
   std::uint64_t defective_file_count = 0;
   std::uint64_t unrepaired_file_count = 0;
+  std::uint64_t skipped_fragment_count = 0;
   std::vector<std::string> rebuilt_replicas;
   std::vector<std::string> problems;
 };
@@ -111,6 +112,7 @@ bool add_replica(const proto::ReplicaStatus& replica, std::uint64_t coded_chunk_
                              stripes.fragment_count();
   report.verified_file_count += scrub.verified_chunk_count() + scrub.verified_fragment_count();
   report.defective_file_count += scrub.defective_chunk_count() + scrub.defective_fragment_count();
+  report.skipped_fragment_count += scrub.skipped_fragment_count();
   report.unrepaired_file_count +=
       replica.missing_chunk_count() + replica.coding().missing_fragment_count();
   return !replica.scrub().has_digest() || replica.scrub().is_verifying_chunks();
@@ -165,6 +167,11 @@ ScrubReport make_report(const ClusterHealth& health, const ScrubIndexes& indexes
   for (const GroupHealth& group : health.groups) {
     const auto index = indexes.find(group.placement.group());
     if (index != indexes.end()) add_group(health, group, index->second, history, report);
+  }
+  if (report.skipped_fragment_count > 0) {
+    report.problems.push_back(
+        fmt::format("{} fragments were skipped, because their disks or servers did not answer",
+                    report.skipped_fragment_count));
   }
   if (report.unrepaired_file_count > 0) {
     report.problems.push_back(fmt::format(

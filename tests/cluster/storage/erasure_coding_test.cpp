@@ -19,9 +19,13 @@ constexpr int kServerCount = 4;
 // Each server has one data disk, and so one fragment of each stripe.
 class CodedClusterTest : public DataDiskTest {
  protected:
-  void start_cluster() {
+  void start_cluster(bool makes_backup = false) {
     cluster_.emplace(kServerCount, Arguments{"--partitions=4"});
     for (int server = 1; server <= kServerCount; ++server) add_disk(server);
+    if (makes_backup) {
+      copy_directories("data", "backup");
+      cluster_->start();
+    }
     ASSERT_THAT(run_admin_command(*cluster_,
                                   {"configure", "--erasure-code=2+2", "--encode-after-seconds=0"}),
                 has_output("Chunks are converted to the erasure code 2+2 after 0 s.\n"));
@@ -31,6 +35,24 @@ class CodedClusterTest : public DataDiskTest {
   void write_coded_files() {
     ASSERT_TRUE(write_files(8, 300 * kKibibyte));
     ASSERT_TRUE(wait_for_only_listed_files());
+  }
+
+  void copy_directories(const char* source, const char* target) const {
+    cluster_->stop();
+    for (int server = 1; server <= kServerCount; ++server) {
+      const fs::path directory = cluster_->get_server_directory(server);
+      fs::remove_all(directory / target);
+      fs::copy(directory / source, directory / target, fs::copy_options::recursive);
+    }
+  }
+
+  [[nodiscard]] bool restore_backup() const {
+    copy_directories("backup", "data");
+    run_tetherfs({"cluster", "start", cluster_->get_directory(), "--timeout-seconds=2"});
+    return wait_until([&] {
+      run_admin_command(*cluster_, {"force-recovery", "--accept-data-loss"});
+      return get_status(*cluster_)["state"] == "healthy";
+    });
   }
 
   [[nodiscard]] bool wait_for_only_listed_files() const {
@@ -59,6 +81,24 @@ TEST_F(CodedClusterTest, RefusesWhatTheServersCannotHoldAndMovesFragmentsToANewD
   ASSERT_THAT(run_disk_command(*cluster_, {"remove", get_id(disks_.front())}), has_exit_status(0));
   EXPECT_EQ(disks_.front().count_chunk_files(), 0);
   EXPECT_TRUE(wait_for_only_listed_files());
+  expect_intact_files();
+}
+
+TEST_F(CodedClusterTest, DiskFailCountsTheFragmentsOfRemovedDisks) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  auto disk = disks_.begin();
+  for (int count = 0; count < 2; ++count) {
+    const std::string id = get_id(*disk++);
+    ASSERT_TRUE(
+        wait_until([&] { return run_disk_command(*cluster_, {"fail", id}).exit_status == 0; }));
+    ASSERT_THAT(run_disk_command(*cluster_, {"remove", id}), has_exit_status(0));
+  }
+  const std::string id = get_id(*disk);
+  EXPECT_TRUE(wait_until([&] {
+    const CommandResult result = run_disk_command(*cluster_, {"fail", id});
+    return result.exit_status == 0 || testing::Value(result, has_failure(1, "stripes lack"));
+  }));
+  EXPECT_EQ(find_entry(*disk).at("state"), "active");
   expect_intact_files();
 }
 
@@ -121,31 +161,24 @@ TEST_F(CodedClusterTest, CorruptFragmentIsRepairedAfterItsDiskIsAddedAgain) {
 
 TEST_F(CodedClusterTest, ForcedRecoveryRetainsUnlistedFragmentsUntilCollectionResumes) {
   ASSERT_NO_FATAL_FAILURE(start_cluster());
-  const auto copy_directories = [&](const char* source, const char* target) {
-    cluster_->stop();
-    for (int server = 1; server <= kServerCount; ++server) {
-      const fs::path directory = cluster_->get_server_directory(server);
-      fs::remove_all(directory / target);
-      fs::copy(directory / source, directory / target, fs::copy_options::recursive);
-    }
-  };
   const std::size_t backup_file_count = files_.size();
   copy_directories("data", "backup");
   cluster_->start();
   write_coded_files();
   files_.resize(backup_file_count);
-  copy_directories("backup", "data");
-  run_tetherfs({"cluster", "start", cluster_->get_directory(), "--timeout-seconds=2"});
-  ASSERT_TRUE(wait_until([&] {
-    run_admin_command(*cluster_, {"force-recovery", "--accept-data-loss"});
-    return get_status(*cluster_)["state"] == "healthy";
-  }));
+  ASSERT_TRUE(restore_backup());
 
   EXPECT_TRUE(wait_for_problem("unlisted fragments from before a forced recovery are retained"));
   EXPECT_THAT(run_admin_command(*cluster_, {"configure", "--fragment-collection=on"}),
               has_exit_status(0));
   EXPECT_TRUE(wait_for_only_listed_files());
   expect_intact_files();
+}
+
+TEST_F(CodedClusterTest, RestoreOfABackupWithoutACodeReportsTheFragments) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster(/*makes_backup=*/true));
+  ASSERT_TRUE(restore_backup());
+  EXPECT_TRUE(wait_for_problem("unlisted fragments from before a forced recovery are retained"));
 }
 
 }  // namespace

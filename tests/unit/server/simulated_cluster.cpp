@@ -22,6 +22,8 @@ proto::ClusterMap make_map(std::uint32_t server_count, const GroupLayout& layout
   for (std::uint32_t id = 1; id <= servers.size(); ++id) {
     servers[id - 1].set_id(id);
     servers[id - 1].set_address(SimulatedCluster::get_address(id));
+    if (layout.domain_count != 0)
+      servers[id - 1].set_failure_domain(std::to_string(id % layout.domain_count));
   }
   proto::FileSystemParameters parameters;
   parameters.set_format_time(protocol::encode_time(simulation::SimulatedClock::kWallEpoch));
@@ -87,19 +89,22 @@ void SimulatedCluster::restart_server(std::uint32_t server, std::string old_disk
       simulation_, get_address(server), simulation::ProcessOptions{.loop_count = shard_count});
   process.get_clock().set_wall_offset(machine.wall_offset);
   runtime::Executor& store_executor = process.create_executor();
-  ServerRuntime runtime{
-      .disk = machine.disk,
-      .store = machine.store,
-      .log_executor = process.create_executor(),
-      .store_write_executor = store_executor,
-      .store_sync_executor = store_executor,
-      .chunk_executors = {.writers = {&process.create_executor(), &process.create_executor()},
-                          .readers = {&process.create_executor()}}};
+  auto& chunk_executors = machine.chunk_executors;
+  chunk_executors = {&process.create_executor(), &process.create_executor(),
+                     &process.create_executor()};
+  ServerRuntime runtime{.disk = machine.disk,
+                        .store = machine.store,
+                        .log_executor = process.create_executor(),
+                        .store_write_executor = store_executor,
+                        .store_sync_executor = store_executor,
+                        .chunk_executors = {.writers = {chunk_executors[0], chunk_executors[1]},
+                                            .readers = {chunk_executors[2]}}};
   if (machine.is_snapshot_executor_stalled) {
     simulation::SimulatedExecutor& executor = process.create_executor();
     executor.set_paused(true);
     runtime.store_snapshot_executor = &executor;
   }
+  runtime.get_disk_space = [&machine] { return machine.space; };
   runtime.old_disk_evidence = std::move(old_disk_evidence);
   runtime.restart_server = [this, server, &process] {
     process.crash();
@@ -109,6 +114,14 @@ void SimulatedCluster::restart_server(std::uint32_t server, std::string old_disk
     runtime.shards.push_back({process.get_loop(shard), process.get_network(shard)});
   }
   machine.server.emplace(std::move(runtime), ServerId{server}, read_map(machine.disk), options_);
+}
+
+void SimulatedCluster::set_space(std::uint32_t server, std::uint64_t total_bytes,
+                                 std::uint64_t available_bytes) {
+  proto::Space& space = machines_.at(server).space;
+  space.set_volume_id(server);
+  space.set_total_bytes(total_bytes);
+  space.set_available_bytes(available_bytes);
 }
 
 std::vector<std::uint32_t> SimulatedCluster::list_running_servers() const {

@@ -27,6 +27,8 @@ struct Machine {
   std::optional<Server> server;
   runtime::Duration wall_offset{};
   bool is_snapshot_executor_stalled = false;
+  std::vector<simulation::SimulatedExecutor*> chunk_executors;  // Of the current process.
+  proto::Space space;                                           // Unlimited by default.
 };
 
 // A block-level snapshot of a Machine.
@@ -38,6 +40,7 @@ struct MachineImage {
 struct GroupLayout {
   std::optional<std::uint32_t> replica_count;  // By default, one per server.
   std::uint32_t partition_count = 3;
+  std::uint32_t domain_count = 0;  // If not 0, the domain of a server is its id modulo this.
 };
 
 // Whole simulated servers whose set changes. By default it starts with servers 1 to 3, and with 3
@@ -73,6 +76,11 @@ class SimulatedCluster {
   void stall_snapshot_executor(std::uint32_t server) {
     machines_.at(server).is_snapshot_executor_stalled = true;
   }
+  void set_chunk_executors_paused(std::uint32_t server, bool is_paused) {
+    for (auto* executor : machines_.at(server).chunk_executors) executor->set_paused(is_paused);
+  }
+  // The values do not follow the files of the server.
+  void set_space(std::uint32_t server, std::uint64_t total_bytes, std::uint64_t available_bytes);
   void step_wall_clock(std::uint32_t server, runtime::Duration offset) {
     machines_.at(server).process->get_clock().set_wall_offset(offset);
   }

@@ -1,0 +1,115 @@
+#include "control/file_system_space.h"
+
+#include <memory>
+
+#include <gtest/gtest.h>
+
+#include "protocol/space.h"
+
+namespace tetherfs::control {
+namespace {
+
+constexpr std::uint64_t kDiskBytes = 1 << 20;
+
+class FileSystemSpaceTest : public testing::Test {
+ protected:
+  // Each server is a failure domain, and has a quarter of both kinds of space in use.
+  void add_servers(std::uint32_t server_count, bool has_data_disks = false) {
+    map_->mutable_policy()->set_replica_count(3);
+    for (std::uint32_t id = 1; id <= server_count; ++id) {
+      proto::ServerInfo& info = *map_->add_servers();
+      info.set_id(id);
+      map_->add_ring(id);
+      map_->set_last_server_id(id);
+      if (has_data_disks) {
+        info.add_disks()->set_id(id);
+        info.mutable_disks(0)->set_capacity_bytes(kDiskBytes);
+      }
+      proto::ShardStatus& status = health_.servers.emplace_back(info).status;
+      for (proto::Space* space : {status.mutable_disk_space(), status.mutable_chunk_space()}) {
+        space->set_volume_id(id);
+        space->set_total_bytes(kDiskBytes);
+        space->set_available_bytes(kDiskBytes / 4 * 3);
+      }
+      if (!has_data_disks) continue;
+      *status.add_disks()->mutable_record() = info.disks(0);
+      *status.mutable_disks(0)->mutable_space() = status.chunk_space();
+    }
+  }
+  proto::Space& get_chunk_space(int index) {
+    return *health_.servers[index].status.mutable_chunk_space();
+  }
+  void enable_code(std::uint32_t data_count) {
+    map_->mutable_coding()->set_is_conversion_enabled(true);
+    map_->mutable_coding()->mutable_code()->set_data_count(data_count);
+    map_->mutable_coding()->mutable_code()->set_parity_count(2);
+  }
+
+  std::shared_ptr<proto::ClusterMap> map_ = std::make_shared<proto::ClusterMap>();
+  ClusterHealth health_{.map = map_};
+};
+
+TEST_F(FileSystemSpaceTest, FullestKindOfDiskOfAServerThatEveryGroupNeedsCounts) {
+  add_servers(3);
+  EXPECT_EQ(compute_fill_percent(health_), 25);
+  get_chunk_space(0).set_available_bytes(kDiskBytes / 2);
+  EXPECT_EQ(compute_fill_percent(health_), 50);
+  health_.servers[1].status.mutable_disk_space()->set_available_bytes(kDiskBytes / 4);
+  EXPECT_EQ(compute_fill_percent(health_), 75);
+
+  // The failure of a server's last data disk must not evict the trash.
+  health_.servers[1].status.mutable_disk_space()->set_available_bytes(kDiskBytes / 4 * 3);
+  get_chunk_space(0).Clear();
+  get_chunk_space(0).set_total_bytes(protocol::kNoDiskTotalBytes);
+  EXPECT_EQ(compute_fill_percent(health_), 25);
+}
+
+TEST_F(FileSystemSpaceTest, SilentServerOfUnknownSizePreventsAMeasurementUntilItIsLost) {
+  add_servers(4);
+  get_chunk_space(0).set_available_bytes(0);
+  health_.servers[1].error = Error::kUnavailable;
+  EXPECT_EQ(compute_fill_percent(health_), 0);
+  health_.servers[1].info.set_state(proto::ServerInfo::LOST);
+  EXPECT_EQ(compute_fill_percent(health_), 100);
+}
+
+TEST_F(FileSystemSpaceTest, SilentOrMissingDataDiskCountsAsEmpty) {
+  add_servers(4, /*has_data_disks=*/true);
+  get_chunk_space(0).set_available_bytes(0);
+  const double percent = compute_fill_percent(health_);
+  ASSERT_LT(percent, 50);
+  health_.servers[1].status.mutable_disks(0)->clear_space();
+  get_chunk_space(1).set_total_bytes(protocol::kNoDiskTotalBytes);
+  EXPECT_LE(compute_fill_percent(health_), percent);
+  health_.servers[1].error = Error::kUnavailable;
+  EXPECT_LE(compute_fill_percent(health_), percent);
+  get_chunk_space(2).set_available_bytes(0);
+  EXPECT_EQ(compute_fill_percent(health_), 100);
+}
+
+TEST_F(FileSystemSpaceTest, GarbageCountsAsAvailableAndAnAbsentVoterPreventsAMeasurement) {
+  add_servers(4, /*has_data_disks=*/true);
+  enable_code(2);
+  for (int index = 0; index < 4; ++index) get_chunk_space(index).set_available_bytes(0);
+  GroupHealth& group = health_.groups.emplace_back(GroupHealth{.caught_up_servers = {1, 2, 3}});
+  group.placement.set_group(to_underlying(kFirstChunkGroup));
+  proto::ReplicaStatus& leader = group.leader.emplace();
+  for (const std::uint32_t voter : {1, 2, 3}) leader.mutable_membership()->add_voters(voter);
+  leader.mutable_coding()->mutable_totals()->set_data_bytes(kDiskBytes);
+  EXPECT_EQ(compute_fill_percent(health_), 50);
+  group.caught_up_servers.pop_back();
+  EXPECT_EQ(compute_fill_percent(health_), 0);
+}
+
+TEST_F(FileSystemSpaceTest, ServerHoldsOneFragmentOfEachStripe) {
+  add_servers(6);
+  enable_code(4);
+  get_chunk_space(0).set_total_bytes(kDiskBytes / 4);
+  const proto::Space space = sum_file_system_space(
+      *map_, [&](ServerId id) { return health_.find_server(id)->get_chunk_space(); });
+  // The other five servers have three quarters of their space left for replicas.
+  EXPECT_EQ(space.total_bytes(), kDiskBytes + 5 * (kDiskBytes / 4 * 3) / 3);
+}
+
+}  // namespace
+}  // namespace tetherfs::control
