@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "metadata/identifier_skip.h"
+#include "metadata/projects/retag_steps.h"
 #include "metadata/transaction_applier.h"
 #include "metadata/writers/report_indexer.h"
 #include "metadata/writers/writer_updates.h"
@@ -192,7 +193,13 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       state.trash.expire_entries(command.expire_trash(), index);
       break;
     case proto::PartitionCommand::kVerifyRemovals:
+      if (state.trash.verify_removals(command.verify_removals(), index)) count_retag(state);
+      break;
     case proto::PartitionCommand::kCountTrashTick:
+      state.header.update([](proto::PartitionHeader& header) {
+        header.set_trash_tick_count(header.trash_tick_count() + 1);
+      });
+      break;
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;

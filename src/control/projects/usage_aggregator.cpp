@@ -16,6 +16,8 @@ using protocol::Usage;
 using protocol::UsageScope;
 
 constexpr runtime::Duration kSilenceTimeout = std::chrono::seconds(10);
+// A step that a removal has prepared before a retag ended is resolved well within this time.
+constexpr runtime::Duration kRetagMemory = std::chrono::seconds(30);
 // Each step evicts this part of the range from the oldest entry to the present, and at least one
 // interval. The interval covers the deletion of the chunks and the next poll of the disks.
 constexpr int kEvictionStepDivisor = 8;
@@ -37,16 +39,18 @@ void UsageAggregator::update_eviction_time(double fill_percent, Timestamp wall_t
                                         : protocol::kDefaultTrashEvictionPercent;
   if (fill_percent <= max_percent || next_eviction_step_time_ == runtime::MonotonicTime()) {
     eviction_time_ = {};
-    // A new leader thus has the reports of all available partitions before its first step.
+    last_fill_percent_ = 0;
+    // A new leader thus has the reports of all partitions before its first step.
     next_eviction_step_time_ = now + kEvictionInterval;
   }
   if (now < next_eviction_step_time_) return;
   next_eviction_step_time_ = now + kEvictionInterval;
+  // The deletions of an earlier step may take longer than an interval.
+  if (std::exchange(last_fill_percent_, fill_percent) > fill_percent) return;
   Timestamp oldest_time = Timestamp::max();
   for (const PartitionReports& partition : partitions_) {
-    if (partition.oldest_trash_time && now < partition.report_time + kSilenceTimeout) {
-      oldest_time = std::min(oldest_time, *partition.oldest_trash_time);
-    }
+    if (partition.sequence == 0 || now >= partition.report_time + kSilenceTimeout) return;
+    oldest_time = std::min(oldest_time, partition.oldest_trash_time.value_or(oldest_time));
   }
   if (oldest_time > Timestamp::max() - kEvictionInterval) return;
   eviction_time_ =
@@ -75,9 +79,22 @@ proto::ReportUsageReply UsageAggregator::handle_report(const proto::ReportUsageR
   }
   if (report.sequence() == partition.sequence + 1) {
     record_report(report, partition);
-    partition.report_time = now;
+    partition.previous_report_time = std::exchange(partition.report_time, now);
+    if (report.sequence() == 1 || !report.retagging_projects().empty() || has_late_report(now))
+      retag_memory_end_time_ = now + kRetagMemory;
   }
-  return report.sequence() == partition.sequence ? make_reply(report) : refusal;
+  if (report.sequence() != partition.sequence) return refusal;
+  proto::ReportUsageReply reply = make_reply(report);
+  reply.set_are_projects_current(now >= retag_memory_end_time_);
+  return reply;
+}
+
+// A partition builds each report after the previous one has arrived.
+bool UsageAggregator::has_late_report(runtime::MonotonicTime now) const {
+  return std::ranges::any_of(partitions_, [now](const PartitionReports& partition) {
+    return partition.sequence < 2 ||
+           now > partition.previous_report_time + protocol::kMaxRetagReportAge;
+  });
 }
 
 void UsageAggregator::follow_table() {

@@ -22,7 +22,8 @@ class UsageAggregator {
 
   // Call before each of the other functions.
   void set_partition_count(std::size_t partition_count);
-  // While `fill_percent` is above the table's limit, replies evict ever younger trash, in steps.
+  // While `fill_percent` is above the table's limit, replies evict ever younger trash, in steps. A
+  // step needs a recent report of every partition, and waits while `fill_percent` falls.
   void update_eviction_time(double fill_percent, Timestamp wall_time, runtime::MonotonicTime now);
 
   // A report may arrive twice, or after later ones.
@@ -41,6 +42,7 @@ class UsageAggregator {
     std::uint64_t session = 0;
     std::uint64_t sequence = 0;  // 0 before the first report.
     runtime::MonotonicTime report_time;
+    runtime::MonotonicTime previous_report_time;
     ReportIndex last_index = 0;
     // Of the session's report before the last, or 0. The last one shows a later state than this.
     ReportIndex previous_index = 0;
@@ -57,6 +59,7 @@ class UsageAggregator {
 
   void follow_table();
   void record_report(const proto::ReportUsageRequest& report, PartitionReports& partition);
+  [[nodiscard]] bool has_late_report(runtime::MonotonicTime now) const;
   void clear_partition(PartitionReports& partition);
   void add_usage(protocol::UsageScope scope, protocol::Usage change);
   [[nodiscard]] proto::ReportUsageReply make_reply(const proto::ReportUsageRequest& report) const;
@@ -70,6 +73,8 @@ class UsageAggregator {
   std::size_t complete_count_ = 0;
   Timestamp eviction_time_;
   runtime::MonotonicTime next_eviction_step_time_;
+  double last_fill_percent_ = 0;  // When the last step was due.
+  runtime::MonotonicTime retag_memory_end_time_;
   ReportIndex last_index_ = 0;
   ReportIndex completion_index_ = 0;     // Of the report that last made the totals complete.
   ReportIndex session_start_index_ = 0;  // Of the newest session's first report.

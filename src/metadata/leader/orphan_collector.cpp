@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/planted_bug.h"
+#include "metadata/trash/removal_verification.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -93,6 +94,7 @@ Task<std::set<GroupId>> OrphanCollector::find_suspect_partitions(
 }
 
 Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
+  if (!co_await verify_removals(term_, max_index)) co_return false;
   while (true) {
     const auto items = term_.state.orphans.list(last_collected_, max_index, kMaxOrphansPerCommand);
     if (items.empty()) co_return true;
@@ -109,8 +111,8 @@ Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
       auto& orphan = *command.mutable_collect_orphans()->add_orphans();
       orphan.set_queue_index(item.index);
       orphan.set_object(to_underlying(item.object));
-      orphan.set_is_open(open_objects_.is_protected(orphan.object()) ||
-                         tree_purger_.start_purge(item.object) ||
+      orphan.set_is_open(tree_purger_.start_purge(item.object) ||
+                         open_objects_.is_protected(orphan.object()) ||
                          (item.replacement != ObjectId{} &&
                           suspect_partitions.contains(get_partition(item.replacement))));
       if (orphan.is_open()) {

@@ -97,10 +97,12 @@ Result<StepResult> Execution::remove_link(const Link& link, const EntryState& en
 }
 
 Step::RemoveLink Execution::make_removal(const Link& link, const EntryState& entry) const {
-  Step::RemoveLink removal{
-      .link = link, .requires_owner = entry.requires_owner, .project = entry.project};
-  // A project implies that no replica is of an earlier release, which would drop the field.
-  if (entry.project != 0) removal.remover_uid = get_caller().uid();
+  Step::RemoveLink removal{.link = link,
+                           .requires_owner = entry.requires_owner,
+                           .project = entry.project,
+                           .directory_version = entry.directory_version};
+  // Either implies that no replica is of an earlier release, which would drop the field.
+  if (entry.project != 0 || entry.directory_version != 0) removal.remover_uid = get_caller().uid();
   return removal;
 }
 

@@ -27,6 +27,8 @@ Result<StepResult> check_entry(View& view, ObjectId directory_id, const std::str
   if ((directory->mode & S_ISGID) != 0) entry.inherited_gid = directory->gid;
   entry.directory_depth = directory->depth;
   entry.project = directory->project;
+  if (view.get_state().header.has_feature(protocol::Feature::kTrashVerification))
+    entry.directory_version = directory->entry_version;
   if (directory->has_default_acl) entry.default_acl = directory->default_acl;
   return result;
 }
@@ -131,6 +133,27 @@ void add_link(PartitionState& state, const Step::AddLink& addition, Object& obje
   if (std::exchange(object.project, addition.project) != addition.project) count_retag(state);
 }
 
+// Call after the link is removed.
+void add_to_trash(PartitionState& state, const Step::RemoveLink& removal, ApplyPoint point,
+                  Object& object) {
+  proto::TrashRecord record;
+  record.set_directory(to_underlying(removal.link.directory));
+  record.set_name(removal.link.name);
+  if (removal.remover_uid) record.set_remover_uid(*removal.remover_uid);
+  record.set_directory_version(removal.directory_version);
+  const std::uint64_t project = object.is_project_root ? object.project : removal.project;
+  const TrashKey key{project, point.time, object.id};
+  const std::optional<TrashKey> added_key = state.trash.add_entry(object, key, record);
+  if (object.is_project_root || !state.header.has_feature(protocol::Feature::kTrashVerification))
+    return;
+  // No retag enters a removed tree, whose entries take the project of their directory.
+  if (removal.is_sealed_tree && std::exchange(object.project, project) != project)
+    count_retag(state);
+  // The removal of the interior of a sealed tree has no version.
+  if (removal.directory_version != 0)
+    state.trash.add_unverified_removal(point.index, added_key.value_or(key), std::move(record));
+}
+
 }  // namespace
 
 Result<StepResult> check_step(View& view, const Step& step) {
@@ -156,7 +179,7 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
   if (const auto* creation = step.get_if<Step::CreateObject>()) {
     return state.objects.put(make_object(object->id, *creation, point.time));
   }
-  if (step.is_retag()) return apply_retag_step(state, step, std::move(*object), point.index);
+  if (step.is_retag()) return apply_retag_step(state, step, std::move(*object), point);
   const std::uint64_t previous_link_version = object->link_version;
   const Link* removed_link = nullptr;
   if (const auto* addition = step.get_if<Step::AddLink>()) {
@@ -169,8 +192,7 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
     const auto& removal = std::get<Step::RemoveLink>(step.kind);
     removed_link = &removal.link;
     state.objects.remove_link(*object, *removed_link);
-    state.trash.add_entry(*object, object->is_project_root ? object->project : removal.project,
-                          point.time, removal.link, removal.remover_uid);
+    add_to_trash(state, removal, point, *object);
     if (object->link_version != previous_link_version) {
       on_first_link_replaced(state, *object, point.index);
     }

@@ -52,7 +52,7 @@ Result<std::string> confirm_path(ObjectId object, const proto::KeyScope& scope,
   if (chain.links.empty() || !earlier.contains(top)) {
     return collector.has_skipped(get_partition(top)) ? Error::kUnavailable : Error::kConflict;
   }
-  // The chain loops, or a link has outlasted its directory. Only a forced recovery causes that.
+  // The object is in a removed sealed tree, or a forced recovery has left a loop or a lost parent.
   return Error::kNotFound;
 }
 

@@ -39,11 +39,17 @@ void count_retag(PartitionState& state) {
       [](proto::PartitionHeader& header) { header.set_retag_count(header.retag_count() + 1); });
 }
 
-void apply_retag_step(PartitionState& state, const Step& step, Object object, LogIndex index) {
+void apply_retag_step(PartitionState& state, const Step& step, Object object, ApplyPoint point) {
+  const LogIndex index = point.index;
   const std::uint64_t previous_project = object.project;
   preview_retag_step(step, object);
-  const bool changes_root = step.get_if<Step::SetProjectRoot>() != nullptr;
+  const auto* inheritance = step.get_if<Step::InheritProject>();
+  const bool changes_root = inheritance == nullptr;
   if (!changes_root && object.project == previous_project) return;
+  if ((changes_root || inheritance->old_link != inheritance->new_link) && object.is_directory() &&
+      state.header.has_feature(protocol::Feature::kTrashVerification)) {
+    object.project_change_time = point.time;
+  }
 
   state.objects.put(object);
   count_retag(state);

@@ -14,7 +14,7 @@ using ProjectRoots = std::map<ObjectId, std::uint64_t>;
 Result<StepResult> check_retag_step(View& view, const Step& step);
 // `object` is a copy of step.object.
 void preview_retag_step(const Step& step, Object& object);
-void apply_retag_step(PartitionState& state, const Step& step, Object object, LogIndex index);
+void apply_retag_step(PartitionState& state, const Step& step, Object object, ApplyPoint point);
 
 // Call when `object` has lost its first link, or has got another one without a check of its
 // project.

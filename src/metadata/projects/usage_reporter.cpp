@@ -82,6 +82,7 @@ Task<Result<void>> UsageReporter::send_report() {
   }
 
   known_projects_.start_report();
+  const runtime::MonotonicTime send_time = term_.shard.loop.get_monotonic_time();
   const auto response =
       co_await term_.shard.caller.call(std::move(request), term_.shard.make_deadline());
   if (!response) co_return response.error();
@@ -90,6 +91,7 @@ Task<Result<void>> UsageReporter::send_report() {
   known_projects_.finish_report(session_.quota_version == reply.table_version()
                                     ? std::nullopt
                                     : std::optional(list_project_ids(reply)));
+  trash_collector_.get_removal_verifier().record_reply(reply.are_projects_current(), send_time);
   if (reply.has_file_system_usage())
     file_system_usage_ = protocol::decode(reply.file_system_usage());
   if (const auto status = co_await log_quotas(reply); !status) co_return status;
@@ -172,6 +174,7 @@ Task<Result<void>> UsageReporter::handle_get_project(const proto::GetProjectRequ
   const auto read_project = [this, &request, &reply](View& view) -> Result<void> {
     const PartitionState& state = term_.state;
     const Lock lock{ObjectId{request.object()}, Lock::Scope::kLinks, {}};
+    if (request.includes_trash()) view.include_trash();
     const auto object = view.read_object(lock, Via::kDescriptor);
     if (!object) return object.error();
     *reply.mutable_tag() = make_project_tag(state, *object);
@@ -180,6 +183,8 @@ Task<Result<void>> UsageReporter::handle_get_project(const proto::GetProjectRequ
                                state.retags.contains({RetagQueue::kParentProject, object->id}));
     reply.set_retag_count(state.header->retag_count());
     reply.set_link_version(object->link_version);
+    reply.set_last_parent(to_underlying(object->first_link.directory));
+    reply.set_project_change_time(protocol::encode_time(object->project_change_time));
     for (const UsageScope scope : UsageScope{object->project, request.uid()}.list_quota_scopes()) {
       if (const auto quota = state.usage.find_quota(scope)) {
         *reply.add_quotas() = encode_quota(scope, *quota);

@@ -49,6 +49,8 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
       return column.size() == 2 * sizeof(std::uint64_t) && has_numbers(value, 2);
     case kTrashRow.id:
       return column.size() == 3 * sizeof(std::uint64_t);
+    case kUnverifiedRemovalRow.id:
+      return has_numbers(column, 2) && is_record<proto::UnverifiedRemoval>(value);
     case kTrashPolicyRow.id:
       return column.size() == sizeof(std::uint64_t) && has_numbers(value, 2);
     case kQuotaRow.id:
@@ -112,7 +114,7 @@ bool is_cell_valid(storage::RowKey row, std::string_view column, std::string_vie
 bool can_effects_change_row(storage::RowKey row) {
   return row.table == kObjectTable || row.table == kSessionTable || row == kHeaderRow ||
          row == kOrphanRow || row == kWriterIndexRow || row == kUsageRow || row == kQuotaRow ||
-         row == kTrashRow;
+         row == kTrashRow || row == kUnverifiedRemovalRow;
 }
 
 bool are_partition_effects_valid(std::string_view effects) {

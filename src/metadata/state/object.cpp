@@ -28,7 +28,7 @@ Timestamp decode_offset(std::uint64_t offset, std::uint64_t base) {
 void encode_record(const Object& object, unsigned number_bits,
                    absl::FunctionRef<void(std::string_view)> store_bytes) {
   const std::uint64_t change_time = protocol::encode_time(object.change_time);
-  storage::RecordWriter record(Record::kDefaultAclFieldNumber,
+  storage::RecordWriter record(Record::kProjectChangeTimeFieldNumber,
                                object.first_link.name.size() + object.pending_writers.size() +
                                    object.access_acl.size() + object.default_acl.size());
   record.add_varint(Record::kGenerationFieldNumber,
@@ -77,6 +77,8 @@ void encode_record(const Object& object, unsigned number_bits,
   record.add_varint(Record::kIsTrashedFieldNumber, object.is_trashed ? 1 : 0);
   record.add_bytes(Record::kAccessAclFieldNumber, object.access_acl);
   record.add_bytes(Record::kDefaultAclFieldNumber, object.default_acl);
+  record.add_fixed64(Record::kProjectChangeTimeFieldNumber,
+                     protocol::encode_time(object.project_change_time));
   store_bytes(record.get_bytes());
 }
 
@@ -134,6 +136,8 @@ namespace {
   if (!access_acl.empty() || !default_acl.empty()) {
     object.set_acls(std::string(access_acl), std::string(default_acl));
   }
+  object.project_change_time =
+      decode_offset(0, record.read_fixed64(Record::kProjectChangeTimeFieldNumber));
   object.has_writers = object.registration_count != 0;
 }
 

@@ -48,7 +48,8 @@ struct Object : Attributes {
   // That of the directory of `first_link`, unless this is a project root or a retag is pending.
   std::uint64_t project = 0;
   bool is_project_root = false;
-  bool is_orphan_in_use = false;  // It has no link, and still counts as usage.
+  Timestamp project_change_time{};  // As in ObjectRecord.
+  bool is_orphan_in_use = false;    // It has no link, and still counts as usage.
   // If not 0, the file has never had a name and may get one. Its item in the orphan queue has this
   // index.
   std::uint64_t linkable_queue_index = 0;

@@ -36,7 +36,7 @@ struct PartitionState {
         window_marks(store),
         extents(store, objects, chunks, window_marks),
         trims(store, objects, extents),
-        trash(store, objects, trims),
+        trash(store, header, objects, trims),
         xattrs(store, objects),
         file_locks(store, objects),
         writers(store, header, objects),

@@ -47,6 +47,8 @@ inline constexpr storage::RowKey kRetagRow{kPartitionTable, 33};        // By pr
 inline constexpr storage::RowKey kProjectRootRow{kPartitionTable, 34};  // By object id.
 inline constexpr storage::RowKey kTrashRow{kPartitionTable, 35};  // By project, time and object.
 inline constexpr storage::RowKey kTrashPolicyRow{kPartitionTable, 36};  // By project.
+// By log index and object id.
+inline constexpr storage::RowKey kUnverifiedRemovalRow{kPartitionTable, 37};
 
 // Columns of an object's row. The record sorts first.
 inline constexpr std::string_view kRecordColumn;

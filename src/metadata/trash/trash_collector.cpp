@@ -23,7 +23,11 @@ bool has_objects(const PartitionState& state, std::uint64_t project) {
 
 }  // namespace
 
-void TrashCollector::start() { term_.spawn(collect_periodically()); }
+void TrashCollector::start() {
+  term_.spawn(collect_periodically());
+  term_.spawn(count_ticks());
+  removal_verifier_.start();
+}
 
 void TrashCollector::hold_entries(const proto::Query& query) {
   const proto::ListTrashRequest& request = query.list_trash();
@@ -83,6 +87,18 @@ Task<void> TrashCollector::collect_periodically() {
   }
 }
 
+Task<void> TrashCollector::count_ticks() {
+  const proto::ClusterMap& map = term_.shard.cluster_map;
+  while (true) {
+    co_await runtime::sleep_for(term_.shard.loop, protocol::get_trash_hold_period(map));
+    if (!oldest_time_ || !protocol::is_feature_active(map, protocol::Feature::kTrashVerification))
+      continue;
+    proto::PartitionCommand command;
+    command.mutable_count_trash_tick();
+    std::ignore = co_await term_.propose(command);
+  }
+}
+
 Task<std::optional<Timestamp>> TrashCollector::collect_project(std::uint64_t project) {
   const PartitionState& state = term_.state;
   for (TrashKey first_key{project};;) {
@@ -104,7 +120,10 @@ Task<std::optional<Timestamp>> TrashCollector::collect_project(std::uint64_t pro
 Task<bool> TrashCollector::expire_batch(TrashKey first_key) {
   const PartitionState& state = term_.state;
   const auto compute_max_time = [&] {
-    return std::max(compute_expiry_time(first_key.project), eviction_time_);
+    const Timestamp time = std::max(compute_expiry_time(first_key.project), eviction_time_);
+    const Timestamp unheld_time = compute_unheld_time(first_key.project);
+    if (has_waited_for_holds_ && unheld_time < time) hit_probe<"trash.expiry_held">();
+    return std::min(time, unheld_time);
   };
   if (first_key.removal_time > compute_max_time()) co_return false;
   if (!state.trash.prefetch_index(first_key, protocol::kMaxTrashBatch))
@@ -117,32 +136,50 @@ Task<bool> TrashCollector::expire_batch(TrashKey first_key) {
   if (!are_cached) co_await state.store.wait_for_prefetches();
 
   // A hold may have arrived meanwhile.
-  const auto items =
-      state.trash.list_entries(first_key, compute_max_time(), protocol::kMaxTrashBatch);
   const Timestamp expiry_time = compute_expiry_time(first_key.project);
   proto::PartitionCommand command;
-  for (const auto& item : items) *command.mutable_expire_trash()->add_keys() = encode(item.key);
-  if (items.empty() || !co_await term_.propose(command)) co_return false;
-  Counters& counters = term_.shard.counters;
-  for (const auto& item : items) {
-    ++(item.key.removal_time <= expiry_time ? counters.trash_entries_expired
-                                            : counters.trash_entries_evicted);
+  std::uint64_t expired_count = 0;
+  for (const auto& [key, is_directory] :
+       state.trash.list_entries(first_key, compute_max_time(), protocol::kMaxTrashBatch)) {
+    const bool has_expired = key.removal_time <= expiry_time && has_ticks_of_retention(key);
+    if (!has_expired && key.removal_time > eviction_time_) break;
+    expired_count += has_expired ? 1 : 0;
+    *command.mutable_expire_trash()->add_keys() = encode(key);
   }
+  const std::uint64_t key_count = command.expire_trash().keys_size();
+  if (key_count == 0 || !co_await term_.propose(command)) co_return false;
+  term_.shard.counters.trash_entries_expired += expired_count;
+  term_.shard.counters.trash_entries_evicted += key_count - expired_count;
   co_return true;
 }
 
-Timestamp TrashCollector::compute_expiry_time(std::uint64_t project) {
+Timestamp TrashCollector::compute_expiry_time(std::uint64_t project) const {
   const auto policy = term_.state.trash.find_policy(project);
   if (!policy || !has_waited_for_holds_) return Timestamp::min();
-  // A wall clock that has jumped ahead is corrected within a hold period.
-  const Timestamp time = std::ranges::min(wall_times_) - policy->retention;
+  // For an entry without a tick: a clock that has jumped ahead is corrected within a hold period.
+  return std::ranges::min(wall_times_) - policy->retention;
+}
+
+Timestamp TrashCollector::compute_unheld_time(std::uint64_t project) {
+  if (!has_waited_for_holds_) return Timestamp::min();
   const auto holds = holds_.find(project);
-  if (holds == holds_.end()) return time;
+  if (holds == holds_.end()) return Timestamp::max();
   const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
   std::erase_if(holds->second, [&](const auto& hold) { return hold.second < now; });
-  if (holds->second.empty() || holds->second.begin()->first > time) return time;
-  hit_probe<"trash.expiry_held">();
-  return holds->second.begin()->first - Timestamp::duration(1);
+  if (holds->second.empty()) return Timestamp::max();
+  return std::max(holds->second.begin()->first, Timestamp()) - Timestamp::duration(1);
+}
+
+// The first tick after an entry may follow it at once.
+bool TrashCollector::has_ticks_of_retention(const TrashKey& key) const {
+  const PartitionState& state = term_.state;
+  const auto record = state.trash.find_entry(key);
+  const auto retention =
+      state.trash.find_policy(key.project).value_or(TrashTable::Policy()).retention;
+  if (!record || !record->has_tick_count() || retention.count() == 0) return true;
+  const auto tick_count =
+      static_cast<std::int64_t>(state.header->trash_tick_count() - record->tick_count());
+  return (tick_count - 1) * protocol::get_trash_hold_period(term_.shard.cluster_map) >= retention;
 }
 
 }  // namespace tetherfs::metadata

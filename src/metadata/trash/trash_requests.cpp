@@ -10,6 +10,7 @@
 #include "base/probe.h"
 #include "metadata/leader/linearizable_read.h"
 #include "metadata/operations/permissions.h"
+#include "metadata/trash/removal_verification.h"
 #include "protocol/key_scope.h"
 
 namespace tetherfs::metadata {
@@ -123,6 +124,10 @@ Task<Result<void>> serve_trash_listing(LeaderTerm& term, const proto::Query& que
                                     ? wait_for_prepared_removals(term, options)
                                     : term.wait_for_read_barrier());
   if (!status || !lists_entries) co_return status;
+  if (!request.has_first_key()) {
+    const auto verified = co_await verify_removals(term, term.get_applied_index());
+    if (!verified) co_return verified;
+  }
   const auto page = co_await read_keys(term, query);
   if (!page) co_return page.error();
   bool are_cached = true;

@@ -1,6 +1,7 @@
 #include "metadata/trash/trash_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 #include "protocol/conversions.h"
@@ -25,23 +26,74 @@ TrashTable::Policy parse_policy(std::string_view value) {
 
 }  // namespace
 
-void TrashTable::add_entry(Object& object, std::uint64_t project, Timestamp removal_time,
-                           const Link& link, std::optional<std::uint32_t> remover_uid) {
-  if (project == 0 || find_policy(project).value_or(Policy()).retention.count() == 0) return;
+std::optional<TrashKey> TrashTable::add_entry(Object& object, TrashKey key,
+                                              proto::TrashRecord record) {
+  if (key.project == 0 || find_policy(key.project).value_or(Policy()).retention.count() == 0)
+    return std::nullopt;
   const storage::RowKey row = objects_.get_row(object.id);
-  TrashKey key{project, std::max(removal_time, Timestamp()), object.id};
+  key.removal_time = std::max(key.removal_time, Timestamp());
   // Two partitions may remove links of one file at the same time.
   while (object.has_trash_entries && key.removal_time < Timestamp::max() &&
          store_.get(row, make_entry_column(key))) {
     key.removal_time += Timestamp::duration(1);
   }
-  proto::TrashRecord record;
-  record.set_directory(to_underlying(link.directory));
-  record.set_name(link.name);
-  if (remover_uid) record.set_remover_uid(*remover_uid);
+  if (header_.has_feature(protocol::Feature::kTrashVerification))
+    record.set_tick_count(header_->trash_tick_count());
   put_record(store_, row, make_entry_column(key), record);
   store_.put(kTrashRow, make_trash_index_column(key), object.is_directory() ? "d" : "");
   object.has_trash_entries = true;
+  return key;
+}
+
+void TrashTable::add_unverified_removal(LogIndex index, const TrashKey& key,
+                                        proto::TrashRecord record) {
+  bool keeps_trash = false;
+  store_.scan_row(kTrashPolicyRow, {}, [&](std::string_view /*column*/, std::string_view value) {
+    keeps_trash = parse_policy(value).retention.count() != 0;
+    return !keeps_trash;
+  });
+  if (!keeps_trash) return;
+  proto::UnverifiedRemoval removal;
+  *removal.mutable_key() = encode(key);
+  *removal.mutable_record() = std::move(record);
+  put_record(store_, kUnverifiedRemovalRow, NumericColumn(index, to_underlying(key.object)),
+             removal);
+}
+
+bool TrashTable::verify_removals(const proto::VerifyRemovalsCommand& command, LogIndex index) {
+  bool has_retagged = false;
+  for (const auto& item : command.items()) {
+    const NumericColumn column(item.index(), item.object());
+    const auto removal =
+        find_record<proto::UnverifiedRemoval>(store_, kUnverifiedRemovalRow, column);
+    if (!removal) continue;
+    store_.erase(kUnverifiedRemovalRow, column);
+    const TrashKey key = decode(removal->key());
+    if (item.project() == 0 || item.project() == key.project) continue;
+    auto object = objects_.find_including_trashed(key.object);
+    if (!object ||
+        !add_entry(*object, {item.project(), key.removal_time, key.object}, removal->record())) {
+      continue;
+    }
+    if (object->is_orphan())
+      has_retagged |= std::exchange(object->project, item.project()) != item.project();
+    objects_.put(*object);
+    erase_entry(key, index);
+  }
+  return has_retagged;
+}
+
+std::vector<TrashTable::UnverifiedRemoval> TrashTable::list_unverified_removals(
+    LogIndex max_index, std::size_t max_count) const {
+  std::vector<UnverifiedRemoval> removals;
+  store_.scan_row(kUnverifiedRemovalRow, {}, [&](std::string_view column, std::string_view value) {
+    const LogIndex index = read_big_endian(column);
+    if (index > max_index) return false;
+    const auto removal = parse_record<proto::UnverifiedRemoval>(value);
+    removals.push_back({index, decode(removal.key()), ObjectId{removal.record().directory()}});
+    return removals.size() < max_count;
+  });
+  return removals;
 }
 
 void TrashTable::erase_entry(const TrashKey& key, LogIndex index) {

@@ -32,13 +32,22 @@ class TrashTable {
     TrashKey key;
     bool is_directory = false;
   };
+  struct UnverifiedRemoval {
+    LogIndex index = 0;
+    TrashKey key;
+    ObjectId directory{};
+  };
 
-  TrashTable(storage::RowStore& store, ObjectTable& objects, TrimQueue& trims)
-      : store_(store), objects_(objects), trims_(trims) {}
+  TrashTable(storage::RowStore& store, const Header& header, ObjectTable& objects, TrimQueue& trims)
+      : store_(store), header_(header), objects_(objects), trims_(trims) {}
 
-  // Has no effect unless `project` keeps trash. The caller must put `object`.
-  void add_entry(Object& object, std::uint64_t project, Timestamp removal_time, const Link& link,
-                 std::optional<std::uint32_t> remover_uid);
+  // Has no effect unless key.project keeps trash. Returns the key of the entry, whose time may be
+  // later. The caller must put `object`.
+  std::optional<TrashKey> add_entry(Object& object, TrashKey key, proto::TrashRecord record);
+  // Has no effect if no project keeps trash.
+  void add_unverified_removal(LogIndex index, const TrashKey& key, proto::TrashRecord record);
+  // Returns whether an object has changed its project.
+  bool verify_removals(const proto::VerifyRemovalsCommand& command, LogIndex index);
   // Has no effect if the entry does not exist.
   void erase_entry(const TrashKey& key, LogIndex index);
   void expire_entries(const proto::ExpireTrashCommand& command, LogIndex index);
@@ -48,6 +57,9 @@ class TrashTable {
   // Returns up to `max_count` entries of first_key.project, from `first_key` to `max_time`.
   [[nodiscard]] std::vector<IndexItem> list_entries(const TrashKey& first_key, Timestamp max_time,
                                                     std::size_t max_count) const;
+  // Returns the first `max_count` of those up to `max_index`.
+  [[nodiscard]] std::vector<UnverifiedRemoval> list_unverified_removals(
+      LogIndex max_index, std::size_t max_count) const;
   [[nodiscard]] std::optional<Policy> find_policy(std::uint64_t project) const;
   [[nodiscard]] std::map<std::uint64_t, Policy> list_policies() const;
   // Reads the object's row, not its record.
@@ -61,6 +73,7 @@ class TrashTable {
   void put_policy(std::uint64_t project, Policy policy);
 
   storage::RowStore& store_;
+  const Header& header_;
   ObjectTable& objects_;
   TrimQueue& trims_;
 };

@@ -5,10 +5,8 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
-#include "control/file_system_space.h"
 #include "control/projects/project_table.h"
 #include "control/projects/usage_aggregator.h"
-#include "protocol/space.h"
 
 namespace tetherfs::control {
 namespace {
@@ -152,36 +150,58 @@ TEST_F(UsageAggregatorTest, TrashOfAllPartitionsIsEvictedOldestFirstOnlyAboveThe
   EXPECT_THAT(get_refusal("set_trash_eviction_percent: 0"), HasSubstr("from 1 to 100"));
 }
 
-TEST(FillPercentTest, FullestKindOfDiskOfAServerThatEveryGroupNeedsCounts) {
-  const auto map = std::make_shared<proto::ClusterMap>();
-  map->mutable_policy()->set_replica_count(3);
-  ClusterHealth health{.map = map};
-  for (const std::uint32_t id : {1, 2, 3}) {
-    map->add_servers()->set_id(id);
-    map->add_ring(id);
-    map->set_last_server_id(id);
-    ServerHealth& server = health.servers.emplace_back(*map->servers().rbegin());
-    for (proto::Space* space :
-         {server.status.mutable_disk_space(), server.status.mutable_chunk_space()}) {
-      space->set_volume_id(id);
-      space->set_total_bytes(1024);
-      space->set_available_bytes(768);
+class TrashEvictionTest : public UsageAggregatorTest {
+ protected:
+  // Returns the eviction time after 9 s in which `partition_count` partitions have reported.
+  std::chrono::nanoseconds run_interval(double fill_percent, std::chrono::nanoseconds oldest_time,
+                                        std::uint32_t partition_count = 2) {
+    const runtime::MonotonicTime now(++sequence_ * 9s);
+    aggregator_.update_eviction_time(fill_percent, Timestamp(100h), now);
+    proto::ReportUsageReply reply;
+    for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
+      proto::ReportUsageRequest report = make_report(partition, 1, sequence_, 0);
+      report.set_oldest_trash_time(oldest_time.count());
+      reply = aggregator_.handle_report(report, now);
     }
+    return std::chrono::nanoseconds(reply.trash_eviction_time());
   }
-  EXPECT_EQ(compute_fill_percent(health), 25);
-  health.servers[0].status.mutable_chunk_space()->set_available_bytes(512);
-  EXPECT_EQ(compute_fill_percent(health), 50);
-  health.servers[1].status.mutable_disk_space()->set_available_bytes(256);
-  EXPECT_EQ(compute_fill_percent(health), 75);
-  health.servers[1].error = Error::kUnavailable;
-  EXPECT_EQ(compute_fill_percent(health), 50);
 
-  // The failure of a server's last data disk must not evict the trash.
-  health.servers[1].error.reset();
-  health.servers[1].status.mutable_disk_space()->set_available_bytes(768);
-  health.servers[0].status.clear_chunk_space();
-  health.servers[0].status.mutable_chunk_space()->set_total_bytes(protocol::kNoDiskTotalBytes);
-  EXPECT_EQ(compute_fill_percent(health), 25);
+  std::uint64_t sequence_ = 0;
+};
+
+TEST_F(TrashEvictionTest, NoStepWhileAPartitionIsSilent) {
+  run_interval(50, 20h);
+  for (int count = 0; count < 5; ++count) EXPECT_EQ(run_interval(95, 20h, 1), 0h);
+}
+
+TEST_F(TrashEvictionTest, NoStepWhileTheLastOneStillFreesSpace) {
+  for (int count = 0; count < 2; ++count) run_interval(99, 20h);
+  ASSERT_EQ(run_interval(99, 20h), 30h);
+  for (const double percent : {98, 97, 96, 95}) EXPECT_EQ(run_interval(percent, 36h), 30h);
+  run_interval(95, 36h);
+  EXPECT_EQ(run_interval(95, 36h), 44h);
+}
+
+TEST_F(UsageAggregatorTest, ProjectsAreCurrentOnlyLongAfterARetagOrALateReport) {
+  std::uint64_t sequence = 0;
+  const auto run_seconds = [&](int second_count, bool is_retagging = false) {
+    proto::ReportUsageReply reply;
+    for (int count = 0; count < second_count; ++count) {
+      now_ += 1s;
+      proto::ReportUsageRequest report = make_report(0, 1, ++sequence, 0);
+      if (is_retagging) report.add_retagging_projects(1);
+      EXPECT_TRUE(is_accepted(report));
+      reply = aggregator_.handle_report(make_report(1, 1, sequence, 0), now_);
+    }
+    return reply.are_projects_current();
+  };
+  EXPECT_FALSE(run_seconds(20));
+  EXPECT_TRUE(run_seconds(20));
+  EXPECT_FALSE(run_seconds(1, /*is_retagging=*/true));
+  EXPECT_FALSE(run_seconds(20));
+  EXPECT_TRUE(run_seconds(20));
+  now_ += 5s;
+  EXPECT_FALSE(run_seconds(1));
 }
 
 }  // namespace

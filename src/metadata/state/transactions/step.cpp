@@ -41,6 +41,7 @@ struct StepEncoder {
     message.mutable_remove_link()->set_is_sealed_tree(removal.is_sealed_tree);
     message.mutable_remove_link()->set_replacement(to_underlying(removal.replacement));
     message.mutable_remove_link()->set_project(removal.project);
+    message.mutable_remove_link()->set_directory_version(removal.directory_version);
     if (removal.remover_uid) message.mutable_remove_link()->set_remover_uid(*removal.remover_uid);
   }
   void operator()(const Step::MoveLink& move) const {
@@ -82,7 +83,8 @@ Step::RemoveLink decode_removal(const proto::Step::RemoveLink& body) {
           ObjectId{body.replacement()},
           body.is_sealed_tree(),
           body.project(),
-          body.has_remover_uid() ? std::optional(body.remover_uid()) : std::nullopt};
+          body.has_remover_uid() ? std::optional(body.remover_uid()) : std::nullopt,
+          body.directory_version()};
 }
 
 Step::MoveLink decode_move(const proto::Step::MoveLink& body) {
@@ -170,6 +172,7 @@ void encode(const Step& step, const Result<StepResult>& result, proto::StepResul
     if (result->entry.inherited_gid) entry.set_inherited_gid(*result->entry.inherited_gid);
     entry.set_directory_depth(result->entry.directory_depth);
     entry.set_project(result->entry.project);
+    entry.set_directory_version(result->entry.directory_version);
     if (step.get_if<Step::InspectEntry>() != nullptr)
       entry.set_default_acl(result->entry.default_acl);
   }
@@ -181,7 +184,8 @@ Result<StepResult> decode(const proto::StepResult& message) {
   return StepResult{
       {decode_target(entry), entry.is_writable(), entry.requires_owner(),
        entry.has_inherited_gid() ? std::optional(entry.inherited_gid()) : std::nullopt,
-       entry.directory_depth(), entry.project(), entry.is_sealed(), entry.default_acl()},
+       entry.directory_depth(), entry.project(), entry.is_sealed(), entry.default_acl(),
+       entry.directory_version()},
       protocol::decode(message.attributes()),
       message.project()};
 }

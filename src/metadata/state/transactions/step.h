@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <variant>
 
 #include <absl/container/inlined_vector.h>
@@ -42,8 +43,15 @@ struct Step {
     bool is_sealed_tree = false;
     std::uint64_t project = 0;
     std::optional<std::uint32_t> remover_uid{};
+    std::uint64_t directory_version = 0;
 
-    bool operator==(const RemoveLink&) const = default;
+    // A commit matches its steps with the prepared ones. The last two fields may change in between
+    // without a change of the entry, and either value serves the trash.
+    bool operator==(const RemoveLink& other) const {
+      return std::tie(link, requires_owner, replacement, is_sealed_tree, project) ==
+             std::tie(other.link, other.requires_owner, other.replacement, other.is_sealed_tree,
+                      other.project);
+    }
   };
   struct MoveLink {
     Link old_link;
@@ -121,6 +129,7 @@ struct EntryState {
   std::uint64_t project = 0;  // Of the directory.
   bool is_sealed = false;
   std::string default_acl{};  // Of the directory.
+  std::uint64_t directory_version = 0;
 
   // Returns the reason why the entry is not writable.
   [[nodiscard]] Error get_write_error() const {

@@ -25,7 +25,10 @@ class ScanDefectTest : public testing::Test {
     for (std::uint64_t id = 1; id <= kLastObject; ++id) {
       object_.id = ObjectId{id};
       object_.is_trashed = true;
-      state_.trash.add_entry(object_, kProject, {}, {kRootId, "name"}, std::nullopt);
+      proto::TrashRecord record;
+      record.set_directory(to_underlying(kRootId));
+      record.set_name("name");
+      state_.trash.add_entry(object_, {kProject, {}, object_.id}, record);
       state_.objects.put(object_);
     }
     EXPECT_THAT(list_defects(), testing::IsEmpty());

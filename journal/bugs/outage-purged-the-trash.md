@@ -1,0 +1,13 @@
+# The outage of one server purged the trash
+
+Independent testers (models) lost the whole trash in two ways.
+
+- A restart of one server, in a cluster that was under half full but had one full disk. A silent server counted as having no space, so the fullest of the others decided.
+- With erasure coding at 91% and one server down, the purge freed nothing, because a group deletes no fragment without all its voters. Repacking then filled the disks, and the purge went on to the end.
+
+The fill level is now a lower bound. A silent data disk counts as empty, garbage that awaits repacking as free, and an unknown size or an absent voter of a coded group prevents the measurement.
+A step also needs a report of every partition, waits while the level falls, and spares what a restore holds. Nothing is repacked while a voter is absent.
+
+The cost is that a full cluster can give `ENOSPC` during such a fault, although it has trash.
+
+Tests: `FileSystemSpaceTest`, `TrashEvictionTest`, `TrashTest.HoldSuspendsThePurgeForSpace`, `StripeFaultTest.NothingIsRepackedWhileNoFragmentCanBeDeleted`.
