@@ -21,6 +21,14 @@ namespace {
 constexpr std::uint64_t kMaxBytesInProgress = 64 * kMebibyte;
 constexpr std::uint32_t kPrivateFileMode = S_IRUSR | S_IWUSR;
 
+// The mode of a copy that could not get the group of its source.
+constexpr std::uint32_t kRestrictedModeMask = S_IRWXU | S_ISVTX;
+
+// Such a file is created with its content.
+bool is_inline(const Attributes& file) {
+  return file.size <= kMaxInlineBytes && file.allocated_bytes == file.size;
+}
+
 // A caller that asks for an incomplete file also accepts one that is still being written.
 bool has_changed(const TrashItem& source, const Attributes& current) {
   return current.content_version != source.attributes.content_version && !source.may_be_incomplete;
@@ -46,9 +54,6 @@ Task<Result<Attributes>> ObjectCopier::create_copy(const TrashItem& source, Obje
                                                    const std::string& name) {
   const Attributes& object = source.attributes;
   if (object.type == ObjectType::kFile) co_return co_await copy_file(source, directory, name);
-  if (object.type == ObjectType::kDirectory) {
-    co_return co_await create_directory(session_, start_call(), directory, name, {.mode = S_IRWXU});
-  }
   if (object.type != ObjectType::kSymlink) {
     co_return co_await create_special_file(session_, start_call(), directory, name,
                                            {object.type, kPrivateFileMode, object.device});
@@ -62,8 +67,7 @@ Task<Result<Attributes>> ObjectCopier::copy_file(const TrashItem& source, Object
                                                  const std::string& name) {
   const Attributes& file = source.attributes;
   CreateOptions options{.mode = kPrivateFileMode};
-  const bool is_inline = file.size <= kMaxInlineBytes && file.allocated_bytes == file.size;
-  if (is_inline && file.size > 0) {
+  if (is_inline(file) && file.size > 0) {
     auto content = co_await content_.read(start_call(), file.id, 0, file.size, Via::kDescriptor);
     if (!content) co_return content.error();
     if (has_changed(source, content->attributes)) co_return Error::kWouldBlock;
@@ -74,13 +78,13 @@ Task<Result<Attributes>> ObjectCopier::copy_file(const TrashItem& source, Object
   if (!created) co_return created.error();
   copied_byte_count_ += created->attributes.size;
   // A default ACL can withhold permissions from the owner.
-  const auto copy = co_await make_private(created->attributes);
-  if (copy && !is_inline) {
-    const auto status =
-        co_await visit_blocks(source, std::bind_front(&ObjectCopier::write_block, this, copy->id));
-    if (!status) co_return status.error();
-  }
-  co_return copy;
+  co_return co_await make_private(created->attributes);
+}
+
+Task<Result<void>> ObjectCopier::copy_content(const TrashItem& source, const Attributes& copy) {
+  if (copy.type != ObjectType::kFile || is_inline(source.attributes)) co_return {};
+  co_return co_await visit_blocks(source,
+                                  std::bind_front(&ObjectCopier::write_block, this, copy.id));
 }
 
 Task<Result<void>> ObjectCopier::visit_blocks(const TrashItem& source, BlockVisitor visitor) {
@@ -146,9 +150,15 @@ Task<Result<void>> ObjectCopier::compare_block(ObjectId file, std::uint64_t offs
 Task<Result<bool>> ObjectCopier::is_copy(const TrashItem& source, const Attributes& object) {
   const auto get_fields = [](const Attributes& value) {
     return std::tuple(value.type, value.uid, value.size, value.allocated_bytes, value.device,
-                      value.modification_time);
+                      value.modification_time, value.access_time, value.has_access_acl);
   };
-  if (get_fields(source.attributes) != get_fields(object)) co_return false;
+  const Attributes& original = source.attributes;
+  const bool is_restricted =
+      object.gid != original.gid && session_.get_effective_uid(context_.credentials) != 0;
+  const bool has_permissions = is_restricted
+                                   ? object.mode == (original.mode & kRestrictedModeMask)
+                                   : object.mode == original.mode && object.gid == original.gid;
+  if (get_fields(original) != get_fields(object) || !has_permissions) co_return false;
   if (object.type == ObjectType::kSymlink) {
     const auto expected = co_await read_symlink(session_, start_call(), source.attributes.id);
     const auto target = co_await read_symlink(session_, start_call(), object.id);
@@ -194,7 +204,7 @@ Task<Result<bool>> ObjectCopier::copy_attributes(const TrashItem& source, const 
   auto change = co_await set_attributes(session_, start_call(), copy.id, changes, Via::kHandle);
   if (change.has_error(Error::kNotPermitted)) {
     changes.gid.reset();
-    if (changes.mode) *changes.mode &= S_IRWXU | S_ISVTX;
+    if (changes.mode) *changes.mode &= kRestrictedModeMask;
     change = co_await set_attributes(session_, start_call(), copy.id, changes, Via::kHandle);
   }
   if (!change) co_return change.error();

@@ -18,9 +18,11 @@ class ObjectCopier {
   ObjectCopier(Session& session, ContentReader& content, Context context, WorkerPool& workers,
                std::uint64_t& copied_byte_count);
 
-  // Creates an object with the content of `source`, to which only the caller has access.
+  // Creates an object like `source`, to which only the caller has access. It is complete after
+  // copy_content and copy_attributes. `source` is no directory.
   Task<Result<Attributes>> create_copy(const TrashItem& source, ObjectId directory,
                                        const std::string& name);
+  Task<Result<void>> copy_content(const TrashItem& source, const Attributes& copy);
   // Gives only the caller access to `copy`, and keeps a directory from passing on an ACL.
   Task<Result<Attributes>> make_private(Attributes copy);
   // Returns false if the caller cannot set the group, and only the owner got permissions.

@@ -17,20 +17,17 @@ constexpr std::size_t kPurgeWorkerCount = 15;
 
 // Servers move the interior of a sealed tree to the trash in the background. A second scan has all
 // entries of the directories that the first has found empty.
-Task<Result<std::vector<TrashItem>>> scan_complete_trees(TrashScanner& scanner,
-                                                         RestoreReport& report) {
+Task<Result<std::vector<TrashItem>>> scan_complete_trees(TrashScanner& scanner, bool holds_entries,
+                                                         std::string& failed_path) {
   for (std::size_t previous_count = 0;;) {
-    auto items = co_await scanner.scan_entries(/*holds_entries=*/true);
+    auto items = co_await scanner.scan_entries(holds_entries);
     if (!items) co_return items;
-    std::size_t sealed_count = 0;
-    for (const TrashItem& item : *items) {
-      if (!item.is_directory() || !item.attributes.is_sealed) continue;
-      ++sealed_count;
-      if (item.attributes.size == 0) continue;
-      report.failed_path = item.path;
+    const TrashScanner::SealedDirectories& sealed = scanner.get_sealed_directories();
+    if (!sealed.unfinished_path.empty()) {
+      failed_path = sealed.unfinished_path;
       co_return Error::kNotEmpty;
     }
-    if (std::exchange(previous_count, sealed_count) == sealed_count) co_return items;
+    if (std::exchange(previous_count, sealed.count) == sealed.count) co_return items;
   }
 }
 
@@ -71,6 +68,7 @@ Task<Result<TrashListing>> list_trash(Session& session, Context context, TrashSe
   if (const auto status = co_await scanner.select_projects(); !status) co_return status.error();
   auto items = co_await scanner.scan_entries(/*holds_entries=*/false);
   if (!items) co_return items.error();
+  std::erase_if(*items, is_staging_item);
   TrashListing listing{.expired_time = scanner.get_expired_time()};
   listing.entries.reserve(items->size());
   for (TrashEntry& entry : *items) listing.entries.push_back(std::move(entry));
@@ -93,10 +91,11 @@ Task<Result<void>> restore_trash(Session& session, ContentReader& content, Conte
   if (const auto status = co_await scanner.select_projects(); !status) co_return status;
   runtime::TaskScope renewals;
   renewals.spawn(scanner.renew_holds());
-  const auto items = co_await scan_complete_trees(scanner, *report);
+  const auto items =
+      co_await scan_complete_trees(scanner, /*holds_entries=*/true, report->failed_path);
   if (!items) co_return items.error();
   report->expired_time = scanner.get_expired_time();
-  const RestorePlan plan(scanner, *items);
+  const RestorePlan plan(scanner, *items, *source_path == *target_path);
   if (plan.find_node(*source_path) == nullptr) co_return Error::kNotFound;
   TreeRestorer restorer(session, content, context, plan, options, *report);
   const auto status = co_await restorer.restore_tree(*source_path, *target_path);
@@ -109,7 +108,8 @@ Task<Result<std::uint64_t>> purge_trash(Session& session, Context context,
                                         TrashSelection selection) {
   TrashScanner scanner(session, context, std::move(selection));
   if (const auto status = co_await scanner.select_projects(); !status) co_return status.error();
-  const auto items = co_await scanner.scan_entries(/*holds_entries=*/false);
+  std::string failed_path;
+  const auto items = co_await scan_complete_trees(scanner, /*holds_entries=*/false, failed_path);
   if (!items) co_return items.error();
   // The deepest go first, so that the rest keep their paths if this is interrupted.
   std::map<std::ptrdiff_t, std::vector<const TrashItem*>, std::greater<>> levels;
@@ -118,7 +118,7 @@ Task<Result<std::uint64_t>> purge_trash(Session& session, Context context,
     if (const auto status = co_await purge_items(session, context, level); !status)
       co_return status.error();
   }
-  co_return items->size();
+  co_return items->size() - std::ranges::count_if(*items, is_staging_item);
 }
 
 }  // namespace tetherfs::client

@@ -1,6 +1,8 @@
 #include "client/trash/trash_scanner.h"
 
 #include <algorithm>
+#include <memory>
+#include <ranges>
 #include <set>
 #include <span>
 #include <tuple>
@@ -40,6 +42,7 @@ TrashItem decode_item(const proto::ListTrashReply::Item& message) {
   item.project = message.key().project();
   item.parent = ObjectId{message.record().directory()};
   item.name = message.record().name();
+  item.directory_version = message.record().directory_version();
   item.access_acl = message.access_acl();
   item.status = decode_status(message.content_error());
   item.may_be_incomplete = !item.status && !item.is_directory();
@@ -71,10 +74,9 @@ Task<Result<void>> TrashScanner::select_projects() {
   if (selection_.max_time && *selection_.max_time < selection_.min_time)
     co_return Error::kInvalidArgument;
   selection_.path = *path;
-  if (const auto loaded = co_await session_.load_cluster_map(start_call().deadline); !loaded)
-    co_return loaded;
+  if (const auto status = co_await fetch_current_map(); !status) co_return status;
   if (!session_.is_feature_active(protocol::Feature::kTrash)) co_return Error::kUnsupported;
-  if (selection_.searches_all_projects || path->empty()) co_return {};
+  if (selection_.searches_all_projects || path->empty() || path->starts_with("/#")) co_return {};
 
   proto::Request request;
   request.set_group(to_underlying(kControlGroup));
@@ -94,6 +96,18 @@ Task<Result<void>> TrashScanner::select_projects() {
       base_request_.add_skipped_projects(projects[index].id());
     }
   }
+  co_return {};
+}
+
+// An idle client may not know the newest partitions.
+Task<Result<void>> TrashScanner::fetch_current_map() {
+  proto::Request request;
+  request.set_group(to_underlying(kControlGroup));
+  request.mutable_get_cluster_map()->set_from_control_group(true);
+  auto response = co_await session_.send_to_any_server(std::move(request), start_call().deadline);
+  if (!response) co_return response.error();
+  session_.adopt_cluster_map(
+      std::make_shared<const proto::ClusterMap>(std::move(*response->mutable_cluster_map())));
   co_return {};
 }
 
@@ -118,7 +132,9 @@ Task<void> TrashScanner::renew_partition_holds(GroupId partition) {
 
 Task<Result<std::vector<TrashItem>>> TrashScanner::scan_entries(bool holds_entries) {
   directories_.clear();
+  ancestries_.clear();
   anchor_paths_.clear();
+  sealed_ = {};
   proto::ListTrashRequest directory_request = base_request_;
   directory_request.set_content(proto::ListTrashRequest::DIRECTORIES);
   directory_request.set_holds_entries(holds_entries);
@@ -144,7 +160,7 @@ Task<Result<std::vector<TrashItem>>> TrashScanner::scan_entries(bool holds_entri
   for (TrashItem& item : std::exchange(items_with_stale_anchor_, {})) {
     // The caller may have lacked search permission.
     if (session_.get_effective_uid(context_.credentials) != 0) break;
-    const Ancestry ancestry = trace_ancestry(item);
+    const Ancestry& ancestry = trace_ancestry(item.parent);
     add_if_selected(std::move(item), fmt::format("/#{}", to_underlying(ancestry.anchor)), ancestry);
   }
   std::ranges::sort(selected_items_, {}, [](const TrashItem& item) {
@@ -156,6 +172,12 @@ Task<Result<std::vector<TrashItem>>> TrashScanner::scan_entries(bool holds_entri
 const TrashItem* TrashScanner::find_removed_directory(ObjectId id) const {
   const auto directory = directories_.find(id);
   return directory == directories_.end() ? nullptr : &directory->second;
+}
+
+std::optional<ObjectId> TrashScanner::find_unnamed_directory(const std::string& path) const {
+  const auto directory = unnamed_directories_.find(path);
+  if (directory == unnamed_directories_.end()) return std::nullopt;
+  return directory->second;
 }
 
 Task<Result<void>> TrashScanner::scan_partitions(proto::ListTrashRequest request) {
@@ -184,6 +206,7 @@ Task<Result<void>> TrashScanner::scan_partition(GroupId partition,
       TrashItem item = decode_item(message);
       if (item.is_directory()) {
         directories_[ObjectId{message.key().object()}] = std::move(item);
+        ancestries_.clear();
       } else {
         files.push_back(std::move(item));
       }
@@ -197,7 +220,7 @@ Task<Result<void>> TrashScanner::scan_partition(GroupId partition,
 Task<Result<void>> TrashScanner::select_items(Items items) {
   if (const auto status = co_await resolve_anchors(items); !status) co_return status;
   for (TrashItem& item : items) {
-    const Ancestry ancestry = trace_ancestry(item);
+    const Ancestry& ancestry = trace_ancestry(item.parent);
     const Result<std::string>& anchor_path = anchor_paths_.at(ancestry.anchor);
     if (anchor_path) {
       add_if_selected(std::move(item), *anchor_path, ancestry);
@@ -210,7 +233,7 @@ Task<Result<void>> TrashScanner::select_items(Items items) {
 
 Task<Result<void>> TrashScanner::resolve_anchors(const Items& items) {
   std::set<ObjectId> anchors;
-  for (const TrashItem& item : items) anchors.insert(trace_ancestry(item).anchor);
+  for (const TrashItem& item : items) anchors.insert(trace_ancestry(item.parent).anchor);
   std::vector<Handle> handles;
   for (const ObjectId anchor : anchors) {
     if (!anchor_paths_.contains(anchor)) handles.push_back({session_.get_file_system(), anchor});
@@ -231,13 +254,15 @@ Task<Result<void>> TrashScanner::resolve_anchors(const Items& items) {
 }
 
 Task<Result<void>> TrashScanner::add_anchor(ObjectId id, Result<std::string> path) {
+  if (path.has_error(Error::kNameTooLong)) path = co_await abbreviate_path(id);
+  // Such a directory is in a removed sealed tree that the servers have yet to empty.
+  if (path.has_error(Error::kNotFound)) path = Error::kStale;
   if (path && *path == "/") path->clear();
   if (path && !are_on_one_branch(*path, selection_.path)) path = Error::kAccessDenied;
   if (path && session_.get_effective_uid(context_.credentials) != 0) {
     if (const auto status = co_await check_searchable(id); !status) path = status.error();
   }
-  if (!path && path.error() != Error::kStale && path.error() != Error::kAccessDenied &&
-      path.error() != Error::kNameTooLong)
+  if (!path && path.error() != Error::kStale && path.error() != Error::kAccessDenied)
     co_return path.error();
   has_new_stale_anchor_ |= path.has_error(Error::kStale);
   anchor_paths_.try_emplace(id, std::move(path));
@@ -259,27 +284,81 @@ Task<Result<void>> TrashScanner::check_searchable(ObjectId directory) {
   co_return {};
 }
 
-TrashScanner::Ancestry TrashScanner::trace_ancestry(const TrashItem& item) const {
-  Ancestry ancestry{item.parent, "/" + item.name, item.removal_time};
-  // A forced recovery may leave a cycle.
-  for (std::size_t depth = 0; depth < directories_.size(); ++depth) {
-    const TrashItem* directory = find_removed_directory(ancestry.anchor);
-    if (directory == nullptr) break;
-    ancestry.anchor = directory->parent;
-    ancestry.relative_path.insert(0, "/" + directory->name);
-    if (directory->attributes.is_sealed && item.attributes.is_sealed)
-      ancestry.removal_time = directory->removal_time;
+Task<Result<std::string>> TrashScanner::abbreviate_path(ObjectId directory) {
+  std::vector<ObjectId> chain = {directory};
+  while (!long_path_prefixes_.contains(chain.back())) {
+    const auto parent = co_await get_parent(session_, start_call(), chain.back(), Via::kDescriptor);
+    if (!parent) co_return parent.error();
+    if (*parent == chain.back()) break;
+    chain.push_back(*parent);
   }
-  return ancestry;
+  const auto known = long_path_prefixes_.find(chain.back());
+  std::string prefix = known == long_path_prefixes_.end() ? "" : known->second;
+  // Searches for the first ancestor with a path.
+  std::size_t low = known == long_path_prefixes_.end() ? 1 : chain.size();
+  for (std::size_t high = chain.size() - 1; low < high;) {
+    const std::size_t middle = (low + high) / 2;
+    std::vector<Handle> handles(1, {session_.get_file_system(), chain[middle]});
+    auto paths = co_await resolve_paths(session_, start_call(), std::move(handles));
+    if (paths.front().has_error(Error::kNameTooLong)) {
+      low = middle + 1;
+      continue;
+    }
+    if (!paths.front()) co_return paths.front().error();
+    prefix = std::move(*paths.front());
+    high = middle;
+  }
+  for (const ObjectId id : chain | std::views::take(low)) long_path_prefixes_[id] = prefix;
+  const std::string path = fmt::format("{}/#{}", prefix, to_underlying(directory));
+  unnamed_directories_[path] = directory;
+  co_return path;
+}
+
+const TrashScanner::Ancestry& TrashScanner::trace_ancestry(ObjectId directory) {
+  std::vector<const TrashItem*> chain;
+  std::set<ObjectId> visited;  // A forced recovery may leave a cycle.
+  while (!ancestries_.contains(directory) && visited.insert(directory).second) {
+    const TrashItem* item = find_removed_directory(directory);
+    if (item == nullptr) break;
+    chain.push_back(item);
+    directory = item->parent;
+  }
+  const Ancestry* parent = &ancestries_.try_emplace(directory, Ancestry{directory}).first->second;
+  for (const TrashItem* item : std::views::reverse(chain)) {
+    Ancestry ancestry{parent->anchor,
+                      item,
+                      parent,
+                      parent->path_length + 1 + item->name.size(),
+                      parent->path_prefix,
+                      parent->sealed_tree_time};
+    if (ancestry.path_prefix.size() <= selection_.path.size())
+      ancestry.path_prefix += "/" + item->name;
+    if (item->attributes.is_sealed && !ancestry.sealed_tree_time)
+      ancestry.sealed_tree_time = item->removal_time;
+    parent = &ancestries_.try_emplace(item->attributes.id, std::move(ancestry)).first->second;
+  }
+  return *parent;
 }
 
 void TrashScanner::add_if_selected(TrashItem item, const std::string& anchor_path,
                                    const Ancestry& ancestry) {
-  item.path = anchor_path + ancestry.relative_path;
-  if (is_at_or_below(item.path, selection_.path) && !item.status.has_error(Error::kNotPermitted) &&
-      ancestry.removal_time <= selection_.max_time.value_or(Timestamp::max())) {
-    selected_items_.push_back(std::move(item));
+  const Timestamp removal_time = item.attributes.is_sealed
+                                     ? ancestry.sealed_tree_time.value_or(item.removal_time)
+                                     : item.removal_time;
+  if (!is_at_or_below(anchor_path + ancestry.path_prefix + "/" + item.name, selection_.path) ||
+      removal_time > selection_.max_time.value_or(Timestamp::max())) {
+    return;
   }
+  item.path = anchor_path + std::string(ancestry.path_length, '/') + "/" + item.name;
+  for (const Ancestry* link = &ancestry; link->directory != nullptr; link = link->parent) {
+    const std::string& name = link->directory->name;
+    name.copy(&item.path[anchor_path.size() + link->parent->path_length + 1], name.size());
+  }
+  if (item.is_directory() && item.attributes.is_sealed) {
+    ++sealed_.count;
+    if (item.attributes.size != 0) sealed_.unfinished_path = item.path;
+  }
+  if (!item.status.has_error(Error::kNotPermitted)) selected_items_.push_back(std::move(item));
 }
 
 }  // namespace tetherfs::client

@@ -19,6 +19,7 @@ struct TrashItem : TrashEntry {
   std::uint64_t project = 0;
   ObjectId parent{};
   std::string name;
+  std::uint64_t directory_version = 0;  // As in TrashRecord.
   std::string access_acl;
   // Why the file may be incomplete, or Error::kNotPermitted for a directory of another user.
   Result<void> status;
@@ -34,6 +35,12 @@ Result<std::string> normalize_trash_path(std::string_view path);
 // and then follows those from each entry to an *anchor*, whose current path the servers resolve.
 class TrashScanner {
  public:
+  // Those of the selection, including the ones that the caller does not own.
+  struct SealedDirectories {
+    std::size_t count = 0;
+    std::string unfinished_path;  // Of one that still has entries, or empty.
+  };
+
   TrashScanner(Session& session, Context context, TrashSelection selection);
 
   // Call once, before the next two.
@@ -43,16 +50,24 @@ class TrashScanner {
   // Returns the items, ordered by path and then by removal time.
   Task<Result<std::vector<TrashItem>>> scan_entries(bool holds_entries);
 
-  // Both refer to the last scan. A directory has no path, and may be outside the selection.
+  // These refer to the last scan. A directory has no path, and may be outside the selection.
   [[nodiscard]] const TrashItem* find_removed_directory(ObjectId id) const;
   [[nodiscard]] std::optional<Timestamp> get_expired_time() const { return expired_time_; }
+  [[nodiscard]] const SealedDirectories& get_sealed_directories() const { return sealed_; }
+  // Returns the existing directory for which `path` stands because its own path is too long. Such a
+  // path is that of an ancestor, followed by "/#" and the id.
+  [[nodiscard]] std::optional<ObjectId> find_unnamed_directory(const std::string& path) const;
 
  private:
   using Items = std::vector<TrashItem>;
+  // The way from a directory to its anchor. An anchor has no `directory`.
   struct Ancestry {
     ObjectId anchor{};
-    std::string relative_path;
-    Timestamp removal_time;  // For the interior of a sealed tree, that of the tree.
+    const TrashItem* directory = nullptr;
+    const Ancestry* parent = nullptr;
+    std::size_t path_length = 0;  // From the anchor.
+    std::string path_prefix{};    // Of that path. It suffices to compare it with the selection.
+    std::optional<Timestamp> sealed_tree_time{};  // The removal of the highest sealed ancestor.
   };
 
   [[nodiscard]] Call start_call() const { return session_.start_call(context_); }
@@ -62,9 +77,12 @@ class TrashScanner {
   Task<Result<void>> select_items(Items items);
   Task<Result<void>> resolve_anchors(const Items& items);
   Task<Result<void>> add_anchor(ObjectId id, Result<std::string> path);
+  Task<Result<void>> fetch_current_map();
   // Also checks the ancestors of `directory`.
   Task<Result<void>> check_searchable(ObjectId directory);
-  [[nodiscard]] Ancestry trace_ancestry(const TrashItem& item) const;
+  Task<Result<std::string>> abbreviate_path(ObjectId directory);
+  // The result is valid until the next suspension.
+  const Ancestry& trace_ancestry(ObjectId directory);
   void add_if_selected(TrashItem item, const std::string& anchor_path, const Ancestry& ancestry);
 
   Session& session_;
@@ -72,6 +90,11 @@ class TrashScanner {
   TrashSelection selection_;
   proto::ListTrashRequest base_request_;
   std::map<ObjectId, TrashItem> directories_;
+  std::map<ObjectId, Ancestry> ancestries_;  // Follows from `directories_`.
+  // By directory whose path is too long: the path of its nearest ancestor that has one.
+  std::map<ObjectId, std::string> long_path_prefixes_;
+  std::map<std::string, ObjectId> unnamed_directories_;
+  SealedDirectories sealed_;
   // Error::kStale for a removed directory, and another error if nothing below it is selected.
   std::map<ObjectId, Result<std::string>> anchor_paths_;
   std::set<ObjectId> searchable_directories_;

@@ -6,6 +6,8 @@
 
 #include "base/limits.h"
 #include "protocol/usage.h"
+#include "runtime/timer.h"
+#include "runtime/when_all.h"
 #include "tetherfs/acl.h"
 #include "unit/server/client/remote_client.h"
 #include "unit/server/client/tree_check.h"
@@ -55,6 +57,12 @@ class TrashTest : public testing::Test {
     change.mutable_set_trash_policy()->set_project(project_);
     change.mutable_set_trash_policy()->set_retention_seconds(retention.count());
     return apply_change(change).refusal();
+  }
+  void set_quota(std::uint64_t max_bytes) {
+    proto::ChangeProjectsRequest change;
+    change.mutable_set_quota()->mutable_quota()->mutable_scope()->set_project(project_);
+    change.mutable_set_quota()->mutable_quota()->set_max_bytes(max_bytes);
+    apply_change(change);
   }
   Usage get_usage() {
     run_for(2s);
@@ -116,6 +124,12 @@ class TrashTest : public testing::Test {
                              std::uint32_t uid = 0) {
     return run(client_->restore_trash(make_context(uid), std::move(selection), std::move(options),
                                       &report_));
+  }
+  Task<Result<void>> restore_after(Client& client, runtime::Duration delay, std::string target) {
+    co_await runtime::sleep_for(cluster_.get_client_loop(), delay);
+    const TrashSelection selection{"/lab/run"};
+    const RestoreOptions options{target};
+    co_return co_await client.restore_trash({}, selection, options, nullptr);
   }
 
   SimulatedCluster cluster_;
@@ -273,10 +287,7 @@ TEST_F(TrashTest, RemovedLinkIsCopiedIfItsFileIsBeyondAQuota) {
   const ObjectId file = create_file(kRootId, "outside", "content");
   ASSERT_TRUE(run(client_->create_link({}, file, deep_, "link")));
   remove_tree(deep_, "link");
-  proto::ChangeProjectsRequest change;
-  change.mutable_set_quota()->mutable_quota()->mutable_scope()->set_project(project_);
-  change.mutable_set_quota()->mutable_quota()->set_max_bytes(15);
-  apply_change(change);
+  set_quota(15);
   ASSERT_TRUE(restore_paths({"/lab"}));
   EXPECT_EQ(read_path("/lab/run/deep/link"), "content");
   EXPECT_EQ(get_usage().byte_count, 7);
@@ -321,10 +332,7 @@ TEST_F(TrashTest, FileOfADeadWriterIsRestoredOnlyOnRequest) {
 TEST_F(TrashTest, QuotaExemptsTheTrashAndARefusedRestorePublishesNothingUntilItIsResumed) {
   for (const char* name : {"a", "b", "c"}) create_file(deep_, name, "12345");
   remove_tree(lab_, "run");
-  proto::ChangeProjectsRequest change;
-  change.mutable_set_quota()->mutable_quota()->mutable_scope()->set_project(project_);
-  change.mutable_set_quota()->mutable_quota()->set_max_bytes(15);
-  apply_change(change);
+  set_quota(15);
   create_file(lab_, "new", "12345");
   run_for(3s);
   EXPECT_TRUE(restore_paths({"/lab/run"}).has_error(Error::kQuotaExceeded));
@@ -335,6 +343,174 @@ TEST_F(TrashTest, QuotaExemptsTheTrashAndARefusedRestorePublishesNothingUntilItI
   EXPECT_EQ(report_.copied_byte_count, 5);
   EXPECT_THAT(list_names(lab_), ElementsAre("run"));
   EXPECT_THAT(list_names(lookup_path("/lab/run/deep").id), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(TrashTest, RestoreOfAnotherRangeTakesNothingWrongFromAFailedAttempt) {
+  create_file(run_, "result", "good");
+  create_file(run_, "result.tmp", "evil");
+  ASSERT_TRUE(run(client_->rename({}, run_, "result.tmp", run_, "result", RenameMode::kReplace)));
+  const Timestamp time = run(client_->list_trash({}, {"/lab"})).value().entries.at(0).removal_time;
+  create_file(run_, "scratch", std::string(kMebibyte, 'x'));
+  remove_tree(lab_, "run");
+  set_quota(1000);
+  ASSERT_TRUE(restore_paths({"/lab/run"}).has_error(Error::kQuotaExceeded));
+  ASSERT_TRUE(restore_paths({"/lab/run", {}, time}));
+  EXPECT_THAT(list_names(lab_), ElementsAre("run"));
+  EXPECT_THAT(list_names(lookup_path("/lab/run").id), ElementsAre("result"));
+  EXPECT_EQ(read_path("/lab/run/result"), "good");
+}
+
+TEST_F(TrashTest, FailedAttemptIsRemovedOnceItsNameExists) {
+  for (const char* name : {"a", "b", "c"}) create_file(deep_, name, "12345");
+  remove_tree(lab_, "run");
+  set_quota(10);
+  ASSERT_TRUE(restore_paths({"/lab/run"}).has_error(Error::kQuotaExceeded));
+  create_directory(lab_, "run", 1);
+  set_quota(15);
+  std::ignore = restore_paths({"/lab/run"});
+  run_for(3s);  // The other partitions learn of the freed bytes.
+  ASSERT_TRUE(restore_paths({"/lab/run"}));
+  EXPECT_THAT(list_names(lab_), ElementsAre("run"));
+  EXPECT_THAT(list_names(lookup_path("/lab/run/deep").id), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(TrashTest, ConcurrentRestoresPublishOneExactTree) {
+  for (int index = 0; index < 20; ++index)
+    create_file(deep_, std::to_string(index), std::string(100 * kKibibyte, 'x'));
+  const std::vector<std::string> names = list_names(deep_);
+  remove_tree(lab_, "run");
+  const std::unique_ptr<Client> other_client = cluster_.create_client();
+  for (int round = 0; round < 40; ++round) {
+    const std::string name = fmt::format("copy{}", round);
+    std::vector<Task<Result<void>>> restores;
+    restores.push_back(restore_after(*client_, 0ms, "/lab/" + name));
+    restores.push_back(restore_after(*other_client, round * 500us, "/lab/" + name));
+    const auto results = run(runtime::when_all(cluster_.get_client_loop(), std::move(restores)));
+    for (const Result<void>& result : results)
+      ASSERT_TRUE(result || result.error() == Error::kWouldBlock) << get_message(result.error());
+    ASSERT_TRUE(results[0] || results[1]) << round;
+    const ObjectId copy = lookup_path("/lab/" + name).id;
+    EXPECT_THAT(list_names(copy), ElementsAre("deep"));
+    EXPECT_EQ(list_names(lookup_path("/lab/" + name + "/deep").id), names);
+    EXPECT_EQ(list_names(lab_).size(), round + 1);
+  }
+}
+
+TEST_F(TrashTest, OwnerRestoresAReadOnlyDirectory) {
+  create_file(deep_, "file", "content", kOwner);
+  for (const ObjectId id : {run_, deep_}) {
+    ASSERT_TRUE(run(client_->set_attributes({}, id, {.mode = 0555, .uid = kOwner, .gid = kOwner},
+                                            Via::kHandle)));
+  }
+  remove_tree(lab_, "run");
+  ASSERT_TRUE(restore_paths({"/lab/run"}, {}, kOwner));
+  EXPECT_EQ(lookup_path("/lab/run").mode, 0555);
+  EXPECT_EQ(read_path("/lab/run/deep/file"), "content");
+}
+
+TEST_F(TrashTest, CopyOfADirectoryHasTheEntriesOfOneVersion) {
+  const ObjectId next = create_directory(lab_, "next", 0);
+  ASSERT_TRUE(run(client_->set_attributes({}, next, {.mode = 0700}, Via::kHandle)));
+  for (const char* name : {"early", "late"}) create_file(next, name, "");
+  remove_tree(next, "early");
+  remove_tree(lab_, "run");
+  ASSERT_TRUE(run(client_->rename({}, lab_, "next", lab_, "run", RenameMode::kReplace)));
+  ASSERT_TRUE(restore_paths({"/lab/run"}, {"/lab/first"}));
+  EXPECT_THAT(list_names(lookup_path("/lab/first").id), ElementsAre("deep"));
+  remove_tree(next, "late");
+  ASSERT_TRUE(restore_paths({"/lab/run"}, {"/lab/second"}));
+  EXPECT_THAT(list_names(lookup_path("/lab/second").id), ElementsAre("early", "late"));
+  EXPECT_EQ(lookup_path("/lab/second").mode, 0700);
+}
+
+TEST_F(TrashTest, NewestVersionWinsAlthoughTheClockWentBack) {
+  for (const char* content : {"first", "second"}) {
+    create_file(run_, "output", content);
+    if (content == std::string("first")) {
+      for (const std::uint32_t server : {1, 2, 3}) cluster_.step_wall_clock(server, 1h);
+    }
+    remove_tree(run_, "output");
+    for (const std::uint32_t server : {1, 2, 3}) cluster_.step_wall_clock(server, 0h);
+    run_for(10s);
+  }
+  const auto entries = run(client_->list_trash({}, {"/lab"})).value().entries;
+  ASSERT_EQ(entries.at(1).attributes.size, 5);  // It has the later time.
+  ASSERT_TRUE(restore_paths({"/lab"}));
+  EXPECT_EQ(read_path("/lab/run/output"), "second");
+}
+
+TEST_F(TrashTest, SimilarFileOfTheUserIsNotLinked) {
+  const ObjectId file = create_file(run_, "original", "content");
+  ASSERT_TRUE(run(client_->create_link({}, file, run_, "working")));
+  const Attributes original = lookup_path("/lab/run/original");
+  for (const char* name : {"original", "working"}) remove_tree(run_, name);
+  ASSERT_TRUE(run(client_->set_attributes(
+      {}, create_file(run_, "working", "content"),
+      {.mode = 0606, .modification_time = TimeChange{original.modification_time}}, Via::kHandle)));
+  ASSERT_TRUE(restore_paths({"/lab"}));
+  EXPECT_EQ(lookup_path("/lab/run/original").mode, original.mode);
+}
+
+TEST_F(TrashTest, IdleClientRestoresFromNewPartitions) {
+  const std::unique_ptr<Client> idle_client = cluster_.create_client();
+  ASSERT_TRUE(run(idle_client->lookup_path({}, "/lab")));
+  cluster_.add_server();
+  run_for(1min);
+  const auto partition = static_cast<std::uint32_t>(cluster_.get_map().partitions_size() - 1);
+  ASSERT_GT(partition, 2);
+  client_ = cluster_.create_client();
+  ASSERT_EQ(get_partition(create_directory(run_, "new", partition)), GroupId{partition});
+  remove_tree(lab_, "run");
+  ASSERT_TRUE(run(idle_client->restore_trash({}, {"/lab"}, {}, nullptr)));
+  EXPECT_THAT(list_names(lookup_path("/lab/run").id), ElementsAre("deep", "new"));
+}
+
+TEST_F(TrashTest, FileOfADirectoryWithAnOverlongPathIsRestored) {
+  ObjectId directory = deep_;
+  for (std::size_t length = 0; length < kMaxResolvedPathBytes + 1000; length += kMaxNameBytes)
+    directory = create_directory(directory, std::string(kMaxNameBytes, 'n'), 2);
+  create_file(directory, "file", "content");
+  remove_tree(directory, "file");
+  EXPECT_THAT(list_paths({"/lab/other"}), IsEmpty());
+  ASSERT_TRUE(restore_paths({"/lab/run"}));
+  EXPECT_THAT(list_names(directory), ElementsAre("file"));
+}
+
+TEST_F(TrashTest, SealedDirectoryRefusesOnlyItsOwnNames) {
+  create_file(deep_, "temporary", "");
+  remove_tree(deep_, "temporary");
+  ASSERT_TRUE(run(client_->seal_tree({}, deep_, nullptr)));
+  const ObjectId data = create_directory(run_, "data", 0);
+  for (int index = 0; index < 200; ++index) create_file(data, std::to_string(index), "");
+  remove_tree(run_, "data");
+  EXPECT_TRUE(restore_paths({"/lab/run"}).has_error(Error::kSealed));
+  EXPECT_EQ(report_.failed_path, "/lab/run/deep/temporary");
+  EXPECT_EQ(list_names(lookup_path("/lab/run/data").id).size(), 200);
+}
+
+TEST_F(TrashTest, EntryOfALostAncestorIsFoundInItsProject) {
+  create_file(deep_, "file", "content");
+  remove_tree(run_, "deep");
+  const Timestamp time = run(client_->list_trash({}, {"/lab"})).value().entries.at(0).removal_time;
+  ASSERT_EQ(run(client_->purge_trash({}, {"/lab", time})).value(), 1);
+  ASSERT_TRUE(restore_paths({list_paths({"/"}).at(0)}, {"/lab/file"}));
+  EXPECT_EQ(read_path("/lab/file"), "content");
+}
+
+TEST_F(TrashTest, SealedTreeIsPurgedOnlyOnceItIsCompletelyInTheTrash) {
+  create_file(deep_, "file", "content");
+  ASSERT_TRUE(run(client_->seal_tree({}, run_, nullptr)));
+  ASSERT_TRUE(run(client_->remove_sealed_tree({}, lab_, "run")));
+  EXPECT_TRUE(run(client_->purge_trash({}, {"/lab"})).has_error(Error::kNotEmpty));
+  proto::Request report;
+  report.mutable_report_open()->add_objects(to_underlying(run_));
+  // An open descriptor of the top directory does not delay the removal.
+  for (int round = 0; round < 60; ++round) {
+    ASSERT_TRUE(cluster_.call_leader(get_partition(run_), report));
+    run_for(grace_period_ / 10);
+  }
+  EXPECT_EQ(run(client_->purge_trash({}, {"/lab"})).value(), 3);
+  EXPECT_THAT(list_paths({"/"}), IsEmpty());
 }
 
 TEST_F(TrashTest, ExpiryFreesTheChunksAndIsReported) {
@@ -371,12 +547,115 @@ TEST_F(TrashTest, HoldSuspendsExpiryAlsoAcrossAFailover) {
   EXPECT_THAT(list_paths({"/lab"}), IsEmpty());
 }
 
+TEST_F(TrashTest, HoldSuspendsThePurgeForSpace) {
+  remove_tree(lab_, "run");
+  wait_for_collection();
+  proto::Request hold;
+  hold.mutable_query()->mutable_list_trash()->set_holds_entries(true);
+  for (int round = 0; round < 20; ++round) {
+    for (const std::uint32_t partition : {0, 1, 2}) {
+      ASSERT_TRUE(cluster_.call_leader(GroupId{partition}, hold));
+      cluster_.set_space(partition + 1, 100'000 * kMebibyte, 8000 * kMebibyte);
+    }
+    run_for(15s);
+  }
+  EXPECT_EQ(list_paths({"/lab"}).size(), 2);
+  run_for(3min);
+  EXPECT_THAT(list_paths({"/lab"}), IsEmpty());
+}
+
 TEST_F(TrashTest, ClockJumpOfALeaderExpiresNothing) {
   remove_tree(lab_, "run");
   wait_for_collection();
   cluster_.step_wall_clock(2, 1000h);
   wait_for_collection();
   EXPECT_THAT(list_paths({"/lab"}), ElementsAre("/lab/run", "/lab/run/deep"));
+}
+
+TEST_F(TrashTest, ClockThatNoMajorityCorrectsExpiresNothing) {
+  cluster_.stop_server(3);
+  cluster_.step_wall_clock(1, -1000h);
+  cluster_.step_wall_clock(2, -1000h);
+  run_for(grace_period_);
+  remove_tree(lab_, "run");
+  for (const runtime::Duration offset : {0h, 1000h}) {
+    for (const std::uint32_t server : {1, 2}) cluster_.step_wall_clock(server, offset);
+    wait_for_collection();
+    EXPECT_THAT(list_paths({"/lab"}), ElementsAre("/lab/run", "/lab/run/deep"));
+  }
+}
+
+TEST_F(TrashTest, EntryExpiresSoonAfterItsRetention) {
+  set_retention(10min);
+  remove_tree(lab_, "run");
+  run_for(9min);
+  EXPECT_EQ(list_paths({"/lab"}).size(), 2);
+  run_for(4min);
+  EXPECT_THAT(list_paths({"/lab"}), IsEmpty());
+}
+
+// Moves trees from outside all projects into /lab, and removes files before a retag reaches them.
+class MovedTreeTrashTest : public TrashTest {
+ protected:
+  MovedTreeTrashTest() {
+    // The retag needs a round trip for each level.
+    for (std::uint32_t depth = 0; depth < 100; ++depth) {
+      leaf_ = create_directory(leaf_, "d", depth % 3);
+      path_ += "/d";
+    }
+    create_file(create_directory(leaf_, "sample", 1), "result", "content");
+    create_file(leaf_, "temporary", "");
+    remove_tree(leaf_, "temporary");
+  }
+
+  void move_tree(ObjectId source_parent) {
+    ASSERT_TRUE(run(client_->rename({}, source_parent, "top", lab_, "top", RenameMode::kReplace)));
+  }
+  void expect_restored_sample() {
+    EXPECT_THAT(list_paths({"/lab"}), ElementsAre(path_ + "/sample", path_ + "/sample/result"));
+    ASSERT_TRUE(restore_paths({"/lab/top"}));
+    EXPECT_EQ(read_path(path_ + "/sample/result"), "content");
+    wait_for_collection();
+    check_tree(cluster_);
+  }
+
+  const ObjectId scratch_ = create_directory(kRootId, "scratch", 0);
+  ObjectId leaf_ = create_directory(scratch_, "top", 1);
+  std::string path_ = "/lab/top";
+};
+
+TEST_F(MovedTreeTrashTest, RemovalRightAfterTheMoveIsListedAtOnce) {
+  move_tree(scratch_);
+  remove_tree(leaf_, "sample");
+  ASSERT_NE(run(client_->get_quotas({}, leaf_)).value().project_id, project_);
+  expect_restored_sample();
+}
+
+TEST_F(MovedTreeTrashTest, RemovalIsKeptWithoutAListingAndThroughARestart) {
+  move_tree(scratch_);
+  remove_tree(leaf_, "sample");
+  for (const std::uint32_t server : {1, 2, 3}) cluster_.restart_server(server);
+  wait_for_collection();
+  expect_restored_sample();
+}
+
+TEST_F(MovedTreeTrashTest, EntryLeavesTheTrashOfTheFormerProject) {
+  create_project(scratch_, "scratch");
+  wait_for_collection();
+  move_tree(scratch_);
+  remove_tree(leaf_, "sample");
+  wait_for_collection();
+  EXPECT_EQ(list_paths({"/"}).size(), 2);
+  expect_restored_sample();
+}
+
+TEST_F(MovedTreeTrashTest, SealedTreeThatIsRemovedRightAfterTheMoveIsKeptWhole) {
+  const ObjectId sample = run(client_->lookup_entry({}, leaf_, "sample")).value().id;
+  ASSERT_TRUE(run(client_->seal_tree({}, sample, nullptr)));
+  move_tree(scratch_);
+  ASSERT_TRUE(run(client_->remove_sealed_tree({}, leaf_, "sample")));
+  wait_for_collection();
+  expect_restored_sample();
 }
 
 TEST_F(TrashTest, SealedTreeIsRestoredOnlyOnceItIsCompletelyInTheTrash) {
@@ -390,6 +669,17 @@ TEST_F(TrashTest, SealedTreeIsRestoredOnlyOnceItIsCompletelyInTheTrash) {
     run_for(grace_period_ / 2);
   EXPECT_GT(refusal_count, 1);
   EXPECT_EQ(read_path("/lab/run/deep/file"), "content");
+}
+
+TEST_F(TrashTest, UnfinishedRemovalOfASealedTreeDoesNotConcernOtherPaths) {
+  for (const ObjectId directory : {deep_, lab_}) {
+    create_file(directory, "file", "content");
+    remove_tree(directory, "file");
+  }
+  ASSERT_TRUE(run(client_->seal_tree({}, run_, nullptr)));
+  ASSERT_TRUE(run(client_->remove_sealed_tree({}, lab_, "run")));
+  ASSERT_TRUE(restore_paths({"/lab/file"}));
+  EXPECT_EQ(read_path("/lab/file"), "content");
 }
 
 TEST_F(TrashTest, TrashOutlivesItsProjectAndTheParentOfItsRoot) {
