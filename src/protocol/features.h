@@ -37,6 +37,9 @@ enum class Feature : std::uint32_t {
   kRandomProjectIds = 6,        // ChangeProjectsRequest.new_project_id.
   kRepairExemptions = 6,        // See repairs.h.
   kTrashVerification = 6,       // UnverifiedRemoval, and the version and the tick of a TrashRecord.
+  kRecoveredRetentions = 6,     // Project.may_have_lost_retention.
+  kChunkSweeps = 6,             // ChunkCommand.swept_recovery_term.
+  kUnnamedFileTransfer = 6,     // The first link of an unnamed file may change its project.
 };
 
 // ClusterMap.feature_version from the format until the control group has chosen one.
