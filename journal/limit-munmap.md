@@ -16,7 +16,7 @@ bytes. On 6.1 this showed with a mapping of 8 MiB. A descriptor that is closed a
 daemon dies or is cut off at that moment, no other client can have the bytes. A reader that already has the pages cached sends no upcall either.
 
 **What is done.** The file is in the state that a `write` without `close` leaves. Its registration lasts until the `RELEASE`, which follows the last `WRITE`.
-So a `rename`, a `link` and a writable `open` wait for the pages, and after a loss the file cannot be published. Each `WRITE` is committed as it arrives.
+So a `rename`, a `link` and a writable `open` wait for the pages, and after a loss the file cannot be published. Each `WRITE` is committed as it arrives, [also after an unmount](bugs/unmount-discards-mapped-stores.md).
 
 Such a mount also marks its registrations, and a read-only `open` on another mount calls them back. That leaves faults, descriptors that were already open,
 and the library's reads.

@@ -6,7 +6,10 @@
 # read-only share. The kernel package is unpacked in BUILD_DIRECTORY, and is not installed.
 #
 # PREEMPTION_MODES lists the values of the kernel's preempt= parameter. For each, GUEST_COUNT guests
-# with CPU_COUNT processors and 4 GiB share the tests. The default uses all of this machine's cores.
+# with CPU_COUNT processors share the tests. The default uses all of this machine's cores.
+#
+# A guest has MEMORY_GIB of memory, of which it touches a few. The kernel limits a mount's modified
+# pages to 0.2% of that, so a small guest hides the faults of large write-backs.
 set -euo pipefail
 
 if (($# < 1 || $# > 2)); then
@@ -22,6 +25,7 @@ timeout_seconds=7200
 kernel_parameters="console=ttyS0 panic=-1 mitigations=off norandmaps tsc=reliable no_timer_check"
 # The guest's own calibration fails on a loaded machine.
 kernel_parameters+=" tsc_early_khz=$(awk '/^bogomips/ { print int($3 * 500); exit }' /proc/cpuinfo)"
+memory_gib=${MEMORY_GIB:-64}
 cpu_count=${CPU_COUNT:-4}
 guest_count=${GUEST_COUNT:-$((($(nproc) + cpu_count - 1) / cpu_count))}
 
@@ -86,7 +90,9 @@ EOF
 # Usage: run_guest MODE INDEX. The kernel passes unknown parameters to init as its environment.
 run_guest() {
   timeout --foreground "$timeout_seconds" qemu-system-x86_64 -accel tcg,thread=multi -cpu max \
-    -smp "$cpu_count" -m 4G -nic none -display none -monitor none -serial stdio -no-reboot \
+    -object "memory-backend-ram,id=memory,size=${memory_gib}G,reserve=off" \
+    -machine memory-backend=memory -m "${memory_gib}G" \
+    -smp "$cpu_count" -nic none -display none -monitor none -serial stdio -no-reboot \
     -kernel "$kernel_directory"/boot/vmlinuz-* -initrd "$work_directory/initramfs" \
     -append "$kernel_parameters preempt=$1 GTEST_SHARD_INDEX=$2" \
     -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \

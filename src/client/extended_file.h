@@ -37,8 +37,7 @@ class ExtendedFile : public File {
 
   // File::write_changes for pages that the kernel writes back. A failure is recorded as a lost
   // write, which a later close(2) or fsync(2) reports. Waits for the commit, because no upcall
-  // follows a munmap(2), unless the client has itself requested the write-back. Concurrent calls
-  // share a commit.
+  // follows a munmap(2). Concurrent calls share a commit.
   virtual Task<void> write_back(Context context, std::uint64_t offset, std::string baseline,
                                 std::string data) = 0;
 
@@ -62,6 +61,9 @@ class ExtendedFile : public File {
   // leaves it to be reported by the first File::flush too. If no unstored byte can be from this
   // File, it stops waiting after 2 s.
   virtual Task<Result<void>> commit_writes(Context context) = 0;
+
+  // Call if the kernel may have discarded modified pages. The next drain marks the file.
+  virtual void record_lost_pages() = 0;
 
   // Await this before ftruncate(2). Fails with Error::kWriterRevoked if the client's registration
   // was revoked while this File was open, because the file may then hold the output of a rerun.

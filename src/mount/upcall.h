@@ -14,7 +14,6 @@
 #include "mount/cache/sealed_inodes.h"
 #include "mount/data/descriptor_table.h"
 #include "mount/data/fuse_kernel.h"
-#include "mount/data/large_write_queue.h"
 #include "mount/device/busy_poller.h"
 #include "mount/device/reply_writer.h"
 #include "mount/device/signal_watcher.h"
@@ -87,7 +86,6 @@ struct MountState {
   OrphanOpenFilter orphan_opens{loop};
   BindSources bind_sources{loop, client, syscall_threads};
   OperandPrefetcher prefetcher{client};
-  LargeWriteQueue large_writes{loop};
   LinkCountGuard link_counts{loop, client, nodes, syscall_threads, permissions};
   BusyPoller poller{loop};
   std::string preload_key{};                  // As in MountDescription.

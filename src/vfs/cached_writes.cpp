@@ -102,8 +102,10 @@ Task<void> wait_for_readers_of_padding(Services& services, InodePointer inode) {
   co_await wait_for_readers(services, inode);
 }
 
-Task<void> evict_stale_pages(Services& services, InodePointer inode, std::uint64_t offset,
-                             std::string_view data) {
+// After an error the kernel marks each page of the write as not up to date, even a modified one.
+Task<void> evict_stale_pages(Services& services, OpenFile& descriptor, std::uint64_t offset,
+                             std::string_view data, bool has_failed) {
+  const InodePointer inode = descriptor.get_inode();
   const std::uint64_t page_bytes = services.get_page_bytes();
   const std::uint64_t last_index = (offset + data.size() - 1) / page_bytes;
   const bool is_last_page_partial =
@@ -111,7 +113,11 @@ Task<void> evict_stale_pages(Services& services, InodePointer inode, std::uint64
   for (PendingRead& read : inode->page_reads)
     read.is_outdated |= read.pages.overlaps(services.get_pages(offset, data.size()));
   std::set<std::uint64_t> stale_pages = update_baselines(services, *inode, offset, data);
+  descriptor.finish_cached_write();
   if (is_planted(PlantedBug::kCachedWriteKeepsStalePages)) stale_pages.clear();
+  for (std::uint64_t index = offset / page_bytes; has_failed && index <= last_index; ++index) {
+    if (inode->baselines.contains(index * page_bytes)) stale_pages.insert(index);
+  }
   const runtime::MonotonicTime unlock_time = inode->refills[last_index].unlock_time;
   // Another client may have written to the range that this write skips.
   for (const std::uint64_t index : inode->padded_pages) {
@@ -153,6 +159,18 @@ Task<void> wait_for_announced_write(Services& services, InodePointer inode) {
   }
 }
 
+// Read-ahead skips cached pages, so only the READ of a single page can be of a modified one.
+Task<bool> would_overwrite_stores(Services& services, InodePointer inode, PageRange pages) {
+  const std::uint64_t offset = pages.begin * services.get_page_bytes();
+  if (!can_write_through_pages(services, *inode) || pages.end != pages.begin + 1 ||
+      !inode->baselines.contains(offset)) {
+    co_return false;
+  }
+  if (!co_await services.kernel.is_locked_page_modified(inode->node, offset)) co_return false;
+  services.background.spawn(force_eviction(services, inode, offset, /*length=*/1));
+  co_return true;
+}
+
 bool may_have_cached_write(const Services& services, const Inode& inode) {
   if (is_planted(PlantedBug::kLoweringOverlapsCachedWrite)) return false;
   return inode.is_writing_through_pages ||
@@ -174,12 +192,17 @@ Task<void> prepare_announced_write(Services& services, InodePointer inode) {
 Task<Result<void>> write_through_pages(Services& services, Context context, OpenFile& descriptor,
                                        WriteRequest request, WritePosition position) {
   const InodePointer inode = descriptor.get_inode();
-  // fcntl(2) has set O_APPEND. This may be a fragment of the write(2), and the kernel would cache
-  // it at `offset`.
-  if (position == WritePosition::kEnd) co_return Error::kUnsupported;
   record_fill(*inode);
-  const auto prepared = co_await descriptor.get_file().prepare_page_fill(context);
-  if (!prepared) co_return prepared;
+  // With O_APPEND from fcntl(2) or with RWF_APPEND, this may be a fragment of the write(2), and the
+  // kernel would cache it at `offset`.
+  Result<void> prepared = Error::kUnsupported;
+  if (position != WritePosition::kEnd)
+    prepared = co_await descriptor.get_file().prepare_page_fill(context);
+  if (!prepared) {
+    co_await evict_stale_pages(services, descriptor, request.offset, request.data,
+                               /*has_failed=*/true);
+    co_return prepared;
+  }
   const std::uint64_t end_offset = request.offset + request.data.size();
   inode->extension_end_offset = end_offset;
   inode->is_extending_through_pages = end_offset > inode->size.get_recorded();
@@ -194,7 +217,8 @@ Task<Result<void>> write_through_pages(Services& services, Context context, Open
   inode->cached_write_end_offset =
       std::max(inode->cached_write_end_offset,
                status ? std::min(end_offset, inode->size.get_recorded()) : 0);
-  co_await evict_stale_pages(services, inode, request.offset, request.data);
+  co_await evict_stale_pages(services, descriptor, request.offset, request.data,
+                             /*has_failed=*/!status);
   if (!status) co_return status;
   inode->cached_write_end_offset = std::max(inode->cached_write_end_offset, end_offset);
   if (end_offset <= inode->size.get_recorded()) co_return {};

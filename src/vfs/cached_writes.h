@@ -17,6 +17,11 @@ void record_refill(const Services& services, Inode& inode, PageRange pages, Thre
 // the next page, which a writer has locked. Waits for the upcall that follows a GETXATTR.
 Task<void> wait_for_announced_write(Services& services, InodePointer inode);
 
+// Await this before a READ fills `pages`. The WRITE of a killed caller may fail without an upcall,
+// after which the kernel reads its pages again, even modified ones. If this returns true the READ
+// must fail, and the page is then written back and evicted.
+Task<bool> would_overwrite_stores(Services& services, InodePointer inode, PageRange pages);
+
 // A lowering of i_size and a write exclude each other. Otherwise the truncation of the pages could
 // follow the write and wait for a READ of its bytes, which cannot be answered before that ends.
 

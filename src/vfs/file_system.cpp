@@ -11,7 +11,6 @@
 #include "protocol/saved_state.pb.h"
 #include "vfs/attributes.h"
 #include "vfs/open_file.h"
-#include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reads.h"
 #include "vfs/reply_barrier.h"
@@ -108,8 +107,7 @@ Task<Result<Attributes>> FileSystem::set_attributes(Context context, ThreadId th
   }
   inode->has_capability_read = false;
   // The write-back of an earlier store through a mapping would replace the time.
-  if (changes.modification_time && may_be_modified(*inode))
-    co_await force_eviction(services, inode, /*offset=*/0, /*length=*/0);
+  if (changes.modification_time) co_await write_back_locked_inode(services, inode);
   auto file = co_await change;
   if (file)
     file->size = co_await prepare_locked_reply(services, inode, thread, file->size, descriptor);
@@ -168,6 +166,13 @@ Task<Result<std::string>> FileSystem::read(OpenFile& descriptor, ReadRequest req
   return serve_read(parts_->services, descriptor, request);
 }
 
+void FileSystem::start_cached_write(OpenFile& descriptor, std::uint64_t offset,
+                                    std::uint64_t length) {
+  descriptor.start_cached_write(offset, length);
+}
+
+void FileSystem::finish_cached_write(OpenFile& descriptor) { descriptor.finish_cached_write(); }
+
 Task<Result<void>> FileSystem::write(Context context, OpenFile& descriptor, WriteRequest request) {
   return serve_write(parts_->services, std::move(context), descriptor, std::move(request));
 }
@@ -208,8 +213,7 @@ Task<Result<std::optional<std::uint64_t>>> FileSystem::seek(OpenFile& descriptor
   const InodePointer& inode = descriptor.get_inode();
   record_lock_holder(*inode);
   // A store through a mapping may have filled a hole.
-  if (may_be_modified(*inode))
-    co_await force_eviction(parts_->services, inode, offset, /*length=*/0);
+  co_await write_back_locked_inode(parts_->services, inode);
   co_return co_await descriptor.get_file().seek(descriptor.get_context(), offset, target);
 }
 
@@ -239,6 +243,12 @@ std::uint64_t FileSystem::get_recorded_size(NodeId node) const {
 std::string_view FileSystem::take_failure_reason(NodeId node) {
   const InodePointer inode = parts_->services.inodes.find_inode(node);
   return inode ? std::exchange(inode->failure_reason, {}) : std::string_view();
+}
+
+void FileSystem::record_lost_pages() {
+  for (const auto& [pointer, descriptor] : parts_->descriptors) {
+    if (may_be_modified(*descriptor->get_inode())) descriptor->get_file().record_lost_pages();
+  }
 }
 
 void FileSystem::stop() {

@@ -82,7 +82,12 @@ class FileSystem {
   // Returns the credentials of the open, without a timeout.
   [[nodiscard]] static Context get_context(const OpenFile& descriptor);
   [[nodiscard]] static bool uses_direct_io(const OpenFile& descriptor);
+  // After Error::kWouldBlock the reply must be EINTR, so that the caller repeats the read.
   Task<Result<std::string>> read(OpenFile& descriptor, ReadRequest request);
+  // If anything suspends a WRITE with WriteRequest::fills_pages before `write`, call the first when
+  // it arrives and the second when it ends. Write-backs of its pages then do not overtake it.
+  static void start_cached_write(OpenFile& descriptor, std::uint64_t offset, std::uint64_t length);
+  static void finish_cached_write(OpenFile& descriptor);
   // Success means that all bytes were written.
   Task<Result<void>> write(Context context, OpenFile& descriptor, WriteRequest request);
   // FLUSH, for the close(2) of every duplicate of the descriptor.
@@ -113,6 +118,9 @@ class FileSystem {
   // Returns why the last upcall of `node` failed, if a rule of this layer made it fail, and
   // otherwise an empty string. Forgets the reason.
   [[nodiscard]] std::string_view take_failure_reason(NodeId node);
+  // Call when the kernel has ended the connection. Each file that may have had modified pages has
+  // then lost writes, which Client::drain_writes reports.
+  void record_lost_pages();
   // Cancels the background tasks. Call when no further upcall is answered.
   void stop();
 

@@ -74,8 +74,9 @@ struct Inode {
   std::uint32_t writable_descriptor_count = 0;
   std::uint32_t mappable_descriptor_count = 0;  // Those that can modify pages.
   std::uint32_t cached_descriptor_count = 0;    // Without direct I/O, unless the file was sealed.
-  runtime::MonotonicTime open_time{};           // Of the latest descriptor.
-  bool is_forgotten = false;                    // A CREATE holds the only descriptor.
+  std::uint32_t unsealed_descriptor_count = 0;
+  runtime::MonotonicTime open_time{};  // Of the latest descriptor.
+  bool is_forgotten = false;           // A CREATE holds the only descriptor.
 
   // running_programs
   std::uint32_t program_descriptor_count = 0;
@@ -118,6 +119,7 @@ struct Inode {
 
   // cached_writes. The pages that READs have filled since the last upcall under the inode's lock.
   std::map<std::uint64_t, Refill> refills;
+  PageRange unbuffered_write_pages;  // Of a WRITE that has arrived, and has not reached the client.
 
   // writes
   bool is_writing_through_pages = false;
@@ -130,6 +132,7 @@ struct Inode {
 
   // revalidation. The value of `fill_count` before the last eviction during an outage.
   std::optional<std::uint64_t> evicted_fill_count;
+  std::uint64_t lock_grant_count = 0;  // That of Services before the last refresh of the size.
 
   // page_cache
   bool may_have_pages = false;

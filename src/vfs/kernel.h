@@ -23,6 +23,9 @@ struct KernelFeatures {
   std::uint64_t page_bytes = 4096;
   // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6: a descriptor with direct I/O permits MAP_SHARED.
   bool has_direct_mmap = false;
+  // Before Linux 6.16 a write-back sends a copy of the page. An eviction and munmap(2) then do not
+  // wait for its WRITE.
+  bool has_asynchronous_write_back = false;
   // The memory for copies of the pages that a process may modify.
   std::size_t max_baseline_bytes = SIZE_MAX;
 };
@@ -80,7 +83,8 @@ class Kernel {
   // if it was so only before the call, and otherwise kUnknown.
   virtual Task<PagePresence> try_evict_page(NodeId node, std::uint64_t offset) = 0;
   // FUSE_NOTIFY_RETRIEVE, which waits for no lock. False if `offset` is not below i_size. Kernels
-  // without the stable fix of fuse_retrieve return true for any page in the cache.
+  // without the stable fix of fuse_retrieve return true for any page in the cache. The answer
+  // arrives after every upcall that the kernel has already sent.
   virtual Task<bool> is_page_up_to_date(NodeId node, std::uint64_t offset) = 0;
   // statx(2), whose GETATTR gets the recorded size.
   // Succeeds as soon as i_size is at most `size`. Fails with Error::kWouldBlock if it is not, and
@@ -101,6 +105,12 @@ class Kernel {
   // Like wait_for_write_backs, but cheap for many unmodified inodes at once. Returns false instead
   // of waiting for long, and may always do so.
   virtual Task<bool> try_write_back(NodeId /*node*/) { co_return false; }
+  // For a page that an unanswered READ keeps locked. sync_file_range(2) waits for that lock only if
+  // the page is modified, and then writes it back. False for an unreachable inode.
+  virtual Task<bool> is_locked_page_modified(NodeId node, std::uint64_t offset) = 0;
+  // An unmount discards the WRITEs and RELEASEs that the daemon has not read. While `is_pinned`,
+  // the connection outlives an unmount, if the daemon has CAP_SYS_ADMIN.
+  virtual void set_connection_pinned(bool /*is_pinned*/) {}
 
   // Callers
 

@@ -63,9 +63,10 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
                                        : should_use_direct_io(services, file, request)),
       can_modify_pages_((request.flags & O_ACCMODE) == O_RDWR &&
                         (services.has_direct_mmap() || !uses_direct_io_)),
-      needs_revalidation_(!uses_direct_io_ && !file.is_sealed) {
+      is_sealed_(file.is_sealed) {
   ++inode_->descriptor_count;
-  if (needs_revalidation_) ++inode_->cached_descriptor_count;
+  if (!is_sealed_) ++inode_->unsealed_descriptor_count;
+  if (!is_sealed_ && !uses_direct_io_) ++inode_->cached_descriptor_count;
   record_program_open(services, *inode_, file, open_flags_);
   if (is_writable_) ++inode_->writable_descriptor_count;
   inode_->open_time = services.get_time();
@@ -98,7 +99,8 @@ OpenFile::~OpenFile() {
   inode_->size.confirm_descriptor(*this, PendingReply::Type::kWrite);
   inode_->size.confirm_descriptor(*this, PendingReply::Type::kSetAttributes);
   inode_->changed.notify_all();
-  if (needs_revalidation_) --inode_->cached_descriptor_count;
+  if (!is_sealed_) --inode_->unsealed_descriptor_count;
+  if (!is_sealed_ && !uses_direct_io_) --inode_->cached_descriptor_count;
   record_program_release(*inode_, open_flags_);
   if (can_modify_pages_ && --inode_->mappable_descriptor_count == 0)
     drop_baselines(services_, *inode_);
@@ -109,6 +111,15 @@ OpenFile::~OpenFile() {
     inode_->has_unobservable_reader = inode_->is_read = false;
   }
   services_.inodes.update_open_state(inode_);
+}
+
+void OpenFile::start_cached_write(std::uint64_t offset, std::uint64_t length) {
+  inode_->unbuffered_write_pages = services_.get_pages(offset, length);
+}
+
+void OpenFile::finish_cached_write() {
+  inode_->unbuffered_write_pages = {};
+  inode_->changed.notify_all();
 }
 
 bool OpenFile::start_write_back(bool is_single_page) {

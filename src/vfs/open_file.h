@@ -37,6 +37,10 @@ class OpenFile {
   [[nodiscard]] bool is_writable() const { return is_writable_; }
   [[nodiscard]] bool uses_direct_io() const { return uses_direct_io_; }
 
+  // See FileSystem::start_cached_write.
+  void start_cached_write(std::uint64_t offset, std::uint64_t length);
+  void finish_cached_write();
+
   // Call around each write-back. The first returns true after a long run of single pages.
   [[nodiscard]] bool start_write_back(bool is_single_page);
   void finish_write_back() { --write_back_count_; }
@@ -52,7 +56,7 @@ class OpenFile {
   const bool is_writable_;
   const bool uses_direct_io_;
   const bool can_modify_pages_;
-  const bool needs_revalidation_;
+  const bool is_sealed_;  // At the open.
   std::uint64_t open_sequence_ = 0;
   std::uint64_t write_back_count_ = 0;   // Of those in progress.
   std::uint64_t single_page_count_ = 0;  // Of consecutive write-backs, each alone and of one page.

@@ -1,6 +1,7 @@
 #include "vfs/page_cache.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/planted_bug.h"
@@ -13,29 +14,6 @@ namespace {
 // With many files, a wait also takes this long for a thread, and a repetition would add to that.
 constexpr std::chrono::milliseconds kMinWriteBackTimeout{200};
 constexpr std::chrono::seconds kMaxWriteBackTimeout{1};
-
-Task<void> evict_baselines(Services& services, InodePointer inode) {
-  const std::uint64_t generation = inode->baselines.start_eviction();
-  co_await force_eviction(services, inode, /*offset=*/0, /*length=*/0);
-  services.baseline_bytes -= inode->baselines.get_byte_count();
-  inode->baselines.finish_eviction(generation);
-  services.baseline_bytes += inode->baselines.get_byte_count();
-  std::erase_if(inode->refills, [&](const auto& page) {
-    return !inode->baselines.contains(page.first * services.get_page_bytes());
-  });
-  services.is_evicting_baselines = false;
-}
-
-void limit_baseline_memory(Services& services) {
-  if (services.baseline_bytes <= services.kernel.get_features().max_baseline_bytes ||
-      std::exchange(services.is_evicting_baselines, true)) {
-    return;
-  }
-  const auto largest = std::ranges::max_element(
-      services.inodes.get_open_inodes(), {},
-      [](const auto& entry) { return entry.second->baselines.get_byte_count(); });
-  services.background.spawn(evict_baselines(services, largest->second));
-}
 
 // A forced eviction would hide the readers of the padded page from the next growth. Returns false
 // if pages from `offset` on may remain.
@@ -57,6 +35,13 @@ Task<void> wait_for_arrived_write_backs(Inode& inode) {
     co_await inode.changed.wait();
 }
 
+// Returns once the WRITEs have arrived, with the exceptions of Kernel::send_pages.
+Task<void> send_modified_pages(Services& services, InodePointer inode) {
+  if (co_await services.kernel.send_pages(inode->node)) co_return;
+  co_await force_eviction(services, inode, /*offset=*/0, /*length=*/0);
+  std::ignore = co_await services.kernel.is_page_up_to_date(inode->node, /*offset=*/0);
+}
+
 Task<void> wait_and_notify(Services& services, NodeId node, bool& is_finished,
                            runtime::Notifier& finished) {
   co_await services.kernel.wait_for_write_backs(node);
@@ -68,8 +53,7 @@ Task<void> wait_and_notify(Services& services, NodeId node, bool& is_finished,
 // A wait that has found an unanswered WRITE blocks on that lock too, and is therefore repeated.
 Task<void> write_back_inode(Services& services, InodePointer inode) {
   if (co_await services.kernel.try_write_back(inode->node)) co_return;
-  if (!co_await services.kernel.send_pages(inode->node))
-    co_await force_eviction(services, inode, /*offset=*/0, /*length=*/0);
+  co_await send_modified_pages(services, inode);
   const std::uint64_t initial_count = inode->write_back_count;
   bool is_finished = false;
   runtime::Notifier finished(services.loop);
@@ -79,13 +63,49 @@ Task<void> write_back_inode(Services& services, InodePointer inode) {
     co_await wait_for_arrived_write_backs(*inode);
     // The kernel sends all delayed WRITEs at once. Continuous stores would block every wait.
     if (inode->write_back_count != initial_count) {
-      std::ignore = co_await services.kernel.send_pages(inode->node);
+      co_await send_modified_pages(services, inode);
       co_return co_await wait_for_arrived_write_backs(*inode);
     }
-    if (!is_finished && !inode->is_truncating)
+    // A wait that blocks during a truncation does so until its end.
+    if (!is_finished && (!inode->is_truncating || waits.get_task_count() == 0))
       waits.spawn(wait_and_notify(services, inode->node, is_finished, finished));
     if (!is_finished) co_await finished.wait(services.get_time() + timeout);
   }
+}
+
+// An eviction skips the WRITE of a page whose write-back has already begun.
+Task<void> wait_for_evicted_pages(Services& services, InodePointer inode) {
+  if (services.has_asynchronous_write_back() && may_be_modified(*inode))
+    co_await write_back_inode(services, inode);
+}
+
+void remove_baselines(Services& services, Inode& inode, std::uint64_t generation) {
+  services.baseline_bytes -= inode.baselines.get_byte_count();
+  inode.baselines.finish_eviction(generation);
+  services.baseline_bytes += inode.baselines.get_byte_count();
+  services.kernel.set_connection_pinned(services.baseline_bytes > 0);
+}
+
+Task<void> evict_baselines(Services& services, InodePointer inode) {
+  const std::uint64_t generation = inode->baselines.start_eviction();
+  co_await force_eviction(services, inode, /*offset=*/0, /*length=*/0);
+  co_await wait_for_evicted_pages(services, inode);
+  remove_baselines(services, *inode, generation);
+  std::erase_if(inode->refills, [&](const auto& page) {
+    return !inode->baselines.contains(page.first * services.get_page_bytes());
+  });
+  services.is_evicting_baselines = false;
+}
+
+void limit_baseline_memory(Services& services) {
+  if (services.baseline_bytes <= services.kernel.get_features().max_baseline_bytes ||
+      std::exchange(services.is_evicting_baselines, true)) {
+    return;
+  }
+  const auto largest = std::ranges::max_element(
+      services.inodes.get_open_inodes(), {},
+      [](const auto& entry) { return entry.second->baselines.get_byte_count(); });
+  services.background.spawn(evict_baselines(services, largest->second));
 }
 
 }  // namespace
@@ -103,13 +123,13 @@ void record_page_content(Services& services, Inode& inode, std::uint64_t offset,
   inode.baselines.record_read(offset, length, data);
   save_baselines(services, inode, offset, length);
   services.baseline_bytes += inode.baselines.get_byte_count();
+  services.kernel.set_connection_pinned(true);
   limit_baseline_memory(services);
 }
 
 void drop_baselines(Services& services, Inode& inode) {
   inode.refills.clear();
-  services.baseline_bytes -= inode.baselines.get_byte_count();
-  inode.baselines.finish_eviction(inode.baselines.start_eviction());
+  remove_baselines(services, inode, inode.baselines.start_eviction());
 }
 
 void reset_page_version(Inode& inode) {
@@ -158,6 +178,7 @@ Task<void> evict_all_pages(Services& services, InodePointer inode) {
 Task<void> evict_file(Services& services, ObjectId file) {
   for (const InodePointer& inode : services.inodes.list_open_inodes(file)) {
     if (inode->may_have_pages) co_await evict_all_pages(services, inode);
+    co_await wait_for_evicted_pages(services, inode);
   }
 }
 
@@ -171,6 +192,12 @@ Task<void> evict_range(Services& services, ObjectId file, std::uint64_t offset,
     if (has_padding && co_await evict_around_readers(services, inode, offset)) continue;
     co_await force_eviction(services, inode, offset, length);
   }
+}
+
+Task<void> write_back_locked_inode(Services& services, InodePointer inode) {
+  if (!may_be_modified(*inode)) co_return;
+  co_await send_modified_pages(services, inode);
+  co_await wait_for_arrived_write_backs(*inode);
 }
 
 Task<void> write_back_file(Services& services, ObjectId file) {

@@ -40,7 +40,13 @@ Task<void> refresh_pages(Services& services, InodePointer inode, std::uint64_t v
 // Concurrent calls share an eviction.
 Task<void> evict_all_pages(Services& services, InodePointer inode);
 
+// Like write_back_file, during an upcall other than a truncation whose caller holds the inode's
+// lock.
+Task<void> write_back_locked_inode(Services& services, InodePointer inode);
+
 // Each covers the inodes of `file` that have a descriptor.
+
+// Also waits for the WRITEs of the evicted pages.
 Task<void> evict_file(Services& services, ObjectId file);
 Task<void> evict_range(Services& services, ObjectId file, std::uint64_t offset,
                        std::uint64_t length);

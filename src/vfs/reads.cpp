@@ -37,6 +37,25 @@ class PageRead {
         request_(request),
         end_offset_(request.offset + request.length) {}
 
+  // A lock refreshes the size only of an inode that has had pages, and not during an outage. The
+  // old size would cut this READ, and the write-back of its pages.
+  Task<Result<void>> raise_size_after_lock() {
+    const std::uint64_t grant_count = services_.lock_grant_count;
+    if (inode_->lock_grant_count == grant_count || inode_->unsealed_descriptor_count == 0)
+      co_return {};
+    const Guard guard = co_await lock_unless_beyond_end();
+    if (!guard) co_return {};
+    const auto file = co_await services_.query_attributes(inode_->file);
+    if (!file) co_return file.error();
+    ResizeStatus status = ResizeStatus::kDone;
+    if (file->size > inode_->size.get_recorded()) {
+      inode_->has_grown = true;
+      status = co_await resize_inode(services_, inode_, file->size, request_.thread, guard);
+    }
+    if (status == ResizeStatus::kDone) inode_->lock_grant_count = grant_count;
+    co_return {};
+  }
+
   Task<Result<std::string>> read_content() {
     if (end_offset_ > inode_->size.get_min()) co_await wait_for_announced_write(services_, inode_);
     const std::uint64_t drain_count = inode_->drain_count;
@@ -182,7 +201,10 @@ Task<Result<std::string>> fill_pages(Services& services, OpenFile& descriptor,
   inode->changed.notify_all();
   const auto prepared = co_await descriptor.get_file().prepare_page_fill(descriptor.get_context());
   if (!prepared) co_return prepared.error();
+  if (co_await would_overwrite_stores(services, inode, position->pages))
+    co_return Error::kWouldBlock;
   PageRead read(services, descriptor, request);
+  if (const auto raised = co_await read.raise_size_after_lock(); !raised) co_return raised.error();
   auto data = co_await read.read_content();
   while (data && std::exchange(position->is_outdated, false)) data = co_await read.read_content();
   if (!data) co_return data;
@@ -213,10 +235,21 @@ Task<Result<std::string>> serve_read(Services& services, OpenFile& descriptor,
   inode->is_read = true;
   if (request.fills_pages) co_return co_await fill_pages(services, descriptor, request);
   record_return(*inode, request.thread);
+  // Such a kernel does not first write back earlier stores to the same bytes.
+  if (!services.has_direct_mmap() && descriptor.uses_direct_io() && may_be_modified(*inode))
+    co_await write_back_file(services, inode->file);
   auto data = co_await read_directly(services, descriptor, request);
-  if (!data || data->empty()) co_return data;
-  // Calls that stop at i_size must not miss bytes that read(2) has returned.
+  if (!data) co_return data;
   const std::uint64_t end_offset = request.offset + data->size();
+  // After a short O_DIRECT read below i_size, the kernel reads the rest from the page cache.
+  if (!descriptor.uses_direct_io() && data->size() < request.length &&
+      end_offset < inode->size.get_max()) {
+    std::ignore = co_await synchronize_size(services, inode, end_offset, request.thread);
+    co_await prepare_later_writes(services, inode, request.thread);
+    if (inode->may_have_pages) co_await evict_all_pages(services, inode);
+  }
+  if (data->empty()) co_return data;
+  // Calls that stop at i_size must not miss bytes that read(2) has returned.
   if (end_offset > inode->size.get_recorded()) {
     std::ignore = co_await synchronize_size(services, inode, end_offset, request.thread);
     co_await prepare_later_writes(services, inode, request.thread);

@@ -9,6 +9,7 @@
 #include "runtime/when_all.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
+#include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 
 namespace tetherfs::vfs {
@@ -17,10 +18,8 @@ namespace {
 // Outlasts a failover.
 constexpr std::chrono::seconds kQueryTimeout{2};
 
-// An eviction would discard the bytes of an unidentified read that has pinned mapped pages, and the
-// only copy of an overwritten program.
-bool has_evictable_pages(const Inode& inode) {
-  return inode.may_have_pages && !may_be_modified(inode) && !inode.program_version;
+bool has_older_pages(const Inode& inode, const Attributes& file) {
+  return inode.may_have_pages && inode.page_version < file.content_version;
 }
 
 // Skips the pages of unanswered READs, which may wait for a down partition. Those are read again.
@@ -45,25 +44,35 @@ Task<void> evict_filled_pages(Services& services, InodePointer inode) {
 }
 
 Task<void> revalidate_inode(Services& services, InodePointer inode) {
+  const std::uint64_t grant_count = services.lock_grant_count;
   const auto file = co_await services.client.get_attributes({.timeout = kQueryTimeout}, inode->file,
                                                             Via::kDescriptor);
   if (!file) co_return co_await evict_filled_pages(services, inode);
-  if (!has_outdated_pages(*inode, *file)) co_return;
-  std::ignore = co_await synchronize_size(services, inode, file->size, /*caller=*/0);
-  co_await refresh_pages(services, inode, file->content_version);
+  if (file->size != inode->size.get_recorded() || !inode->size.is_exact()) {
+    std::ignore = co_await synchronize_size(services, inode, file->size, /*caller=*/0);
+    co_await prepare_later_writes(services, inode, /*caller=*/0);
+  }
+  inode->lock_grant_count = std::max(inode->lock_grant_count, grant_count);
+  if (has_older_pages(*inode, *file))
+    co_await refresh_pages(services, inode, file->content_version);
 }
 
 }  // namespace
 
+// An eviction would discard the bytes of an unidentified read that has pinned mapped pages, and the
+// only copy of an overwritten program.
 bool has_outdated_pages(const Inode& inode, const Attributes& file) {
-  return has_evictable_pages(inode) && inode.page_version < file.content_version;
+  return has_older_pages(inode, file) && !may_be_modified(inode) && !inode.program_version;
 }
 
 Task<void> revalidate_open_files(Services& services) {
   if (is_planted(PlantedBug::kLockKeepsPagesOfOtherFiles)) co_return;
+  ++services.lock_grant_count;
   std::vector<Task<void>> revalidations;
   for (const auto& [node, inode] : services.inodes.get_open_inodes()) {
-    if (inode->cached_descriptor_count > 0 && has_evictable_pages(*inode) &&
+    // A mapping outlives its pages, and a fault beyond i_size sends no upcall.
+    const bool has_had_pages = inode->may_have_pages || inode->fill_count > 0;
+    if (has_had_pages && inode->unsealed_descriptor_count > 0 && !inode->program_version &&
         inode->evicted_fill_count != inode->fill_count) {
       revalidations.push_back(revalidate_inode(services, inode));
     }

@@ -10,8 +10,8 @@ namespace tetherfs::vfs {
 // request.
 [[nodiscard]] bool has_outdated_pages(const Inode& inode, const Attributes& file);
 
-// Call after the grant of a lock, which may guard any file. Evicts the outdated pages of each file
-// that has a descriptor without direct I/O.
+// Call after the grant of a lock, which may guard any file. Refreshes the size and the pages of
+// each open inode that has had pages. Another inode gets its size at its next READ.
 Task<void> revalidate_open_files(Services& services);
 
 }  // namespace tetherfs::vfs

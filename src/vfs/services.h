@@ -23,6 +23,9 @@ struct Services {
     return {offset / get_page_bytes(), (offset + length + get_page_bytes() - 1) / get_page_bytes()};
   }
   [[nodiscard]] bool has_direct_mmap() const { return kernel.get_features().has_direct_mmap; }
+  [[nodiscard]] bool has_asynchronous_write_back() const {
+    return kernel.get_features().has_asynchronous_write_back;
+  }
   // Includes this client's buffered writes. Waits while the file's partition is unavailable.
   [[nodiscard]] Task<Result<Attributes>> query_attributes(ObjectId file) const {
     return client.get_attributes({.timeout = std::nullopt}, file, Via::kDescriptor);
@@ -38,6 +41,7 @@ struct Services {
   InodeTable inodes{loop, kernel};
   std::size_t baseline_bytes = 0;  // Of all inodes.
   bool is_evicting_baselines = false;
+  std::uint64_t lock_grant_count = 0;
   runtime::TaskScope background{};  // For what must finish even if its upcall is cancelled.
 };
 

@@ -47,6 +47,9 @@ Task<void> write_back_pages(Services& services, std::uint64_t operation_id, Open
   };
   const std::uint64_t offset = request.offset;
   const std::uint64_t length = request.data.size();
+  // These pages may have stores that have followed the bytes of that write.
+  while (inode.unbuffered_write_pages.overlaps(services.get_pages(offset, length)))
+    co_await inode.changed.wait();
   std::string baseline = inode.baselines.exchange(offset, request.data);
   baseline.erase(0, skip_written_bytes(services, operation_id, request));
   Context context = descriptor.get_context();
@@ -198,7 +201,11 @@ Task<Result<void>> serve_write(Services& services, Context context, OpenFile& de
   record_return(*inode, thread);
   inode->has_capability_read = false;
   inode->is_writing_through_pages = request.fills_pages;
-  const absl::Cleanup finish_write = [&] { inode->is_writing_through_pages = false; };
+  if (request.fills_pages) descriptor.start_cached_write(offset, request.data.size());
+  const absl::Cleanup finish_write = [&] {
+    inode->is_writing_through_pages = false;
+    descriptor.finish_cached_write();
+  };
   // The pages may then have bytes that the file lacks, or the reverse.
   absl::Cleanup record_failure = [&] {
     reset_page_version(*inode);

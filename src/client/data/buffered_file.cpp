@@ -178,11 +178,12 @@ class BufferedFile final : public ExtendedFile {
                         std::string data) override {
     const Call call = start_call(context);
     trim_unchanged_suffix(baseline, data);
-    const bool is_requested = external_caches_.is_storing();
     std::ignore = co_await writer_.write_back(call, descriptor_, offset, data, baseline);
-    if (!is_requested && !data.empty())
-      std::ignore = co_await writer_.drain_with_later_writes(call.deadline);
+    // Any write-back may be that of a munmap(2). A predecessor may have buffered all of `data`.
+    std::ignore = co_await writer_.drain_with_later_writes(call.deadline);
   }
+
+  void record_lost_pages() override { writer_.record_lost_pages(); }
 
   Task<Result<void>> write_into_hole(Context context, std::uint64_t offset, std::string data,
                                      bool is_synchronous) override {

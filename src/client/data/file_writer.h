@@ -74,6 +74,10 @@ class FileWriter {
   }
   // Call before bytes enter an external cache.
   Task<Result<void>> prepare_fill(runtime::MonotonicTime deadline);
+  // Implements ExtendedFile::record_lost_pages.
+  void record_lost_pages() {
+    if (external_caches_.needs_registration()) record_loss(Error::kOutcomeUnknown, {});
+  }
   // Call after an external cache is added or removed.
   void handle_cache_change() { wake(); }
 

@@ -5,12 +5,14 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
+#include <cstring>
 #include <filesystem>
 #include <tuple>
 
@@ -18,6 +20,29 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::microseconds kPollInterval{100};
+// A thread that has slept uninterruptibly at this many consecutive polls waits for a locked page.
+constexpr int kMinBlockedPollCount = 100;
+constexpr unsigned kWriteAndWait =
+    SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+
+struct PageProbe {
+  runtime::Notifier finished;
+  bool is_finished = false;
+  const SyscallThread* thread = nullptr;
+  // The thread may outlive the event loop, and therefore this structure.
+  std::shared_ptr<std::atomic<bool>> is_writing = std::make_shared<std::atomic<bool>>(false);
+};
+
+Task<void> run_page_probe(InodeCalls& calls, fuse_ino_t node, off_t offset,
+                          std::shared_ptr<PageProbe> probe) {
+  const InodeCalls::FileFunction write_page = [offset, is_writing = probe->is_writing](int file) {
+    *is_writing = true;
+    return sync_file_range(file, offset, /*count=*/1, kWriteAndWait);
+  };
+  co_await calls.call_with_descriptor(node, write_page, &probe->thread);
+  probe->is_finished = true;
+  probe->finished.notify_all();
+}
 
 // FUSE_NOTIFY_STORE is the only notification that raises a size. The kernel does that before it
 // copies the data, so an unreadable last byte raises the size and changes no page.
@@ -41,6 +66,11 @@ vfs::PagePresence query_page(int file, std::uint64_t offset, std::uint64_t page_
 
 }  // namespace
 
+bool has_asynchronous_write_back() {
+  utsname system{};
+  return uname(&system) == 0 && strverscmp(system.release, "6.16") < 0;
+}
+
 // The copies of pages may use an eighth of the physical memory.
 FuseKernel::FuseKernel(runtime::EventLoop& loop, fuse_session& session, WorkerPool& workers,
                        SyscallThreadPool& threads, PermissionRefresher& refresher,
@@ -51,11 +81,13 @@ FuseKernel::FuseKernel(runtime::EventLoop& loop, fuse_session& session, WorkerPo
       threads_(threads),
       background_barrier_(background_barrier),
       features_{.page_bytes = static_cast<std::uint64_t>(getpagesize()),
+                .has_asynchronous_write_back = has_asynchronous_write_back(),
                 .max_baseline_bytes =
                     static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES) / 8 * getpagesize())},
       calls_(loop, workers, threads, refresher),
       write_backs_(loop, threads, refresher),
-      callers_(loop, workers, replies) {}
+      callers_(loop, workers, replies),
+      pin_(loop, threads) {}
 
 void FuseKernel::record_retrieved_data(fuse_req_t request, const void* cookie,
                                        const fuse_bufvec& data) {
@@ -123,9 +155,7 @@ Task<vfs::PagePresence> FuseKernel::try_evict_page(vfs::NodeId node, std::uint64
 
 Task<bool> FuseKernel::send_pages(vfs::NodeId node) {
   const auto write_pages = [](int file) {
-    return sync_file_range(
-        file, /*offset=*/0, /*count=*/0,
-        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+    return sync_file_range(file, /*offset=*/0, /*count=*/0, kWriteAndWait);
   };
   if (co_await calls_.call_with_descriptor(node, write_pages) != 0) co_return false;
   co_await background_barrier_.wait_for_queued_upcalls();
@@ -135,6 +165,20 @@ Task<bool> FuseKernel::send_pages(vfs::NodeId node) {
 Task<void> FuseKernel::wait_for_write_backs(vfs::NodeId node) {
   const InodeCalls::FileFunction read_file = write_back_and_wait;
   co_await calls_.call_with_descriptor(node, read_file);
+}
+
+// The open may wait for the page too, if its GETATTR lowers i_size.
+Task<bool> FuseKernel::is_locked_page_modified(vfs::NodeId node, std::uint64_t offset) {
+  const std::shared_ptr<PageProbe> probe(new PageProbe{runtime::Notifier(loop_)});
+  probes_.spawn(run_page_probe(calls_, node, static_cast<off_t>(offset), probe));
+  for (int blocked_count = 0; blocked_count < kMinBlockedPollCount;) {
+    if (!probe->is_finished)
+      co_await probe->finished.wait(loop_.get_monotonic_time() + kPollInterval);
+    if (probe->is_finished) co_return false;
+    const bool is_blocked = probe->thread != nullptr && probe->thread->is_waiting_for_lock();
+    blocked_count = is_blocked ? blocked_count + 1 : 0;
+  }
+  co_return probe->is_writing->load();
 }
 
 // mincore(2) needs a mapping, whose removal waits for write-backs while it locks the daemon's

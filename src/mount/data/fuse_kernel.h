@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "mount/data/connection_pin.h"
 #include "mount/data/inode_calls.h"
 #include "mount/locks/background_barrier.h"
 #include "mount/locks/write_back_batcher.h"
@@ -11,6 +12,9 @@
 #include "vfs/kernel.h"
 
 namespace tetherfs::mount {
+
+// See vfs::KernelFeatures.
+[[nodiscard]] bool has_asynchronous_write_back();
 
 // vfs::Kernel for a real FUSE connection. It sends the notifications itself, and passes the rest to
 // InodeCalls and CallerInspector.
@@ -53,6 +57,8 @@ class FuseKernel final : public vfs::Kernel {
   Task<bool> send_pages(vfs::NodeId node) override;
   Task<void> wait_for_write_backs(vfs::NodeId node) override;
   Task<bool> try_write_back(vfs::NodeId node) override { return write_backs_.try_write_back(node); }
+  Task<bool> is_locked_page_modified(vfs::NodeId node, std::uint64_t offset) override;
+  void set_connection_pinned(bool is_pinned) override { pin_.set_required(is_pinned); }
 
   [[nodiscard]] bool can_observe(vfs::ThreadId thread) const override {
     return callers_.can_observe(thread);
@@ -89,8 +95,10 @@ class FuseKernel final : public vfs::Kernel {
   InodeCalls calls_;
   WriteBackBatcher write_backs_;
   CallerInspector callers_;
+  ConnectionPin pin_;
   std::uintptr_t retrieval_count_ = 0;
   absl::flat_hash_map<std::uintptr_t, runtime::Promise<bool>> retrievals_;  // By cookie.
+  runtime::TaskScope probes_;
 };
 
 }  // namespace tetherfs::mount

@@ -71,9 +71,11 @@ class InodeCalls::Call {
 };
 
 // The permission check of open(2) sends a GETATTR.
-Task<int> InodeCalls::call_with_descriptor(fuse_ino_t node, FileFunction function) {
+Task<int> InodeCalls::call_with_descriptor(fuse_ino_t node, FileFunction function,
+                                           const SyscallThread** used_thread) {
   const SyscallThreadPool::Handle thread = co_await threads_.acquire();
   if (!thread) co_return -1;
+  if (used_thread != nullptr) *used_thread = thread.get();
   const int inode = co_await refresher_.open_node(*thread, node);
   if (inode < 0) co_return -1;
   Call call(*this, *thread, node);

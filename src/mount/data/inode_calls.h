@@ -29,7 +29,9 @@ class InodeCalls {
       : loop_(loop), workers_(workers), threads_(threads), refresher_(refresher) {}
 
   // Opens the inode for reading, and returns the result of `function`, or -1 if it is unreachable.
-  Task<int> call_with_descriptor(fuse_ino_t node, FileFunction function);
+  // Unless `used_thread` is null, stores the thread of those calls in it.
+  Task<int> call_with_descriptor(fuse_ino_t node, FileFunction function,
+                                 const SyscallThread** used_thread = nullptr);
   Task<Result<void>> lower_size(fuse_ino_t node, std::uint64_t size, pid_t caller,
                                 runtime::Callback on_finished);
   Task<std::unique_ptr<vfs::InodeLock>> lock_inode(fuse_ino_t node, pid_t caller);

@@ -75,7 +75,8 @@ void DeviceReader::read_upcalls() {
     if (result < 0) throw std::system_error(-result, std::generic_category(), "reading /dev/fuse");
     if (result == 0) {
       device_.set_interest({});
-      return on_unmount_();
+      on_unmount_();  // First, so that the shutdown counts this loss.
+      return state_.files.record_lost_pages();
     }
     state_.saved.get_upcalls().save_upcall();
     byte_count += result;

@@ -1,7 +1,6 @@
 #include "mount/locks/write_back_batcher.h"
 
 #include <fcntl.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -11,8 +10,6 @@
 #include <optional>
 #include <utility>
 
-#include "runtime/file_descriptor.h"
-
 namespace tetherfs::mount {
 namespace {
 
@@ -20,13 +17,6 @@ namespace {
 constexpr std::chrono::milliseconds kBatchTimeout{200};
 // Delays the end of the daemon after an unmount, and the release of a closed file.
 constexpr std::chrono::milliseconds kDescriptorLifetime{500};
-
-int open_cloned_root(const SyscallThreadPool& threads) {
-  const runtime::FileDescriptor root(threads.open_root());
-  // The clone must stay open, because closing it would unmount it.
-  const int clone = open_tree(root.get(), "", OPEN_TREE_CLONE | AT_EMPTY_PATH);
-  return openat(clone, ".", O_RDONLY);
-}
 
 }  // namespace
 
@@ -40,7 +30,7 @@ struct WriteBackBatcher::Batch {
 // Only the thread uses these.
 struct WriteBackBatcher::Descriptors {
   bool write_back(const SyscallThreadPool& threads, const InodeIdentity& inode) {
-    if (!root) root = open_cloned_root(threads);
+    if (!root) root = openat(threads.clone_mount(), ".", O_RDONLY);
     if (*root < 0) return false;
     const auto [file, is_new] = files.try_emplace(inode.node);
     if (is_new) file->second = open_by_node_id(*root, inode, O_RDONLY | O_NONBLOCK);

@@ -52,6 +52,9 @@ bool replaces_root(const Upcall& upcall, const Context& context) {
 Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
                       std::uint32_t length) {
   MountState& state = upcall.get_state();
+  // A direct read of the daemon falls back to the page cache if the file grows from size 0
+  // meanwhile.
+  if (state.descriptors.find_open_file(file.fh) == nullptr) co_return Error::kInvalidArgument;
   const KernelLocks::ReadGuard read_guard(state.locks, file.fh);
   const vfs::ReadRequest request{.thread = upcall.get_thread(),
                                  .offset = offset,
@@ -59,6 +62,7 @@ Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::
                                  .flags = file.flags,
                                  .fills_pages = file.lock_owner == 0};
   auto data = co_await state.files.read(get_open_file(upcall, file.fh), request);
+  if (data.has_error(Error::kWouldBlock)) co_return InterruptedReply{};
   if (!data) co_return data.error();
   const auto admitted = co_await state.wal_indexes.admit_io(state.nodes.get_object(node));
   if (!admitted) co_return admitted.error();
@@ -69,13 +73,20 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
                        std::string data) {
   MountState& state = upcall.get_state();
   const std::size_t byte_count = data.size();
-  if (byte_count >= LargeWriteQueue::kMinWriteBytes)
-    co_await state.large_writes.wait_for_iteration();
+  // Nothing may suspend a write-back before FileSystem::write, or a barrier would miss it.
   if (!file.writepage) {
     state.descriptors.record_writer(file.fh, file.lock_owner);
-    if (state.permissions.is_refreshing(node)) co_await state.permissions.delay_write();
     const auto admitted = co_await state.wal_indexes.admit_io(state.nodes.get_object(node));
     if (!admitted) co_return admitted.error();
+  }
+  vfs::OpenFile& open_file = get_open_file(upcall, file.fh);
+  const bool is_cached_write = !file.writepage && file.lock_owner == 0;
+  if (is_cached_write) vfs::FileSystem::start_cached_write(open_file, offset, byte_count);
+  const absl::Cleanup finish_write = [&] {
+    if (is_cached_write) vfs::FileSystem::finish_cached_write(open_file);
+  };
+  if (!file.writepage) {
+    if (state.permissions.is_refreshing(node)) co_await state.permissions.delay_write();
     if (co_await may_commit_transaction(upcall, file.fh)) file.flags |= O_DSYNC;
   }
   vfs::WriteRequest request{.thread = upcall.get_thread(),
@@ -87,8 +98,7 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
   Context context = get_write_context(upcall, file.fh);
   if (!file.writepage && replaces_root(upcall, context))
     co_await restore_root_credentials(upcall, file.fh, context);
-  const auto status = co_await state.files.write(std::move(context), get_open_file(upcall, file.fh),
-                                                 std::move(request));
+  const auto status = co_await state.files.write(std::move(context), open_file, std::move(request));
   if (!status) co_return status.error();
   co_return WriteReply{byte_count};
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -167,6 +168,11 @@ int SyscallThreadPool::open_root() const {
     if (const int root = open_on_device(path.c_str(), *device_); root >= 0) return root;
   }
   return -1;
+}
+
+int SyscallThreadPool::clone_mount() const {
+  const runtime::FileDescriptor root(open_root());
+  return open_tree(root.get(), "", OPEN_TREE_CLONE | AT_EMPTY_PATH);
 }
 
 Task<void> SyscallThreadPool::stop() {

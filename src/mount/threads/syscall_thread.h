@@ -89,6 +89,9 @@ class SyscallThreadPool {
   // Call on a SyscallThread. Returns an O_PATH descriptor of the mount's root without an upcall, or
   // -1 if no path in the daemon's mount namespace leads to it.
   [[nodiscard]] int open_root() const;
+  // Like open_root, for a detached clone of the mount, which does not make umount(2) fail. Closing
+  // the descriptor unmounts the clone. Requires CAP_SYS_ADMIN.
+  [[nodiscard]] int clone_mount() const;
 
   // Await this before upcalls stop being answered, or the destructor may never return.
   Task<void> stop();

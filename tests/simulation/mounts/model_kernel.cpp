@@ -159,7 +159,9 @@ void ModelKernel::start_background_activity() {
 
 vfs::KernelFeatures ModelKernel::get_features() const {
   const kernel::KernelOptions& options = connection_.get_options();
-  return {.page_bytes = options.page_size, .has_direct_mmap = options.has_direct_mmap};
+  return {.page_bytes = options.page_size,
+          .has_direct_mmap = options.has_direct_mmap,
+          .has_asynchronous_write_back = options.copies_pages_for_write_back};
 }
 
 void ModelKernel::discard_replies(vfs::NodeId node) {
@@ -250,6 +252,14 @@ Task<bool> ModelKernel::send_pages(vfs::NodeId node) {
 Task<void> ModelKernel::wait_for_write_backs(vfs::NodeId node) {
   co_await start_daemon_thread(
       [=, this](Thread& thread) { return read_into_invalid_buffer(thread, directory_, node); });
+}
+
+Task<bool> ModelKernel::is_locked_page_modified(vfs::NodeId node, std::uint64_t offset) {
+  co_await runtime::sleep_for(daemon_loop_, random_.generate_duration({1us, kPollInterval}));
+  const InodePointer inode = directory_.find_inode(node);
+  const kernel::PagePointer page =
+      inode ? inode->find_page(offset / inode->get_page_size()) : nullptr;
+  co_return page && page->is_dirty;
 }
 
 // The end of a call stands for the CPU time that proves it.

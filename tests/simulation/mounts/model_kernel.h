@@ -40,6 +40,7 @@ class ModelKernel final : public vfs::Kernel {
   Task<std::unique_ptr<vfs::InodeLock>> lock_inode(vfs::NodeId node, vfs::ThreadId caller) override;
   Task<bool> send_pages(vfs::NodeId node) override;
   Task<void> wait_for_write_backs(vfs::NodeId node) override;
+  Task<bool> is_locked_page_modified(vfs::NodeId node, std::uint64_t offset) override;
   [[nodiscard]] bool can_observe(vfs::ThreadId thread) const override { return thread != 0; }
   Task<void> wait_for_threads(std::vector<vfs::ThreadId> threads) override;
   Task<bool> wait_for_return(vfs::ThreadId thread) override;
