@@ -59,7 +59,6 @@ else()
                       --coverage-prefix writers. client.writer_ subtree.file_flushed)
   add_simulation_test(projects tetherfs_simulator --workload projects --seeds 40 --require-coverage
                       --coverage-prefix projects. trash. orphan.linked)
-  # The seeds of its planted bugs. docs/known-issues.md lists later ones that fail.
   add_simulation_test(resizes tetherfs_simulator --workload resizes --seeds 400)
   add_simulation_test(missed_probe_fails_the_run ${CMAKE_COMMAND}
                       -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
@@ -112,11 +111,12 @@ if(TETHERFS_PLANTED_BUGS)
                         --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
+  # A search ends at its first violation. About one seed in 750 detects the rarest of these.
   foreach(bug no-unobservable-reader-wait opener-is-no-reader referenced-page-stays
               append-beyond-end-skips-readers cached-write-keeps-stale-pages
               lowering-overlaps-cached-write)
     add_simulation_test(resizes_detect_${bug} tetherfs_simulator --workload resizes
-                        --planted-bug ${bug} --seeds 400 --expect-violations 1)
+                        --planted-bug ${bug} --seeds 4000 --expect-violations 1)
     set_tests_properties(simulation.resizes_detect_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug no-reply-discard no-padding-drain no-reader-wait no-detach-before-shrink
