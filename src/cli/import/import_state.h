@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <deque>
 #include <filesystem>
@@ -73,6 +74,7 @@ struct ImportState {
 
   const ImportOptions options;
   const Credentials credentials;
+  const std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
   std::deque<BlockingClient> clients;
   ImportCounters counters;
   std::counting_semaphore<> segment_slots{kMaxSegmentsInProgress};

@@ -1,5 +1,8 @@
 #include "cli/import/leaf_importer.h"
 
+#include <chrono>
+#include <thread>
+
 #include <fmt/core.h>
 
 #include "base/ids.h"
@@ -13,6 +16,8 @@ namespace {
 
 // Nobody else can open an object before it has its owner and mode.
 constexpr std::uint32_t kInitialMode = 0600;
+// Servers accept a mutation for 2 s after it was sent, and for their own latency if overloaded.
+constexpr std::chrono::seconds kMaxLateWriteDelay{5};
 
 std::string describe_version(const Attributes& source) {
   return fmt::format("{}/{}/{}", to_underlying(source.id), source.size,
@@ -189,6 +194,8 @@ Attributes LeafImporter::open_temporary_file(const SourceEntry& source, const Ta
   const bool has_trusted_owner =
       file.uid == state_.credentials.uid || file.uid == source.get_attributes().uid;
   if (is_new || (file.type == ObjectType::kFile && file.link_count == 1 && has_trusted_owner)) {
+    // A late write of a killed import has the right bytes, but would change the final times.
+    if (!is_new) std::this_thread::sleep_until(state_.start_time + kMaxLateWriteDelay);
     return make_writable(state_, target.client, file);
   }
   remove_temporary_name(target.client, target.directory, name);

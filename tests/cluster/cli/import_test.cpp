@@ -6,6 +6,7 @@
 #include <sys/xattr.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <deque>
 #include <future>
@@ -19,9 +20,11 @@
 #include "base/escape.h"
 #include "base/limits.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/support/cluster_proxy.h"
 #include "cluster/support/command_matchers.h"
 #include "cluster/support/random_bytes.h"
 #include "runtime/file_descriptor.h"
+#include "tetherfs/blocking_client.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -497,6 +500,38 @@ TEST_F(ImportTest, OutageEndsTheImportWithStatus4AndItResumes) {
   cluster->start();
   EXPECT_THAT(run_import(), has_exit_status(0));
   expect_equal_trees();
+}
+
+TEST(RepeatedImportTest, LateWriteOfAKilledImportChangesNoTime) {
+  constexpr std::chrono::milliseconds kWriteDelay{1500};
+  const TestCluster cluster(1);
+  std::atomic<bool> is_write_delayed = false;
+  ClusterProxy proxy(cluster);
+  cluster.start();
+  const fs::path source = cluster.get_scratch_directory() / "source";
+  fs::create_directory(source);
+  write_at_offset(source / "sparse", kMebibyte, "x");
+  set_times(source / "sparse", {}, {1000, 0});
+  proxy.delay_frames([&](const ClusterProxy::Frame& frame) {
+    const bool is_first_write =
+        frame.envelope.request().mutation().has_write() && !is_write_delayed.exchange(true);
+    return is_first_write ? kWriteDelay : std::chrono::milliseconds();
+  });
+  const Arguments command = make_tetherfs_command(
+      {"fs", "import", "--config", cluster.get_client_config(), source, "/copy"});
+  Process import(command);
+  ASSERT_TRUE(wait_until([&] { return is_write_delayed.load(); }));
+  const auto delivery_time = std::chrono::steady_clock::now() + kWriteDelay;
+  // The proxy would drop the write with its connection, so the process is killed only afterwards.
+  kill(import.get_pid(), SIGSTOP);
+  EXPECT_THAT(run_command(command), has_exit_status(0));
+  std::this_thread::sleep_until(delivery_time + std::chrono::milliseconds(500));
+  kill(import.get_pid(), SIGKILL);
+  EXPECT_THAT(import.wait_for_exit(), has_exit_status(128 + SIGKILL));
+  const Result<Attributes> file =
+      BlockingClient(cluster.get_client_config()).lookup_path("/copy/sparse");
+  ASSERT_TRUE(file);
+  EXPECT_EQ(file->modification_time, Timestamp(std::chrono::seconds(1000)));
 }
 
 }  // namespace

@@ -1,0 +1,12 @@
+# A late write of a killed import changed a modification time
+
+Found by an independent tester (a model).
+
+**Symptom.** A repetition that ended within 2 s exited with 0, and 1 to 4 of 400 files then got the present time.
+
+**Cause.** The repetition continued the temporary file, to which a write of the killed run was still on its way.
+
+**Fix.** A temporary file of an earlier run is continued only 5 s after the start. Servers refuse a mutation after 2 s, plus the latency that its
+sender has seen under overload. If that latency exceeds 3 s, a late write can still change the time, but not the content.
+
+**Test.** `LateWriteOfAKilledImportChangesNoTime`.
