@@ -10,6 +10,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/support/cluster_access.h"
@@ -60,6 +61,25 @@ TEST_F(MountCallStateTest, LinkSucceedsWhileItsSourceIsReplacedWithOtherFileType
     ASSERT_EQ(try_link(a / "source", a / "self" / name), 0) << "round " << round;
     ASSERT_EQ(fs::symlink_status(a / name).type(), fs::symlink_status(b / name).type());
   }
+}
+
+using KnownIssueLinkTest = MountCallStateTest;
+
+// With that flag the source may be a descriptor, whose replacement must not be linked.
+TEST_F(KnownIssueLinkTest, LinkThatFollowsSymlinksIsStaleAfterTwoReplacements) {
+  write_text_file(b / "source", "");
+  const auto client = create_client(*cluster);
+  const auto replace_source = [&](const char* name) {
+    EXPECT_TRUE(client->create_file(kRootId, name));
+    EXPECT_TRUE(client->rename(kRootId, name, kRootId, "source"));
+  };
+  const std::jthread first_writer = start_loop([&] { replace_source("first"); });
+  const std::jthread second_writer = start_loop([&] { replace_source("second"); });
+  expect_known_issue_in_any_round("linkat gives ESTALE", [&](const std::string& name) {
+    const int error = try_link(a / "source", a / name, AT_SYMLINK_FOLLOW);
+    EXPECT_TRUE(error == 0 || error == ESTALE) << error;
+    return error == ESTALE;
+  });
 }
 
 TEST_F(MountCallStateTest, FstatSucceedsAfterThatOfAChildThatLeftTheMountedDirectory) {
