@@ -12,4 +12,7 @@ states no size, and gets no check.
 
 The check may use the space that is kept for compactions. Otherwise a full disk could never take the small snapshot that replaces its large, outdated state.
 
+The first version broke `LargeStoreFullDiskTest.RecoveryDeletesTheQuarantinedStoreIfItNeedsTheSpace` twice. Only a full disk released the quarantined store, so now a deferred snapshot does too.
+And a margin for tables of 32 MiB refused a snapshot that had fit before, so its tables now have 8 MiB, like the store's others.
+
 **Test.** `MoveTest.SnapshotWaitsUntilItFitsAndEndsIfItsSpaceIsTaken`.

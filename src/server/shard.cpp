@@ -145,7 +145,12 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
     if (runtime.remove_quarantine) {
       tasks_.spawn(release_blocking_quarantine(
           loop_, pool_, router_, identity.endpoint.server,
-          [this] { return shared_.disk_state.is_old() && runtime_.get_disk_space().is_full(); },
+          [this] {
+            return shared_.disk_state.is_old() &&
+                   (runtime_.get_disk_space().is_full() ||
+                    loop_.get_monotonic_time() <
+                        shared_.snapshot_limiters.space_wait_end_time.load());
+          },
           runtime.remove_quarantine));
     }
   }

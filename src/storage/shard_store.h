@@ -37,7 +37,7 @@ struct StoreOptions {
   // their applied state durable. That bounds the replay after a restart.
   std::uint64_t checkpoint_entry_count = 65536;
   // The keys and values of each table file of a received snapshot.
-  std::size_t snapshot_table_bytes = 32 * kMebibyte;
+  std::size_t snapshot_table_bytes = 8 * kMebibyte;
 };
 
 // What the GroupStores of one event loop share: the cache, the budget for changes and the sync

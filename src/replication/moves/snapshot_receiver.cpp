@@ -15,7 +15,7 @@ namespace {
 // Returns the bytes that a snapshot must leave free, so that a compaction of one of its tables can
 // later free the space of an erased state.
 std::uint64_t get_margin_bytes(const proto::SnapshotChunk& chunk) {
-  return std::min<std::uint64_t>(chunk.cell_bytes(), 40 * kMebibyte);
+  return std::min<std::uint64_t>(chunk.cell_bytes(), 16 * kMebibyte);
 }
 
 }  // namespace
@@ -70,11 +70,14 @@ bool SnapshotReceiver::has_space(const proto::SnapshotChunk& first_chunk) {
   const std::uint64_t required_bytes = first_chunk.cell_bytes() + get_margin_bytes(first_chunk);
   const std::uint64_t free_bytes = replica_.shard.get_store_free_bytes();
   const bool was_short = std::exchange(lacks_space_, free_bytes < required_bytes);
-  if (lacks_space_ && !was_short) {
+  if (!lacks_space_) return true;
+  replica_.shard.limiters.space_wait_end_time =
+      replica_.shard.loop.get_monotonic_time() + replica_.shard.options.snapshot_timeout;
+  if (!was_short) {
     spdlog::warn("group {} cannot catch up: its snapshot needs {} bytes, and {} are free",
                  to_underlying(replica_.group), required_bytes, free_bytes);
   }
-  return !lacks_space_;
+  return false;
 }
 
 bool SnapshotReceiver::begin_transfer(ServerId sender, const proto::SnapshotChunk& first_chunk) {

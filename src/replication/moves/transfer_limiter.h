@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -64,6 +65,8 @@ struct SnapshotLimiters {
   TransferLimiter outbound;
   TransferLimiter inbound;
   runtime::RateLimiter digests;
+  // Until then, an inbound snapshot counts as waiting for space.
+  std::atomic<runtime::MonotonicTime> space_wait_end_time = runtime::MonotonicTime::min();
 };
 
 }  // namespace tetherfs::replication

@@ -209,7 +209,7 @@ TEST_P(ReleasedFeaturesTest, StripesTrashQuotasAclsSealsAndMarksKeepTheirEffect)
               has_exit_status(0));
   EXPECT_EQ(read_text_file(features / "removed"), "private\n");
   EXPECT_GT(getxattr((features / "acl").c_str(), "system.posix_acl_access", nullptr, 0), 0);
-  EXPECT_EQ(get_errno(unlink((features / "sealed/file").c_str())), EPERM);
+  EXPECT_EQ(get_errno(unlink((features / "sealed/file").c_str())), EROFS);
   EXPECT_EQ(get_errno(rename((features / "incomplete").c_str(), (features / "output").c_str())),
             EIO);
   EXPECT_EQ(get_errno(truncate((features / "acl").c_str(), 0)), 0);
