@@ -8,5 +8,6 @@
 
 **Fix.** The command refuses a standard descriptor or a mapping on the mount, and a config file or key whose path leads through the mountpoint, also by a symbolic link. That now holds for a new mount too.
 It removes such paths from every variable of its environment, and children start in `/`. The archive's paths follow `/proc/self/exe`. A removed archive still leaves no successor.
+The first version resolved the paths of all variables, and a reviewer (a model) showed that the command then hung if `HOME` was on a blocked mount. Only the loader's paths are resolved now, and the others are compared as text.
 
-**Test.** `RefusesFilesOnItsOwnMount`, `SuccessorSearchesNoLibraryOnItsMount`, and `SuccessorsStartFromARenamedArchive`.
+**Test.** `RefusesFilesOnItsOwnMount`, `IgnoresABlockedMountInItsEnvironment`, `SuccessorSearchesNoLibraryOnItsMount`, and `SuccessorsStartFromARenamedArchive`.

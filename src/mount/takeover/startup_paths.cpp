@@ -3,6 +3,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <deque>
@@ -94,7 +95,11 @@ void remove_environment_paths(const fs::path& mountpoint) {
         element = fs::absolute(element.empty() ? "." : element);
     }
     std::erase_if(elements, [&](const std::string& element) {
-      return element.starts_with('/') && leads_through(element, mountpoint);
+      if (!element.starts_with('/')) return false;
+      // Resolving a path can block on any mount, but the loader has already used these.
+      if (name.starts_with("LD_")) return leads_through(element, mountpoint);
+      const fs::path path = fs::path(element).lexically_normal();
+      return std::ranges::mismatch(mountpoint, path).in1 == mountpoint.end();
     });
     if (elements.empty()) {
       unsetenv(name.c_str());

@@ -5,8 +5,8 @@
 #include "client/config.h"
 
 // No daemon answers upcalls while a successor starts, so it must use no file of its own mount. Call
-// these in the command that mounts or takes over. Neither sends an upcall for a file in the mount.
-// Each `mountpoint` is a result of validate_mountpoint.
+// these in the command that mounts or takes over. Both resolve only paths that the process has
+// already used. Each `mountpoint` is a result of validate_mountpoint.
 namespace tetherfs::mount {
 
 // Throws SetupError if the path of the config file or of its key leads through `mountpoint`. For a
@@ -15,7 +15,8 @@ void validate_startup_paths(const std::filesystem::path& mountpoint,
                             const client::ClientConfig& config, bool is_takeover);
 
 // Removes each path that leads through `mountpoint` from the environment's variables, which may be
-// lists with colons. The dynamic loader and libraries would open them. Not thread-safe.
+// lists with colons. The dynamic loader and libraries would open them. Follows symbolic links only
+// for the loader's variables. Not thread-safe.
 void remove_environment_paths(const std::filesystem::path& mountpoint);
 
 }  // namespace tetherfs::mount

@@ -154,7 +154,7 @@ TEST_P(MountAclTest, ServersEnforceExistingAclsAndRefuseNewOnesWhileTheyAreOff) 
   EXPECT_EQ(open_as(kNamedMember, a / "top/shared/file"), 0);
 }
 
-TEST_P(MountAclTest, MountWithoutAclsCachesNoNameInADirectoryThatHasOne) {
+TEST_P(MountAclTest, DeniedGroupResolvesNoNameWhileAclsAreOff) {
   fs::create_directories(a / "top/shared/inner");
   ASSERT_EQ(set_acl(a / "top/shared", make_acl(0, 7)), 0);
   ASSERT_THAT(run_as_admin({"configure", "--acls", "off"}), has_exit_status(0));

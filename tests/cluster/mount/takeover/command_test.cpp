@@ -222,5 +222,13 @@ TEST_F(TakeoverCommandTest, SuccessorsStartFromARenamedArchive) {
   EXPECT_EQ(read_content(b / "f"), "xx");
 }
 
+TEST_F(TakeoverCommandTest, IgnoresABlockedMountInItsEnvironment) {
+  const auto pause = pause_daemon(mount_b->get_pid());
+  Arguments command = make_tetherfs_command({"mount", "--takeover", "--timeout-seconds", "60",
+                                             "--config", cluster->get_client_config(), a});
+  command.insert(command.begin(), {"env", "HOME=" + (b / "user").string()});
+  EXPECT_THAT(run_command(command), has_exit_status(0));
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test
