@@ -66,12 +66,17 @@ Task<void> wait_for_next_poll(runtime::EventLoop& loop, const BusyPoller& poller
 }
 
 Task<void> poll_owners(MountState& state) {
+  runtime::MonotonicTime root_poll_time = state.loop.get_monotonic_time();
   for (ObjectId cursor{};;) {
     const std::uint64_t last_descriptor = state.descriptors.get_last_descriptor();
     co_await wait_for_next_poll(state.loop, state.poller, kOwnerPollInterval);
-    const auto objects =
-        state.descriptors.list_objects(last_descriptor, cursor, kMaxObjectsPerPoll);
+    auto objects = state.descriptors.list_objects(last_descriptor, cursor, kMaxObjectsPerPoll);
     cursor = objects.size() == kMaxObjectsPerPoll ? *objects.rbegin() : ObjectId{};
+    if (const auto now = state.loop.get_monotonic_time();
+        now - root_poll_time >= kIdlePollInterval) {
+      root_poll_time = now;
+      objects.insert(state.nodes.get_root_object());
+    }
     if (objects.empty()) continue;
     std::vector<Handle> handles;
     handles.reserve(objects.size());

@@ -10,7 +10,8 @@ namespace tetherfs::mount {
 Task<void> wait_for_next_poll(runtime::EventLoop& loop, const BusyPoller& poller,
                               runtime::Duration interval);
 
-// Updates the owners of open objects, which fchmod(2), fchown(2) and futimens(2) check.
+// Updates the owners of open objects, which fchmod(2), fchown(2) and futimens(2) check. Every 20 s
+// also that of the root, whose path has no lookup.
 Task<void> poll_owners(MountState& state);
 
 // Updates the dentries of working directories, which getcwd(2) reads, and of mountpoints, whose

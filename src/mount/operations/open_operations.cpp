@@ -74,6 +74,9 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
     std::ignore = state.threads.record_open(upcall.get_thread(), id, /*is_orphan=*/false);
   }
   if (object->type != ObjectType::kFile) co_return add_directory_descriptor(upcall, id);
+  // The servers then check each use of a file of root, whose group may change.
+  if (state.client.get_principal().squashes_root && upcall.get_thread() != kUnknownThread)
+    context = upcall.get_context();
   vfs::OpenRequest request{upcall.get_thread(), flags, std::move(context.credentials)};
   const auto descriptor = co_await state.files.open(node, *object, std::move(request));
   if (!descriptor) co_return descriptor.error();

@@ -11,6 +11,7 @@
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/security/key_commands.h"
 #include "cluster/support/command_matchers.h"
+#include "cluster/support/run_as.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -60,6 +61,23 @@ TEST_F(MountKeyScopeTest, WriteToAFileThatLeftTheProjectFailsAndIsNotPublished) 
   }
   EXPECT_EQ(read_content(b / "moved"), "inside");
   EXPECT_EQ(try_rename(b / "moved", b / "published"), EIO);
+}
+
+TEST_F(MountKeyScopeTest, SquashedDescriptorHasTheOpenersGroups) {
+  const TestMount squashed(*cluster, "squashed",
+                           {"--config", write_config("1.key", {"--root-squash"})},
+                           PidNamespace::kShared);
+  write_text_file(a / "file", "old");
+  fs::permissions(a / "file", fs::perms{0666});
+  const Credentials user{.uid = 1001, .gid = 1001, .supplementary_groups = {2001}};
+  FileDescriptor file;
+  run_as(user, [&] { file = open_file(squashed.get_path() / "file", O_RDWR | O_SYNC); });
+  ASSERT_EQ(get_errno(chown((a / "file").c_str(), 0, 2001)), 0);
+  fs::permissions(a / "file", fs::perms{0660});
+  run_as(user, [&] {
+    EXPECT_EQ(read_content(file), "old");
+    EXPECT_EQ(try_write(file, "new"), 0);
+  });
 }
 
 }  // namespace

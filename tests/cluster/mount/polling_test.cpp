@@ -99,5 +99,11 @@ TEST_F(MountPollingTest, NewOwnerCanFchmodAnEarlierDescriptor) {
   }
 }
 
+TEST_F(MountPollingTest, NewOwnerCanChmodTheMountpoint) {
+  const Credentials new_owner{.uid = 1001, .gid = 2001};
+  ASSERT_EQ(get_errno(chown(b.c_str(), new_owner.uid, new_owner.gid)), 0);
+  run_as(new_owner, [&] { EXPECT_TRUE(wait_until([&] { return chmod(a.c_str(), 0711) == 0; })); });
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test

@@ -130,6 +130,24 @@ TEST_F(TakeoverRepeatedCallTest, LinkSucceedsDespiteALaterChown) {
   EXPECT_EQ(run_with_kill(FUSE_LINK, link_as_owner, change_owner), 0);
 }
 
+// The file is so large that no read-ahead caches its first page.
+TEST_F(TakeoverRepeatedCallTest, DaemonSurvivesItsOwnCachedRead) {
+  constexpr std::size_t kFileBytes = std::size_t{256} << 20;
+  remount_a("no_direct_io");
+  write_text_file(b / "f", "");
+  fs::resize_file(b / "f", kFileBytes);
+  const FileDescriptor file = open_file(a / "f", O_RDWR);
+  const SharedMapping mapping(file, kFileBytes);
+  const FileDescriptor lock = open_file(a / "lock", O_RDWR | O_CREAT);
+  ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
+  mapping.store("kept", kFileBytes - 4);
+  EXPECT_EQ(get_errno(flock(lock.get(), LOCK_UN)), 0);
+  const auto client = create_client(*cluster);
+  const ObjectId id = get_value(client->lookup_path("/f")).id;
+  EXPECT_EQ(get_value(client->read(id, kFileBytes - 4, 4)).data, "kept");
+  EXPECT_TRUE(is_process_running(mount_a->get_pid()));
+}
+
 // Only the mount `a` is the client host 0 of the proxy.
 class TakeoverOutageTest : public ProxiedMountTest {
  protected:
