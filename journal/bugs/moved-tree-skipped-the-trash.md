@@ -14,7 +14,7 @@ Each removal now also writes an unverified removal, if any project keeps trash. 
 about 5 s. Otherwise it reads the ancestors of their directories, and adds or moves the entries. A directory stores when it last changed its project, so an earlier removal stays where it was.
 A listing and the collection of an orphan first finish the records that precede them. A removed sealed tree passes its project down, because no retag enters it.
 
-The cost is one more cell per removal, a log entry per 256 removals, and a query per directory and ancestor during and for 30 s after a retag or a failover. It needs feature version 6.
+The cost is one more cell per removal, a log entry per 256 removals, and a query per directory and ancestor of another partition during and for 30 s after a retag or a failover. It needs feature version 6.
 If the tree leaves the project again within the second before the check, the entry stays in the project that the directory had stored.
 
 Tests: `MovedTreeTrashTest`, `UsageAggregatorTest.ProjectsAreCurrentOnlyLongAfterARetagOrALateReport`.

@@ -1,6 +1,7 @@
 #include "chunk/catalog.h"
 
 #include <algorithm>
+#include <iterator>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -78,6 +79,8 @@ Catalog::Changes Catalog::apply(const proto::ChunkCommand& command,
   if (header_.has_stripe_totals() || stripes_.get_totals().stripe_count() > 0) {
     *header_.mutable_stripe_totals() = stripes_.get_totals();
   }
+  header_.set_swept_recovery_term(
+      std::max(header_.swept_recovery_term(), command.swept_recovery_term()));
   if (get_key(command.watermark()) > get_watermark()) {
     *header_.mutable_watermark() = command.watermark();
   }
@@ -220,6 +223,19 @@ bool Catalog::is_replicated(ChunkKey key) const {
 
 std::vector<ChunkKey> Catalog::list_replicated(ChunkKey first, std::size_t max_count) const {
   return list_keys(store_, kReplicatedChunkTable, first, max_count);
+}
+
+std::vector<ChunkKey> Catalog::list_chunks(ChunkKey first, std::size_t max_count) const {
+  std::vector<ChunkKey> keys;
+  std::ranges::merge(list_replicated(first, max_count),
+                     list_keys(store_, kCodedChunkTable, first, max_count),
+                     std::back_inserter(keys));
+  keys.resize(std::min(keys.size(), max_count));
+  return keys;
+}
+
+bool Catalog::is_unconfirmed(ChunkKey key) const {
+  return store_.get({kUnconfirmedTable, key.term}, make_column(key)).has_value();
 }
 
 std::vector<ChunkKey> Catalog::list_unconfirmed(ChunkKey first, std::size_t max_count) const {

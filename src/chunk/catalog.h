@@ -53,6 +53,8 @@ class Catalog {
   [[nodiscard]] bool prefetch_coded(ChunkKey key) const;
   [[nodiscard]] bool is_listed(ChunkKey key) const { return find_chunk(key).has_value(); }
   [[nodiscard]] bool is_replicated(ChunkKey key) const;
+  [[nodiscard]] bool is_unconfirmed(ChunkKey key) const;
+  [[nodiscard]] Term get_swept_recovery_term() const { return header_.swept_recovery_term(); }
   // A chunk below the watermark that is not listed never will be. That holds at every applied
   // index, however far behind the replica is.
   [[nodiscard]] ChunkKey get_watermark() const { return get_key(header_.watermark()); }
@@ -70,6 +72,7 @@ class Catalog {
   [[nodiscard]] std::vector<ChunkKey> list_replicated(ChunkKey first, std::size_t max_count) const;
   // A chunk is unconfirmed until the leader has learned that its owner references it.
   [[nodiscard]] std::vector<ChunkKey> list_unconfirmed(ChunkKey first, std::size_t max_count) const;
+  [[nodiscard]] std::vector<ChunkKey> list_chunks(ChunkKey first, std::size_t max_count) const;
 
  private:
   void add_chunk(ChunkKey key, const proto::ChunkRecord& record);

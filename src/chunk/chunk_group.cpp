@@ -146,6 +146,7 @@ Task<Result<proto::LookupChunksReply>> ChunkGroup::lookup_chunks(
   proto::LookupChunksReply reply;
   for (const proto::ChunkId& chunk : request.chunks()) {
     if (GroupId{chunk.group()} != replica_.get_group()) co_return Error::kInvalidArgument;
+    if (files_.is_lost(get_key(chunk))) reply.add_lost_indexes(reply.records_size());
     *reply.add_records() = catalog_.find_chunk(get_key(chunk)).value_or(proto::ChunkRecord());
   }
   reply.set_chunk_count(catalog_.get_chunk_count());

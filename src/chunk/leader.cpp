@@ -21,6 +21,7 @@ constexpr runtime::Duration kWatermarkDelay = std::chrono::milliseconds(200);
 constexpr runtime::Duration kMaxAttemptInterval = std::chrono::seconds(1);
 constexpr runtime::Duration kOwnerCheckTimeout = std::chrono::seconds(1);
 constexpr runtime::Duration kMinCollectionInterval = std::chrono::milliseconds(10);
+constexpr runtime::Duration kSweepPause = std::chrono::milliseconds(10);
 // A leader whose memory was restored repeats its term and its counter. A step that depends on the
 // chunk keeps it from giving a lost chunk's id to other bytes. A term has space for 2^40 chunks.
 constexpr std::uint64_t kMaxCounterStep = std::uint64_t{1} << 24;
@@ -241,6 +242,41 @@ Task<void> Leader::collect_periodically() {
 void Leader::start_collection() {
   if (collection_task_.get_task_count() == 0)
     collection_task_.spawn(collect_chunks(collectable_end_));
+  if (sweep_task_.get_task_count() == 0) sweep_task_.spawn(sweep_chunks());
+}
+
+// A forced recovery of this group or of a partition may leave confirmed chunks without a file. They
+// are kept until the operator has declared the recovery final, because a better log may list them.
+Task<void> Leader::sweep_chunks() {
+  const proto::ClusterMap& map = shard_.cluster_map;
+  const Term recovery_term = map.coding().collectable_recovery_term();
+  if (recovery_term <= catalog_.get_swept_recovery_term() ||
+      !protocol::is_feature_active(map, protocol::Feature::kChunkSweeps)) {
+    co_return;
+  }
+  bool is_complete = true;
+  for (ChunkKey first;;) {
+    co_await runtime::sleep_for(shard_.loop, kSweepPause);
+    std::vector<ChunkKey> keys = catalog_.list_chunks(first, kMaxChunkBatch);
+    if (keys.empty()) break;
+    first = keys.back().get_successor();
+    std::erase_if(keys, [this](ChunkKey key) { return catalog_.is_unconfirmed(key); });
+    proto::ChunkCommand command =
+        co_await fence_chunks(shard_, replica_.get_group(), catalog_, keys);
+    if (map.awaits_tree_repair() || protocol::get_history_id(map.history()) > recovery_term ||
+        protocol::get_last_recovery_term(map) > recovery_term) {
+      co_return;
+    }
+    is_complete &= std::cmp_equal(command.confirmed_chunks_size() + command.deleted_chunks_size(),
+                                  keys.size());
+    command.clear_confirmed_chunks();
+    if (command.deleted_chunks().empty()) continue;
+    if (!co_await propose(next_key_.term, command)) co_return;
+    shard_.counters.chunks_collected += command.deleted_chunks_size();
+  }
+  proto::ChunkCommand command;
+  command.set_swept_recovery_term(recovery_term);
+  if (is_complete) std::ignore = co_await propose(next_key_.term, std::move(command));
 }
 
 // Confirms or deletes the unconfirmed chunks below `end`. Failures wait for the next pass.

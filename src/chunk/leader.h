@@ -30,7 +30,10 @@ class Leader {
   void start_collection_timer();
 
   void begin_term(Term term);
-  void end_term() { collection_task_.cancel_all(); }
+  void end_term() {
+    collection_task_.cancel_all();
+    sweep_task_.cancel_all();
+  }
   // While this is set, write_chunk gives Error::kUnavailable, and its caller tries another group.
   void set_writes_paused(bool is_paused) { are_writes_paused_ = is_paused; }
 
@@ -65,6 +68,7 @@ class Leader {
   Task<void> collect_periodically();
   void start_collection();
   Task<void> collect_chunks(ChunkKey end);
+  Task<void> sweep_chunks();
 
   ShardContext& shard_;
   replication::Replica& replica_;
@@ -82,6 +86,7 @@ class Leader {
   runtime::TaskScope distributions_;
   runtime::TaskScope watermark_task_;
   runtime::TaskScope collection_task_;
+  runtime::TaskScope sweep_task_;
   runtime::TaskScope timer_task_;
 };
 

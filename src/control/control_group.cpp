@@ -214,6 +214,13 @@ std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
   }
   map_ = std::move(*next_map);
   replica_.get_store().put(kMapRow, kMapColumn, map_->SerializeAsString());
+  if (decoded.has_recovered_map() && !projects_.projects().empty() &&
+      protocol::is_feature_active(*map_, protocol::Feature::kRecoveredRetentions)) {
+    for (proto::Project& project : *projects_.mutable_projects())
+      project.set_may_have_lost_retention(true);
+    projects_.set_version(projects_.version() + 1);
+    replica_.get_store().put(kProjectRow, kProjectColumn, projects_.SerializeAsString());
+  }
   on_map_changed_(*map_);
   return Result<void>();
 }

@@ -127,8 +127,9 @@ std::string format_report(const FsckReport& report) {
                         defect.description);
   }
   for (const ObjectId file : report.unreadable_files) {
-    text +=
-        fmt::format("unreadable: object {}: a stripe lacks too many fragments\n", format_id(file));
+    text += fmt::format(
+        "unreadable: object {}: a chunk is lost, or a stripe lacks too many fragments\n",
+        format_id(file));
   }
   if (report.has_spill_failed) text += "a temporary file failed, so the check is incomplete\n";
   if (report.has_unconfirmed_cycle) {

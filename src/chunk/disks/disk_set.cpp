@@ -61,7 +61,9 @@ bool DiskSet::attach_disk(DiskRuntime disk) {
   if (!is_attachable(disk.id)) return false;
   spdlog::info("disk {} at {} is attached", format_config_id(disk.id), disk.path);
   const bool has_files = !disk.is_empty;
+  const bool is_unused = disk.is_empty && !entries_.contains(disk.id);
   Entry& entry = entries_[disk.id];
+  if (is_unused) entry.record.set_is_unused(true);
   entry.record.set_id(disk.id);
   entry.record.set_path(disk.path);
   entry.record.set_capacity_bytes(disk.initial_space.total_bytes());
@@ -159,7 +161,12 @@ void DiskSet::follow_cluster_map(const proto::ClusterMap& map, ServerId server) 
 // An earlier release cannot find chunks on data disks, so they get none while a downgrade is
 // possible.
 void DiskSet::update_roles() {
-  if (is_feature_active_ && entries_.size() > 1) {
+  bool has_data_disk = false;
+  for (auto& [id, entry] : entries_) {
+    if (is_feature_active_ && entry.is_attached()) entry.record.clear_is_unused();
+    has_data_disk |= id != kBuiltinDisk && !entry.record.is_unused();
+  }
+  if (is_feature_active_ && has_data_disk) {
     raise_state(entries_.at(kBuiltinDisk), DiskRecord::REMOVING, {});
   }
   for (const auto& [id, entry] : entries_) {

@@ -53,6 +53,7 @@ class LocalFiles {
   // The listed chunks that are known to have no intact file.
   [[nodiscard]] std::size_t get_missing_count() const { return fetcher_.get_missing_count(); }
   [[nodiscard]] std::uint64_t get_missing_digest() const { return fetcher_.get_missing_digest(); }
+  [[nodiscard]] bool is_lost(ChunkKey key) const { return fetcher_.is_lost(key); }
   // Those of them that no replica can supply.
   [[nodiscard]] std::size_t get_lost_count() const { return fetcher_.get_lost_count(); }
   // True from the instant at which a disk is lost, so no move counts the copies that it had.

@@ -98,6 +98,7 @@ Refusal set_trash_policy(const proto::TrashPolicy& policy, proto::ProjectTable& 
   for (proto::Project& project : *table.mutable_projects()) {
     if (project.id() != policy.project()) continue;
     project.set_trash_retention_seconds(policy.retention_seconds());
+    project.clear_may_have_lost_retention();
     return {};
   }
   return fmt::format("no project has the id {}", policy.project());

@@ -169,6 +169,7 @@ proto::ReportUsageReply UsageAggregator::make_reply(const proto::ReportUsageRequ
     proto::TrashPolicy& policy = *reply.add_trash_policies();
     policy.set_project(project.id());
     policy.set_retention_seconds(project.trash_retention_seconds());
+    policy.set_is_lower_bound(project.may_have_lost_retention());
     if (get_partition(ObjectId{project.root()}) != GroupId{report.partition()}) continue;
     (*reply.add_projects() = project).clear_name();
   }

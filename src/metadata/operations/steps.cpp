@@ -43,8 +43,13 @@ Result<StepResult> check_add_link(View& view, const Step& step) {
   const auto stored = check_writes_stored(*object, view.get_command_time(),
                                           step.get_if<Step::AddLink>()->write_barrier_time);
   if (!stored) return stored.error();
+  // No retag reaches an unnamed file, and its only link moves all its bytes like a rename.
+  const PartitionState& state = view.get_state();
+  const std::uint64_t project = step.get_if<Step::AddLink>()->project;
   const auto admitted =
-      view.get_state().usage.check_boundary(*object, step.get_if<Step::AddLink>()->project);
+      object->is_orphan() && state.header.has_feature(protocol::Feature::kUnnamedFileTransfer)
+          ? state.usage.check_transfer(*object, project)
+          : state.usage.check_boundary(*object, project);
   if (!admitted) return admitted.error();
   return StepResult{{}, static_cast<const Attributes&>(*object)};
 }

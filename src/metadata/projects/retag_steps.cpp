@@ -1,6 +1,7 @@
 #include "metadata/projects/retag_steps.h"
 
 #include "base/probe.h"
+#include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -104,6 +105,15 @@ proto::ProjectTag make_project_tag(const PartitionState& state, const Object& ob
   tag.set_is_charged(state.objects.is_counted(object.id) && get_charge(object) != Usage());
   tag.set_is_trash(get_charge(object).trash_file_count != 0);
   return tag;
+}
+
+proto::GetProjectReply describe_project(const PartitionState& state, const Object& object) {
+  proto::GetProjectReply reply;
+  *reply.mutable_tag() = make_project_tag(state, object);
+  reply.set_link_version(object.link_version);
+  reply.set_last_parent(to_underlying(object.first_link.directory));
+  reply.set_project_change_time(protocol::encode_time(object.project_change_time));
+  return reply;
 }
 
 }  // namespace tetherfs::metadata

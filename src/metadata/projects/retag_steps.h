@@ -22,6 +22,9 @@ void on_first_link_replaced(PartitionState& state, const Object& object, LogInde
 
 [[nodiscard]] ProjectRoots list_project_roots(const PartitionState& state);
 [[nodiscard]] proto::ProjectTag make_project_tag(const PartitionState& state, const Object& object);
+// Sets the fields that follow from the record of `object`.
+[[nodiscard]] proto::GetProjectReply describe_project(const PartitionState& state,
+                                                      const Object& object);
 
 // Call whenever an object changes its project.
 void count_retag(PartitionState& state);

@@ -177,14 +177,11 @@ Task<Result<void>> UsageReporter::handle_get_project(const proto::GetProjectRequ
     if (request.includes_trash()) view.include_trash();
     const auto object = view.read_object(lock, Via::kDescriptor);
     if (!object) return object.error();
-    *reply.mutable_tag() = make_project_tag(state, *object);
+    reply = describe_project(state, *object);
     reply.set_is_retag_pending(state.intents.is_locked(lock, std::nullopt) ||
                                state.retags.contains({object->project, object->id}) ||
                                state.retags.contains({RetagQueue::kParentProject, object->id}));
     reply.set_retag_count(state.header->retag_count());
-    reply.set_link_version(object->link_version);
-    reply.set_last_parent(to_underlying(object->first_link.directory));
-    reply.set_project_change_time(protocol::encode_time(object->project_change_time));
     for (const UsageScope scope : UsageScope{object->project, request.uid()}.list_quota_scopes()) {
       if (const auto quota = state.usage.find_quota(scope)) {
         *reply.add_quotas() = encode_quota(scope, *quota);

@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include <absl/algorithm/container.h>
+
 #include "metadata/operations/queries.h"
 #include "metadata/scan/chunk_lookups.h"
 #include "metadata/scan/snapshot_scan.h"
@@ -32,7 +34,9 @@ Task<void> add_unlisted_extents(ShardContext& shard, const ChunkLookup& lookup,
   }
   for (int index = 0; index < lookup.request.chunks_size(); ++index) {
     if (!response || index >= response->lookup_chunks().records_size() ||
-        !is_chunk_listed(*lookup.items[index], response->lookup_chunks().records(index))) {
+        !is_chunk_listed(*lookup.items[index], response->lookup_chunks().records(index)) ||
+        absl::c_linear_search(response->lookup_chunks().lost_indexes(),
+                              static_cast<std::uint32_t>(index))) {
       *unlisted_extents.Add() = *lookup.items[index];
     }
   }

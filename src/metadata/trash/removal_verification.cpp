@@ -4,10 +4,12 @@
 #include <chrono>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <utility>
 #include <vector>
 
+#include "metadata/projects/retag_steps.h"
 #include "protocol/trash.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
@@ -21,12 +23,34 @@ constexpr std::size_t kMaxCachedDirectoryCount = 65536;
 using Removals = std::vector<TrashTable::UnverifiedRemoval>;
 
 struct Directory {
-  ObjectId parent{};  // 0 for a project root, for the root, and if the directory no longer exists.
-  std::uint64_t root_project = 0;
+  // 0 at the end of a chain: for a project root, the root, and a directory that no longer exists.
+  ObjectId parent{};
+  // Both cover the ancestors before `parent`.
+  std::uint64_t project = 0;
   Timestamp project_change_time;
 };
 
 using Directories = std::map<ObjectId, Directory>;
+
+Directory make_directory(ObjectId id, const proto::GetProjectReply& reply) {
+  Directory directory{.project_change_time = protocol::decode_time(reply.project_change_time())};
+  if (reply.tag().is_root()) {
+    directory.project = reply.tag().project();
+  } else if (id != kRootId) {
+    directory.parent = ObjectId{reply.last_parent()};
+  }
+  return directory;
+}
+
+// The applied state has every change that precedes a logged removal, unless that is an intent.
+std::optional<Directory> find_local_directory(const PartitionState& state, ObjectId id) {
+  if (!state.is_local(id) || state.intents.is_locked({id, Lock::Scope::kLinks, {}}, std::nullopt) ||
+      !state.store.prefetch_cells(state.objects.get_row(id), kRecordColumn, /*cell_count=*/0)) {
+    return std::nullopt;
+  }
+  const auto object = state.objects.find_including_trashed(id);
+  return object ? make_directory(id, describe_project(state, *object)) : Directory();
+}
 
 Task<Result<Directory>> read_directory(ShardContext& shard, ObjectId id) {
   proto::Request request = make_request(get_partition(id));
@@ -35,48 +59,55 @@ Task<Result<Directory>> read_directory(ShardContext& shard, ObjectId id) {
   const auto response = co_await shard.caller.call(std::move(request), shard.make_deadline());
   if (response.has_error(Error::kStale)) co_return Directory();
   if (!response) co_return response.error();
-  const proto::GetProjectReply& reply = response->project();
-  Directory directory{.project_change_time = protocol::decode_time(reply.project_change_time())};
-  if (reply.tag().is_root()) {
-    directory.root_project = reply.tag().project();
-  } else if (id != kRootId) {
-    directory.parent = ObjectId{reply.last_parent()};
-  }
-  co_return directory;
+  co_return make_directory(id, response->project());
 }
 
 // Adds the directories of `removals`, and their ancestors up to a project root.
-Task<Result<void>> read_ancestors(ShardContext& shard, const Removals& removals,
+Task<Result<void>> read_ancestors(LeaderTerm& term, const Removals& removals,
                                   Directories& directories) {
+  const auto is_known = [&](ObjectId id) { return id == ObjectId{} || directories.contains(id); };
   std::set<ObjectId> ids;
   for (const auto& removal : removals) ids.insert(removal.directory);
-  while (true) {
-    std::erase_if(ids, [&](ObjectId id) { return id == ObjectId{} || directories.contains(id); });
-    if (ids.empty()) co_return {};
-    std::vector<Task<Result<Directory>>> reads;
-    reads.reserve(ids.size());
-    for (const ObjectId id : ids) reads.push_back(read_directory(shard, id));
-    const auto results = co_await runtime::when_all(shard.loop, std::move(reads));
-    auto result = results.begin();
+  while (!ids.empty()) {
+    co_await runtime::sleep_for(term.shard.loop, {});
+    if (!term.is_active()) co_return Error::kNotLeader;
+    std::set<ObjectId> queried_ids;
     for (const ObjectId id : std::exchange(ids, {})) {
+      if (is_known(id)) continue;
+      if (const std::optional<Directory> directory = find_local_directory(term.state, id)) {
+        ids.insert(directories.emplace(id, *directory).first->second.parent);
+      } else {
+        queried_ids.insert(id);
+      }
+    }
+    std::vector<Task<Result<Directory>>> reads;
+    reads.reserve(queried_ids.size());
+    for (const ObjectId id : queried_ids) reads.push_back(read_directory(term.shard, id));
+    const auto results = co_await runtime::when_all(term.shard.loop, std::move(reads));
+    for (auto result = results.begin(); const ObjectId id : queried_ids) {
       if (!*result) co_return result->error();
       ids.insert(directories.emplace(id, **result++).first->second.parent);
     }
   }
+  co_return {};
 }
 
-// Returns 0 if the directory is in no project, or has entered its project after the removal.
-std::uint64_t find_project(const TrashTable::UnverifiedRemoval& removal,
-                           const Directories& directories) {
-  auto entry = directories.find(removal.directory);
-  // A forced recovery may leave a cycle.
-  for (std::size_t depth = 0; entry != directories.end() && depth < directories.size(); ++depth) {
-    const Directory& directory = entry->second;
-    if (directory.project_change_time > removal.key.removal_time) break;
-    if (directory.root_project != 0) return directory.root_project;
-    entry = directories.find(directory.parent);
+// Returns 0 if the directory is in no project, or has entered its project after the removal. Ends
+// the chain at each directory that it passes.
+std::uint64_t find_project(const TrashTable::UnverifiedRemoval& removal, Directories& directories) {
+  std::vector<Directory*> chain;
+  for (ObjectId id = removal.directory; id != ObjectId{};) {
+    chain.push_back(&directories.at(id));
+    id = std::exchange(chain.back()->parent, {});  // That also ends a cycle of a forced recovery.
   }
-  return 0;
+  Directory result;
+  for (Directory* directory : std::views::reverse(chain)) {
+    if (directory->project == 0) directory->project = result.project;
+    directory->project_change_time =
+        std::max(directory->project_change_time, result.project_change_time);
+    result = *directory;
+  }
+  return result.project_change_time > removal.key.removal_time ? 0 : result.project;
 }
 
 // Without `directories`, each removal keeps its project.
@@ -91,7 +122,7 @@ Task<Result<void>> end_removals(LeaderTerm& term, LogIndex max_index, Directorie
     if (removals.empty()) co_return {};
     if (directories != nullptr) {
       if (directories->size() > kMaxCachedDirectoryCount) directories->clear();
-      const auto status = co_await read_ancestors(term.shard, removals, *directories);
+      const auto status = co_await read_ancestors(term, removals, *directories);
       if (!status) co_return status;
       if (!term.is_active()) co_return Error::kNotLeader;
     }

@@ -54,8 +54,9 @@ Task<Result<void>> TrashCollector::log_policies(
   proto::PartitionCommand command;
   for (const proto::TrashPolicy& policy : policies) {
     const auto stored = stored_policies.extract(policy.project());
-    if (std::cmp_not_equal(stored ? stored.mapped().retention.count() : 0,
-                           policy.retention_seconds())) {
+    const std::uint64_t stored_seconds = stored ? stored.mapped().retention.count() : 0;
+    if (policy.retention_seconds() > stored_seconds ||
+        (policy.retention_seconds() < stored_seconds && !policy.is_lower_bound())) {
       *command.mutable_set_trash_policies()->add_policies() = policy;
     }
   }

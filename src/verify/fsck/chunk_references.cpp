@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include "metadata/scan/chunk_lookups.h"
@@ -54,6 +55,10 @@ Task<void> check_batch(ClusterReader& reader, const metadata::ChunkLookup& batch
     std::optional<Defect> defect = find_defect(item, reply->records(index));
     if (defect && co_await is_still_referenced(reader, item)) {
       report.defects.push_back(std::move(*defect));
+    }
+    if (absl::c_linear_search(reply->lost_indexes(), static_cast<std::uint32_t>(index)) &&
+        co_await reader.is_chunk_unreadable(get_chunk(item))) {
+      report.unreadable_files.insert(ObjectId{item.object()});
     }
   }
 }

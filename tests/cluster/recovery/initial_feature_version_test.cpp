@@ -53,6 +53,25 @@ TEST_F(InitialFeatureVersionTest, StatusWaitsForTheVersion) {
   EXPECT_EQ(get_status(cluster_)["feature_version"], protocol::kMaxFeatureVersion);
 }
 
+TEST_F(InitialFeatureVersionTest, WithdrawnStandbyDisksLeaveTheChunksInTheDataDirectories) {
+  for (const int server : {1, 2, 3}) {
+    set_config_value(cluster_, server, "feature_version", "4");
+    const std::filesystem::path disk = cluster_.get_scratch_directory() / std::to_string(server);
+    std::filesystem::create_directory(disk);
+    ASSERT_THAT(run_disk_add(cluster_, server, {"--allow-shared-file-system", disk}),
+                has_exit_status(0));
+  }
+  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2, 3}));
+  cluster_.wait_until_replicated();
+  ASSERT_TRUE(wait_until([&] {
+    return nlohmann::json::parse(run_disk_command(cluster_, {"list", "--json"}).output)["disks"]
+               .size() == 6;
+  }));
+  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "chunk_directories", "[]");
+  cluster_.set_feature_version({1, 2, 3}, protocol::kMaxFeatureVersion);
+  SavedFiles(cluster_).expect_intact();
+}
+
 TEST_F(InitialFeatureVersionTest, DataDiskStaysEmptyWhileADowngradeIsPossible) {
   for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "4");
   const std::filesystem::path disk = cluster_.get_scratch_directory() / "disk";

@@ -293,6 +293,21 @@ TEST_F(TrashTest, RemovedLinkIsCopiedIfItsFileIsBeyondAQuota) {
   EXPECT_EQ(get_usage().byte_count, 7);
 }
 
+TEST_F(TrashTest, UnnamedFileFromBeforeItsProjectIsLinkedWithinTheQuota) {
+  const ObjectId root = create_directory(kRootId, "new", 0);
+  std::vector<ObjectId> files;
+  for (int count = 0; count < 2; ++count) {
+    const CreateOptions options{.content = "12345", .naming = FileNaming::kUnnamed};
+    files.push_back(run(client_->create_file({}, root, "", options)).value().attributes.id);
+  }
+  project_ = create_project(root, "new");
+  set_quota(8);
+  EXPECT_TRUE(run(client_->create_link({}, files[0], root, "first")));
+  EXPECT_TRUE(
+      run(client_->create_link({}, files[1], root, "second")).has_error(Error::kQuotaExceeded));
+  EXPECT_EQ(get_usage().byte_count, 5);
+}
+
 class LateCompactionTrashTest : public TrashTest {
  protected:
   LateCompactionTrashTest() : TrashTest({.metadata = {.compaction_delay = kCompactionDelay}}) {}

@@ -1,12 +1,14 @@
 // A chunk that no replica can supply does not keep its group from replacing a server, and the
 // group gets it back if that server returns.
 #include <chrono>
+#include <set>
 #include <string>
 
 #include <gtest/gtest.h>
 
 #include "chunk/files/chunk_file.h"
 #include "protocol/cluster_map.h"
+#include "unit/server/client/tree_check.h"
 #include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {
@@ -114,6 +116,14 @@ class LostChunkTest : public testing::Test {
 TEST_F(LostChunkTest, MoveEndsAlthoughNoReplicaHasTheChunk) {
   write_and_remove_chunks({1, 2, 3});
   expect_replacement_of_server_3();
+}
+
+TEST_F(LostChunkTest, FsckListsTheFilesOfLostChunks) {
+  write_and_remove_chunks({1, 2, 3});
+  for (const std::uint32_t server : {1, 2, 3}) cluster_.restart_server(server);
+  cluster_.get_simulation().run_for(1min);
+  EXPECT_EQ(run_fsck(cluster_).unreadable_files,
+            std::set<ObjectId>(lost_files_.begin(), lost_files_.end()));
 }
 
 TEST_F(LostChunkTest, RepairEndsAlthoughOnlyTheDeadServerHasTheChunk) {
