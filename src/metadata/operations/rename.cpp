@@ -78,7 +78,8 @@ Result<void> replace_target(Execution& execution, EntryTarget moved, const Entry
     return moved.is_directory() ? Error::kNotDirectory : Error::kIsDirectory;
   }
   Step::RemoveLink removal = execution.make_removal(target, target_entry);
-  if (is_planted(PlantedBug::kReplacedFileSkipsTrash)) removal.project = 0;
+  if (is_planted(PlantedBug::kReplacedFileSkipsTrash))
+    removal.project = removal.directory_version = 0;
   if (records_replacement && !moved.is_directory() &&
       get_partition(moved.id) != get_partition(replaced->id)) {
     removal.replacement = moved.id;
