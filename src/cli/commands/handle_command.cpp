@@ -1,5 +1,3 @@
-#include <unistd.h>
-
 #include <chrono>
 #include <filesystem>
 #include <memory>
@@ -10,6 +8,7 @@
 #include "base/escape.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "client/process_credentials.h"
 #include "tetherfs/blocking_client.h"
 #include "tetherfs/handle.h"
 
@@ -23,18 +22,10 @@ struct HandleArguments {
   std::string operand;  // A path or a handle.
 };
 
-Credentials get_process_credentials() {
-  Credentials credentials{.uid = geteuid(), .gid = getegid()};
-  std::vector<gid_t>& groups = credentials.supplementary_groups;
-  groups.resize(getgroups(0, nullptr));
-  groups.resize(getgroups(static_cast<int>(groups.size()), groups.data()));
-  return credentials;
-}
-
 BlockingClient create_client(const HandleArguments& arguments) {
   const std::chrono::duration<double> timeout(arguments.timeout_seconds);
   return BlockingClient(arguments.config_path,
-                        {.credentials = get_process_credentials(),
+                        {.credentials = client::get_process_credentials(),
                          .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)},
                         arguments.client_options);
 }

@@ -42,5 +42,15 @@ TEST_F(ArgumentTest, DiskPathMustBeUtf8) {
   EXPECT_EQ(read_text_file(config), previous_text);
 }
 
+TEST_F(ArgumentTest, ErrorNamesTheLimitOfGroups) {
+  if (geteuid() != 0) GTEST_SKIP() << "setting groups requires root";
+  std::string groups = "3000";
+  for (int group = 3001; group <= 4024; ++group) groups += "," + std::to_string(group);
+  Arguments command =
+      make_tetherfs_command({"fs", "ls", "/", "--config", cluster.get_client_config()});
+  command.insert(command.begin(), {"setpriv", "--groups", groups});
+  EXPECT_THAT(run_command(command), has_failure(1, "has 1025 supplementary groups"));
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test
