@@ -116,3 +116,4 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The mount's own cost](upcall-cost.md)
 - [Unstored writes during an upgrade](upgrade-window.md)
 - [The root of a user namespace](user-namespaces.md)
+- [Writer fences and failure marks](writer-fences.md)

@@ -138,8 +138,6 @@ DECLARE_PROPERTY(no_deadlock);
 #else
 #define CAN_START_ROUND(m) (rounds[KIND(m)].number == 0)
 #endif
-/* A mount whose writer has crashed runs its operation after a reboot. */
-#define HAS_REBOOTED(m, other) (m == other && writers[m].has_crashed)
 
 /* CallbackRounds::finish_callback */
 inline remove_session(m, kind) {
@@ -303,8 +301,8 @@ inline end_operation(m) {
 inline check_marks(m) {
   if
   :: operations[m].purpose == PUBLICATION &&
-     ((cells[0].abandoned_registration != 0 && !HAS_REBOOTED(m, 0)) ||
-      (cells[1].abandoned_registration != 0 && !HAS_REBOOTED(m, 1))) -> end_operation(m)
+     (cells[0].abandoned_registration != 0 || cells[1].abandoned_registration != 0) ->
+     end_operation(m)
   :: else -> operations[m].state = FLUSHED
   fi
 }
@@ -321,7 +319,7 @@ inline truncate_file() {
   }
 }
 
-/* WriterMonitor::is_abandoned and handle_timeouts. A timeout may expire for a live writer too. */
+/* WriterMonitor::has_timed_out_session and handle_timeouts. A timeout may expire for a live writer too. */
 #define CAN_TIME_OUT(m, other) \
   (operations[m].state == WAITING && operations[m].has_start && !IS_FLUSHED(m) && \
    (rounds[KIND(m)].remaining_sessions & BIT(other)) != 0 && \
@@ -331,7 +329,7 @@ inline handle_timeout(m, other, is_round_shared) {
   fault_count = fault_count + !writers[other].has_crashed;
   if
 #ifndef FAILED_PUBLICATION_REVOKES
-  :: operations[m].purpose == PUBLICATION && !HAS_REBOOTED(m, other) ->
+  :: operations[m].purpose == PUBLICATION ->
      if
      :: is_round_shared -> has_conflict = true; revoke_writer(other)
      :: else -> end_operation(m)
@@ -346,7 +344,7 @@ inline commit_operation(m) {
   for (i : 0 .. MOUNT_COUNT - 1) {
     ASSERT_PROPERTY(barrier_order, operations[m].earlier_bytes[i] == 0 || !IS_REGISTERED(i));
     ASSERT_PROPERTY(complete_publication,
-        operations[m].purpose != PUBLICATION || is_incomplete || HAS_REBOOTED(m, i) ||
+        operations[m].purpose != PUBLICATION || is_incomplete ||
         (!operations[m].has_earlier_loss[i] &&
          (operations[m].earlier_bytes[i] == 0 || writers[i].is_superseded)))
   }

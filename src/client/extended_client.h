@@ -46,8 +46,16 @@ class ExtendedClient : public Client {
   // Returns how often accepted writes to any file were lost.
   [[nodiscard]] virtual std::uint64_t get_lost_write_count() const = 0;
 
-  // Await this in a writable open, with attributes that were read during it. Returns the attributes
-  // after each other client has stored its earlier writes, or has been revoked.
+  // Await this in a writable open, with attributes that were read during it, and call
+  // open_descriptor before the event loop continues. Acquires the file's fence, and runs
+  // wait_for_writers unless the open has created it. Fails with Error::kStale if a rerun has
+  // published the file during a long wait.
+  virtual Task<Result<Attributes>> prepare_writable_open(Context context, Attributes file,
+                                                         bool is_created) = 0;
+  // For an unmount. Otherwise the next truncation of each open file waits for a timeout.
+  virtual Task<Result<void>> release_fences(Context context) = 0;
+  // Returns the attributes after each other client has stored its earlier writes, or has been
+  // revoked. `file` must be current.
   virtual Task<Result<Attributes>> wait_for_writers(Context context, Attributes file) = 0;
   // Await this in a read-only open of a file that has writers. Returns the attributes after each
   // reachable mount has stored the pages that were unmapped before the call.
@@ -91,10 +99,6 @@ class ExtendedClient : public Client {
   // change of the owner does.
   virtual Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) = 0;
 
-  // Client::write with Via::kDescriptor. Fails with Error::kWouldBlock unless the file still has
-  // `file.size`.
-  virtual Task<Result<Attributes>> write_if_unchanged(Context context, Attributes file,
-                                                      std::uint64_t offset, std::string data) = 0;
   // Truncates an empty file to zero, which clears its lost and abandoned writes. From
   // Feature::kEmptyFileTruncation, fails with Error::kWouldBlock if the file is not empty.
   virtual Task<Result<Attributes>> truncate_empty_file(Context context, ObjectId file) = 0;

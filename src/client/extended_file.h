@@ -54,6 +54,10 @@ class ExtendedFile : public File {
   // does, and its commit has not begun.
   [[nodiscard]] virtual bool continues_hole_write(std::uint64_t offset) const = 0;
 
+  // An unbuffered write at the offset `size`. Fails with Error::kWouldBlock unless the file has
+  // that size.
+  virtual Task<Result<void>> write_at_end(Context context, std::uint64_t size,
+                                          std::string data) = 0;
   // Returns where this File's last append has ended, unless an earlier call has returned that.
   virtual std::optional<std::uint64_t> take_append_end_offset() = 0;
 
@@ -68,6 +72,8 @@ class ExtendedFile : public File {
   // Await this before ftruncate(2). Fails with Error::kWriterRevoked if the client's registration
   // was revoked while this File was open, because the file may then hold the output of a rerun.
   virtual Task<Result<void>> prepare_truncation(Context context) = 0;
+  // Returns whether the client knows of such a revocation.
+  [[nodiscard]] virtual bool is_revoked() const = 0;
 };
 
 }  // namespace tetherfs::client

@@ -171,14 +171,6 @@ class ClusterClient final : public ExtendedClient {
     co_return co_await files_.mutate(
         call, file, client::write(session_, call, target, offset.value_or(0), std::move(data)));
   }
-  Task<Result<Attributes>> write_if_unchanged(Context context, Attributes file,
-                                              std::uint64_t offset, std::string data) override {
-    const Call call = start_call(context);
-    WriteTarget target{.file = file.id, .lease = files_.get_lock_leases().get_write_lease(file.id)};
-    target.expected_size = file.size;
-    co_return co_await files_.mutate(
-        call, file.id, client::write(session_, call, target, offset, std::move(data)));
-  }
   Task<Result<Attributes>> truncate_empty_file(Context context, ObjectId file) override {
     return files_.truncate_empty_file(start_call(context), file);
   }
@@ -282,12 +274,22 @@ class ClusterClient final : public ExtendedClient {
     if (!file) co_return co_await files_.drain_all(call);
     const auto state = files_.find(*file);
     if (!state) co_return {};
+    // A library File may have the registration of its creation, although it has not written.
     co_return co_await state->writer.drain(
-        call.deadline, state->select_release(FileWriter::Release::kAfterWrites));
+        call.deadline, state->writable_descriptor_count == 0
+                           ? FileWriter::Release::kAlways
+                           : state->select_release(FileWriter::Release::kAfterWrites));
   }
 
   [[nodiscard]] MetadataCache& get_cache() override { return session_.get_cache(); }
   Task<void> drain_buffers() override { return files_.drain_buffers(); }
+  Task<Result<Attributes>> prepare_writable_open(Context context, Attributes file,
+                                                 bool is_created) override {
+    return files_.prepare_writable_open(start_call(context), file, is_created);
+  }
+  Task<Result<void>> release_fences(Context context) override {
+    return files_.release_fences(start_call(context));
+  }
   Task<Result<Attributes>> wait_for_writers(Context context, Attributes file) override {
     return files_.wait_for_writers(start_call(context), file);
   }

@@ -72,7 +72,10 @@ class RowPreloader {
     load_object(id, ColumnBuffer(kExtentPrefix, {offset + 1, {}}), kExtentCellCount);
   }
 
-  void load_writers(std::uint64_t id) { load_object(id, kLossColumn, kWriterCellCount); }
+  void load_writers(std::uint64_t id) {
+    load_object(id, kLossColumn, kWriterCellCount);
+    load_object(id, kWriterFencePrefix, kWriterCellCount);
+  }
 
   void load_trash_entry(const TrashKey& key) {
     is_complete_ &= state_.trash.prefetch_index(key, /*count=*/0);
@@ -133,8 +136,9 @@ class RowPreloader {
 
   void load_mutation(const proto::Mutation& mutation) {
     load_cells({kSessionTable, mutation.id().client()}, kRecordColumn, 0);
-    if (mutation.write().has_writer()) load_writers(mutation.write().object());
-    if (mutation.set_attributes().has_writer()) load_writers(mutation.set_attributes().object());
+    if (mutation.write().has_writer() || mutation.write().has_fence())
+      load_writers(mutation.write().object());
+    if (mutation.set_attributes().has_size()) load_writers(mutation.set_attributes().object());
     if (mutation.has_accept_file()) load_writers(mutation.accept_file().object());
     if (mutation.has_seal()) load_object(mutation.seal().object());
     for (const auto& key : mutation.purge_trash().keys()) load_trash_entry(decode(key));

@@ -45,6 +45,7 @@ constexpr unsigned kMaxBackgroundUpcalls = 65535;
 constexpr std::chrono::seconds kShutdownTimeout{30};
 // Leaves time for the second drain if one file is unavailable.
 constexpr std::chrono::seconds kFirstDrainTimeout{25};
+constexpr std::chrono::seconds kFenceReleaseTimeout{2};
 constexpr std::chrono::seconds kUnlockTimeout{10};
 constexpr std::chrono::seconds kUnmountPollInterval{1};  // While no upcall is read.
 constexpr std::size_t kPreloadKeyBytes = 32;
@@ -201,6 +202,8 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, const Con
         "file locks remain until they expire: the cluster did not release them within {} s",
         kUnlockTimeout.count());
   }
+  // A fence that remains only delays the next truncation of its file.
+  std::ignore = co_await state.client.release_fences({.timeout = kFenceReleaseTimeout});
   co_await state.syscall_threads.stop();
   co_await state.client.close_cache();
   co_await state.workers.wait_until_idle();

@@ -126,11 +126,11 @@ Task<void> FileSystem::read_capability(Caller caller, NodeId node) {
 Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenRequest request) {
   Services& services = parts_->services;
   const bool is_writable = (request.flags & O_ACCMODE) != O_RDONLY;
-  if ((is_writable || file.has_writers) && !request.is_created) {
+  if (is_writable || (file.has_writers && !request.is_created)) {
     const Context context{.credentials = request.credentials, .timeout = std::nullopt};
-    const auto current =
-        co_await (is_writable ? services.client.wait_for_writers(context, file)
-                              : services.client.wait_for_unmapped_pages(context, file.id));
+    const auto current = co_await (
+        is_writable ? services.client.prepare_writable_open(context, file, request.is_created)
+                    : services.client.wait_for_unmapped_pages(context, file.id));
     if (!current) co_return current.error();
     file = *current;
   }

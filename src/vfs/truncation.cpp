@@ -184,6 +184,8 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
       !is_planted(PlantedBug::kTruncationWithoutSizeLease)) {
     lease = services.client.prepare_truncation_lease(inode->file);
   }
+  // The truncation names the current fence, which a later open may have acquired meanwhile.
+  if (descriptor != nullptr && descriptor->get_file().is_revoked()) co_return Error::kWriterRevoked;
   auto file = co_await truncation;
   if (!file) co_return file;
   // The caller may wait for a READ, for which a new lease would be queued behind this one.

@@ -49,7 +49,7 @@ Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& d
     if (file->size != request.offset)
       co_return co_await refuse_write(services, descriptor, file->size, request);
     const auto written =
-        co_await services.client.write_if_unchanged(context, *file, request.offset, request.data);
+        co_await descriptor.get_file().write_at_end(context, request.offset, request.data);
     if (written) co_return {};
     if (!written.has_error(Error::kWouldBlock)) co_return written.error();
   }

@@ -59,11 +59,14 @@ Task<Result<void>> add_rows(PartitionCaller& caller, proto::ListWritersReply pag
   for (int index = 0; index < std::min(page.files_size(), paths.size()); ++index) {
     const Result<void> status = decode_status(paths[index].error());
     if (status.has_error(Error::kStale)) continue;
-    if (!status) co_return status;
+    if (!status && status.error() != Error::kNameTooLong) co_return status;
+    const std::string path =
+        status ? escape_name(paths[index].path())
+               : fmt::format("object {}, whose path is too long", page.files(index).id());
     for (const Writer& writer : page.files(index).writers()) {
       if (writer.state() == Writer::REGISTERED) continue;
-      rows.push_back({escape_name(paths[index].path()), get_state_name(writer.state()),
-                      escape_name(writer.host().name()), escape_name(writer.host().id())});
+      rows.push_back({path, get_state_name(writer.state()), escape_name(writer.host().name()),
+                      escape_name(writer.host().id())});
     }
   }
   co_return {};

@@ -40,7 +40,10 @@ class BufferedFile final : public ExtendedFile {
         has_private_cache_(cache && cache->cache.is_writable && !cache->is_page_cache),
         follows_other_writers_(std::exchange(state_->is_new, false) || is_writable),
         is_writer_(is_writable || has_private_cache_) {
-    if (is_writable_descriptor_) ++state_->writable_descriptor_count;
+    if (is_writable_descriptor_) {
+      ++state_->writable_descriptor_count;
+      state_->fence.add_user();
+    }
     if (!cache) return;
     cache_position_ = external_caches_.add_cache(std::move(*cache));
     writer_.handle_cache_change();
@@ -52,6 +55,7 @@ class BufferedFile final : public ExtendedFile {
     if (is_writable_descriptor_) --state_->writable_descriptor_count;
     if (is_writer_ && state_->writable_descriptor_count == 0) writer_.request_release();
     if (is_writer_) writer_.handle_cache_change();
+    if (is_writable_descriptor_) state_->fence.remove_user();
     session_.get_cache().get_release_policy().record_use(id_);
   }
 
@@ -93,22 +97,32 @@ class BufferedFile final : public ExtendedFile {
 
   Task<Result<void>> append(Context context, std::string data) override {
     const Call call = start_call(context);
-    const Mutation mutation = [&](std::optional<Timestamp> time) {
-      WriteTarget target = get_write_target(time);
+    const WriterFence::Change running_change(state_->fence);
+    const Mutation mutation = [&](RerunGuard guard) {
+      WriteTarget target = get_write_target(guard);
       target.appends = true;
       return client::write(session_, call, target, 0, data);
     };
-    Task<Result<FileChange>> commit = writer_.commit_unbuffered(call, mutation);
-    if (const auto status = co_await prepare_mutation(call); !status) co_return status;
-    if (const auto status = get_status(); !status) co_return status;
-    const auto change = co_await files_.apply_change(call, id_, std::move(commit));
-    if (change.has_error(Error::kNoSpace) || change.has_error(Error::kQuotaExceeded)) {
-      writer_.record_credentials(call.credentials);
-      co_await writer_.handle_failed_write(call, descriptor_, change.error());
-    }
+    const auto change =
+        co_await commit_write(call, writer_.commit_unbuffered(call, running_change, mutation));
     if (!change) co_return change.error();
     append_end_offset_ = change->attributes.size;
     files_.get_lost_writes().record_append(id_, change->attributes.size - data.size(), data.size());
+    co_return {};
+  }
+
+  Task<Result<void>> write_at_end(Context context, std::uint64_t size, std::string data) override {
+    const Call call = start_call(context);
+    const WriterFence::Change running_change(state_->fence);
+    const Mutation mutation = [&](RerunGuard guard) {
+      WriteTarget target = get_write_target(guard);
+      target.expected_size = size;
+      return client::write(session_, call, target, size, data);
+    };
+    const auto change =
+        co_await commit_write(call, writer_.commit_fenced(running_change, mutation));
+    if (!change) co_return change.error();
+    files_.get_lost_writes().record_write(id_, size, data.size());
     co_return {};
   }
 
@@ -131,18 +145,18 @@ class BufferedFile final : public ExtendedFile {
   Task<Result<void>> punch_hole(Context context, std::uint64_t offset,
                                 std::uint64_t length) override {
     const Call call = start_call(context);
-    const Mutation mutation = [&](std::optional<Timestamp> time) {
-      return client::punch_hole(session_, call, get_write_target(time), offset, length);
+    const Mutation mutation = [&](RerunGuard guard) {
+      return client::punch_hole(session_, call, get_write_target(guard), offset, length);
     };
-    co_return co_await mutate(call, writer_.commit_unbuffered(call, mutation));
+    co_return co_await mutate(call, mutation);
   }
 
   Task<Result<void>> extend(Context context, std::uint64_t size) override {
     const Call call = start_call(context);
-    const Mutation mutation = [&](std::optional<Timestamp> time) {
-      return client::extend(session_, call, get_write_target(time), size);
+    const Mutation mutation = [&](RerunGuard guard) {
+      return client::extend(session_, call, get_write_target(guard), size);
     };
-    co_return co_await mutate(call, writer_.commit_unbuffered(call, mutation));
+    co_return co_await mutate(call, mutation);
   }
 
   Task<Result<std::optional<std::uint64_t>>> seek(Context context, std::uint64_t offset,
@@ -178,7 +192,9 @@ class BufferedFile final : public ExtendedFile {
                         std::string data) override {
     const Call call = start_call(context);
     trim_unchanged_suffix(baseline, data);
-    std::ignore = co_await writer_.write_back(call, descriptor_, offset, data, baseline);
+    Descriptor descriptor = descriptor_;
+    descriptor.shares_pages = true;
+    std::ignore = co_await writer_.write_back(call, descriptor, offset, data, baseline);
     // Any write-back may be that of a munmap(2). A predecessor may have buffered all of `data`.
     std::ignore = co_await writer_.drain_with_later_writes(call.deadline);
   }
@@ -208,7 +224,12 @@ class BufferedFile final : public ExtendedFile {
 
   Task<Result<void>> prepare_truncation(Context context) override {
     const Call call = start_call(context);
+    const WriterFence::Change running_change(state_->fence);
     co_return co_await prepare_mutation(call);
+  }
+
+  [[nodiscard]] bool is_revoked() const override {
+    return writer_.get_errors().is_revoked(descriptor_.error_count_at_open);
   }
 
  private:
@@ -218,10 +239,6 @@ class BufferedFile final : public ExtendedFile {
     return writer_.get_errors().get_status(descriptor_.error_count_at_open);
   }
 
-  [[nodiscard]] bool is_revoked() const {
-    return writer_.get_errors().is_revoked(descriptor_.error_count_at_open);
-  }
-
   Task<Result<void>> commit_synchronous_write(Call call) {
     const auto drained =
         co_await writer_.drain(call.deadline, state_->select_release(Release::kAlways));
@@ -229,10 +246,11 @@ class BufferedFile final : public ExtendedFile {
     co_return status ? drained : status;
   }
 
-  [[nodiscard]] WriteTarget get_write_target(std::optional<Timestamp> max_truncation_time) const {
+  [[nodiscard]] WriteTarget get_write_target(RerunGuard guard) const {
     return {.file = id_,
             .lease = files_.get_lock_leases().get_write_lease(id_),
-            .max_truncation_time = max_truncation_time};
+            .max_truncation_time = guard.max_truncation_time,
+            .fence = guard.fence};
   }
 
   Task<Result<std::string>> read_range(const Call& call, std::uint64_t offset,
@@ -309,7 +327,18 @@ class BufferedFile final : public ExtendedFile {
     co_return status;
   }
 
-  // An unbuffered mutation names no registration, so only the client can refuse a revoked File.
+  // Runs `commit`, which stores bytes without buffering them.
+  Task<Result<FileChange>> commit_write(const Call& call, Task<Result<FileChange>> commit) {
+    if (const auto status = co_await prepare_mutation(call); !status) co_return status.error();
+    if (const auto status = get_status(); !status) co_return status.error();
+    const auto change = co_await files_.apply_change(call, id_, std::move(commit));
+    if (change || change.has_error(Error::kWouldBlock)) co_return change;
+    writer_.record_credentials(call.credentials);
+    co_await writer_.handle_failed_write(call, descriptor_, change.error());
+    co_return change;
+  }
+
+  // An unbuffered mutation names no registration, so the client must notice the revocation of one.
   Task<Result<void>> prepare_mutation(const Call& call) {
     auto status = co_await follow_other_writers(call);
     if (status) status = co_await writer_.drain(call.deadline);
@@ -318,9 +347,11 @@ class BufferedFile final : public ExtendedFile {
     co_return status;
   }
 
-  Task<Result<void>> mutate(const Call& call, Task<Result<FileChange>> mutation) {
+  Task<Result<void>> mutate(const Call& call, const Mutation& mutation) {
+    const WriterFence::Change running_change(state_->fence);
     if (const auto status = co_await prepare_mutation(call); !status) co_return status;
-    const auto attributes = co_await files_.mutate(call, id_, std::move(mutation));
+    const auto attributes = co_await files_.mutate(
+        call, id_, writer_.commit_unbuffered(call, running_change, mutation));
     if (!attributes) co_return attributes.error();
     co_return {};
   }
@@ -361,7 +392,10 @@ std::unique_ptr<ExtendedFile> open_descriptor(Session& session, FileTable& files
                               .is_page_cache = true,
                               .on_change = std::move(options.on_change)};
   const auto state = files.open(file);
-  if (options.is_writable) state->writer.record_credentials(options.credentials);
+  if (options.is_writable) {
+    state->writer.record_credentials(options.credentials);
+    state->fence.enable(options.credentials);
+  }
   auto descriptor = std::make_unique<BufferedFile>(session, files, content, file, std::move(entry),
                                                    options.is_writable);
   if (options.restored_error_count) descriptor->restore(*options.restored_error_count);

@@ -30,6 +30,15 @@ proto::WriterUpdate CallbackPoller::make_registration() {
   return update;
 }
 
+proto::WriterFence CallbackPoller::make_fence(std::uint64_t number,
+                                              proto::WriterFence::Action action) {
+  proto::WriterFence fence;
+  fence.set_action(action);
+  fence.set_session(get_session_id());
+  fence.set_number(number);
+  return fence;
+}
+
 proto::FlushWritersRequest CallbackPoller::make_open_barrier(ObjectId file) {
   proto::FlushWritersRequest request;
   request.set_file(to_underlying(file));
@@ -41,9 +50,10 @@ proto::FlushWritersRequest CallbackPoller::make_open_barrier(ObjectId file) {
   return request;
 }
 
-runtime::MonotonicTime CallbackPoller::get_expiry_time(
-    GroupId partition, runtime::MonotonicTime confirmation_time) const {
-  const runtime::MonotonicTime expiry_time = confirmation_time + kMaxSilence;
+runtime::MonotonicTime CallbackPoller::get_expiry_time(GroupId partition,
+                                                       Confirmation confirmation) const {
+  if (confirmation.recovery_version != session_.get_recovery_version()) return confirmation.time;
+  const runtime::MonotonicTime expiry_time = confirmation.time + kMaxSilence;
   const auto state = partitions_.find(partition);
   if (state == partitions_.end() || state->second.first_contact_time > expiry_time)
     return expiry_time;
@@ -59,6 +69,17 @@ void CallbackPoller::add_registration(GroupId partition) {
 
 void CallbackPoller::remove_registration(GroupId partition) {
   --partitions_.at(partition).registration_count;
+}
+
+void CallbackPoller::suspend_callbacks(std::set<GroupId> partitions) {
+  suspended_partitions_ = std::move(partitions);
+  for (const GroupId partition : suspended_partitions_) add_registration(partition);
+}
+
+void CallbackPoller::resume_callbacks() {
+  for (const GroupId partition : std::exchange(suspended_partitions_, {}))
+    remove_registration(partition);
+  resumed_.notify_all();
 }
 
 std::uint64_t CallbackPoller::get_session_id() {
@@ -96,6 +117,8 @@ Task<void> CallbackPoller::send_poll(GroupId id, Partition& partition,
   proto::Request request;
   proto::PollWriterCallbacksRequest& poll = *request.mutable_poll_writer_callbacks();
   poll.set_session(get_session_id());
+  // A wait for another partition, which must renew a lock or resolve a commit, is no stall.
+  if (session_.get_lock_fence().has_waiters() || !suspended_partitions_.empty()) record_progress();
   poll.set_progress(progress_);
   for (const auto& entry : partition.running_callbacks)
     *poll.add_running_callbacks() = entry.second;
@@ -121,10 +144,9 @@ Task<void> CallbackPoller::run_callback(Partition& partition, CallbackId id,
   const absl::Cleanup remove_entry = [&] {
     if (overdue_entry != overdue_files_.end()) overdue_files_.erase(overdue_entry);
   };
-  if (!is_planted(PlantedBug::kCallbackStoresNothing)) {
-    co_await handler_(file,
-                      callback.includes_pages() && !is_planted(PlantedBug::kCallbackSkipsPages));
-  }
+  while (!suspended_partitions_.empty()) co_await resumed_.wait();
+  if (is_planted(PlantedBug::kCallbackSkipsPages)) callback.set_includes_pages(false);
+  if (!is_planted(PlantedBug::kCallbackStoresNothing)) co_await handler_(callback);
   partition.finished_callbacks.insert(partition.running_callbacks.extract(id));
   partition.changed.notify_all();
 }

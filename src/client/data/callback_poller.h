@@ -20,8 +20,15 @@ namespace tetherfs::client {
 // It is used only on the client's event loop. Its destruction cancels the running callbacks.
 class CallbackPoller {
  public:
-  // Finishes once the bytes that the client held of a file are stored, or reported as lost.
-  using Handler = std::function<Task<void>(ObjectId file, bool includes_pages)>;
+  // Finishes once the client has done what `callback` asks.
+  using Handler = std::function<Task<void>(proto::WriterCallback callback)>;
+
+  // What a reply proves of a registration or a fence. It may be the stored reply to the first
+  // transmission, so both are from the start of the request.
+  struct Confirmation {
+    runtime::MonotonicTime time{};
+    std::uint64_t recovery_version = 0;
+  };
 
   CallbackPoller(Session& session, Handler handler)
       : session_(session), handler_(std::move(handler)) {}
@@ -34,13 +41,24 @@ class CallbackPoller {
 
   // Returns the REGISTER of a new registration.
   [[nodiscard]] proto::WriterUpdate make_registration();
+  [[nodiscard]] std::uint64_t allocate_number() { return ++last_number_; }
+  [[nodiscard]] proto::WriterFence make_fence(
+      std::uint64_t number, proto::WriterFence::Action action = proto::WriterFence::CHECK);
+  // Returns 0 if the servers cannot have a failure mark of this client.
+  [[nodiscard]] std::uint64_t get_marked_session() const {
+    return session_.is_feature_active(protocol::Feature::kWriterFences) ? session_id_ : 0;
+  }
   // Returns the request for the barrier of a writable open.
   [[nodiscard]] proto::FlushWritersRequest make_open_barrier(ObjectId file);
 
-  // Returns until when the polls of `partition` protect a registration that existed at
-  // `confirmation_time` from a revocation for silence.
-  [[nodiscard]] runtime::MonotonicTime get_expiry_time(
-      GroupId partition, runtime::MonotonicTime confirmation_time) const;
+  // Call before the request that may confirm a registration or a fence.
+  [[nodiscard]] Confirmation start_confirmation() const {
+    return {session_.get_loop().get_monotonic_time(), session_.get_recovery_version()};
+  }
+  // Returns until when the polls of `partition` protect what `confirmation` has shown from a
+  // revocation for silence. That time has passed if a forced recovery has followed.
+  [[nodiscard]] runtime::MonotonicTime get_expiry_time(GroupId partition,
+                                                       Confirmation confirmation) const;
 
   // Returns whether a callback has run for so long that its registration may be revoked as stalled.
   [[nodiscard]] bool has_overdue_callback(ObjectId file) const {
@@ -50,6 +68,12 @@ class CallbackPoller {
   // `partition` is polled while it has more additions than removals.
   void add_registration(GroupId partition);
   void remove_registration(GroupId partition);
+
+  // For a successor that has yet to restore its files. Until resume_callbacks, it polls
+  // `partitions` and runs no callback, so its writers there are not revoked while it waits for
+  // another one.
+  void suspend_callbacks(std::set<GroupId> partitions);
+  void resume_callbacks();
 
   // Call when bytes are uploaded, committed or written back. A callback that runs for long without
   // progress gets its registration revoked.
@@ -79,10 +103,12 @@ class CallbackPoller {
   Session& session_;
   const Handler handler_;
   std::uint64_t session_id_ = 0;
-  std::uint64_t last_number_ = 0;  // Of a registration or a barrier.
+  std::uint64_t last_number_ = 0;  // Of a registration, a fence or a barrier.
   std::uint64_t progress_ = 0;
   std::map<GroupId, Partition> partitions_;
   std::multiset<ObjectId> overdue_files_;
+  std::set<GroupId> suspended_partitions_;
+  Notifier resumed_{session_.get_loop()};
   runtime::TaskScope scope_;
 };
 

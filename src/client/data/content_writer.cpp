@@ -33,13 +33,11 @@ proto::Mutation make_write(const WriteTarget& target) {
     request.set_expected_change_time(protocol::encode_time(*target.expected_change_time));
   }
   if (target.expected_size) request.set_expected_size(*target.expected_size);
-  if (target.attribute_changes != nullptr) {
-    *request.mutable_attribute_changes() = *target.attribute_changes;
-  }
   if (target.max_truncation_time) {
     request.set_max_truncation_time(protocol::encode_time(*target.max_truncation_time));
   }
   if (target.writer != nullptr) *request.mutable_writer() = *target.writer;
+  if (target.fence != nullptr) *request.mutable_fence() = *target.fence;
   return mutation;
 }
 

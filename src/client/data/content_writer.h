@@ -22,9 +22,9 @@ struct WriteTarget {
   bool appends = false;
   std::optional<Timestamp> expected_change_time{};
   std::optional<std::uint64_t> expected_size{};
-  const proto::SetAttributesRequest* attribute_changes = nullptr;
   const proto::WriterUpdate* writer = nullptr;
   std::optional<Timestamp> max_truncation_time{};
+  const proto::WriterFence* fence = nullptr;
 };
 
 // Ranges of one file whose bytes are stored together: inline, or as one chunk.

@@ -31,7 +31,8 @@ ExternalCaches::Position ExternalCaches::add_cache(Entry entry) {
 void ExternalCaches::remove_cache(Position position) {
   update_counts(*position, -1);
   entries_.erase(position);
-  if (page_writer_count_ == 0) has_had_writable_pages_ = false;
+  if (mappable_count_ == 0 || (page_writer_count_ == 0 && !has_pages_))
+    has_had_writable_pages_ = false;
 }
 
 void ExternalCaches::revoke_caches() {
@@ -55,7 +56,7 @@ bool ExternalCaches::needs_registration() const {
 }
 
 void ExternalCaches::record_fill_request() {
-  has_had_writable_pages_ = page_writer_count_ > 0;
+  has_had_writable_pages_ = mappable_count_ > 0;
   ++fill_count_;
 }
 
@@ -108,6 +109,7 @@ void ExternalCaches::record_change(std::optional<std::uint64_t> previous_version
 
 void ExternalCaches::update_counts(const Entry& entry, int difference) {
   if (!entry.cache.is_writable) return;
+  if (entry.is_page_cache) mappable_count_ += difference;
   int& writer_count = entry.is_page_cache ? page_writer_count_ : private_writer_count_;
   (entry.is_revoked ? revoked_count_ : writer_count) += difference;
 }

@@ -39,7 +39,9 @@ class ExternalCaches {
 
   // Returns whether a writable cache may hold bytes.
   [[nodiscard]] bool may_be_modified() const;
-  // Returns whether a writable cache that is not revoked may hold bytes now, or soon again.
+  // Returns whether a writable cache may hold bytes now, or soon again. A revoked one counts only
+  // if it is the page cache, and another descriptor has filled that since: its mappings then accept
+  // stores again.
   [[nodiscard]] bool needs_registration() const;
   [[nodiscard]] bool has_revoked_cache() const { return revoked_count_ > 0; }
   // Returns whether run_action is in progress.
@@ -71,6 +73,7 @@ class ExternalCaches {
   int page_writer_count_ = 0;
   int private_writer_count_ = 0;
   int revoked_count_ = 0;
+  int mappable_count_ = 0;  // The writable page caches, revoked or not.
   int running_action_count_ = 0;
   std::uint64_t fill_count_ = 0;
   bool has_pages_ = false;

@@ -18,6 +18,7 @@ struct FileChange {
     change.truncation_time =
         protocol::decode_time(static_cast<std::int64_t>(reply.writer().truncation_version()));
     change.is_published = reply.writer().is_published();
+    change.has_failure_marks = reply.writer().has_failure_marks();
     return change;
   }
 
@@ -34,7 +35,9 @@ struct FileChange {
   // The file's change time after its last truncation to zero. Change times of one file strictly
   // increase, so this is a version and is never compared with a clock.
   Timestamp truncation_time{};
-  bool is_published = false;  // As in WriterUpdateReply.
+  // As in WriterUpdateReply.
+  bool is_published = false;
+  bool has_failure_marks = false;
 };
 
 }  // namespace tetherfs::client

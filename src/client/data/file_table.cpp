@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -24,6 +25,16 @@ using DrainTasks = std::vector<Task<Result<void>>>;
 
 // The release of an unused registration costs a commit, which a run of empty files must not pay.
 constexpr std::size_t kMaxUnusedRegistrationCount = 2;
+// A faster open is ordered against a rename as on a local file system.
+constexpr std::chrono::seconds kMaxOpenDuration{3};
+
+Task<void> run_fence(std::shared_ptr<FileState> state) { co_await state->fence.run(); }
+
+Task<Result<void>> acquire_fence(const Call& call, std::shared_ptr<FileState> state) {
+  state->fence.add_user();
+  const absl::Cleanup finish_use = [&state] { state->fence.remove_user(); };
+  co_return co_await state->fence.acquire(call);
+}
 
 Task<Result<void>> store_writes(std::shared_ptr<FileState> state, Action action,
                                 runtime::MonotonicTime deadline,
@@ -59,6 +70,7 @@ FileTable::FileTable(Session& session, ContentReader& content, OpenReporter& ope
 
 std::shared_ptr<FileState> FileTable::open(const Attributes& file) {
   if (auto state = find(file.id)) return state;
+  const auto start_fence = [this, id = file.id] { scope_.spawn(run_fence(find(id))); };
   const auto start_writer = [this, id = file.id] { scope_.spawn(run_writer(find(id))); };
   const auto remove_state = [this, id = file.id](FileState* state) {
     states_.erase(id);
@@ -66,7 +78,7 @@ std::shared_ptr<FileState> FileTable::open(const Attributes& file) {
     std::default_delete<FileState>()(state);
   };
   std::shared_ptr<FileState> state(
-      new FileState(open_reporter_, services_, file, std::move(start_writer)), remove_state);
+      new FileState(open_reporter_, services_, file, start_fence, start_writer), remove_state);
   states_.emplace(file.id, state);
   services_.saved_files.mark_changed(to_underlying(file.id));
   return state;
@@ -167,12 +179,45 @@ Task<Result<void>> FileTable::prepare_publication(const Call& call, ObjectId fil
   co_return co_await lost_writes_.check_publication(call, file);
 }
 
+Task<Result<Attributes>> FileTable::prepare_writable_open(Call call, Attributes file,
+                                                          bool is_created) {
+  is_mount_ = true;
+  const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
+  if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
+    co_return loaded.error();
+  Result<Attributes> current = file;
+  if (!is_created) current = co_await wait_for_writers(call, file);
+  if (!current || !session_.is_feature_active(protocol::Feature::kWriterFences)) co_return current;
+  const auto state = open(*current);
+  if (const auto status = co_await acquire_fence(call, state); !status) co_return status.error();
+  // No fence has covered the wait, and the name may no longer be that of this file.
+  const FileChange& reply = state->fence.get_last_reply();
+  if (reply.is_published && reply.truncation_time > file.change_time &&
+      session_.get_loop().get_monotonic_time() - start_time >= kMaxOpenDuration) {
+    co_return Error::kStale;
+  }
+  co_return current;
+}
+
+Task<Result<void>> FileTable::release_fences(Call call) const {
+  // The tasks refer to these states.
+  std::map<ObjectId, std::shared_ptr<FileState>> states;
+  for (const auto& [file, state] : states_) states.emplace(file, state.lock());
+  DrainTasks tasks;
+  tasks.reserve(states.size());
+  for (const auto& [file, state] : states) tasks.push_back(state->fence.shut_down(call.deadline));
+  co_return co_await wait_for_all(session_.get_loop(), std::move(tasks));
+}
+
 Task<Result<Attributes>> FileTable::wait_for_writers(Call call, Attributes file) {
   const std::uint64_t start_sequence = get_sequence();
   bool has_waited = false;
   if (const auto state = find(file.id)) {
     has_waited = state->writer.is_unconfirmed();
-    auto status = co_await state->writer.wait_until_confirmed(call.deadline);
+    Result<void> status;
+    // An earlier revocation must fail only the earlier descriptors.
+    if (state->fence.get_number() != 0) status = co_await acquire_fence(call, state);
+    if (status) status = co_await state->writer.wait_until_confirmed(call.deadline);
     // The new descriptor must not write back the stores of a revoked one.
     if (status && state->cache.get_external_caches().has_revoked_cache())
       status = co_await store_writes(state, Action::kEvictAll, call.deadline);
@@ -232,7 +277,10 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
     if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
       co_return loaded.error();
     if (should_register_early(call)) update = poller_.make_registration();
+    if (update && is_mount_)
+      update->set_includes_fence(session_.is_feature_active(protocol::Feature::kWriterFences));
   }
+  const CallbackPoller::Confirmation confirmation = poller_.start_confirmation();
   bool is_outcome_known = !update;
   const absl::Cleanup release_if_unknown = [&] {
     // An unnamed file is collected with its registration.
@@ -248,42 +296,52 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
   if (update && result->created) {
     const auto state = open(result->attributes);
     state->is_new = true;
-    state->writer.adopt_registration(*update, {.attributes = result->attributes});
+    state->writer.adopt_registration(*update, {.attributes = result->attributes}, confirmation);
   }
   co_return result;
 }
 
 Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
                                                    AttributeChanges changes, Via via) {
-  if (changes.size) {
-    const FileWriter::UnbufferedMutation truncation =
-        [&, lease = get_lock_leases().get_write_lease(object)](std::optional<Timestamp> time) {
-          return resize(call, object, changes, via, {.lease = lease, .max_truncation_time = time});
-        };
-    const auto state = via == Via::kDescriptor ? find(object) : nullptr;
-    if (!state || !session_.is_feature_active(protocol::Feature::kRegisteredWriters))
-      co_return co_await mutate(call, object, truncation(std::nullopt));
-    co_return co_await mutate(call, object, state->writer.commit_unbuffered(call, truncation));
-  }
-  if (const auto state = find(object)) {
-    const auto drained = co_await state->writer.drain_with_changes(
-        call, make_attribute_request(object, changes, via));
-    if (!drained) co_return drained.error();
-    if (std::optional<Attributes> attributes = *drained) {
-      state->writer.get_buffer().apply_to(*attributes);
-      co_return *attributes;
+  if (!changes.size) {
+    // Copy programs set the mode and the times just before they close the file.
+    if (const auto state = find(object)) {
+      const auto drained = co_await state->writer.drain(call.deadline, Release::kAfterWrites);
+      if (!drained) co_return drained.error();
     }
+    co_return co_await mutate(call, object,
+                              client::set_attributes(session_, call, object, changes, via));
   }
+  const FileWriter::UnbufferedMutation truncation = [&, lease = get_lock_leases().get_write_lease(
+                                                            object)](RerunGuard guard) {
+    return resize(
+        call, object, changes, via,
+        {.lease = lease, .max_truncation_time = guard.max_truncation_time, .fence = guard.fence});
+  };
+  const auto state = via == Via::kDescriptor ? find(object) : nullptr;
+  if (!state) co_return co_await mutate(call, object, truncation({}));
+  const WriterFence::Change change(state->fence, /*truncates_to_zero=*/changes.size == 0);
+  if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
+    co_return loaded.error();
+  if (!session_.is_feature_active(protocol::Feature::kRegisteredWriters))
+    co_return co_await mutate(call, object, truncation({}));
   co_return co_await mutate(call, object,
-                            client::set_attributes(session_, call, object, changes, via));
+                            state->writer.commit_unbuffered(call, change, truncation));
 }
 
 Task<Result<Attributes>> FileTable::truncate_empty_file(Call call, ObjectId file) {
-  const TruncationOptions options{
-      .lease = get_lock_leases().get_write_lease(file),
-      .requires_empty_file = session_.is_feature_active(protocol::Feature::kEmptyFileTruncation)};
-  const AttributeChanges changes{.size = 0};
-  co_return co_await mutate(call, file, resize(call, file, changes, Via::kDescriptor, options));
+  const FileWriter::UnbufferedMutation truncation =
+      [&, lease = get_lock_leases().get_write_lease(file)](RerunGuard guard) {
+        return resize(call, file, {.size = 0}, Via::kDescriptor,
+                      {.lease = lease,
+                       .requires_empty_file =
+                           session_.is_feature_active(protocol::Feature::kEmptyFileTruncation),
+                       .fence = guard.fence});
+      };
+  const auto state = find(file);
+  if (!state) co_return co_await mutate(call, file, truncation({}));
+  const WriterFence::Change change(state->fence, /*truncates_to_zero=*/true);
+  co_return co_await mutate(call, file, state->writer.commit_fenced(change, truncation));
 }
 
 Task<Result<FileChange>> FileTable::resize(const Call& call, ObjectId file,
@@ -293,8 +351,15 @@ Task<Result<FileChange>> FileTable::resize(const Call& call, ObjectId file,
   const std::uint64_t size = changes.size.value();
   const std::uint64_t error_count = state ? state->writer.get_errors().get_count() : 0;
   std::optional<proto::WriterUpdate> update;
-  if (size == 0 && state && state->writable_descriptor_count > 0 && should_register_early(call))
+  // Another REGISTER would not check the fence of the descriptors that then use it.
+  if (size == 0 && via == Via::kDescriptor && state && state->writable_descriptor_count > 0 &&
+      should_register_early(call)) {
     update = state->writer.start_registration();
+  }
+  // The servers remove this session's failure mark, and do not call it back.
+  proto::WriterFence session_only;
+  session_only.set_session(poller_.get_marked_session());
+  if (options.fence == nullptr && session_only.session() != 0) options.fence = &session_only;
   Result<FileChange> change = Error::kOutcomeUnknown;
   const absl::Cleanup finish_registration = [&] {
     if (update) state->writer.finish_registration(*update, change);
@@ -314,7 +379,9 @@ Task<void> FileTable::run_writer(std::shared_ptr<FileState> state) {
   const ObjectId id = state->cache.get_attributes().id;
   running_files_.emplace(id, state);
   const absl::Cleanup finish_run = [this, id] { running_files_.erase(id); };
+  state->fence.add_user();
   co_await state->writer.run();
+  state->fence.remove_user();
 }
 
 Task<void> FileTable::drain_input(ObjectId file, runtime::MonotonicTime deadline) const {
@@ -322,11 +389,12 @@ Task<void> FileTable::drain_input(ObjectId file, runtime::MonotonicTime deadline
   std::ignore = co_await drain(call, file);
 }
 
-Task<void> FileTable::handle_callback(ObjectId file, bool includes_pages) const {
-  const auto state = find(file);
+Task<void> FileTable::handle_callback(proto::WriterCallback callback) const {
+  const auto state = find(ObjectId{callback.file()});
   if (!state) co_return;
+  if (callback.awaits_changes()) co_return co_await state->fence.wait_for_changes();
   ExternalCaches& caches = state->cache.get_external_caches();
-  if (includes_pages && caches.may_be_modified())
+  if (callback.includes_pages() && caches.may_be_modified())
     co_await caches.run_action(Action::kWriteBack, runtime::kNoDeadline);
   co_await state->writer.drain_for_callback();
 }

@@ -16,16 +16,19 @@
 namespace tetherfs::client {
 
 // What the Files of one client share for one object. It exists while the object is open, or its
-// writer is running.
+// writer or its fence is running.
 struct FileState {
   FileState(OpenReporter& open_reporter, WriteServices& services, const Attributes& file,
-            std::function<void()> start_writer)
+            std::function<void()> start_fence, std::function<void()> start_writer)
       : retention(open_reporter, file.id),
         cache(services.session.get_loop(), services.history, file),
-        writer(services, cache, std::move(start_writer)) {}
+        fence(services, cache, std::move(start_fence),
+              [this] { writer.handle_fence_revocation(); }),
+        writer(services, cache, fence, std::move(start_writer)) {}
 
   OpenReporter::Guard retention;
   CachedFile cache;
+  WriterFence fence;
   FileWriter writer;
   std::size_t writable_descriptor_count = 0;  // Only those of the mount.
   bool is_new = false;  // This client has just created the file, and has not yet opened it.
@@ -58,6 +61,9 @@ class FileTable {
   // For Recovery, after the inherited mutations have their results. Does not commit `store`. The
   // caller must call FileWriter::resume for each result.
   [[nodiscard]] std::vector<std::shared_ptr<FileState>> attach_store(runtime::StateStore& store);
+
+  // Returns whether this is no mount, and has opened a File.
+  [[nodiscard]] bool is_library_job() const { return !is_mount_ && descriptor_count_ > 0; }
 
   // Attributes
 
@@ -101,6 +107,10 @@ class FileTable {
   // Stores this client's writes to `file`, which spares the servers a callback. Fails as
   // LostWrites::check_publication does.
   Task<Result<void>> prepare_publication(const Call& call, ObjectId file);
+  // Implements ExtendedClient::prepare_writable_open.
+  Task<Result<Attributes>> prepare_writable_open(Call call, Attributes file, bool is_created);
+  // Implements ExtendedClient::release_fences.
+  Task<Result<void>> release_fences(Call call) const;
   // Implements ExtendedClient::wait_for_writers.
   Task<Result<Attributes>> wait_for_writers(Call call, Attributes file);
   // Implements ExtendedClient::wait_for_unmapped_pages.
@@ -124,7 +134,7 @@ class FileTable {
  private:
   Task<void> run_writer(std::shared_ptr<FileState> state);
   Task<void> drain_input(ObjectId file, runtime::MonotonicTime deadline) const;
-  Task<void> handle_callback(ObjectId file, bool includes_pages) const;
+  Task<void> handle_callback(proto::WriterCallback callback) const;
   Task<void> revalidate_cache(std::shared_ptr<FileState> state);
   [[nodiscard]] bool should_register_early(const Call& call) const;
   void restore_writes(runtime::StateStore& store);
@@ -139,6 +149,7 @@ class FileTable {
   // Those whose FileWriter::run is in progress. No other file has unstored bytes that may be
   // stored.
   absl::btree_map<ObjectId, std::weak_ptr<FileState>> running_files_;
+  bool is_mount_ = false;  // It has prepared a writable open, so its creations carry a fence.
   std::uint64_t descriptor_count_ = 0;
   std::uint64_t revalidation_count_ = 0;
   CommitHistory history_;

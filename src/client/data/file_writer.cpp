@@ -14,7 +14,8 @@
 namespace tetherfs::client {
 namespace {
 
-// A job that is blocked for this long may have been run again elsewhere.
+// For a change without a fence: a job that is blocked for this long may have been run again
+// elsewhere.
 constexpr std::chrono::seconds kMinOutageDuration{3};
 // A repeated mutation permits truncations for this long, so that a loop of them cannot starve it.
 constexpr std::chrono::seconds kTruncationTolerance{1};
@@ -30,11 +31,13 @@ Task<Result<void>> FileWriter::write(const Call& call, Descriptor descriptor, st
 }
 
 Task<void> FileWriter::handle_failed_write(const Call& call, Descriptor descriptor, Error error) {
-  if ((error == Error::kNoSpace || error == Error::kQuotaExceeded ||
-       error == Error::kTooManyWriters) &&
-      errors_.get_status(descriptor.error_count_at_open)) {
-    record_loss(error, {});
-  }
+  // Without a fence, the servers would refuse the report for the same reason as the write, and an
+  // unknown outcome is the timeout of a library's caller.
+  const bool is_loss =
+      error == Error::kNoSpace || error == Error::kQuotaExceeded ||
+      error == Error::kTooManyWriters ||
+      (fence_.is_held() && (error == Error::kAccessDenied || error == Error::kOutcomeUnknown));
+  if (is_loss && errors_.get_status(descriptor.error_count_at_open)) record_loss(error, {});
   if (!errors_.get_status(descriptor.error_count_at_open))
     services_.lost_writes.record_failed_write(file_);
   while (unreported_loss_ && !update_error_) {
@@ -62,11 +65,12 @@ Task<Result<void>> FileWriter::prepare_fill(runtime::MonotonicTime deadline) {
   external_caches_.record_fill_request();
   if (!external_caches_.needs_registration()) co_return {};
   mark_changed();
+  const WriterFence::Change change(fence_);
   if (const auto loaded = co_await session_.load_cluster_map(deadline); !loaded) co_return loaded;
   if (!can_register()) co_return Error::kUnsupported;
   if (!is_running_) wake();
   if (is_planted(PlantedBug::kFillBeforeRegistration)) co_return {};
-  const auto status = co_await wait_for_registration(deadline, /*is_write_back=*/false);
+  const auto status = co_await wait_for_registration(deadline, change, /*is_write_back=*/false);
   mark_changed();
   co_return status;
 }
@@ -83,24 +87,6 @@ Task<Result<void>> FileWriter::drain_with_later_writes(runtime::MonotonicTime de
   requested_block_number_ = buffer_.get_last_block_number();
   wake();
   return wait_for_blocks(deadline, /*awaits_release=*/false);
-}
-
-Task<Result<std::optional<Attributes>>> FileWriter::drain_with_changes(
-    Call call, proto::SetAttributesRequest changes) {
-  const auto attached =
-      std::make_shared<AttachedChanges>(AttachedChanges{.credentials = call.credentials,
-                                                        .request = std::move(changes),
-                                                        .operation_id = call.operation_id});
-  // The changes may depend on other locks than the block.
-  if (session_.get_lock_fence().has_locks() ||
-      session_.get_operations().has_inherited_result(call.operation_id) ||
-      !buffer_.attach_changes(attached))
-    co_return std::optional<Attributes>();
-  // Copy programs set the mode and the times just before they close the file.
-  const auto drained = co_await drain(call.deadline, Release::kAfterWrites);
-  if (attached->may_be_applied && !attached->result) co_return Error::kOutcomeUnknown;
-  if (!drained && !attached->result) co_return drained.error();
-  co_return attached->result;
 }
 
 Task<void> FileWriter::drain_for_callback() {
@@ -141,9 +127,14 @@ void FileWriter::finish_registration(const proto::WriterUpdate& update,
   wake();
 }
 
-void FileWriter::adopt_registration(const proto::WriterUpdate& update, const FileChange& creation) {
+void FileWriter::adopt_registration(const proto::WriterUpdate& update, const FileChange& creation,
+                                    CallbackPoller::Confirmation confirmation) {
   // A later registration of this client has replaced it, or is about to.
-  if (!is_running_ && !registration_.has_number()) finish_registration(update, creation);
+  if (!is_running_ && !registration_.has_number()) {
+    registration_.adopt_update(confirmation);
+    finish_registration(update, creation);
+  }
+  if (update.includes_fence()) fence_.adopt(update.registration(), confirmation);
 }
 
 void FileWriter::record_truncation(const FileChange& change, std::uint64_t error_count) {
@@ -165,6 +156,7 @@ bool FileWriter::can_register() const {
 Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descriptor,
                                             std::uint64_t offset, std::string_view data,
                                             std::string_view baseline, bool is_write_back) {
+  const WriterFence::Change change(fence_);
   if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
     co_return loaded;
   record_credentials(call.credentials);
@@ -188,7 +180,7 @@ Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descrip
   }
   while (!data.empty()) {
     const auto status =
-        co_await wait_for_admission(call, descriptor, source.sequence, is_write_back);
+        co_await wait_for_admission(call, change, descriptor, source.sequence, is_write_back);
     if (!status) co_return status;
     const std::size_t byte_count = buffer_.write(source, offset, data, baseline);
     record_arrival();
@@ -207,15 +199,18 @@ Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descrip
 }
 
 // Each wait may invalidate what an earlier one has established, so all repeat until none suspends.
-Task<Result<void>> FileWriter::wait_for_admission(const Call& call, Descriptor descriptor,
-                                                  std::uint64_t sequence, bool is_write_back) {
+Task<Result<void>> FileWriter::wait_for_admission(const Call& call,
+                                                  const WriterFence::Change& change,
+                                                  Descriptor descriptor, std::uint64_t sequence,
+                                                  bool is_write_back) {
   LockFence& fence = session_.get_lock_fence();
   while (true) {
     if (const auto status = co_await fence.confirm_locks(sequence, call.deadline); !status)
       co_return status;
     // No byte may be stored behind the gap that discarded writes have left.
     if (const auto status = errors_.get_status(descriptor.error_count_at_open);
-        !status && !is_planted(PlantedBug::kWriteAfterLoss)) {
+        !status && (!descriptor.shares_pages || status.error() == Error::kWriterRevoked) &&
+        !is_planted(PlantedBug::kWriteAfterLoss)) {
       co_return status;
     }
     // The page may hold stores from before the revocation, whichever File the kernel has chosen.
@@ -227,7 +222,8 @@ Task<Result<void>> FileWriter::wait_for_admission(const Call& call, Descriptor d
     } else if (!buffer_.has_space()) {
       if (!co_await buffer_.wait_for_space(call.deadline)) co_return Error::kUnavailable;
     } else if (!can_accept_bytes(is_write_back)) {
-      if (const auto status = co_await wait_for_registration(call.deadline, is_write_back); !status)
+      if (const auto status = co_await wait_for_registration(call.deadline, change, is_write_back);
+          !status)
         co_return status;
     } else {
       co_return {};
@@ -251,10 +247,10 @@ bool FileWriter::can_accept_bytes(bool is_write_back) const {
 }
 
 Task<Result<void>> FileWriter::wait_for_registration(runtime::MonotonicTime deadline,
+                                                     const WriterFence::Change& change,
                                                      bool is_write_back) {
   if (can_accept_bytes(is_write_back)) co_return {};
-  const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
-  const Timestamp change_time = cache_.get_attributes().change_time;
+  const Timestamp change_time = change.get_change_time();
   const std::uint64_t error_count = errors_.get_count();
   ++waiter_count_;
   // The loop resumes only after the caller has used the registration.
@@ -270,29 +266,41 @@ Task<Result<void>> FileWriter::wait_for_registration(runtime::MonotonicTime dead
     if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
   }
   // Had the client been registered during the outage, that truncation would have revoked it.
-  if (loop_.get_monotonic_time() - start_time >= kMinOutageDuration && !has_writes_ &&
+  if (!change.is_fenced() &&
+      loop_.get_monotonic_time() - change.get_start_time() >= kMinOutageDuration && !has_writes_ &&
       registration_.get_truncation_time() > std::max(change_time, own_truncation_time_) &&
       !errors_.is_revoked(error_count)) {
     hit_probe<"client.file_truncated_during_registration">();
-    revoke_descriptors(change_time);
+    revoke_descriptors(change_time, /*is_local=*/true);
   }
   if (errors_.is_revoked(error_count)) co_return Error::kWriterRevoked;
   co_return {};
 }
 
-Task<Result<FileChange>> FileWriter::commit_unless_rerun(const Call& call,
-                                                         UnbufferedMutation mutation,
-                                                         runtime::MonotonicTime start_time,
-                                                         Timestamp change_time) {
+Task<Result<FileChange>> FileWriter::commit_fenced(const WriterFence::Change& change,
+                                                   UnbufferedMutation mutation) {
+  if (!change.is_fenced()) co_return co_await mutation({});
+  const proto::WriterFence fence = services_.poller.make_fence(change.get_fence_number());
+  const auto result = co_await mutation({.fence = &fence});
+  if (result.has_error(Error::kWriterRevoked)) fence_.record_revocation(fence.number());
+  co_return result;
+}
+
+Task<Result<FileChange>> FileWriter::commit_unbuffered(const Call& call,
+                                                       const WriterFence::Change& change,
+                                                       UnbufferedMutation mutation) {
+  if (change.is_fenced()) co_return co_await commit_fenced(change, std::move(mutation));
+  runtime::MonotonicTime start_time = change.get_start_time();
+  Timestamp change_time = change.get_change_time();
   for (runtime::Duration tolerance{};; tolerance = kTruncationTolerance) {
-    const auto change =
-        co_await mutation(std::max<Timestamp>(change_time + tolerance, own_truncation_time_));
-    if (!change.has_error(Error::kWouldBlock)) co_return change;
+    const auto result = co_await mutation({.max_truncation_time = std::max<Timestamp>(
+                                               change_time + tolerance, own_truncation_time_)});
+    if (!result.has_error(Error::kWouldBlock)) co_return result;
     const auto file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
     if (!file) co_return file.error();
     // As in wait_for_registration.
     if (loop_.get_monotonic_time() - start_time >= kMinOutageDuration) {
-      revoke_descriptors(change_time);
+      revoke_descriptors(change_time, /*is_local=*/true);
       co_return Error::kWriterRevoked;
     }
     start_time = loop_.get_monotonic_time();
@@ -309,14 +317,15 @@ Task<Result<void>> FileWriter::write_through(const Call& call, std::uint64_t off
     WriteBlock block{.ranges = {{offset, static_cast<std::uint32_t>(part.size())}},
                      .data = SharedBytes(std::string(part))};
     const std::array blocks{&block};
-    const UnbufferedMutation commit_part = [&](std::optional<Timestamp> max_truncation_time) {
-      target.max_truncation_time = max_truncation_time;
+    const UnbufferedMutation commit_part = [&](RerunGuard guard) {
+      target.max_truncation_time = guard.max_truncation_time;
       if (baseline.empty()) return commit_blocks(session_, call, target, blocks);
       return commit_changes(session_, services_.content, call, target, block,
                             baseline.substr(0, part.size()));
     };
     const std::uint64_t start_sequence = services_.history.get_sequence();
-    const auto change = co_await commit_unbuffered(call, commit_part);
+    const WriterFence::Change running_change(fence_);
+    const auto change = co_await commit_unbuffered(call, running_change, commit_part);
     if (!change) {
       cache_.invalidate_extents();
       co_return change.error();

@@ -11,6 +11,7 @@
 #include "client/data/descriptor_errors.h"
 #include "client/data/registration.h"
 #include "client/data/write_buffer.h"
+#include "client/data/writer_fence.h"
 #include "client/locks/lock_leases.h"
 
 namespace tetherfs::client {
@@ -21,6 +22,14 @@ struct Descriptor {
   std::uint64_t error_count_at_open = 0;  // As in DescriptorErrors.
   bool is_synchronous = false;            // As in WriteSource.
   bool requires_hole = false;             // As in WriteSource.
+  // The kernel has chosen it for the write-back of pages, which any descriptor may have modified.
+  bool shares_pages = false;
+};
+
+// What keeps a mutation that names no registration from changing the output of a rerun.
+struct RerunGuard {
+  const proto::WriterFence* fence = nullptr;
+  std::optional<Timestamp> max_truncation_time{};  // As in WriteRequest.
 };
 
 // Stores one client's writes to one file, and holds its registration while any may be unstored.
@@ -43,8 +52,9 @@ class FileWriter {
 
   // `start` must run `run` in the background, and keep the FileWriter alive until that ends. The
   // references must outlive the FileWriter.
-  FileWriter(WriteServices& services, CachedFile& cache, std::function<void()> start)
-      : services_(services), cache_(cache), start_(std::move(start)) {}
+  FileWriter(WriteServices& services, CachedFile& cache, WriterFence& fence,
+             std::function<void()> start)
+      : services_(services), cache_(cache), fence_(fence), start_(std::move(start)) {}
 
   // Returns when the client holds neither a registration nor unstored bytes.
   Task<void> run();
@@ -58,20 +68,21 @@ class FileWriter {
   // After a failure, a prefix of `data` may be buffered.
   Task<Result<void>> write(const Call& call, Descriptor descriptor, std::uint64_t offset,
                            std::string_view data, std::string_view baseline);
-  // Reports a refusal at a limit as a loss, because a job may ignore it and publish the file.
+  // Reports a refusal by the servers as a loss, because a job may ignore it and publish the file.
   Task<void> handle_failed_write(const Call& call, Descriptor descriptor, Error error);
   // For the modified bytes of an external cache, which does not keep them. A failure is a loss,
   // which the next drain reports to the servers.
   Task<Result<void>> write_back(const Call& call, Descriptor descriptor, std::uint64_t offset,
                                 std::string_view data, std::string_view baseline);
-  // Runs a mutation that names no registration, and repeats it after Error::kWouldBlock. The
-  // argument of `mutation` is its WriteRequest.max_truncation_time. If an outage delays it, and
-  // another client has truncated the file to zero, the open Files are revoked instead.
-  using UnbufferedMutation = std::function<Task<Result<FileChange>>(std::optional<Timestamp>)>;
-  Task<Result<FileChange>> commit_unbuffered(const Call& call, UnbufferedMutation mutation) {
-    return commit_unless_rerun(call, std::move(mutation), loop_.get_monotonic_time(),
-                               cache_.get_attributes().change_time);
-  }
+  // Each runs a mutation that names no registration, and gives it the fence of `change`.
+  using UnbufferedMutation = std::function<Task<Result<FileChange>>(RerunGuard)>;
+  Task<Result<FileChange>> commit_fenced(const WriterFence::Change& change,
+                                         UnbufferedMutation mutation);
+  // Without a fence, this revokes the open Files if an outage delays `mutation` and another client
+  // has truncated the file to zero. `mutation` must have no other cause of Error::kWouldBlock.
+  Task<Result<FileChange>> commit_unbuffered(const Call& call, const WriterFence::Change& change,
+                                             UnbufferedMutation mutation);
+  void handle_fence_revocation();
   // Call before bytes enter an external cache.
   Task<Result<void>> prepare_fill(runtime::MonotonicTime deadline);
   // Implements ExtendedFile::record_lost_pages.
@@ -87,10 +98,6 @@ class FileWriter {
   Task<Result<void>> drain(runtime::MonotonicTime deadline, Release release = Release::kNever);
   // Lets writes that arrive during a commit share the next one.
   Task<Result<void>> drain_with_later_writes(runtime::MonotonicTime deadline);
-  // Commits `changes` in the mutation of the last block. Returns nothing if they were not applied,
-  // because every block was already sealed or that mutation was refused.
-  Task<Result<std::optional<Attributes>>> drain_with_changes(Call call,
-                                                             proto::SetAttributesRequest changes);
   // Unlike drain, this also waits while the servers refuse the report of a loss.
   Task<void> drain_for_callback();
 
@@ -116,7 +123,8 @@ class FileWriter {
   // As Registration::finish_update, for such a REGISTER.
   void finish_registration(const proto::WriterUpdate& update, const Result<FileChange>& result);
   // For the REGISTER that the creation of the file has carried.
-  void adopt_registration(const proto::WriterUpdate& update, const FileChange& creation);
+  void adopt_registration(const proto::WriterUpdate& update, const FileChange& creation,
+                          CallbackPoller::Confirmation confirmation);
   // Call after this client's truncation to zero. `error_count` is that of get_errors before it.
   void record_truncation(const FileChange& change, std::uint64_t error_count);
 
@@ -154,14 +162,13 @@ class FileWriter {
   Task<Result<void>> buffer_write(const Call& call, Descriptor descriptor, std::uint64_t offset,
                                   std::string_view data, std::string_view baseline,
                                   bool is_write_back);
-  Task<Result<void>> wait_for_admission(const Call& call, Descriptor descriptor,
-                                        std::uint64_t sequence, bool is_write_back);
+  Task<Result<void>> wait_for_admission(const Call& call, const WriterFence::Change& change,
+                                        Descriptor descriptor, std::uint64_t sequence,
+                                        bool is_write_back);
   void record_arrival();
   [[nodiscard]] bool can_accept_bytes(bool is_write_back) const;
-  Task<Result<void>> wait_for_registration(runtime::MonotonicTime deadline, bool is_write_back);
-  Task<Result<FileChange>> commit_unless_rerun(const Call& call, UnbufferedMutation mutation,
-                                               runtime::MonotonicTime start_time,
-                                               Timestamp change_time);
+  Task<Result<void>> wait_for_registration(runtime::MonotonicTime deadline,
+                                           const WriterFence::Change& change, bool is_write_back);
   Task<Result<void>> write_through(const Call& call, std::uint64_t offset, std::string_view data,
                                    std::string_view baseline);
   Task<Result<void>> wait_for_blocks(runtime::MonotonicTime deadline, bool awaits_release);
@@ -185,16 +192,19 @@ class FileWriter {
   Task<void> confirm_registration();
   Task<void> release_registration();
   Task<void> report_loss();
-  Task<Result<void>> send_report();
+  // Returns whether the servers keep a failure mark.
+  Task<Result<bool>> send_report();
   void record_loss(Error error, std::span<const WriteBlock::Range> ranges);
-  // A truncation to zero after `change_time` is the start of a rerun.
-  void revoke_descriptors(Timestamp change_time);
+  // A truncation to zero after `change_time` is the start of a rerun. `is_local` means that no
+  // server has revoked anything.
+  void revoke_descriptors(Timestamp change_time, bool is_local = false);
   Task<void> evict_revoked_caches();
 
   WriteServices& services_;
   Session& session_ = services_.session;
   runtime::EventLoop& loop_ = session_.get_loop();
   CachedFile& cache_;
+  WriterFence& fence_;
   ExternalCaches& external_caches_ = cache_.get_external_caches();
   const ObjectId file_ = cache_.get_attributes().id;
   const std::function<void()> start_;

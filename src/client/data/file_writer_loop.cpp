@@ -102,6 +102,8 @@ Task<void> FileWriter::wait_for_event() {
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   runtime::MonotonicTime wake_time =
       registration_.is_held() ? registration_.get_expiry_time() : now + kRetryDelay;
+  // The client may learn of a forced recovery at any time.
+  if (external_caches_.needs_registration()) wake_time = std::min(wake_time, now + kRetryDelay);
   if (release_time_ > now) wake_time = std::min(wake_time, release_time_);
   if (update_error_) wake_time = retry_time_;
   wake_timer_.start_at(wake_time, [this] { changed_.notify_all(); });
@@ -143,8 +145,21 @@ Task<Result<FileChange>> FileWriter::send_update(Update::Action action,
   update.set_follows_revocation(follows_revocation);
   update.set_exclusivity(exclusivity);
   const std::uint64_t start_sequence = services_.history.get_sequence();
-  const auto result = co_await send_writer_update(session_, get_credentials(), file_, update);
+  // The writes that wait for the registration may be older than a revocation of the fence.
+  const std::uint64_t fence_number =
+      action == Update::REGISTER && fence_.is_held() ? fence_.get_number() : 0;
+  std::optional<proto::WriterFence> fence;
+  if (fence_number != 0) fence = services_.poller.make_fence(fence_number);
+  const auto result =
+      co_await send_writer_update(session_, get_credentials(), file_, update, std::move(fence));
+  // A RELEASE succeeds after a revocation too. Without a fence, only a truncation shows that one.
+  if (action == Update::RELEASE && result && !fence_.is_held() && registration_.is_expired() &&
+      result->truncation_time > registration_.get_truncation_time()) {
+    revoke_descriptors(registration_.get_truncation_time(), /*is_local=*/true);
+  }
   registration_.finish_update(update, result);
+  if (fence_number != 0 && result.has_error(Error::kWriterRevoked))
+    fence_.record_revocation(fence_number);
   if (result) {
     cache_.update_attributes(result->attributes, start_sequence);
   } else if (result.error() != Error::kWriterRevoked && result.error() != Error::kOutcomeUnknown) {
@@ -205,23 +220,29 @@ Task<void> FileWriter::report_loss() {
   const std::uint64_t error_count = errors_.get_count();
   const auto status = co_await send_report();
   if (status.has_error(Error::kOutcomeUnknown)) co_return;
-  if (!status && status.error() != Error::kStale) {
+  // Nobody can publish a freed file, or truncate a sealed one.
+  if (!status && status.error() != Error::kStale && status.error() != Error::kSealed) {
     record_refusal(status.error());
     co_return;
   }
   // The registration has ended before a loss that happened meanwhile.
   if (errors_.get_count() != error_count) co_return;
-  services_.lost_writes.record_report(file_, can_register() ? registration_.get_truncation_time()
-                                                            : cache_.get_attributes().change_time);
+  services_.lost_writes.record_report(
+      file_,
+      can_register() ? registration_.get_truncation_time() : cache_.get_attributes().change_time,
+      /*has_failure_mark=*/!status || *status);
   unreported_loss_.reset();
   has_unordered_bytes_ = false;
 }
 
-Task<Result<void>> FileWriter::send_report() {
-  if (!can_register())
-    co_return co_await send_buffer_report(session_, get_credentials(), file_,
-                                          proto::BufferReport::LOST,
-                                          cache_.get_attributes().change_time);
+Task<Result<bool>> FileWriter::send_report() {
+  if (!can_register()) {
+    const auto status =
+        co_await send_buffer_report(session_, get_credentials(), file_, proto::BufferReport::LOST,
+                                    cache_.get_attributes().change_time);
+    if (!status) co_return status.error();
+    co_return false;
+  }
   // Only the bytes of a revoked writer may be older than a truncation that it has not seen.
   if (has_unordered_bytes_ ||
       (registration_.is_absent() && unreported_loss_ != Error::kWriterRevoked)) {
@@ -232,7 +253,7 @@ Task<Result<void>> FileWriter::send_report() {
   }
   const auto result = co_await send_update(Update::REPORT_LOSS);
   if (!result) co_return result.error();
-  co_return {};
+  co_return result->has_failure_marks;
 }
 
 void FileWriter::record_loss(Error error, std::span<const WriteBlock::Range> ranges) {
@@ -252,8 +273,15 @@ void FileWriter::record_loss(Error error, std::span<const WriteBlock::Range> ran
   wake();
 }
 
-void FileWriter::revoke_descriptors(Timestamp change_time) {
-  services_.lost_writes.record_revocation(file_, change_time);
+void FileWriter::handle_fence_revocation() {
+  revoke_descriptors(registration_.get_truncation_time());
+  wake();
+}
+
+void FileWriter::revoke_descriptors(Timestamp change_time, bool is_local) {
+  services_.lost_writes.record_revocation(
+      file_, change_time,
+      !is_local && session_.is_feature_active(protocol::Feature::kWriterFences));
   hit_probe<"client.writer_revoked">();
   errors_.record_error(Error::kWriterRevoked);
   const bool has_writable_bytes = external_caches_.needs_registration();

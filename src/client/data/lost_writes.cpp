@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 
 #include "base/escape.h"
 #include "base/limits.h"
@@ -15,8 +16,12 @@
 namespace tetherfs::client {
 namespace {
 
-// Beyond this the oldest record is dropped, as Linux drops the error of an evicted inode.
-constexpr std::size_t kMaxRecordCount = 4096;
+// Beyond this the oldest record with a failure mark is dropped, as Linux drops the error of an
+// evicted inode.
+constexpr std::size_t kMaxMarkedRecordCount = std::size_t{1} << 18;
+// These two bound the search for the cause of a refused rename.
+constexpr std::size_t kMaxExplainedFileCount = 256;
+constexpr std::chrono::seconds kExplanationTimeout{1};
 constexpr std::uint32_t kPageEntryCount = 1024;
 
 void erase_range(std::map<std::uint64_t, std::uint64_t>& ranges, std::uint64_t offset,
@@ -67,19 +72,28 @@ void LostWrites::record_loss(ObjectId file, Error error,
     erase_range(record.missing_ranges, range.offset, range.offset + range.length);
     record.missing_ranges.emplace(range.offset, range.offset + range.length);
   }
-  limit_record_count();
+  set_failure_mark(file, false);
 }
 
-void LostWrites::record_revocation(ObjectId file, Timestamp truncation_time) {
-  records_.try_emplace(file, Record{Error::kWriterRevoked, truncation_time, loss_count_});
+void LostWrites::record_revocation(ObjectId file, Timestamp truncation_time,
+                                   bool has_failure_mark) {
+  const bool is_new =
+      records_.try_emplace(file, Record{Error::kWriterRevoked, truncation_time, loss_count_})
+          .second;
   saved_.mark_changed(to_underlying(file));
-  limit_record_count();
+  if (is_new || !has_failure_mark) set_failure_mark(file, has_failure_mark);
 }
 
-void LostWrites::limit_record_count() {
-  if (records_.size() <= kMaxRecordCount) return;
-  const auto get_number = [](const auto& entry) { return entry.second.number; };
-  erase_record(std::ranges::min_element(records_, {}, get_number)->first);
+void LostWrites::set_failure_mark(ObjectId file, bool has_failure_mark) {
+  if (!has_failure_mark) {
+    unmarked_files_.insert(file);
+    return;
+  }
+  unmarked_files_.erase(file);
+  if (marked_files_.empty() || marked_files_.back() != file) marked_files_.push_back(file);
+  if (marked_files_.size() <= kMaxMarkedRecordCount) return;
+  if (!unmarked_files_.contains(marked_files_.front())) erase_record(marked_files_.front());
+  marked_files_.pop_front();
 }
 
 LostWrites::Record* LostWrites::find_record_to_change(ObjectId file) {
@@ -90,11 +104,15 @@ LostWrites::Record* LostWrites::find_record_to_change(ObjectId file) {
 }
 
 void LostWrites::erase_record(ObjectId file) {
+  unmarked_files_.erase(file);
   if (records_.erase(file) > 0) saved_.mark_changed(to_underlying(file));
 }
 
-void LostWrites::record_report(ObjectId file, Timestamp truncation_time) {
-  if (Record* record = find_record_to_change(file)) record->truncation_time = truncation_time;
+void LostWrites::record_report(ObjectId file, Timestamp truncation_time, bool has_failure_mark) {
+  Record* record = find_record_to_change(file);
+  if (record == nullptr) return;
+  record->truncation_time = truncation_time;
+  set_failure_mark(file, has_failure_mark);
 }
 
 void LostWrites::record_failed_write(ObjectId file) {
@@ -133,6 +151,11 @@ void LostWrites::acknowledge_loss(ObjectId file) {
 }
 
 Task<Result<void>> LostWrites::check_publication(const Call& call, ObjectId file) {
+  if (!unmarked_files_.contains(file)) co_return {};
+  co_return co_await check_record(call, file);
+}
+
+Task<Result<void>> LostWrites::check_record(const Call& call, ObjectId file) {
   const auto entry = records_.find(file);
   if (entry == records_.end() || is_planted(PlantedBug::kFailedJobPublishesRerun)) co_return {};
   const Error error = entry->second.error;
@@ -145,27 +168,47 @@ Task<Result<void>> LostWrites::check_publication(const Call& call, ObjectId file
 }
 
 Task<Result<void>> LostWrites::check_directory_publication(const Call& call, ObjectId directory) {
-  if (records_.empty()) co_return {};
-  if (session_.is_feature_active(protocol::Feature::kRegisteredWriters))
-    co_return co_await check_files_below(call, directory);
+  if (unmarked_files_.empty()) co_return {};
+  if (session_.is_feature_active(protocol::Feature::kRegisteredWriters)) {
+    std::vector<ObjectId> files(unmarked_files_.begin(), unmarked_files_.end());
+    co_return co_await check_files_below(call, directory, std::move(files));
+  }
   while (!records_.empty()) {
     const ObjectId file = records_.begin()->first;
     const Error error = records_.begin()->second.error;
     const auto attributes = co_await get_attributes(session_, call, file, Via::kHandle);
     if (!attributes.has_error(Error::kStale)) co_return attributes ? error : attributes.error();
-    records_.erase(file);
-    saved_.mark_changed(to_underlying(file));
+    erase_record(file);
   }
   co_return {};
 }
 
-Task<Result<void>> LostWrites::check_files_below(const Call& call, ObjectId directory) {
+Task<Error> LostWrites::explain_directory_error(const Call& call, ObjectId directory) {
+  std::vector<ObjectId> files;
+  for (const ObjectId file : marked_files_ | std::views::reverse) {
+    if (files.size() == kMaxExplainedFileCount) break;
+    if (records_.contains(file)) files.push_back(file);
+  }
+  Call search = call;
+  search.deadline =
+      std::min(call.deadline, session_.get_loop().get_monotonic_time() + kExplanationTimeout);
+  const auto status = co_await check_files_below(search, directory, files);
+  const auto is_cause = [&](ObjectId file) {
+    return status.has_error(explain_error(file, Error::kWriteLost));
+  };
+  co_return std::ranges::any_of(files, is_cause) ? status.error() : Error::kWriteLost;
+}
+
+Task<Result<void>> LostWrites::check_files_below(const Call& call, ObjectId directory,
+                                                 std::vector<ObjectId> files) {
   const FileSystemId file_system = session_.get_file_system();
   std::vector<Handle> handles{{file_system, directory}};
-  for (const auto& entry : records_) handles.push_back({file_system, entry.first});
+  for (const ObjectId file : files) handles.push_back({file_system, file});
   // The caller may lack search permission for the directories of unrelated files.
   const Call root_call{.deadline = call.deadline};
   const auto paths = co_await resolve_paths(session_, root_call, handles);
+  // The rename itself reports that the directory has been removed.
+  if (paths[0].has_error(Error::kStale)) co_return {};
   const auto objects = co_await open_handles(session_, root_call, handles);
   for (std::size_t index = 1; index < handles.size(); ++index) {
     const ObjectId file = handles[index].id;
@@ -174,7 +217,7 @@ Task<Result<void>> LostWrites::check_files_below(const Call& call, ObjectId dire
     if (path.has_error(Error::kStale)) continue;
     const bool is_first_link_outside = path && paths[0] && !path->starts_with(*paths[0] + '/');
     if (is_first_link_outside && objects[index] && objects[index]->link_count == 1) continue;
-    const auto status = co_await check_publication(call, file);
+    const auto status = co_await check_record(call, file);
     if (status) continue;
     if (is_first_link_outside) {
       const auto is_below = co_await has_link_below(session_, root_call, directory, file);
@@ -207,7 +250,9 @@ Task<Result<LostWrites::Rerun>> LostWrites::find_rerun(const Call& call, ObjectI
   if (!truncation_time || !session_.is_feature_active(protocol::Feature::kRegisteredWriters))
     co_return Rerun::kNone;
   const auto state = co_await read_writer_state(session_, poller_, call, file);
-  if (!state && state.error() != Error::kStale) co_return state.error();
+  // A seal publishes the file as it is.
+  if (!state && state.error() != Error::kStale && state.error() != Error::kSealed)
+    co_return state.error();
   if (state && state->truncation_time <= *truncation_time) co_return Rerun::kNone;
   if (state && !state->is_published) co_return Rerun::kTruncated;
   const auto record = records_.find(file);

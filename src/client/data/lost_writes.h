@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -14,8 +16,11 @@
 namespace tetherfs::client {
 
 // The files to which one client has lost writes. A record outlives the Files of its object. The
-// servers mark the file as incomplete, and this adds what they cannot know: which bytes are still
-// missing, and that this client must not publish the output of a rerun that is still writing.
+// servers mark the file as incomplete, and this adds which bytes are still missing.
+//
+// The client must not publish the output of a rerun that is still writing. From
+// Feature::kWriterFences the servers ensure that with a failure mark. For a record without one,
+// this class does.
 //
 // It is used only on the client's event loop.
 class LostWrites {
@@ -34,9 +39,9 @@ class LostWrites {
   void record_loss(ObjectId file, Error error, std::span<const WriteBlock::Range> ranges);
   // Call when the servers know of the loss. A truncation to zero after `truncation_time`, which is
   // as in FileChange, supersedes it.
-  void record_report(ObjectId file, Timestamp truncation_time);
-  // For a revocation, which may have lost nothing. `truncation_time` is as in record_report.
-  void record_revocation(ObjectId file, Timestamp truncation_time);
+  void record_report(ObjectId file, Timestamp truncation_time, bool has_failure_mark);
+  // For a revocation, which may have lost nothing. The arguments are those of record_report.
+  void record_revocation(ObjectId file, Timestamp truncation_time, bool has_failure_mark);
   // Call when a write returns the error of a loss. An append after that resumes the file on
   // purpose.
   void record_failed_write(ObjectId file);
@@ -55,6 +60,9 @@ class LostWrites {
   // The same for each file that may be below `directory`. Before Feature::kRegisteredWriters, this
   // fails if any file with a loss still has a name.
   Task<Result<void>> check_directory_publication(const Call& call, ObjectId directory);
+  // Call when the servers have refused the rename of `directory` with Error::kWriteLost. Logs the
+  // file whose failure mark may be the cause, and returns the error of its loss or that error.
+  Task<Error> explain_directory_error(const Call& call, ObjectId directory);
   // Returns the cause of a loss in `file` in place of Error::kWriteLost, and otherwise `error`.
   [[nodiscard]] Error explain_error(ObjectId file, Error error) const;
 
@@ -71,19 +79,24 @@ class LostWrites {
   // What other clients have done to a file since a loss.
   enum class Rerun : std::uint8_t { kNone, kTruncated, kPublished };
 
-  void limit_record_count();
+  void set_failure_mark(ObjectId file, bool has_failure_mark);
+  // As check_publication, whether or not the servers have a failure mark.
+  Task<Result<void>> check_record(const Call& call, ObjectId file);
   [[nodiscard]] bool is_enforced_by_servers(const Record& record) const;
   // Returns null if `file` has no record. The result may be changed until the caller suspends.
   [[nodiscard]] Record* find_record_to_change(ObjectId file);
   void erase_record(ObjectId file);
-  // Runs check_publication for each recorded file that has a link below `directory`.
-  Task<Result<void>> check_files_below(const Call& call, ObjectId directory);
+  // Runs check_record for each of `files` that may have a link below `directory`.
+  Task<Result<void>> check_files_below(const Call& call, ObjectId directory,
+                                       std::vector<ObjectId> files);
   // Erases the record of a file that is published or freed.
   Task<Result<Rerun>> find_rerun(const Call& call, ObjectId file);
 
   Session& session_;
   CallbackPoller& poller_;
   std::map<ObjectId, Record> records_;
+  std::set<ObjectId> unmarked_files_;  // Those records for which no server has a failure mark.
+  std::deque<ObjectId> marked_files_;  // In the order of their marks. Some may have lost theirs.
   std::uint64_t loss_count_ = 0;
   runtime::SavedTable saved_;
 };

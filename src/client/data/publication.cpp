@@ -15,6 +15,8 @@ namespace {
 
 constexpr std::chrono::seconds kReportTimeout{10};
 constexpr std::chrono::milliseconds kReportPollInterval{20};
+// A source that keeps changing must not starve its rename.
+constexpr int kMaxConditionalRenameCount = 2;
 
 // Before Feature::kRegisteredWriters, a publication fails instead of waiting while a client of an
 // earlier release reports buffered writes.
@@ -53,6 +55,29 @@ Task<Result<std::vector<DirectoryEntry>>> find_objects(Session& session, const C
   co_return objects;
 }
 
+// A request can arrive after its process has been killed, and the job has been run again. Only a
+// mount delays that exit. So a library's rename requires the source that it has seen, and only a
+// caller that is alive repeats it.
+Task<Result<void>> rename_current_source(Session& session, FileTable& files, const Call& call,
+                                         const EntryOperand& source, const EntryOperand& target,
+                                         RenameMode mode) {
+  const std::uint64_t publisher_session = files.get_poller().get_marked_session();
+  for (int count = 0;
+       files.is_library_job() && !target.required_object && count < kMaxConditionalRenameCount;
+       ++count) {
+    const auto object = co_await lookup(session, call, source.directory, source.name);
+    if (object.has_error(Error::kUnavailable)) co_return object.error();
+    RenameConditions conditions{.publisher_session = publisher_session,
+                                .expected_source = object ? object->id : ObjectId{}};
+    if (object && object->type == ObjectType::kFile)
+      conditions.source_change_time = object->change_time;
+    const auto status = co_await rename(session, call, source, target, mode, conditions);
+    if (!status.has_error(Error::kWouldBlock)) co_return status;
+  }
+  co_return co_await rename(session, call, source, target, mode,
+                            {.publisher_session = publisher_session});
+}
+
 }  // namespace
 
 Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call call,
@@ -74,13 +99,19 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
       if (!status) co_return status;
     }
   }
-  const auto status = co_await publish<void>(
-      session, call, [&] { return rename(session, call, source, target, mode); });
+  const auto status = co_await publish<void>(session, call, [&] {
+    return rename_current_source(session, files, call, source, target, mode);
+  });
   if (!status.has_error(Error::kWriteLost) || lost_writes.is_empty()) co_return status;
   Error error = status.error();
   if (const auto objects = co_await find_moved_objects()) {
-    for (const DirectoryEntry& object : *objects)
-      error = lost_writes.explain_error(object.id, error);
+    for (const DirectoryEntry& object : *objects) {
+      if (object.type == ObjectType::kDirectory && error == Error::kWriteLost) {
+        error = co_await lost_writes.explain_directory_error(call, object.id);
+      } else {
+        error = lost_writes.explain_error(object.id, error);
+      }
+    }
   }
   co_return error;
 }
@@ -92,7 +123,8 @@ Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Cal
       co_return status.error();
   }
   const auto linked = co_await publish<Attributes>(session, call, [&] {
-    return create_link(session, call, object, entry.directory, entry.name);
+    return create_link(session, call, object, entry.directory, entry.name,
+                       files.get_poller().get_marked_session());
   });
   if (!linked) co_return files.get_lost_writes().explain_error(object, linked.error());
   co_return linked;

@@ -20,6 +20,7 @@ Update Registration::start_update(Update::Action action) {
   update.set_action(action);
   if (action == Update::REPORT_LOSS)
     update.set_truncation_version(protocol::encode_time(truncation_time_));
+  pending_confirmation_ = poller_.start_confirmation();
   previous_state_ = state_;
   if (action != Update::KEEP) state_ = State::kChanging;
   return update;
@@ -34,7 +35,7 @@ void Registration::finish_update(const Update& update, const Result<FileChange>&
     covers_all_writes_ = result && keeps_registration;
   if (result && keeps_registration) {
     truncation_time_ = result->truncation_time;
-    confirmation_time_ = loop_.get_monotonic_time();
+    confirmation_ = pending_confirmation_;
     set_state(State::kHeld);
   } else if (result || result.has_error(Error::kStale)) {
     set_state(State::kAbsent);

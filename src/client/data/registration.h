@@ -42,7 +42,7 @@ class Registration {
   // Returns until when a held registration cannot have been revoked for silence. A clock that
   // misses a pause only delays the notice until the next commit, which the servers refuse.
   [[nodiscard]] runtime::MonotonicTime get_expiry_time() const {
-    return poller_.get_expiry_time(partition_, confirmation_time_);
+    return poller_.get_expiry_time(partition_, confirmation_);
   }
   // Also covers a registration whose end is in progress.
   [[nodiscard]] bool is_expired() const {
@@ -65,9 +65,12 @@ class Registration {
   void record_uncovered_write() { covers_all_writes_ = false; }
 
   [[nodiscard]] proto::WriterUpdate start_update(proto::WriterUpdate::Action action);
-  // Call with the outcome of each update, and with Error::kOutcomeUnknown if it is cancelled. Also
-  // accepts a REGISTER from CallbackPoller::make_registration.
+  // Call with the outcome of each update, and with Error::kOutcomeUnknown if it is cancelled.
   void finish_update(const proto::WriterUpdate& update, const Result<FileChange>& result);
+  // Call before finish_update for a REGISTER from CallbackPoller::make_registration.
+  void adopt_update(CallbackPoller::Confirmation confirmation) {
+    pending_confirmation_ = confirmation;
+  }
 
   // In recovery/saved_files.cpp. A restored registration is unconfirmed.
   void encode(proto::SavedFile& saved) const;
@@ -86,7 +89,8 @@ class Registration {
   std::uint64_t session_ = 0;
   std::uint64_t number_ = 0;
   Timestamp truncation_time_;
-  runtime::MonotonicTime confirmation_time_;
+  CallbackPoller::Confirmation confirmation_;
+  CallbackPoller::Confirmation pending_confirmation_;  // Of the update in progress.
   // The servers have confirmed the latest registration, and it has not been released.
   bool covers_all_writes_ = false;
   bool is_polled_ = false;

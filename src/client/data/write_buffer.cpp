@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/logger.h"
-#include "base/probe.h"
 #include "client/data/change_merger.h"
 #include "client/operations/queries.h"
 
@@ -151,16 +150,6 @@ void WriteBuffer::seal() {
   uploads_.spawn(upload(sealed_blocks_.back()));
 }
 
-bool WriteBuffer::attach_changes(const std::shared_ptr<AttachedChanges>& changes) {
-  if (open_block_.is_empty() || !open_baseline_.empty() ||
-      changes->credentials.uid != open_source_.credentials.uid) {
-    return false;
-  }
-  seal();
-  sealed_blocks_.back().changes = changes;
-  return true;
-}
-
 std::uint64_t WriteBuffer::get_last_block_number() const {
   return removed_block_count_ + sealed_blocks_.size() + (open_block_.is_empty() ? 0 : 1);
 }
@@ -244,7 +233,6 @@ std::size_t WriteBuffer::count_batch_blocks() const {
       break;
     }
     ++block_count;
-    if (!sealed.changes.expired()) break;
   }
   return block_count;
 }
@@ -263,21 +251,6 @@ Task<Result<FileChange>> WriteBuffer::send_batch(std::size_t block_count, WriteT
   batch.reserve(block_count);
   for (std::size_t index = 0; index < block_count; ++index)
     batch.push_back(&sealed_blocks_[index].block);
-  if (const auto changes = sealed_blocks_[block_count - 1].changes.lock()) {
-    const Call changing_call{.credentials = changes->credentials,
-                             .sequence = call.sequence,
-                             .operation_id = changes->operation_id,
-                             .last_write_number = call.last_write_number};
-    WriteTarget changed_target = target;
-    changed_target.attribute_changes = &changes->request;
-    changes->may_be_applied = true;
-    hit_probe<"client.attribute_changes_sent_with_write">();
-    const auto change = co_await commit_blocks(session_, changing_call, changed_target, batch);
-    if (change) changes->result = change->attributes;
-    if (change || change.has_error(Error::kOutcomeUnknown)) co_return change;
-    // The error does not say which part was refused, so each is sent again by itself.
-    changes->may_be_applied = false;
-  }
   co_return co_await commit_blocks(session_, call, target, batch);
 }
 

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -30,15 +29,6 @@ struct WriteSource {
   // Its caller waits for the commit, and so has not been told of success.
   bool is_synchronous = false;
   bool requires_hole = false;  // See ExtendedFile::write_into_hole.
-};
-
-// Attribute changes that may share the mutation of a buffered block.
-struct AttachedChanges {
-  Credentials credentials;
-  proto::SetAttributesRequest request;
-  std::uint64_t operation_id = 0;  // As in Context.
-  bool may_be_applied = false;
-  std::optional<Attributes> result{};
 };
 
 // The uncommitted writes of one client to one file. It is used only on the client's event loop.
@@ -89,9 +79,6 @@ class WriteBuffer {
   void restore_write(const proto::SavedWrite& saved, std::string_view bytes,
                      runtime::StateStore::Record record);
   void seal();
-  // Seals the open block and commits `changes` with it, unless they have expired by then. Returns
-  // false and does nothing if there is no open block of the same user.
-  bool attach_changes(const std::shared_ptr<AttachedChanges>& changes);
 
   // Blocks are numbered in the order of their creation, from 1.
 
@@ -131,7 +118,6 @@ class WriteBuffer {
     WriteSource source;    // Of its first write, which has the lowest sequence.
     HoleRange hole;
     std::optional<Result<void>> upload_status{};
-    std::weak_ptr<AttachedChanges> changes{};
     std::vector<runtime::StateStore::Record> records{};  // Of its writes, if they are saved.
   };
 

@@ -17,9 +17,19 @@ proto::Mutation make_empty_write(ObjectId file) {
 }  // namespace
 
 Task<Result<FileChange>> send_writer_update(Session& session, Credentials credentials,
-                                            ObjectId file, const proto::WriterUpdate& update) {
+                                            ObjectId file, const proto::WriterUpdate& update,
+                                            std::optional<proto::WriterFence> fence) {
   proto::Mutation mutation = make_empty_write(file);
   *mutation.mutable_write()->mutable_writer() = update;
+  if (fence) *mutation.mutable_write()->mutable_fence() = std::move(*fence);
+  const Call call{.credentials = std::move(credentials)};
+  co_return co_await mutate_file(session, call, file, std::move(mutation));
+}
+
+Task<Result<FileChange>> send_fence_action(Session& session, Credentials credentials, ObjectId file,
+                                           proto::WriterFence fence) {
+  proto::Mutation mutation = make_empty_write(file);
+  *mutation.mutable_write()->mutable_fence() = std::move(fence);
   const Call call{.credentials = std::move(credentials)};
   co_return co_await mutate_file(session, call, file, std::move(mutation));
 }

@@ -1,16 +1,21 @@
 #pragma once
 
+#include <optional>
+
 #include "client/data/callback_poller.h"
 #include "client/data/file_change.h"
 #include "client/session.h"
 
 // Requests about the writers of a file that change none of its bytes, and depend on no lock.
-// With a root-squashed key, their credentials need write permission for a file of root.
+// With a root-squashed key, a new writer needs write permission for a file of root.
 namespace tetherfs::client {
 
-// Waits without limit for servers.
+// These two wait without limit for servers.
 Task<Result<FileChange>> send_writer_update(Session& session, Credentials credentials,
-                                            ObjectId file, const proto::WriterUpdate& update);
+                                            ObjectId file, const proto::WriterUpdate& update,
+                                            std::optional<proto::WriterFence> fence = {});
+Task<Result<FileChange>> send_fence_action(Session& session, Credentials credentials, ObjectId file,
+                                           proto::WriterFence fence);
 
 // Returns the file's FileChange::truncation_time and FileChange::is_published.
 Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& poller, Call call,

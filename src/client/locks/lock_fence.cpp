@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/planted_bug.h"
 
 namespace tetherfs::client {
@@ -40,6 +42,8 @@ Task<Result<void>> LockFence::confirm_locks(std::uint64_t sequence,
       is_planted(PlantedBug::kOnlyLockedFileFenced)) {
     co_return {};
   }
+  ++waiter_count_;
+  const absl::Cleanup finish_wait = [this] { --waiter_count_; };
   std::optional<ObjectId> expired_file;
   while (sequence > expired_sequence_) {
     const std::optional<ObjectId> file = find_unconfirmed_file(sequence);

@@ -57,6 +57,8 @@ class LockFence {
   // Waits for renewals until each lock on which the change `sequence` depends is confirmed. Fails
   // with Error::kLockLost if one has expired, or with Error::kUnavailable at `deadline`.
   Task<Result<void>> confirm_locks(std::uint64_t sequence, runtime::MonotonicTime deadline);
+  // Returns whether a call of confirm_locks is waiting.
+  [[nodiscard]] bool has_waiters() const { return waiter_count_ > 0; }
 
   // For Recovery
 
@@ -75,6 +77,7 @@ class LockFence {
 
   LockLeases& leases_;
   CloseWaiter wait_for_closes_;
+  std::size_t waiter_count_ = 0;
   std::uint64_t sequence_ = 0;
   // By held lock: the last change that depends on it, or kNoUnlock.
   std::map<HeldLock, std::uint64_t> unlock_sequences_;

@@ -54,9 +54,10 @@ Task<Result<void>> require_feature(Session& session, const Call& call, protocol:
 }
 
 template <typename Request>
-void set_publisher(const Session& session, Request& request) {
+void set_publisher(const Session& session, std::uint64_t publisher_session, Request& request) {
   if (session.is_feature_active(protocol::Feature::kRegisteredWriters)) {
     *request.mutable_host() = session.get_host();
+    request.mutable_host()->set_publisher_session(publisher_session);
   } else {
     request.set_write_barrier_time(protocol::encode_time(Timestamp::max()));
   }
@@ -154,7 +155,8 @@ Task<Result<Attributes>> create_special_file(Session& session, Call call, Object
 }
 
 Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
-                                     ObjectId directory, std::string name) {
+                                     ObjectId directory, std::string name,
+                                     std::uint64_t publisher_session) {
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
   proto::Mutation mutation;
   proto::LinkRequest& request = *mutation.mutable_link();
@@ -163,7 +165,7 @@ Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId objec
   request.set_object(to_underlying(object));
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
-  set_publisher(session, request);
+  set_publisher(session, publisher_session, request);
   co_return co_await mutate_object(session, call, directory, std::move(mutation));
 }
 
@@ -183,7 +185,7 @@ Task<Result<ObjectId>> remove_file_entry(Session& session, Call call, EntryOpera
 }
 
 Task<Result<void>> rename(Session& session, Call call, EntryOperand source, EntryOperand target,
-                          RenameMode mode) {
+                          RenameMode mode, RenameConditions conditions) {
   if (std::max(source.name.size(), target.name.size()) > kMaxNameBytes) {
     co_return Error::kNameTooLong;
   }
@@ -199,7 +201,11 @@ Task<Result<void>> rename(Session& session, Call call, EntryOperand source, Entr
     co_return loaded.error();
   if (leaves_whiteout(mode) && !session.is_feature_active(protocol::Feature::kOverlayLayers))
     co_return Error::kInvalidArgument;  // As renameat2(2) reports an unsupported flag.
-  set_publisher(session, request);
+  set_publisher(session, conditions.publisher_session, request);
+  if (conditions.expected_source)
+    request.set_expected_source(to_underlying(*conditions.expected_source));
+  if (conditions.source_change_time)
+    request.set_source_change_time(protocol::encode_time(*conditions.source_change_time));
   co_return co_await mutate_directory(session, call, source.directory, std::move(mutation));
 }
 
@@ -212,27 +218,21 @@ Task<Result<FileChange>> clear_privilege_bits(Session& session, Call call, Objec
   co_return co_await mutate_metadata(session, call, object, std::move(mutation));
 }
 
-proto::SetAttributesRequest make_attribute_request(ObjectId object, const AttributeChanges& changes,
-                                                   Via via) {
-  proto::SetAttributesRequest request;
-  request.set_object(to_underlying(object));
-  request.set_via_descriptor(via == Via::kDescriptor);
-  protocol::encode(changes, request);
-  return request;
-}
-
 Task<Result<FileChange>> set_attributes(Session& session, Call call, ObjectId object,
                                         AttributeChanges changes, Via via,
                                         TruncationOptions options) {
   proto::Mutation mutation;
-  *mutation.mutable_set_attributes() = make_attribute_request(object, changes, via);
-  if (!changes.size) co_return co_await mutate_metadata(session, call, object, std::move(mutation));
   proto::SetAttributesRequest& request = *mutation.mutable_set_attributes();
+  request.set_object(to_underlying(object));
+  request.set_via_descriptor(via == Via::kDescriptor);
+  protocol::encode(changes, request);
+  if (!changes.size) co_return co_await mutate_metadata(session, call, object, std::move(mutation));
   request.set_lease(options.lease);
   request.set_requires_empty_file(options.requires_empty_file);
   if (options.max_truncation_time)
     request.set_max_truncation_time(protocol::encode_time(*options.max_truncation_time));
   if (options.writer != nullptr) *request.mutable_writer() = *options.writer;
+  if (options.fence != nullptr) *request.mutable_fence() = *options.fence;
   co_return co_await mutate_file(session, call, object, std::move(mutation));
 }
 

@@ -22,24 +22,30 @@ Task<Result<Attributes>> create_symlink(Session& session, Call call, ObjectId di
                                         std::string name, std::string target);
 Task<Result<Attributes>> create_special_file(Session& session, Call call, ObjectId directory,
                                              std::string name, SpecialFileOptions options);
+// `publisher_session` is as in WriterHost.
 Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
-                                     ObjectId directory, std::string name);
+                                     ObjectId directory, std::string name,
+                                     std::uint64_t publisher_session = 0);
 // Implements unlink and remove_directory.
 Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry, bool is_directory);
 // Returns the object whose last name `entry` was, or 0 if there is none or the reply does not say.
 Task<Result<ObjectId>> remove_file_entry(Session& session, Call call, EntryOperand entry);
+// The fields of a RenameRequest that depend on the client's writes.
+struct RenameConditions {
+  std::uint64_t publisher_session = 0;
+  std::optional<ObjectId> expected_source{};
+  std::optional<Timestamp> source_change_time{};
+};
 Task<Result<void>> rename(Session& session, Call call, EntryOperand source, EntryOperand target,
-                          RenameMode mode);
+                          RenameMode mode, RenameConditions conditions = {});
 Task<Result<FileChange>> clear_privilege_bits(Session& session, Call call, ObjectId object);
-[[nodiscard]] proto::SetAttributesRequest make_attribute_request(ObjectId object,
-                                                                 const AttributeChanges& changes,
-                                                                 Via via);
 // The fields of a SetAttributesRequest that only a truncation has.
 struct TruncationOptions {
   std::uint64_t lease = 0;
   const proto::WriterUpdate* writer = nullptr;
   bool requires_empty_file = false;
   std::optional<Timestamp> max_truncation_time{};
+  const proto::WriterFence* fence = nullptr;
 };
 Task<Result<FileChange>> set_attributes(Session& session, Call call, ObjectId object,
                                         AttributeChanges changes, Via via,

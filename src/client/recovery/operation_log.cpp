@@ -39,6 +39,8 @@ void OperationLog::attach_store(runtime::StateStore& store, RunningPredicate is_
     const bool is_finished = saved.operation_id() != 0 && !is_running_(saved.operation_id());
     if (is_finished && saved.last_write_number() == 0) continue;
     const auto mutation = runtime::parse_saved_message<proto::Mutation>(saved.mutation());
+    // The restored WriterFence counts the outcome as unknown.
+    if (mutation.write().fence().action() != proto::WriterFence::CHECK) continue;
     const auto partition = static_cast<GroupId>(saved.partition());
     RequestSequencer::Reservation reservation(sequencer_, partition, saved.session_index(),
                                               mutation.id().sequence());

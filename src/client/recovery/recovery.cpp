@@ -48,6 +48,15 @@ void Recovery::attach_store(runtime::StateStore& store,
     open_reporter_.retain(open_objects_.emplace_back(ObjectId{saved.object()}));
   }
   open_reporter_.report_at_once();
+  std::set<GroupId> partitions;
+  for (const auto& record : store.peek_records(proto::SAVED_FILE)) {
+    const auto saved = runtime::parse_saved_message<proto::SavedFile>(record.get_bytes());
+    if (saved.registration_state() != proto::SavedFile::ABSENT ||
+        saved.fence_state() != proto::SavedFile::ABSENT) {
+      partitions.insert(get_partition(ObjectId{record.get_key()}));
+    }
+  }
+  files_.get_poller().suspend_callbacks(std::move(partitions));
 }
 
 Task<void> Recovery::recover() {
@@ -65,6 +74,7 @@ Task<void> Recovery::recover() {
 
 void Recovery::finish_recovery() {
   for (const auto& state : std::exchange(restored_files_, {})) state->writer.resume();
+  files_.get_poller().resume_callbacks();
   locks_.resume_changes();
   for (const ObjectId object : std::exchange(open_objects_, {})) open_reporter_.release(object);
   open_reporter_.report_at_once();

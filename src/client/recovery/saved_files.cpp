@@ -57,7 +57,7 @@ void Registration::restore(const proto::SavedFile& saved) {
   session_ = saved.writer_session();
   number_ = saved.registration_number();
   truncation_time_ = decode_time(saved.truncation_time());
-  confirmation_time_ = loop_.get_monotonic_time() - kUnconfirmedAge;
+  confirmation_.time = loop_.get_monotonic_time() - kUnconfirmedAge;
   if (saved.registration_state() == proto::SavedFile::HELD) set_state(State::kHeld);
   if (saved.registration_state() == proto::SavedFile::REVOKED) set_state(State::kRevoked);
   covers_all_writes_ = state_ == State::kHeld || state_ == State::kRevoked;
@@ -73,10 +73,32 @@ void Registration::apply_inherited_update(const Update& update) {
   if (has_ended && update.registration() == number_) set_state(State::kAbsent);
 }
 
+void WriterFence::encode(proto::SavedFile& saved) const {
+  if (state_ == State::kHeld) saved.set_fence_state(proto::SavedFile::HELD);
+  if (state_ == State::kRevoked) saved.set_fence_state(proto::SavedFile::REVOKED);
+  if (state_ == State::kUnknown) saved.set_fence_state(proto::SavedFile::UNKNOWN);
+  saved.set_fence_number(number_);
+}
+
+void WriterFence::restore(const proto::SavedFile& saved) {
+  is_restoring_ = true;
+  number_ = saved.fence_number();
+  confirmation_.time = loop_.get_monotonic_time() - kUnconfirmedAge;
+  if (saved.fence_state() == proto::SavedFile::HELD) set_state(State::kHeld);
+  if (saved.fence_state() == proto::SavedFile::REVOKED) set_state(State::kRevoked);
+  if (saved.fence_state() == proto::SavedFile::UNKNOWN) set_state(State::kUnknown);
+}
+
+void WriterFence::resume() {
+  is_restoring_ = false;
+  wake();
+}
+
 void FileWriter::encode(proto::SavedFile& saved) const {
   protocol::encode(cache_.get_attributes(), *saved.mutable_attributes());
   if (credentials_) protocol::encode(*credentials_, *saved.mutable_credentials());
   registration_.encode(saved);
+  fence_.encode(saved);
   errors_.encode(saved);
   saved.set_own_truncation_time(encode_time(own_truncation_time_));
   saved.set_unreported_loss(encode_error(unreported_loss_));
@@ -91,6 +113,7 @@ void FileWriter::restore(const proto::SavedFile& saved) {
   restored_ = {saved.has_writable_pages(), saved.has_revoked_pages()};
   if (saved.has_credentials()) credentials_ = protocol::decode(saved.credentials());
   registration_.restore(saved);
+  fence_.restore(saved);
   errors_.restore(saved);
   own_truncation_time_ = decode_time(saved.own_truncation_time());
   unreported_loss_ = decode_error(saved.unreported_loss());
@@ -100,6 +123,13 @@ void FileWriter::restore(const proto::SavedFile& saved) {
 void FileWriter::apply_inherited_update(const Update& update, const Credentials& credentials) {
   if (!restored_) restored_ = {false, false};
   record_credentials(credentials);
+  // A second report would find no registration, and so count against the content of a rerun.
+  if (update.action() == Update::REPORT_LOSS && unreported_loss_ && !has_unordered_bytes_) {
+    services_.lost_writes.record_report(
+        file_, decode_time(static_cast<std::int64_t>(update.truncation_version())),
+        /*has_failure_mark=*/false);
+    unreported_loss_.reset();
+  }
   registration_.apply_inherited_update(update);
   mark_changed();
 }
@@ -124,6 +154,7 @@ void FileWriter::resume() {
   if (caches.has_writable_pages) external_caches_.record_fill();
   if (caches.has_revoked_pages) evictions_.spawn(evict_revoked_caches());
   wake();
+  fence_.resume();
 }
 
 runtime::StateStore::Record WriteBuffer::save_write(const WriteSource& source, std::uint64_t offset,
@@ -179,6 +210,7 @@ void LostWrites::attach_store(runtime::StateStore& store) {
     saved.mutable_missing_ranges()->insert(record.missing_ranges.begin(),
                                            record.missing_ranges.end());
     saved.set_has_failed_write(record.has_failed_write);
+    saved.set_has_failure_mark(!unmarked_files_.contains(entry->first));
     return true;
   };
   const auto restore = [this](std::uint64_t file, const proto::SavedLoss& saved) {
@@ -187,6 +219,7 @@ void LostWrites::attach_store(runtime::StateStore& store) {
     if (saved.has_truncation_time()) record.truncation_time = decode_time(saved.truncation_time());
     record.missing_ranges.insert(saved.missing_ranges().begin(), saved.missing_ranges().end());
     record.has_failed_write = saved.has_failed_write();
+    set_failure_mark(ObjectId{file}, saved.has_failure_mark());
     // The next syncfs(2) reports a loss that no fsync(2) has.
     if (!record.missing_ranges.empty()) record.number = ++loss_count_;
   };

@@ -66,6 +66,13 @@ bool needs_feature_version_5(const proto::Request& request) {
          mutation.has_relink_orphan() || request.has_declare_host_dead();
 }
 
+bool needs_writer_fences(const proto::Mutation& mutation) {
+  return mutation.write().has_fence() || mutation.set_attributes().has_fence() ||
+         mutation.create().writer().includes_fence() ||
+         mutation.write().writer().includes_fence() ||
+         mutation.set_attributes().writer().includes_fence();
+}
+
 bool depends_on_content(const proto::Query& query) {
   return !query.has_get_xattr() && !query.has_test_file_lock() &&
          !query.get_attributes().ignores_exclusive_writer();
@@ -142,6 +149,10 @@ Task<Result<void>> Leader::handle_request(const proto::Request& request,
   }
   if (protocol::is_exempt_repair(request.mutation()) &&
       !protocol::is_feature_active(term_.shard.cluster_map, protocol::Feature::kRepairExemptions)) {
+    return return_status(Error::kOverloaded);
+  }
+  if (needs_writer_fences(request.mutation()) &&
+      !writer_monitor_.is_enabled(protocol::Feature::kWriterFences)) {
     return return_status(Error::kOverloaded);
   }
   placement_.count_request();

@@ -51,7 +51,8 @@ Result<StepResult> Execution::run_step(Step step) {
 bool Execution::has_unflushed_writers(ObjectId object) const {
   if (plan_.writer_barrier_index() == 0) return false;
   const auto file = get_state().objects.find(object);
-  return file && (file->abandoned_count != 0 || !file->pending_writers.empty() ||
+  return file && (file->abandoned_count != 0 || get_state().writers.has_failure_marks(*file) ||
+                  !file->pending_writers.empty() ||
                   get_state().writers.has_registration_since(*file, plan_.writer_barrier_index()));
 }
 

@@ -53,7 +53,8 @@ class PageBuilder {
     } else if (column.starts_with(kExtentPrefix)) {
       add_extent(parse_record<proto::ExtentRecord>(value));
     } else if (column == kLossColumn || column.starts_with(kAbandonedPrefix) ||
-               column.starts_with(kRegistrationPrefix)) {
+               column.starts_with(kRegistrationPrefix) || column.starts_with(kWriterFencePrefix) ||
+               column.starts_with(kFailureMarkPrefix)) {
       add_writer_file();
     } else if (column.starts_with(kTrashPrefix)) {
       trash_check_.add_entry(owner_, column);

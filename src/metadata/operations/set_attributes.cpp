@@ -63,6 +63,8 @@ Result<Object> check_set_attributes(const proto::SetAttributesRequest& request,
   auto object = authorize_set_attributes(request, mutation.execution);
   if (!object) return object.error();
   if (const auto status = mutation.check_lease(request.lease()); !status) return status.error();
+  if (const auto status = check_writer_fence(mutation.state, *object, request.fence()); !status)
+    return status.error();
   if (request.requires_empty_file() && object->size != 0) return Error::kWouldBlock;
   if (request.has_max_truncation_time() &&
       object->is_truncated_after(protocol::decode_time(request.max_truncation_time()))) {
@@ -90,6 +92,7 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
       object->truncation_time = object->change_time;
       object->is_published = false;
       mutation.state.writers.clear_marks(*object);
+      mutation.state.writers.erase_failure_mark(*object, request.fence().session());
     }
     if (request.has_writer()) apply_writer_update(mutation, *object, request.writer());
   } else {

@@ -204,6 +204,7 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
     if (object->is_orphan())
       state.orphans.push({point.index, object->id, removal.replacement, removal.link});
   }
+  if (step.is_publication() || object->is_orphan()) state.writers.clear_failure_marks(*object);
   object->is_published |= step.is_publication() && object->type == ObjectType::kFile &&
                           state.header.has_feature(protocol::Feature::kRegisteredWriters);
   const Timestamp previous_change_time = object->change_time;

@@ -137,6 +137,16 @@ class Validator {
     check_host(update.host());
   }
 
+  template <typename Request>
+  void check_fence(const Request& request, bool may_change_fence) {
+    if (!request.has_fence()) return;
+    const proto::WriterFence& fence = request.fence();
+    require(proto::WriterFence::Action_IsValid(fence.action()) && fence.session() != 0 &&
+            (!request.has_writer() || request.writer().session() == fence.session()));
+    require(fence.action() == proto::WriterFence::CHECK ||
+            (may_change_fence && !request.has_writer() && fence.number() != 0));
+  }
+
   void check_create(const proto::CreateRequest& request) {
     if (request.naming() == to_underlying(FileNaming::kNamed)) {
       check_entry(request);
@@ -176,6 +186,7 @@ class Validator {
   void check_write(const proto::WriteRequest& request) {
     check_local(request.object());
     check_writer(request, /*may_report_loss=*/request.extents().empty());
+    check_fence(request, /*may_change_fence=*/request.extents().empty());
     std::size_t inline_bytes = 0;
     std::size_t total_bytes = 0;
     for (const proto::Extent& extent : request.extents()) {
@@ -189,13 +200,14 @@ class Validator {
     if (!request.has_attribute_changes()) return;
     const proto::SetAttributesRequest& changes = request.attribute_changes();
     require(changes.object() == request.object() && !changes.has_size() && !changes.has_writer() &&
-            !request.extents().empty());
+            !changes.has_fence() && !request.extents().empty());
   }
 
   void check_set_attributes(const proto::SetAttributesRequest& request) {
     check_local(request.object());
     check_writer(request);
-    require(request.has_size() || !request.has_writer());
+    check_fence(request, /*may_change_fence=*/false);
+    require(request.has_size() || (!request.has_writer() && !request.has_fence()));
     require(request.size() <= kMaxFileBytes, Error::kFileTooLarge);
   }
 

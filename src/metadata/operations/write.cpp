@@ -15,7 +15,11 @@ namespace {
 
 Result<void> check_conditions(const proto::WriteRequest& request, const LocalMutation& mutation,
                               const Object& file) {
-  if (file.is_sealed) return Error::kSealed;
+  // A seal ignores fences, so their holders may release them later.
+  if (file.is_sealed && request.fence().action() != proto::WriterFence::RELEASE)
+    return Error::kSealed;
+  if (const auto status = check_writer_fence(mutation.state, file, request.fence()); !status)
+    return status;
   if (const auto status = mutation.check_lease(request.lease()); !status) return status;
   if (request.has_writer()) {
     const auto status =
@@ -110,29 +114,38 @@ Result<void> write_extents(const proto::WriteRequest& request, const LocalMutati
   return {};
 }
 
-// Returns whether `request` only gives up a registration of its session, or a part of one.
+// Returns whether `request` adds nothing but a report, and its session is a writer of the file.
 bool only_ends_registration(const proto::WriteRequest& request, const PartitionState& state) {
   const proto::WriterUpdate& update = request.writer();
   if (!request.extents().empty() || request.has_attribute_changes() ||
       request.has_buffer_report() || update.action() == proto::WriterUpdate::REGISTER ||
-      update.exclusivity() == proto::WriterUpdate::ACQUIRE) {
+      update.exclusivity() == proto::WriterUpdate::ACQUIRE ||
+      request.fence().action() == proto::WriterFence::ACQUIRE) {
     return false;
   }
   const auto file = state.objects.find(ObjectId{request.object()});
-  return file && state.writers.find_registration(*file, update.session());
+  const std::uint64_t session = request.has_writer() ? update.session() : request.fence().session();
+  const WriterTable& writers = state.writers;
+  return file && (writers.find_registration(*file, session) || writers.find_fence(*file, session) ||
+                  writers.find_failure_mark(*file, session));
 }
 
 }  // namespace
 
 MutationResult apply_write(const proto::WriteRequest& request, const LocalMutation& mutation) {
   PartitionState& state = mutation.state;
-  // The writer of a file that has left its key's projects must be able to report its lost writes.
-  if (!mutation.execution.get_caller().projects().empty() &&
+  // A writer must be able to report its lost writes, also if the file has left its key's projects
+  // or has passed to root.
+  const proto::Credentials& caller = mutation.execution.get_caller();
+  std::uint32_t access_mask = kAccessWrite;
+  if ((!caller.projects().empty() || caller.is_root_squashed()) &&
       only_ends_registration(request, state)) {
     mutation.execution.ignore_key_scope();
+    if (request.via_descriptor() && state.header.has_feature(protocol::Feature::kWriterFences))
+      access_mask = 0;
   }
   auto file =
-      mutation.execution.read_file(ObjectId{request.object()}, get_via(request), kAccessWrite);
+      mutation.execution.read_file(ObjectId{request.object()}, get_via(request), access_mask);
   if (!file) return file.error();
   if (const auto status = check_conditions(request, mutation, *file); !status)
     return status.error();
@@ -148,7 +161,9 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
   }
   if (has_report) apply_buffer_report(request, mutation.point.time, *file);
   if (request.has_writer()) apply_writer_update(mutation, *file, request.writer());
-  if (has_extents || has_report || request.has_writer()) state.writers.put_file(*file);
+  apply_writer_fence(mutation, *file, request.fence());
+  if (has_extents || has_report || request.has_writer() || request.has_fence())
+    state.writers.put_file(*file);
 
   MutationResult reply = request.has_attribute_changes()
                              ? apply_set_attributes(request.attribute_changes(), mutation)

@@ -4,6 +4,7 @@
 #include "metadata/state/object.h"
 #include "metadata/state/session_table.h"
 #include "metadata/state/tables.h"
+#include "metadata/writers/writer_table.h"
 #include "protocol/extent.h"
 #include "protocol/partition.pb.h"
 #include "storage/cell_validator.h"
@@ -87,8 +88,10 @@ bool is_object_cell_valid(std::string_view column, std::string_view value) {
     return has_numbers(suffix, 3) && is_record<proto::ChunkUseRecord>(value);
   if (prefix == kTrashPrefix) return has_numbers(suffix, 2) && is_record<proto::TrashRecord>(value);
   if (prefix == kLossColumn) return is_record<proto::WriterHost>(value);
-  if (prefix == kAbandonedPrefix || prefix == kRegistrationPrefix)
+  if (prefix == kAbandonedPrefix || prefix == kRegistrationPrefix || prefix == kWriterFencePrefix ||
+      prefix == kFailureMarkPrefix) {
     return has_numbers(suffix, 1) && is_record<proto::WriterRecord>(value);
+  }
   return prefix != kFileLockPrefix || is_record<proto::FileLockRecord>(value);
 }
 

@@ -41,10 +41,11 @@ void CallbackRounds::finish_callback(CallbackId id) {
   round.changed.notify_all();
 }
 
-void CallbackRounds::remove_session(ObjectId file, std::uint64_t session) {
+void CallbackRounds::remove_session(ObjectId file, std::uint64_t session, bool is_fence) {
   for (auto round = rounds_.lower_bound({file});
        round != rounds_.end() && round->first.file == file; ++round) {
-    finish_callback({session, round->second.number});
+    if (round->first.truncating_session.has_value() == is_fence)
+      finish_callback({session, round->second.number});
   }
 }
 
@@ -85,6 +86,7 @@ proto::PollWriterCallbacksReply CallbackRounds::list_new_callbacks(
     callback.set_term(term_);
     callback.set_number(number);
     callback.set_includes_pages(entry->second.includes_pages);
+    callback.set_awaits_changes(entry->second.truncating_session.has_value());
   }
   return reply;
 }

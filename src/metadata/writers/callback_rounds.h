@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -22,6 +23,8 @@ class CallbackRounds {
   struct Key {
     ObjectId file{};
     bool includes_pages = false;
+    // Set for a round that calls back the holders of fences, other than this truncating session.
+    std::optional<std::uint64_t> truncating_session{};
     auto operator<=>(const Key&) const = default;
   };
   // The latest round of a Key.
@@ -46,8 +49,8 @@ class CallbackRounds {
   [[nodiscard]] Round& use_round(Key key, Tick tick);
   // The round of `key` must not be running.
   void start_round(Key key, std::span<const std::uint64_t> sessions, Tick tick);
-  // Call when the registration of `session` has ended.
-  void remove_session(ObjectId file, std::uint64_t session);
+  // Call when the registration or the fence of `session` has ended.
+  void remove_session(ObjectId file, std::uint64_t session, bool is_fence);
   // Forgets the rounds that were last used before `min_use_tick`, and wakes the waiters of all.
   void expire_rounds(Tick min_use_tick);
 

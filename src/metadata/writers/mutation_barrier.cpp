@@ -56,13 +56,23 @@ Result<void> MutationBarrier::authorize_operand() const {
 
 bool MutationBarrier::has_unflushed_operand() const {
   const ObjectId file = get_operand();
-  return file != ObjectId{} && term_.is_active() &&
-         term_.state.writers.get_indexed_files().contains(file) &&
-         !term_.state.sessions.find_reply(mutation_.id());
+  if (file == ObjectId{} || !term_.is_active() || term_.state.sessions.find_reply(mutation_.id()))
+    return false;
+  if (term_.state.writers.get_indexed_files().contains(file)) return true;
+  if (!truncates_to_zero()) return false;
+  const auto object = term_.state.objects.find(file);
+  return object && term_.state.writers.count_fences(*object, /*max_count=*/1) != 0;
 }
 
 Task<Result<void>> MutationBarrier::flush_operand() {
   const ObjectId file = get_operand();
+  // The changes that these holders finish may enter their buffers, so the other barrier follows.
+  if (truncates_to_zero()) {
+    Barrier barrier = make_barrier(Barrier::TRUNCATION);
+    barrier.set_skipped_session(mutation_.set_attributes().fence().session());
+    if (const auto status = co_await monitor_.await_fence_holders(file, barrier); !status)
+      co_return status;
+  }
   if (!mutation_.has_accept_file())
     co_return co_await monitor_.flush_file(file, make_barrier(Barrier::TRUNCATION));
   // The first barrier revokes the silent writers, and the second waits for the BufferReports.
@@ -92,6 +102,7 @@ bool is_flush_required(const PartitionState& state, const proto::Step& step) {
   const bool ignores_reports = step.move_link().write_barrier_time() == kBeforeAllReports ||
                                step.add_link().write_barrier_time() == kBeforeAllReports;
   return file->registration_count != 0 || file->abandoned_count != 0 ||
+         state.writers.has_failure_marks(*file) ||
          (ignores_reports && !file->pending_writers.empty());
 }
 

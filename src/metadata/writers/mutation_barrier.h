@@ -27,7 +27,8 @@ class MutationBarrier {
   // Error::kConflict if it is refused and an intent may change that.
   [[nodiscard]] Result<void> authorize_operand() const;
 
-  // Returns whether the mutation is a truncation or an acceptance of a file that has writers.
+  // Returns whether the mutation is a truncation or an acceptance of a file that has writers or
+  // fences.
   [[nodiscard]] bool has_unflushed_operand() const;
   // Runs the barrier of such a mutation. After an error, the client must send it again.
   Task<Result<void>> flush_operand();
@@ -45,6 +46,9 @@ class MutationBarrier {
 
  private:
   [[nodiscard]] ObjectId get_operand() const;
+  [[nodiscard]] bool truncates_to_zero() const {
+    return mutation_.set_attributes().has_size() && mutation_.set_attributes().size() == 0;
+  }
   [[nodiscard]] proto::WriterBarrier make_barrier(proto::WriterBarrier::Purpose purpose) const;
 
   LeaderTerm& term_;

@@ -45,6 +45,7 @@ class SessionActivity {
   void record_message(std::uint64_t session) {
     Session& entry = find_or_insert(session);
     entry.message_tick = tick_;
+    entry.has_message = true;
     entry.conflict_tick.reset();
   }
 
@@ -59,6 +60,12 @@ class SessionActivity {
   [[nodiscard]] bool is_silent(std::uint64_t session, Tick timeout = kSilenceTimeout) const {
     const auto entry = sessions_.find(session);
     return tick_ - (entry == sessions_.end() ? reset_tick_ : entry->second.message_tick) >= timeout;
+  }
+
+  // Returns whether `session` counts as alive only because the timeouts have just started.
+  [[nodiscard]] bool is_undetermined(std::uint64_t session) const {
+    const auto entry = sessions_.find(session);
+    return !is_silent(session) && (entry == sessions_.end() || !entry->second.has_message);
   }
 
   // Records that a barrier waits for `session`. Returns whether kReconnectTimeout has passed both
@@ -82,6 +89,7 @@ class SessionActivity {
     Tick message_tick = 0;
     Tick progress_tick = 0;
     std::uint64_t progress = 0;
+    bool has_message = false;
     std::optional<Tick> conflict_tick{};  // The first since the last message.
   };
 

@@ -129,9 +129,8 @@ Result<proto::ListWrittenFilesReply> list_written_files(
     proto::ListWrittenFilesReply::File& item = *reply.add_files();
     item.set_id(to_underlying(id));
     if (state.intents.is_locked({id, Lock::Scope::kLinks, {}}, std::nullopt)) continue;
-    const auto directories = state.objects.list_link_directories(*file, kMaxSubtreeBatch + 1);
+    const auto directories = state.objects.list_link_directories(*file, file->link_count);
     link_count += directories.size() - 1;
-    if (directories.size() > kMaxSubtreeBatch) continue;
     for (const ObjectId directory : directories) item.add_directories(to_underlying(directory));
   }
   return reply;

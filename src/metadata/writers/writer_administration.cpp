@@ -89,6 +89,7 @@ Task<Result<proto::DeclareHostDeadReply>> declare_host_dead(
   }
   proto::DeclareHostDeadReply reply;
   std::vector<Task<Result<void>>> revocations;
+  bool is_undetermined = false;
   reply.set_next_file(visit_page(term.state, request.first_file(), [&](const Object& file) {
     proto::RevokeWritersCommand revocation;
     revocation.set_file(to_underlying(file.id));
@@ -98,6 +99,7 @@ Task<Result<proto::DeclareHostDeadReply>> declare_host_dead(
         return true;
       }
       if (is_live) {
+        is_undetermined |= monitor.get_activity().is_undetermined(session);
         reply.set_live_count(reply.live_count() + 1);
       } else {
         reply.set_removed_count(reply.removed_count() + 1);
@@ -117,6 +119,8 @@ Task<Result<proto::DeclareHostDeadReply>> declare_host_dead(
       revocations.push_back(monitor.propose_revocation(std::move(revocation)));
     }
   }));
+  // The client repeats the request until a new leader can tell.
+  if (is_undetermined) co_return Error::kOverloaded;
   for (const auto& status : co_await runtime::when_all(term.shard.loop, std::move(revocations))) {
     if (!status) co_return status.error();
   }

@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "metadata/leases/pending_change.h"
 #include "metadata/writers/buffer_reports.h"
+#include "metadata/writers/writer_updates.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -19,13 +20,6 @@ constexpr runtime::Duration kReportCheckInterval = std::chrono::milliseconds(10)
 // A barrier that is not continued for this long begins again. So does one that finds no free entry.
 constexpr Tick kBarrierLifetime = to_ticks(std::chrono::seconds(10));
 constexpr std::size_t kMaxBarrierCount = 65536;
-
-// Cloned machines share an id, and usually differ in their names.
-bool has_rebooted(const proto::WriterHost& writer, const proto::WriterHost& publisher) {
-  return !writer.id().empty() && writer.id() == publisher.id() &&
-         writer.name() == publisher.name() && !writer.boot_id().empty() &&
-         !publisher.boot_id().empty() && writer.boot_id() != publisher.boot_id();
-}
 
 bool has_asynchronous_unmap(const WriterTable& writers, const Object& file,
                             const Barrier& barrier) {
@@ -48,10 +42,9 @@ std::vector<std::uint64_t> list_sessions(const WriterTable& writers, const Objec
 
 }  // namespace
 
-bool WriterMonitor::is_enabled() const {
-  constexpr auto kFeature = protocol::Feature::kRegisteredWriters;
-  return term_.state.header.has_feature(kFeature) ||
-         protocol::is_feature_active(term_.shard.cluster_map, kFeature);
+bool WriterMonitor::is_enabled(protocol::Feature feature) const {
+  return term_.state.header.has_feature(feature) ||
+         protocol::is_feature_active(term_.shard.cluster_map, feature);
 }
 
 Task<void> WriterMonitor::advance_ticks() {
@@ -68,7 +61,8 @@ Task<void> WriterMonitor::advance_ticks() {
 void WriterMonitor::record_mutation(const proto::Mutation& mutation) {
   for (const std::uint64_t session :
        {mutation.create().writer().session(), mutation.set_attributes().writer().session(),
-        mutation.write().writer().session(), mutation.write().buffer_report().client()}) {
+        mutation.write().writer().session(), mutation.write().buffer_report().client(),
+        mutation.write().fence().session(), mutation.set_attributes().fence().session()}) {
     if (session != 0) activity_.record_message(session);
   }
 }
@@ -107,19 +101,19 @@ Task<Result<void>> WriterMonitor::flush_any_file(ObjectId id, Barrier barrier,
 Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier) {
   runtime::EventLoop& loop = term_.shard.loop;
   const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kMaxBarrierWait;
-  const BarrierId barrier_id{barrier.client(), barrier.sequence(), id};
+  const BarrierId barrier_id{barrier.client(), barrier.sequence(), id, false};
   std::optional<BarrierStart> start;
   while (term_.is_active()) {
     const auto file = term_.state.objects.find(id);
-    if (!file || !file->has_writer_state()) co_return {};
+    if (!file || !term_.state.writers.needs_barrier(*file)) co_return {};
     if (!start) start = find_start(barrier_id, *file);
     CallbackRounds::Round* round = advance_rounds(*file, barrier, *start);
     if (round == nullptr) {
       const auto status = check_file(*file, barrier, *start);
       if (!status.has_error(Error::kOverloaded)) co_return status;
-    } else if (barrier.purpose() == Barrier::PUBLICATION && is_abandoned(*file, barrier, *round)) {
+    } else if (barrier.purpose() == Barrier::PUBLICATION && has_timed_out_session(*round)) {
       co_return file->has_lost_write ? Error::kWriteLost : Error::kFileAbandoned;
-    } else if (barrier.purpose() != Barrier::UNMAPPED_PAGES) {
+    } else if (barrier.purpose() == Barrier::OPEN || barrier.purpose() == Barrier::TRUNCATION) {
       handle_timeouts(*file, *round, OnTimeout::kRevoke);
     }
     store_start(barrier_id, *start);
@@ -129,6 +123,26 @@ Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier) {
     } else {
       co_await runtime::sleep_for(loop, kReportCheckInterval);
     }
+  }
+  co_return Error::kNotLeader;
+}
+
+Task<Result<void>> WriterMonitor::await_fence_holders(ObjectId id, Barrier barrier) {
+  runtime::EventLoop& loop = term_.shard.loop;
+  const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kMaxBarrierWait;
+  const BarrierId barrier_id{barrier.client(), barrier.sequence(), id, true};
+  std::optional<BarrierStart> start;
+  while (term_.is_active()) {
+    const auto file = term_.state.objects.find(id);
+    if (!file) co_return {};
+    if (!start) start = find_start(barrier_id, *file);
+    CallbackRounds::Round* round = advance_fence_round(*file, barrier.skipped_session(), *start);
+    // The retries of a truncation that then waits for buffers must not start this wait again.
+    if (round != nullptr || file->has_writer_state()) store_start(barrier_id, *start);
+    if (round == nullptr) co_return {};
+    handle_timeouts(*file, *round, OnTimeout::kRevokeFence);
+    if (loop.get_monotonic_time() >= deadline) co_return Error::kOverloaded;
+    co_await round->changed.wait(deadline);
   }
   co_return Error::kNotLeader;
 }
@@ -204,17 +218,36 @@ CallbackRounds::Round* WriterMonitor::advance_rounds(const Object& file, const B
   return &round;
 }
 
+CallbackRounds::Round* WriterMonitor::advance_fence_round(const Object& file,
+                                                          std::uint64_t truncating_session,
+                                                          const BarrierStart& start) {
+  std::vector<std::uint64_t> sessions;
+  bool has_earlier_fence = false;
+  term_.state.writers.visit_fences(file, [&](std::uint64_t session, const auto& fence) {
+    if (session == truncating_session) return true;
+    sessions.push_back(session);
+    has_earlier_fence |= fence.index() <= start.index;
+    return true;
+  });
+  if (!has_earlier_fence) return nullptr;
+  const CallbackRounds::Key key{.file = file.id, .truncating_session = truncating_session};
+  CallbackRounds::Round& round = rounds_.use_round(key, activity_.get_tick());
+  if (round.finished_number > start.round_number) return nullptr;
+  if (!round.is_running()) {
+    hit_probe<"metadata.fence_holder_called_back">();
+    rounds_.start_round(key, sessions, activity_.get_tick());
+    term_.shard.counters.writer_callbacks += sessions.size();
+  }
+  return &round;
+}
+
 bool WriterMonitor::check_timeouts(std::uint64_t session, const CallbackRounds::Round& round) {
   return activity_.record_conflict(session) || activity_.is_stalled(session, round.start_tick);
 }
 
-bool WriterMonitor::is_abandoned(const Object& file, const Barrier& barrier,
-                                 const CallbackRounds::Round& round) {
-  return std::ranges::any_of(round.remaining_sessions, [&](std::uint64_t session) {
-    if (!check_timeouts(session, round)) return false;
-    const auto record = term_.state.writers.find_registration(file, session);
-    return record && !has_rebooted(record->host(), barrier.host());
-  });
+bool WriterMonitor::has_timed_out_session(const CallbackRounds::Round& round) {
+  return std::ranges::any_of(round.remaining_sessions,
+                             [&](std::uint64_t session) { return check_timeouts(session, round); });
 }
 
 void WriterMonitor::handle_timeouts(const Object& file, CallbackRounds::Round& round,
@@ -234,15 +267,22 @@ void WriterMonitor::start_revocation(const Object& file, std::span<const std::ui
   proto::RevokeWritersCommand revocation;
   revocation.set_file(to_underlying(file.id));
   revocation.set_suspends_exclusivity(action == OnTimeout::kSuspend);
+  revocation.set_revokes_fences(action == OnTimeout::kRevokeFence);
+  const WriterTable& writers = term_.state.writers;
   for (const std::uint64_t session : sessions) {
-    const auto record = term_.state.writers.find_registration(file, session);
+    const auto registration = writers.find_registration(file, session);
+    const auto record =
+        revocation.revokes_fences() ? writers.find_fence(file, session) : registration;
     if (!record) continue;
     auto& writer = *revocation.add_writers();
     writer.set_session(session);
     writer.set_registration(record->registration());
-    spdlog::warn("{} the writer of file {} on host \"{}\": {}",
+    spdlog::warn("{} the writer of file {} {}: {}",
                  action == OnTimeout::kSuspend ? "answering queries without" : "revoking",
-                 to_underlying(file.id), escape_name(record->host().name()),
+                 to_underlying(file.id),
+                 registration
+                     ? fmt::format("on host \"{}\"", escape_name(registration->host().name()))
+                     : "that holds no bytes",
                  activity_.is_silent(session) ? "it has not polled for 10 s"
                                               : "its callback makes no progress");
   }
@@ -276,12 +316,9 @@ Result<void> WriterMonitor::check_file(const Object& file, const Barrier& barrie
                                        const BarrierStart& start) const {
   if (barrier.purpose() != Barrier::PUBLICATION) return {};
   if (file.has_lost_write) return Error::kWriteLost;
-  bool has_mark = false;
-  term_.state.writers.visit_abandoned_marks(file, [&](auto /*session*/, const auto& mark) {
-    has_mark = !has_rebooted(mark.host(), barrier.host());
-    return !has_mark;
-  });
-  if (has_mark) return Error::kFileAbandoned;
+  if (file.abandoned_count != 0) return Error::kFileAbandoned;
+  if (is_superseded_writer(term_.state, file, barrier.host().publisher_session()))
+    return Error::kWriteLost;
   if (barrier.ignores_reports()) return {};
   Result<void> status;
   for (const PendingReport& report : list_pending_reports(file)) {

@@ -27,8 +27,9 @@ inline constexpr runtime::Duration kMaxBarrierWait = std::chrono::seconds(1);
 // timeouts.
 class WriterMonitor {
  public:
-  // What happens to an exclusive writer that does not answer. After kSuspend it can still commit.
-  enum class OnTimeout : std::uint8_t { kRevoke, kSuspend };
+  // What happens to a writer that does not answer. After kSuspend, which is for an exclusive one,
+  // it can still commit.
+  enum class OnTimeout : std::uint8_t { kRevoke, kSuspend, kRevokeFence };
 
   explicit WriterMonitor(LeaderTerm& term)
       : term_(term), rounds_(term.shard.loop, term.get_term()) {}
@@ -36,13 +37,14 @@ class WriterMonitor {
   void start() { term_.spawn(advance_ticks()); }
   void stop() { rounds_.stop(); }
 
-  // Returns whether clients may use the messages of writer.proto.
-  [[nodiscard]] bool is_enabled() const;
+  // Returns whether clients may use the messages of writer.proto that need `feature`.
+  [[nodiscard]] bool is_enabled(
+      protocol::Feature feature = protocol::Feature::kRegisteredWriters) const;
   [[nodiscard]] const SessionActivity& get_activity() const { return activity_; }
   // Counts a mutation as a message from the session or the reporting client that it names.
   void record_mutation(const proto::Mutation& mutation);
   void on_registration_ended(WriterTable::EndedRegistration registration) {
-    rounds_.remove_session(registration.file, registration.session);
+    rounds_.remove_session(registration.file, registration.session, registration.is_fence);
   }
 
   // Runs `barrier` for a file of this partition. An absent file needs no wait. Error::kOverloaded
@@ -58,6 +60,11 @@ class WriterMonitor {
   Task<Result<void>> handle_flush(const proto::FlushWritersRequest& request);
   Task<Result<proto::PollWriterCallbacksReply>> handle_poll(
       const proto::PollWriterCallbacksRequest& request);
+
+  // For a truncation to zero. Waits until each other session that had a fence at the start has
+  // finished its running changes, or is revoked. specs/fences.pml is its model. Error::kOverloaded
+  // is as in flush_file.
+  Task<Result<void>> await_fence_holders(ObjectId id, proto::WriterBarrier barrier);
 
   // Calls back the exclusive writer of a file until it has none, or `action` has been applied.
   // Error::kOverloaded is as in flush_file.
@@ -75,7 +82,8 @@ class WriterMonitor {
     Tick tick = 0;
     Tick use_tick = 0;
   };
-  using BarrierId = std::tuple<std::uint64_t, std::uint64_t, ObjectId>;  // Client and sequence.
+  // The client, the sequence, the file, and whether it waits for fences.
+  using BarrierId = std::tuple<std::uint64_t, std::uint64_t, ObjectId, bool>;
 
   Task<void> advance_ticks();
   [[nodiscard]] BarrierStart find_start(const BarrierId& id, const Object& file) const;
@@ -83,11 +91,11 @@ class WriterMonitor {
   // Returns the running round that the barrier must wait for, or null.
   CallbackRounds::Round* advance_rounds(const Object& file, const proto::WriterBarrier& barrier,
                                         const BarrierStart& start);
+  CallbackRounds::Round* advance_fence_round(const Object& file, std::uint64_t truncating_session,
+                                             const BarrierStart& start);
   // Records that a barrier waits for `session`, and returns whether it is silent or stalled.
   [[nodiscard]] bool check_timeouts(std::uint64_t session, const CallbackRounds::Round& round);
-  // Returns whether a session of `round` has timed out whose mark would fail this publication.
-  [[nodiscard]] bool is_abandoned(const Object& file, const proto::WriterBarrier& barrier,
-                                  const CallbackRounds::Round& round);
+  [[nodiscard]] bool has_timed_out_session(const CallbackRounds::Round& round);
   void handle_timeouts(const Object& file, CallbackRounds::Round& round, OnTimeout action);
   void start_revocation(const Object& file, std::span<const std::uint64_t> sessions,
                         OnTimeout action);

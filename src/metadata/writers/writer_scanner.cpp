@@ -4,15 +4,20 @@
 #include <map>
 #include <utility>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/probe.h"
 #include "metadata/paths/link_collector.h"
 #include "metadata/shard_context.h"
+#include "runtime/timer.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 constexpr int kMaxConfirmationCount = 3;
+// Bounds the time for which the confirmation occupies the event loop.
+constexpr std::size_t kMaxStepsPerIteration = 4096;
 
 // For each file, the directories of its links, or none if they are unknown.
 using FileDirectories = std::map<ObjectId, std::vector<ObjectId>>;
@@ -66,23 +71,35 @@ struct Reading {
   LinkMap links;
 };
 
-// Adds the paths of `file` to `tree` if both readings agree on them. They then existed at every
-// instant between the two.
-bool add_confirmed_paths(ObjectId file, const Reading& earlier, const Reading& later,
-                         WrittenTree& tree) {
-  const std::vector<ObjectId>& directories = earlier.files.at(file);
-  if (directories.empty() || directories != later.files.at(file)) return false;
-  std::vector<Chain> chains;
-  for (const ObjectId directory : directories) {
-    if (!chains.emplace_back(follow_links(earlier.links, directory)).is_confirmed_by(later.links)) {
-      return false;
-    }
-  }
-  for (const ObjectId directory : directories) tree.add_link(directory, file);
-  for (const Chain& chain : chains) {
+// Moves each file of `later` to `tree` if both readings agree on its paths. They then existed at
+// every instant between the two.
+Task<void> move_confirmed_files(runtime::EventLoop& loop, const Reading& earlier, Reading& later,
+                                WrittenTree& tree) {
+  absl::flat_hash_map<ObjectId, bool> confirmations;  // By directory.
+  std::size_t step_count = 0;
+  const auto confirm_directory = [&](ObjectId directory) {
+    ++step_count;
+    const auto [entry, is_new] = confirmations.try_emplace(directory, false);
+    if (!is_new) return entry->second;
+    const Chain chain = follow_links(earlier.links, directory);
+    step_count += chain.links.size();
+    if (!chain.is_confirmed_by(later.links)) return false;
     for (const auto link : chain.links) tree.add_link(link->second->link.directory, link->first);
+    return entry->second = true;
+  };
+  for (auto entry = later.files.begin(); entry != later.files.end();) {
+    const auto& [file, directories] = *entry;
+    if (!directories.empty() && directories == earlier.files.at(file) &&
+        std::ranges::all_of(directories, confirm_directory)) {
+      for (const ObjectId directory : directories) tree.add_link(directory, file);
+      entry = later.files.erase(entry);
+    } else {
+      ++entry;
+    }
+    if (++step_count < kMaxStepsPerIteration) continue;
+    step_count = 0;
+    co_await runtime::sleep_for(loop, {});
   }
-  return true;
 }
 
 Task<WriterScanner::ScanResult> run_scan(ShardContext& shard) {
@@ -99,11 +116,7 @@ Task<WriterScanner::ScanResult> run_scan(ShardContext& shard) {
     auto links = co_await collector.collect(list_directories(*files));
     if (!links) co_return links.error();
     Reading later{std::move(*files), std::move(*links)};
-    if (index > 0) {
-      std::erase_if(later.files, [&](const auto& file) {
-        return add_confirmed_paths(file.first, earlier, later, *tree);
-      });
-    }
+    if (index > 0) co_await move_confirmed_files(shard.loop, earlier, later, *tree);
     earlier = std::move(later);
     if (earlier.files.empty()) break;
   }

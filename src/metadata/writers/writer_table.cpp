@@ -7,8 +7,8 @@
 namespace tetherfs::metadata {
 namespace {
 
-ColumnBuffer make_registration_column(std::uint64_t session) {
-  return {kRegistrationPrefix, {session, {}}};
+ColumnBuffer make_session_column(std::string_view prefix, std::uint64_t session) {
+  return {prefix, {session, {}}};
 }
 
 std::string make_abandoned_column(std::uint64_t session, std::uint64_t registration) {
@@ -34,14 +34,34 @@ void WriterTable::observe_effect(const storage::Effect& effect) {
 
 void WriterTable::put_file(const Object& file) {
   objects_.put(file);
-  if (!file.has_writer_state()) return remove_from_index(file.id);
-  if (header_.has_feature(protocol::Feature::kRegisteredWriters) && index_.insert(file.id).second) {
-    store_.put(kWriterIndexRow, NumericColumn(to_underlying(file.id)), {});
-  }
+  if (!needs_barrier(file)) return remove_from_index(file.id);
+  if (header_.has_feature(protocol::Feature::kRegisteredWriters)) add_to_index(file.id);
+}
+
+void WriterTable::add_to_index(ObjectId file) {
+  if (index_.insert(file).second)
+    store_.put(kWriterIndexRow, NumericColumn(to_underlying(file)), {});
 }
 
 void WriterTable::remove_from_index(ObjectId file) {
   if (index_.erase(file) != 0) store_.erase(kWriterIndexRow, NumericColumn(to_underlying(file)));
+}
+
+std::optional<proto::WriterRecord> WriterTable::find_cell(const Object& file,
+                                                          std::string_view prefix,
+                                                          std::uint64_t session) const {
+  return find_record<proto::WriterRecord>(store_, objects_.get_row(file.id),
+                                          make_session_column(prefix, session));
+}
+
+std::size_t WriterTable::count_cells(const Object& file, std::string_view prefix,
+                                     std::size_t max_count) const {
+  std::size_t cell_count = 0;
+  store_.scan_row(objects_.get_row(file.id), prefix,
+                  [&](std::string_view column, std::string_view /*value*/) {
+                    return column.starts_with(prefix) && ++cell_count < max_count;
+                  });
+  return cell_count;
 }
 
 void WriterTable::visit_cells(const Object& file, std::string_view prefix, Visitor visitor) const {
@@ -55,8 +75,7 @@ void WriterTable::visit_cells(const Object& file, std::string_view prefix, Visit
 std::optional<proto::WriterRecord> WriterTable::find_registration(const Object& file,
                                                                   std::uint64_t session) const {
   if (file.registration_count == 0) return std::nullopt;
-  return find_record<proto::WriterRecord>(store_, objects_.get_row(file.id),
-                                          make_registration_column(session));
+  return find_cell(file, kRegistrationPrefix, session);
 }
 
 void WriterTable::visit_registrations(const Object& file, Visitor visitor) const {
@@ -82,14 +101,71 @@ void WriterTable::put_registration(Object& file, std::uint64_t session,
   }
   file.has_writers = true;
   file.has_exclusive_writer = file.is_exclusivity_suspended = false;
-  put_record(store_, objects_.get_row(file.id), make_registration_column(session), record);
+  put_record(store_, objects_.get_row(file.id), make_session_column(kRegistrationPrefix, session),
+             record);
 }
 
 void WriterTable::erase_registration(Object& file, std::uint64_t session) {
-  store_.erase(objects_.get_row(file.id), make_registration_column(session));
+  store_.erase(objects_.get_row(file.id), make_session_column(kRegistrationPrefix, session));
   file.has_writers = --file.registration_count != 0;
   file.has_exclusive_writer = file.is_exclusivity_suspended = false;
   ended_registrations_.push_back({file.id, session});
+}
+
+std::optional<proto::WriterRecord> WriterTable::find_fence(const Object& file,
+                                                           std::uint64_t session) const {
+  return find_cell(file, kWriterFencePrefix, session);
+}
+
+void WriterTable::visit_fences(const Object& file, Visitor visitor) const {
+  visit_cells(file, kWriterFencePrefix, visitor);
+}
+
+void WriterTable::put_fence(const Object& file, std::uint64_t session, proto::WriterRecord record) {
+  if (const auto replaced = find_fence(file, session)) record.set_index(replaced->index());
+  put_record(store_, objects_.get_row(file.id), make_session_column(kWriterFencePrefix, session),
+             record);
+}
+
+void WriterTable::erase_fence(const Object& file, std::uint64_t session) {
+  store_.erase(objects_.get_row(file.id), make_session_column(kWriterFencePrefix, session));
+  ended_registrations_.push_back({.file = file.id, .session = session, .is_fence = true});
+}
+
+std::optional<proto::WriterRecord> WriterTable::find_failure_mark(const Object& file,
+                                                                  std::uint64_t session) const {
+  if (!index_.contains(file.id)) return std::nullopt;
+  return find_cell(file, kFailureMarkPrefix, session);
+}
+
+void WriterTable::put_failure_mark(const Object& file, std::uint64_t session,
+                                   std::uint64_t truncation_version) {
+  if (!header_.has_feature(protocol::Feature::kWriterFences) || file.is_orphan() ||
+      find_failure_mark(file, session) ||
+      count_cells(file, kFailureMarkPrefix, kMaxWritersPerFile) == kMaxWritersPerFile) {
+    return;
+  }
+  proto::WriterRecord mark;
+  mark.set_truncation_version(truncation_version);
+  put_record(store_, objects_.get_row(file.id), make_session_column(kFailureMarkPrefix, session),
+             mark);
+  add_to_index(file.id);
+}
+
+void WriterTable::erase_failure_mark(const Object& file, std::uint64_t session) {
+  if (!find_failure_mark(file, session)) return;
+  store_.erase(objects_.get_row(file.id), make_session_column(kFailureMarkPrefix, session));
+}
+
+void WriterTable::clear_failure_marks(const Object& file) {
+  if (!has_failure_marks(file)) return;
+  std::vector<std::uint64_t> sessions;
+  visit_cells(file, kFailureMarkPrefix, [&](std::uint64_t session, const auto& /*mark*/) {
+    sessions.push_back(session);
+    return true;
+  });
+  for (const std::uint64_t session : sessions) erase_failure_mark(file, session);
+  if (!file.has_writer_state()) remove_from_index(file.id);
 }
 
 void WriterTable::visit_abandoned_marks(const Object& file, Visitor visitor) const {
@@ -143,21 +219,17 @@ void WriterTable::clear_marks(Object& file) {
 }
 
 bool WriterTable::is_consistent(const Object& file) const {
-  const auto count_cells = [&](std::string_view prefix) {
-    std::uint32_t cell_count = 0;
-    visit_cells(file, prefix, [&](auto /*session*/, const auto& /*record*/) {
-      return ++cell_count <= kMaxWritersPerFile;
-    });
-    return cell_count;
+  const auto count = [&](std::string_view prefix) {
+    return count_cells(file, prefix, kMaxWritersPerFile + 1);
   };
   const bool is_indexed = index_.contains(file.id);
-  return count_cells(kRegistrationPrefix) == file.registration_count &&
+  const bool needs_index = file.has_writer_state() || count(kFailureMarkPrefix) != 0;
+  return count(kRegistrationPrefix) == file.registration_count &&
          (!file.has_exclusive_writer || file.registration_count == 1) &&
          (!file.is_exclusivity_suspended || file.has_exclusive_writer) &&
-         count_cells(kAbandonedPrefix) == file.abandoned_count &&
+         count(kAbandonedPrefix) == file.abandoned_count &&
          (file.has_lost_write || !store_.get(objects_.get_row(file.id), kLossColumn)) &&
-         (is_indexed == (file.has_writer_state() && !file.is_trashed) ||
-          (!is_indexed && !is_index_complete()));
+         (is_indexed == (needs_index && !file.is_trashed) || (!is_indexed && !is_index_complete()));
 }
 
 }  // namespace tetherfs::metadata

@@ -8,6 +8,7 @@
 namespace tetherfs::metadata {
 namespace {
 
+using Fence = proto::WriterFence;
 using Update = proto::WriterUpdate;
 
 std::uint64_t get_truncation_version(const Object& file) {
@@ -37,6 +38,21 @@ void report_loss(WriterTable& writers, Object& file, const Update& update) {
       (update.follows_revocation() && file.is_published && !file.has_declared_dead_writer);
   if (record || !is_superseded || is_planted(PlantedBug::kLateLossBlocksRerun)) {
     writers.mark_incomplete(file, record ? record->host() : update.host());
+    writers.put_failure_mark(file, update.session(), get_truncation_version(file));
+  } else if (!file.is_published) {
+    writers.put_failure_mark(file, update.session(), update.truncation_version());
+  }
+}
+
+// A write that is buffered under the session's registration names no fence, so that ends too.
+void revoke_fence(WriterTable& writers, Object& file, std::uint64_t session, std::uint64_t number) {
+  const auto fence = writers.find_fence(file, session);
+  if (!fence || fence->registration() != number) return;
+  writers.erase_fence(file, session);
+  writers.put_failure_mark(file, session, get_truncation_version(file));
+  if (const auto record = writers.find_registration(file, session)) {
+    writers.erase_registration(file, session);
+    writers.put_abandoned_mark(file, session, *record);
   }
 }
 
@@ -71,6 +87,13 @@ void apply_writer_update(const LocalMutation& mutation, Object& file, const Upda
   } else if (update.action() == Update::REPORT_LOSS) {
     report_loss(writers, file, update);
   }
+  if (update.includes_fence()) {
+    Fence fence;
+    fence.set_action(update.action() == Update::REGISTER ? Fence::ACQUIRE : Fence::RELEASE);
+    fence.set_session(update.session());
+    fence.set_number(update.registration());
+    if (check_writer_fence(mutation.state, file, fence)) apply_writer_fence(mutation, file, fence);
+  }
   if (update.exclusivity() != Update::UNCHANGED) {
     file.is_exclusivity_suspended = false;
     file.has_exclusive_writer =
@@ -80,12 +103,46 @@ void apply_writer_update(const LocalMutation& mutation, Object& file, const Upda
   }
 }
 
+Result<void> check_writer_fence(const PartitionState& state, const Object& file,
+                                const Fence& fence) {
+  if (fence.number() == 0) return {};
+  const auto record = state.writers.find_fence(file, fence.session());
+  if (fence.action() == Fence::CHECK && (!record || record->registration() != fence.number()))
+    return Error::kWriterRevoked;
+  if (fence.action() == Fence::ACQUIRE && !record &&
+      state.writers.count_fences(file) == kMaxWritersPerFile)
+    return Error::kTooManyWriters;
+  return {};
+}
+
+void apply_writer_fence(const LocalMutation& mutation, Object& file, const Fence& fence) {
+  if (fence.action() == Fence::CHECK) return;
+  WriterTable& writers = mutation.state.writers;
+  const auto earlier = writers.find_fence(file, fence.session());
+  if (earlier && earlier->registration() > fence.number()) return;
+  if (fence.action() == Fence::ACQUIRE) {
+    proto::WriterRecord record;
+    record.set_registration(fence.number());
+    record.set_index(mutation.point.index);
+    writers.put_fence(file, fence.session(), std::move(record));
+  } else if (earlier) {
+    writers.erase_fence(file, fence.session());
+  }
+}
+
+bool is_superseded_writer(const PartitionState& state, const Object& file, std::uint64_t session) {
+  if (is_planted(PlantedBug::kFailedJobPublishesRerun)) return false;
+  const auto mark = state.writers.find_failure_mark(file, session);
+  return mark && mark->truncation_version() != get_truncation_version(file);
+}
+
 std::optional<ObjectId> find_exclusive_operand(const PartitionState& state,
                                                const proto::Mutation& mutation) {
   const bool is_write = mutation.has_write();
   if ((!is_write && !mutation.has_set_attributes()) ||
       is_planted(PlantedBug::kChangeIgnoresExclusiveWriter))
     return std::nullopt;
+  if (mutation.write().fence().action() != Fence::CHECK) return std::nullopt;
   const Update& update = is_write ? mutation.write().writer() : mutation.set_attributes().writer();
   // Such an update is from the holder, or cannot change the content.
   if (update.session() != 0 && update.action() != Update::REGISTER) return std::nullopt;
@@ -106,6 +163,7 @@ void add_writer_reply(const PartitionState& state, const Object& file,
   writer.set_truncation_version(get_truncation_version(file));
   writer.set_is_published(file.is_published);
   writer.set_has_exclusive_writer(file.has_exclusive_writer);
+  writer.set_has_failure_marks(state.header.has_feature(protocol::Feature::kWriterFences));
 }
 
 Result<Object> authorize_accept_file(const proto::AcceptFileRequest& request, View& view) {
@@ -123,6 +181,7 @@ MutationResult apply_accept_file(const proto::AcceptFileRequest& request,
   auto file = authorize_accept_file(request, mutation.execution);
   if (!file) return file.error();
   mutation.state.writers.clear_marks(*file);
+  mutation.state.writers.clear_failure_marks(*file);
   file->is_published = true;
   mutation.state.writers.put_file(*file);
   return make_attributes_reply(*file);
@@ -133,6 +192,10 @@ bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& 
   if (!file) return true;
   if (state.intents.is_locked({file->id, Lock::Scope::kObject, {}}, std::nullopt)) return false;
   for (const auto& writer : command.writers()) {
+    if (command.revokes_fences()) {
+      revoke_fence(state.writers, *file, writer.session(), writer.registration());
+      continue;
+    }
     if (command.suspends_exclusivity()) {
       const auto holder = state.writers.find_registration(*file, writer.session());
       if (holder && holder->registration() == writer.registration())
@@ -144,7 +207,9 @@ bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& 
     file->has_declared_dead_writer |= record && command.is_host_dead();
     if (record && !command.is_host_dead() && !is_planted(PlantedBug::kNoAbandonedMark)) {
       state.writers.put_abandoned_mark(*file, writer.session(), *record);
+      state.writers.put_failure_mark(*file, writer.session(), get_truncation_version(*file));
     }
+    if (command.is_host_dead()) state.writers.erase_failure_mark(*file, writer.session());
   }
   state.writers.put_file(*file);
   return true;

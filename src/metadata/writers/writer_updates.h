@@ -13,6 +13,14 @@ Result<void> check_writer_update(const PartitionState& state, const Object& file
 // `file`, which the caller then passes to WriterTable::put_file.
 void apply_writer_update(const LocalMutation& mutation, Object& file,
                          const proto::WriterUpdate& update);
+// As the two functions above. An empty `fence` passes, and has no effect.
+Result<void> check_writer_fence(const PartitionState& state, const Object& file,
+                                const proto::WriterFence& fence);
+void apply_writer_fence(const LocalMutation& mutation, Object& file,
+                        const proto::WriterFence& fence);
+// Returns whether `session` has failed to write `file`, which another has since truncated to zero.
+[[nodiscard]] bool is_superseded_writer(const PartitionState& state, const Object& file,
+                                        std::uint64_t session);
 // Returns the file that `mutation` must not change until its exclusive registration has ended.
 [[nodiscard]] std::optional<ObjectId> find_exclusive_operand(const PartitionState& state,
                                                              const proto::Mutation& mutation);

@@ -54,7 +54,7 @@ class DescriptorTable {
   [[nodiscard]] std::optional<bool>& get_root_write_access(std::uint64_t descriptor) {
     return descriptors_.at(descriptor).root_write_access;
   }
-  // Whether the file is named like a SQLite journal or log. It is empty until the name is known.
+  // Whether the file is a SQLite database, or is named like its log. Empty until that is known.
   // The reference is valid until `descriptor` is removed.
   [[nodiscard]] std::optional<bool>& get_database_log_flag(std::uint64_t descriptor) {
     return descriptors_.at(descriptor).is_database_log;

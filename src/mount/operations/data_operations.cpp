@@ -87,7 +87,6 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
   };
   if (!file.writepage) {
     if (state.permissions.is_refreshing(node)) co_await state.permissions.delay_write();
-    if (co_await may_commit_transaction(upcall, file.fh)) file.flags |= O_DSYNC;
   }
   vfs::WriteRequest request{.thread = upcall.get_thread(),
                             .offset = offset,
@@ -95,6 +94,8 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
                             .flags = file.flags,
                             .is_write_back = file.writepage != 0,
                             .fills_pages = file.lock_owner == 0};
+  if (!file.writepage && co_await may_commit_transaction(upcall, file.fh, request))
+    request.flags |= O_DSYNC;
   Context context = get_write_context(upcall, file.fh);
   if (!file.writepage && replaces_root(upcall, context))
     co_await restore_root_credentials(upcall, file.fh, context);

@@ -1,5 +1,7 @@
 #include "mount/operations/database_writes.h"
 
+#include <fcntl.h>
+
 #include <chrono>
 #include <optional>
 #include <string>
@@ -12,6 +14,7 @@ namespace {
 
 // The path may cross a partition that is down, on which the write does not depend.
 constexpr std::chrono::seconds kPathLookupTimeout{1};
+constexpr std::string_view kSqliteHeader = "SQLite format 3";
 
 // A file whose name cannot be read counts as a log.
 Task<bool> is_database_log(const Upcall& upcall, ObjectId file) {
@@ -27,16 +30,33 @@ Task<bool> is_database_log(const Upcall& upcall, ObjectId file) {
   co_return path ? is_database_log_name(*path) : path.error() != Error::kStale;
 }
 
+Task<bool> has_sqlite_header(const Upcall& upcall, std::uint64_t descriptor) {
+  MountState& state = upcall.get_state();
+  Context context = vfs::FileSystem::get_context(*state.descriptors.find_open_file(descriptor));
+  context.timeout = kPathLookupTimeout;
+  const auto content = co_await state.client.read(context, state.descriptors.get_object(descriptor),
+                                                  0, kSqliteHeader.size(), Via::kDescriptor);
+  co_return content ? content->data == kSqliteHeader : content.error() == Error::kUnavailable;
+}
+
 }  // namespace
 
-Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor) {
+Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor,
+                                  const vfs::WriteRequest& request) {
   MountState& state = upcall.get_state();
-  if (!state.client.get_lock_fence().has_locks()) co_return false;
   const ObjectId file = state.descriptors.get_object(descriptor);
   if (state.client.get_recovery().has_locks(file)) co_return true;
-  std::optional<bool>& is_log = state.descriptors.get_database_log_flag(descriptor);
-  if (!is_log.has_value()) is_log = co_await is_database_log(upcall, file);
-  co_return is_log.value();
+  const bool is_readable = (request.flags & O_ACCMODE) == O_RDWR;
+  if (!is_readable && !state.client.get_lock_fence().has_locks()) co_return false;
+  std::optional<bool>& is_database = state.descriptors.get_database_log_flag(descriptor);
+  if (is_readable && request.offset == 0 && request.data.starts_with(kSqliteHeader))
+    is_database = true;
+  if (!is_database.has_value()) {
+    bool is_match = co_await is_database_log(upcall, file);
+    if (!is_match && is_readable) is_match = co_await has_sqlite_header(upcall, descriptor);
+    is_database = is_match;
+  }
+  co_return is_database.value();
 }
 
 }  // namespace tetherfs::mount

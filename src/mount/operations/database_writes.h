@@ -14,8 +14,10 @@ namespace tetherfs::mount {
   return name.ends_with("-journal") || name.ends_with("-wal");
 }
 
-// Returns whether a write through `descriptor` must be stored before it returns: the mount has a
-// lock on its file, or has any lock and the file is a database's log.
-Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor);
+// Returns whether `request`, a write through `descriptor`, must be stored before it returns: the
+// mount has a lock on its file, or the file is a SQLite database or a log. SQLite may also lock
+// with a directory, or not at all, and always opens its files with O_RDWR.
+Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor,
+                                  const vfs::WriteRequest& request);
 
 }  // namespace tetherfs::mount

@@ -229,7 +229,9 @@ TEST_F(MountKilledCallerTest, SecondOutputOfAFailedProcessDoesNotOverwriteARerun
 TEST_F(MountKilledCallerTest, BlockedCloseOfARunningProcessKeepsWritesAfterAnUnseenTruncation) {
   write_text_file(a / "log", "old");
   FileDescriptor file = open_file(a / "log", O_WRONLY);
+  is_commit_blocked = false;  // Without its polls, the truncation would revoke the mount's fence.
   std::filesystem::resize_file(b / "log", 0);
+  is_commit_blocked = true;
   EXPECT_EQ(try_write(file, "killed"), 0);
   auto error = std::async(std::launch::async, [&] { return get_errno(close(file.release())); });
   EXPECT_EQ(error.wait_for(std::chrono::seconds(4)), std::future_status::timeout);

@@ -67,6 +67,23 @@ TEST_F(MountRootOutageTest, CachedReaderOfADownPartitionBlocksNoLock) {
   EXPECT_EQ(read_content(reader), content);
 }
 
+TEST_F(MountRootOutageTest, SuccessorThatWaitsForOnePartitionKeepsItsWritersInAnother) {
+  const FileDescriptor blocked = open_file(a / "blocked", O_WRONLY | O_CREAT | O_DSYNC);
+  const FileDescriptor file = open_file(a / "directory/file", O_WRONLY);
+  const FileDescriptor remote_file = open_file(b / "directory/file", O_WRONLY);
+  cluster->pause_server(root_server);
+  auto blocked_write = std::async(std::launch::async, [&] { return try_write(blocked, "x"); });
+  std::ignore = blocked_write.wait_for(std::chrono::seconds(1));
+  mount_a->restart_daemon();
+  auto truncation =
+      std::async(std::launch::async, [&] { return get_errno(ftruncate(remote_file.get(), 0)); });
+  std::ignore = truncation.wait_for(std::chrono::seconds(16));  // Longer than a revocation takes.
+  cluster->resume_server(root_server);
+  EXPECT_EQ(truncation.get(), 0);
+  EXPECT_EQ(blocked_write.get(), 0);
+  EXPECT_EQ(try_write(file, "later"), 0);
+}
+
 using KnownIssueRootOutageTest = MountRootOutageTest;
 
 TEST_F(KnownIssueRootOutageTest, DaemonWithoutCapDacReadSearchBlocksACallOnAnotherPartition) {

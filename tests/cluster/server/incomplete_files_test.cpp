@@ -96,22 +96,5 @@ TEST_F(IncompleteFilesTest, DeclarationWaitsForTheSilenceOfAHostThatHasJustCrash
   EXPECT_EQ(try_rename(b / "file", b / "published"), 0);
 }
 
-TEST_F(IncompleteFilesTest, RebootedHostPublishesWhatItWasWriting) {
-  if (!std::filesystem::exists("/etc/machine-id") || std::filesystem::is_empty("/etc/machine-id") ||
-      geteuid() != 0) {
-    GTEST_SKIP() << "the test needs root and /etc/machine-id";
-  }
-  crash_writer({"file"});
-  EXPECT_THAT(run_client_command({"fs", "mv", "/file", "/published"}),
-              has_failure(1, std::string(get_message(Error::kFileAbandoned))));
-  const std::filesystem::path boot_id = cluster->get_scratch_directory() / "boot_id";
-  write_text_file(boot_id, "another-boot\n");
-  EXPECT_THAT(run_command({"unshare", "--mount", "sh", "-c",
-                           R"(mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@")",
-                           boot_id, kTetherfsBinary, "fs", "mv", "/file", "/published", "--config",
-                           cluster->get_client_config()}),
-              has_exit_status(0));
-}
-
 }  // namespace
 }  // namespace tetherfs::cluster_test

@@ -27,7 +27,6 @@ class Application {
       : loop_(loop), directory_(directory), thread_(thread), boot_(boot) {}
 
   [[nodiscard]] std::size_t get_host_index() const { return boot_.host_index; }
-  [[nodiscard]] Boot get_boot() const { return boot_; }
   // False for a thread outside the daemon's PID namespace.
   [[nodiscard]] bool is_identified() const { return thread_.is_identified(); }
   [[nodiscard]] std::string format_name() const;

@@ -89,7 +89,6 @@ Task<void> PublicationScenario::write_file(Application application, Output& outp
           .content = generate_data(random.generate_between<std::uint64_t>(1, 4 * get_page_size())),
           .opened_at = opened_at,
           .first_open_at = first_open_at,
-          .boot = application.get_boot(),
           .is_truncating = true,
           .is_writing = true};
   absl::Cleanup finish_writing = [&file] { file.is_writing = false; };
@@ -156,12 +155,7 @@ Task<void> PublicationScenario::publish_output(Application application, Output& 
   };
   if (output.state != State::kTemporary || !std::ranges::all_of(output.files, is_opened)) co_return;
   output.state = State::kPublishing;
-  const Boot boot = application.get_boot();
-  for (OutputFile& file : output.files) {
-    const bool is_own_crash =
-        file.boot.host_index == boot.host_index && file.boot.number < boot.number;
-    file.published_size = is_own_crash ? 0 : file.written_size;
-  }
+  for (OutputFile& file : output.files) file.published_size = file.written_size;
   const bool is_closed = std::ranges::all_of(output.files, &OutputFile::is_closed);
   const std::string source = output.get_temporary_name();
   const std::string_view call_name =

@@ -15,7 +15,7 @@ namespace tetherfs::simulation::mounts {
 // A published file must have every byte that its last writer had written when the call began, even
 // if that writer's daemon has been killed, and no byte of an earlier writer. The call may refuse an
 // output only if one of its files is open or has failed, or if a host has had a fault since the
-// file's last open. As on a local file system, a host may publish what its earlier boots left open.
+// file's last open.
 class PublicationScenario final : public Scenario {
  public:
   using Scenario::Scenario;
@@ -33,7 +33,6 @@ class PublicationScenario final : public Scenario {
     std::string content{};
     EventIndex opened_at = 0;
     EventIndex first_open_at = 0;  // Also of `mapper_opens` at that time.
-    Boot boot{};
     std::uint64_t written_size = 0;
     std::uint64_t published_size = 0;  // `written_size` when the last publication began.
     bool is_truncating = false;        // Stays set if the outcome is unknown.

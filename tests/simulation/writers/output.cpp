@@ -56,15 +56,4 @@ void Output::finish_truncation(const Attempt& attempt) {
   flushed_records.clear();
 }
 
-// A host may publish what its earlier boots have left, unless their jobs were told of a loss.
-Output::Records Output::list_required_records(const WriterNode& publisher) const {
-  Records records = accepted_records;
-  std::erase_if(records, [&](const auto& entry) {
-    const Attempt& attempt = attempts.at(entry.second - 1);
-    return &attempt.node == &publisher && attempt.boot_count != publisher.get_boot_count() &&
-           !attempt.has_seen_loss;
-  });
-  return records;
-}
-
 }  // namespace tetherfs::simulation::writers

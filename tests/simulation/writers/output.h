@@ -24,10 +24,8 @@ struct Attempt {
   WriterNode& node;
   const bool uses_cache;
   const std::uint64_t crash_count = node.get_crash_count();
-  const std::uint64_t boot_count = node.get_boot_count();
   bool has_started = false;    // It has created or truncated the output, or does neither.
   bool is_superseded = false;  // A rerun has begun, so it starts no further write.
-  bool has_seen_loss = false;  // A call has returned Error::kNoSpace.
   bool has_succeeded = false;  // Its flush has.
   std::optional<int> running_record{};
 };
@@ -55,8 +53,6 @@ struct Output {
   Attempt& add_attempt(WriterNode& node, bool uses_cache);
   void start_truncation();
   void finish_truncation(const Attempt& attempt);
-  // Returns the records that a publication by `publisher`, which starts now, must contain.
-  [[nodiscard]] Records list_required_records(const WriterNode& publisher) const;
 
   const std::string name;
   const std::size_t record_size;

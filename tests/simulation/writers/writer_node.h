@@ -24,7 +24,6 @@ class WriterNode {
   void kill_client();
   void reboot();
   [[nodiscard]] std::uint64_t get_crash_count() const { return crash_count_; }
-  [[nodiscard]] std::uint64_t get_boot_count() const { return boot_count_; }
 
   // Runs the result of `create_task` on the client's loop.
   void start_task(std::function<Task<void>()> create_task);

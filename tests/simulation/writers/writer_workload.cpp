@@ -100,25 +100,29 @@ Task<void> WriterWorkload::run_attempt(Output& output, Attempt& attempt) {
     has_lost_writes |= status.has_error(Error::kNoSpace) || status.has_error(Error::kWriterRevoked);
     co_await runtime::sleep_for(loop, random_.generate_duration({0ms, max_delay}));
   }
+  std::optional<std::uint64_t> late_store_truncation_count;
   if (cache) {
     co_await runtime::sleep_for(loop, random_.choose_value<Duration>({0s, 2s, 13s}));
     // A mapping accepts a store even after a rerun has begun.
     if (cache->is_filled && output.truncating_attempt > attempt.number && !output.is_truncating) {
       cache->modified_records.insert(kLateRecord);
-      output.accepted_records.try_emplace(kLateRecord, attempt.number);
+      late_store_truncation_count = output.truncation_count;
     }
     co_await RecordCache::evict(cache);
   }
   if (random_.generate_bool(0.15)) co_return;
   const auto flushed = co_await file->flush(context_);
   attempt.has_succeeded = check_status(output, "flush", flushed);
+  // No server knows of a revoked mapping's store until its loss is reported, which a publication
+  // may precede.
+  if (late_store_truncation_count == output.truncation_count &&
+      !(flushed.has_error(Error::kWriterRevoked) && output.may_be_published)) {
+    output.accepted_records.try_emplace(kLateRecord, attempt.number);
+  }
   for (const auto& [record, number] : output.accepted_records) {
     if (flushed && number == attempt.number) output.flushed_records[record] = number;
   }
-  if (flushed.has_error(Error::kNoSpace)) {
-    attempt.has_seen_loss = true;
-    on_loss_(attempt.node, output);
-  }
+  if (flushed.has_error(Error::kNoSpace)) on_loss_(attempt.node, output);
   if (flushed.has_error(Error::kWriterRevoked)) co_await publish_failed_output(output, attempt);
 }
 
@@ -185,7 +189,7 @@ Task<void> WriterWorkload::publish_failed_output(Output& output, Attempt& attemp
 
 Task<void> WriterWorkload::publish_output(WriterNode& node, Output& output, std::string_view kind) {
   if (!output.file) co_return;
-  const Output::Records records = output.list_required_records(node);
+  const Output::Records records = output.accepted_records;
   const std::uint64_t truncation_count = output.truncation_count;
   const bool is_truncating = output.is_truncating;
   spdlog::info("{}: {} starts a publication by {}", output.name, node.get_process().get_address(),

@@ -1,4 +1,7 @@
 // The exclusive registrations under which mounts of feature version 5 buffer appends.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
 #include "unit/metadata/writer_fixture.h"
 
 namespace tetherfs::metadata {
@@ -15,6 +18,12 @@ class ExclusiveWriterTest : public WriterTest {
     Update acquisition = make_update(Update::REGISTER);
     acquisition.set_exclusivity(Update::ACQUIRE);
     return send(make_write(acquisition)).value().mutation().writer().has_exclusive_writer();
+  }
+
+  proto::Request make_append() {
+    proto::Request request = make_write({}, "other");
+    request.mutable_mutation()->mutable_write()->clear_writer();
+    return request;
   }
 
   proto::Request make_attribute_query() {
@@ -35,20 +44,66 @@ TEST_F(ExclusiveWriterTest, AnotherRegistrationPreventsABurst) {
 }
 
 TEST_F(ExclusiveWriterTest, QuerySeesTheBufferedAppends) {
+  proto::Request lookup = make_lookup(a_, "source");
+  lookup.mutable_query()->mutable_lookup()->set_detail(proto::LookupRequest::ATTRIBUTES);
+  proto::Request read = make_query(file_);
+  read.mutable_query()->mutable_read()->set_object(to_underlying(file_));
+  read.mutable_query()->mutable_read()->set_length(100);
+  std::uint64_t size = 0;
+  for (const proto::Request& request : {make_attribute_query(), lookup, read}) {
+    ASSERT_TRUE(acquire_exclusivity());
+    const Call& query = start(request);
+    ASSERT_TRUE(is_waiting(query));
+    ASSERT_TRUE(send_update(Update::RELEASE, "data"));
+    EXPECT_THAT(wait_for(query).value().ShortDebugString(),
+                testing::HasSubstr(fmt::format(" size: {} ", size += 4)));
+  }
+}
+
+TEST_F(ExclusiveWriterTest, ListingOmitsTheAttributes) {
+  ASSERT_TRUE(acquire_exclusivity());
+  proto::Request listing = make_listing(a_);
+  listing.mutable_query()->mutable_read_directory()->set_with_attributes(true);
+  EXPECT_FALSE(send(listing).value().query().read_directory().entries(0).has_attributes());
+}
+
+TEST_F(ExclusiveWriterTest, ExclusivitySurvivesAFailoverAndEndsWithoutTheRegistration) {
   ASSERT_TRUE(acquire_exclusivity());
   cluster_map_.set_feature_version(6);
+  fail_over();
   const Call& query = start(make_attribute_query());
   ASSERT_TRUE(is_waiting(query));
-  ASSERT_TRUE(send_update(Update::RELEASE, "data"));
+  Update end = make_update(Update::KEEP);
+  end.set_exclusivity(Update::END);
+  ASSERT_TRUE(send(make_write(end, "data")));
+  finish_callback(receive_callback());
   EXPECT_TRUE(wait_for(query));
+  EXPECT_TRUE(get_attributes(file_).value().has_writers);
+}
+
+TEST_F(ExclusiveWriterTest, SilentHolderLosesNothingToQueriesAndAFailedRename) {
+  ASSERT_TRUE(acquire_exclusivity());
+  EXPECT_EQ(get_attributes(file_).value().size, 0);
+  EXPECT_TRUE(send(make_publication()).has_error(Error::kFileAbandoned));
+  fail_over();
+  EXPECT_FALSE(is_waiting(start(make_attribute_query()), 5s));
+  ASSERT_TRUE(send_update(Update::RELEASE, "data"));
+  EXPECT_TRUE(send(make_publication()));
+}
+
+TEST_F(ExclusiveWriterTest, AppendRevokesASilentHolder) {
+  ASSERT_TRUE(acquire_exclusivity());
+  ASSERT_TRUE(get_attributes(file_));
+  ASSERT_TRUE(send(make_append()));
+  EXPECT_TRUE(send_update(Update::RELEASE, "data").has_error(Error::kWriterRevoked));
+  EXPECT_EQ(get_attributes(file_).value().size, 5);
+  EXPECT_TRUE(send(make_publication()).has_error(Error::kFileAbandoned));
 }
 
 TEST_F(ExclusiveWriterTest, AppendFollowsTheBufferedAppends) {
   ASSERT_TRUE(acquire_exclusivity());
   cluster_map_.set_feature_version(6);
-  proto::Request request = make_write({}, "other");
-  request.mutable_mutation()->mutable_write()->clear_writer();
-  const Call& append = start(request);
+  const Call& append = start(make_append());
   ASSERT_TRUE(is_waiting(append));
   ASSERT_TRUE(send_update(Update::RELEASE, "data"));
   EXPECT_EQ(wait_for(append).value().mutation().attributes().size(), 9);

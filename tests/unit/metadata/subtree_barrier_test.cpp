@@ -179,6 +179,18 @@ TEST_P(SubtreeSearchTest, PartitionThatTheMapLacksIsSearched) {
 
 INSTANTIATE_TEST_SUITE_P(WalkAndScan, SubtreeSearchTest, testing::Bool());
 
+TEST_F(SubtreeBarrierTest, MarkedFileWithManyLinksBlocksNoOtherDirectory) {
+  make_subtree_too_deep();
+  file_ = create(make_create(a_, "input"));
+  for (int index = 0; index < 600; ++index) {
+    const ObjectId directory = create(make_mkdir(a_, std::to_string(index), 1));
+    ASSERT_TRUE(send(add_host(make_link(file_, directory, "input"))));
+  }
+  abandon_file();
+  EXPECT_TRUE(send(make_directory_rename()));
+  EXPECT_EQ(get_counter("writer_scans"), 1);
+}
+
 TEST_F(SubtreeBarrierTest, ConcurrentRenamesShareTheirScans) {
   make_subtree_too_deep();
   std::vector<const Call*> renames(20);

@@ -245,12 +245,12 @@ TEST_F(WriterBarrierTest, OnlyTheSilentOneOfTwoWritersIsRevoked) {
   EXPECT_TRUE(send(make_publication()).has_error(Error::kFileAbandoned));
 }
 
-TEST_F(WriterBarrierTest, OnlyARenameThatSucceedsRevokesASilentWriter) {
+TEST_F(WriterBarrierTest, RenameRevokesNoSilentWriter) {
   ASSERT_TRUE(send_update(Update::REGISTER));
-  EXPECT_TRUE(send(make_publication()).has_error(Error::kFileAbandoned));
-  EXPECT_TRUE(send_update(Update::KEEP, "data"));
-  EXPECT_TRUE(send(make_publication(make_host("writer", "reboot"))));
-  EXPECT_TRUE(send_update(Update::KEEP, "more").has_error(Error::kWriterRevoked));
+  for (const auto& host : {make_host("publisher"), make_host("writer", "reboot")}) {
+    EXPECT_TRUE(send(make_publication(host)).has_error(Error::kFileAbandoned));
+    EXPECT_TRUE(send_update(Update::KEEP, "data"));
+  }
 }
 
 }  // namespace

@@ -27,6 +27,16 @@ class WriterMarkTest : public WriterTest {
     return send(request);
   }
 
+  proto::Request make_fence_action(proto::WriterFence::Action action, std::uint64_t number = 1) {
+    proto::Request request = make_write({});
+    proto::WriteRequest& write = *request.mutable_mutation()->mutable_write();
+    write.clear_writer();
+    write.mutable_fence()->set_action(action);
+    write.mutable_fence()->set_session(kSession);
+    write.mutable_fence()->set_number(number);
+    return request;
+  }
+
   proto::ScanReply scan_partition() {
     proto::Request request = make_request(get_partition(file_));
     request.mutable_scan();
@@ -65,16 +75,12 @@ TEST_F(WriterMarkTest, OnlyATruncationToZeroRemovesMarks) {
   EXPECT_TRUE(send(make_publication()));
 }
 
-TEST_F(WriterMarkTest, OnlyALaterBootOfTheWritersHostPublishesAnAbandonedFile) {
+TEST_F(WriterMarkTest, NoBootOfTheWritersHostPublishesAnAbandonedFile) {
   abandon_file();
-  proto::WriterHost clone = make_host("writer", "reboot");
-  clone.set_name("clone");
-  for (const auto& host :
-       {make_host("writer"), make_host("writer", ""), make_host("other", "reboot"), clone}) {
+  for (const auto& host : {make_host("writer"), make_host("writer", "reboot")}) {
     EXPECT_EQ(send(make_publication(host)).error(), Error::kFileAbandoned);
+    EXPECT_EQ(send(add_host(make_link(file_, b_, "link"), host)).error(), Error::kFileAbandoned);
   }
-  EXPECT_TRUE(send(add_host(make_link(file_, b_, "link"), make_host("writer", "reboot"))));
-  EXPECT_TRUE(send(make_publication(make_host("writer", "reboot"))));
 }
 
 TEST_F(WriterMarkTest, RevokedWriterThatHasLostNothingRemovesItsMark) {
@@ -136,6 +142,51 @@ TEST_F(WriterMarkTest, DeclaredDeathRemovesOnlySilentRegistrationsOfThatHost) {
   EXPECT_EQ(declare_dead("writer").removed_count(), 1);
   EXPECT_EQ(send_update(Update::KEEP, "data").error(), Error::kWriterRevoked);
   EXPECT_TRUE(send(make_publication()));
+}
+
+TEST_F(WriterMarkTest, DeclarationWaitsUntilANewLeaderCanTell) {
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  run_for(7s);
+  fail_over();
+  EXPECT_EQ(declare_dead("writer").removed_count(), 1);
+}
+
+TEST_F(WriterMarkTest, RefusedSessionCanReleaseAndReport) {
+  ASSERT_TRUE(send(make_chmod(file_, 0600)));
+  ASSERT_TRUE(send(make_fence_action(proto::WriterFence::ACQUIRE)));
+  caller_.set_uid(1000);
+  caller_.set_is_root_squashed(true);
+  EXPECT_TRUE(send_update(Update::REGISTER).has_error(Error::kAccessDenied));
+  EXPECT_TRUE(send_update(Update::REPORT_LOSS, "", kOtherSession).has_error(Error::kAccessDenied));
+  EXPECT_TRUE(send_update(Update::REPORT_LOSS));
+  EXPECT_TRUE(send(make_fence_action(proto::WriterFence::RELEASE)));
+  caller_.Clear();
+  EXPECT_EQ(send(make_publication()).error(), Error::kWriteLost);
+}
+
+TEST_F(WriterMarkTest, FailureMarkRefusesOnlyItsSessionUntilThePublication) {
+  abandon_file();
+  ASSERT_TRUE(send(make_truncation()));
+  fail_over();
+  proto::WriterHost host = make_host("writer");
+  host.set_publisher_session(kSession);
+  EXPECT_EQ(send(make_publication(host)).error(), Error::kWriteLost);
+  EXPECT_EQ(send(add_host(make_link(file_, b_, "link"), host)).error(), Error::kWriteLost);
+  EXPECT_TRUE(list_writers().files().empty());
+  EXPECT_TRUE(send(add_host(make_link(file_, b_, "link"))));
+  run_for(1s);
+  EXPECT_EQ(get_store().count_cells(kWriterIndexRow), 0);
+  EXPECT_TRUE(send(make_publication(host)));
+}
+
+TEST_F(WriterMarkTest, DelayedReleaseDoesNotEndALaterFence) {
+  ASSERT_TRUE(send(make_fence_action(proto::WriterFence::ACQUIRE, /*number=*/2)));
+  ASSERT_TRUE(send(make_fence_action(proto::WriterFence::ACQUIRE)));
+  ASSERT_TRUE(send(make_fence_action(proto::WriterFence::RELEASE)));
+  EXPECT_TRUE(send(make_fence_action(proto::WriterFence::CHECK)).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(send(make_fence_action(proto::WriterFence::CHECK, /*number=*/2)));
+  EXPECT_TRUE(send(make_fence_action(proto::WriterFence::ACQUIRE, /*number=*/0))
+                  .has_error(Error::kInvalidArgument));
 }
 
 TEST_F(WriterMarkTest, AcceptanceNeedsWritePermissionAndRevokesSilentWriters) {
@@ -273,6 +324,14 @@ TEST_F(WriterUpgradeTest, RegistrationWaitsForTheFeatureVersion) {
   EXPECT_TRUE(is_waiting(registration));
   cluster_map_.set_feature_version(5);
   EXPECT_TRUE(wait_for(registration));
+}
+
+TEST_F(WriterUpgradeTest, FenceWaitsForTheFeatureVersion) {
+  cluster_map_.set_feature_version(5);
+  const Call& acquisition = start(make_fence_action(proto::WriterFence::ACQUIRE));
+  EXPECT_TRUE(is_waiting(acquisition));
+  cluster_map_.set_feature_version(6);
+  EXPECT_TRUE(wait_for(acquisition));
 }
 
 TEST_F(WriterUpgradeTest, MarksOfTheEarlierVersionAreIndexed) {

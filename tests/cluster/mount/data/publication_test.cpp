@@ -82,12 +82,14 @@ TEST_F(MountPublicationTest, DirectoryIsPublishedWithTheBuffersAndPagesOfAnother
   EXPECT_EQ(read_content(b / "done/mapped"), "store");
 }
 
-TEST_F(MountPublicationTest, PublicationTakesThreeMutations) {
+TEST_F(MountPublicationTest, PublicationWaitsForThreeMutations) {
   const auto mutation_count = std::make_shared<std::atomic<int>>();
   write_text_file(a / "out", "old");
   proxy->discard_frames([mutation_count](const ClusterProxy::Frame& frame) {
     const proto::Request& request = frame.envelope.request();
-    if (request.has_mutation() && !request.may_be_applied()) ++*mutation_count;
+    const bool is_background =
+        request.mutation().write().fence().action() == proto::WriterFence::RELEASE;
+    if (request.has_mutation() && !request.may_be_applied() && !is_background) ++*mutation_count;
     return false;
   });
   const auto job = run_command(

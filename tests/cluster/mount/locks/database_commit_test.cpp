@@ -26,7 +26,8 @@ class MountDatabaseCommitTest : public MountTest {
   }
 
   // Inserts rows until the quota refuses one. Each row that was reported as committed must remain.
-  void check_commits_at_quota(const std::string& journal_mode, const std::string& synchronous) {
+  void check_commits_at_quota(const std::string& journal_mode, const std::string& synchronous,
+                              const std::string& vfs = "unix") {
     fs::create_directory(a / "lab");
     ASSERT_THAT(run_as_admin({"project", "create", "/lab", "lab", "--wait"}), has_exit_status(0));
     set_quota("1M");
@@ -35,7 +36,8 @@ class MountDatabaseCommitTest : public MountTest {
                     journal_mode, synchronous);
     for (int index = 0; index < 100; ++index)
       statements += "INSERT INTO log VALUES(randomblob(50000)); SELECT '+';";
-    const CommandResult result = run_command({"sqlite3", "-bail", a / "lab/db", statements});
+    const CommandResult result =
+        run_command({"sqlite3", "-bail", "-vfs", vfs, a / "lab/db", statements});
     const auto commit_count = std::ranges::count(result.output, '+');
     ASSERT_NE(result.exit_status, 0) << result;
     ASSERT_GT(commit_count, 0) << result;
@@ -53,6 +55,10 @@ TEST_F(MountDatabaseCommitTest, SqliteLogKeepsItsCommitsAtAQuota) {
 
 TEST_F(MountDatabaseCommitTest, SqliteJournalKeepsItsCommitsAtAQuota) {
   check_commits_at_quota("DELETE", "OFF");
+}
+
+TEST_F(MountDatabaseCommitTest, SqliteWithoutFileLocksKeepsItsCommitsAtAQuota) {
+  check_commits_at_quota("DELETE", "OFF", "unix-dotfile");
 }
 
 TEST_F(MountDatabaseCommitTest, ReturnedAppendsAndWritesToALockedDatabaseSurviveACrash) {

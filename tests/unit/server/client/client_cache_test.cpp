@@ -117,7 +117,7 @@ TEST_F(ClientCacheTest, WriterCachesOnlyContentThatItHasWrittenWhole) {
   EXPECT_EQ(read_file(writer_), "Whole");
 }
 
-TEST_F(ClientCacheTest, BufferedWritesAndAnAttributeChangeShareOneRequest) {
+TEST_F(ClientCacheTest, AttributeChangeFollowsTheBufferedWrites) {
   const auto file = writer_->open_file(run(writer_->lookup({}, leaf_, "file")).value(), {});
   ASSERT_TRUE(run(file->write({}, 0, "new")));
   const Timestamp time{1000s};
@@ -125,7 +125,7 @@ TEST_F(ClientCacheTest, BufferedWritesAndAnAttributeChangeShareOneRequest) {
   const AttributeChanges changes{.mode = 0400, .modification_time = TimeChange{time}};
   const Attributes changed = run(writer_->set_attributes({}, file_, changes, Via::kHandle)).value();
   EXPECT_TRUE(run(file->flush({})));
-  EXPECT_EQ(writer_.take_request_count(), 1);
+  EXPECT_EQ(writer_.take_request_count(), 2);
   EXPECT_EQ(changed.mode, 0400);
   EXPECT_EQ(changed.modification_time, time);
   EXPECT_EQ(run(reader_->lookup_path({}, kPath)).value(), changed);

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 // Two passes of compaction, which are 5 s apart.
 constexpr runtime::Duration kCompactionDuration = 12s;
+constexpr std::size_t kHeaderBytes = 2 * kMaxInlineBytes + 1;
 
 class InlineWriteTest : public testing::Test {
  protected:
@@ -36,6 +37,13 @@ class InlineWriteTest : public testing::Test {
     EXPECT_TRUE(simulation_.run_task(file->write({}, 0, make_content(size))));
     EXPECT_TRUE(simulation_.run_task(file->flush({})));
     return attributes.id;
+  }
+
+  static Task<Result<void>> write_blocks(File& header_file, File& record_file) {
+    EXPECT_TRUE(co_await header_file.write({}, 0, make_content(kHeaderBytes)));
+    for (std::size_t index = 1; index < kMaxExtentsPerWrite - 1; ++index)
+      EXPECT_TRUE(co_await record_file.write({}, kHeaderBytes + 2 * index, "x"));
+    co_return co_await record_file.flush({});
   }
 
   void expect_content(ObjectId file, std::size_t size) {
@@ -95,16 +103,9 @@ TEST_F(InlineWriteTest, BatchCountsEachExtentOfAnInlineRange) {
       simulation_.run_task(writer_->create_file({}, kRootId, "file", {})).value().attributes;
   const auto header_file = writer_->open_file(attributes, std::nullopt);
   const auto record_file = writer_->open_file(attributes, std::nullopt);
-  constexpr std::size_t kHeaderBytes = 2 * kMaxInlineBytes + 1;
   // Each change of the File seals a block. The three blocks have kMaxExtentsPerWrite ranges.
-  const auto write_blocks = [&]() -> Task<Result<void>> {
-    EXPECT_TRUE(co_await header_file->write({}, 0, make_content(kHeaderBytes)));
-    for (std::size_t index = 1; index < kMaxExtentsPerWrite - 1; ++index)
-      EXPECT_TRUE(co_await record_file->write({}, kHeaderBytes + 2 * index, "x"));
-    co_return co_await record_file->flush({});
-  };
   ASSERT_TRUE(simulation_.run_task(record_file->write({}, kHeaderBytes, "x")));
-  EXPECT_TRUE(simulation_.run_task(write_blocks()));
+  EXPECT_TRUE(simulation_.run_task(write_blocks(*header_file, *record_file)));
 }
 
 // The trash or an open descriptor may keep it for days.

@@ -57,6 +57,21 @@ TEST_F(LateMutationTest, LoggedRenamePrecedesTheFirstReadAfterAnOutage) {
   EXPECT_TRUE(lookup_target());
 }
 
+TEST_F(LateMutationTest, LateRenameOfALibraryJobDoesNotPublishItsRerun) {
+  const Attributes output =
+      simulation_.run_task(caller_->create_file({}, source_, "out.tmp", {})).value().attributes;
+  ASSERT_TRUE(simulation_.run_task(caller_->open_file(output, std::nullopt)->append({}, "first")));
+  simulation_.run_for(5s);
+  const auto rerun = cluster_.create_client();
+  network_.partition_hosts({process_.get_address()}, servers_);
+  start_and_cancel_rename();
+  ASSERT_TRUE(
+      simulation_.run_task(rerun->set_attributes({}, output.id, {.size = 0}, Via::kHandle)));
+  network_.heal_partitions();
+  simulation_.run_for(5s);
+  EXPECT_TRUE(lookup_target().has_error(Error::kNotFound));
+}
+
 TEST_F(LateMutationTest, DirectoryMoveIsNotAppliedAfterTheExitOfItsCaller) {
   create_directory(source_, "out.tmp", 0);
   simulation_.run_for(5s);

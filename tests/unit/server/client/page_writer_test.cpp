@@ -1,6 +1,7 @@
 // The registration that covers a mount's modified pages, and the commits that its descriptors cost.
 #include <gmock/gmock.h>
 
+#include "base/limits.h"
 #include "protocol/features.h"
 #include "server/message_file.h"
 #include "unit/server/client/remote_client.h"
@@ -197,7 +198,34 @@ TEST_F(PageWriterTest, StoresOfARevokedMountDoNotOverwriteTheRerun) {
   EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
 }
 
-// The parameter names a call that is committed without a registration.
+TEST_F(PageWriterTest, RefillOfARevokedMappingRegistersAgain) {
+  ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
+  disconnect_mount();
+  revoke_mount();
+  reconnect_mount();
+  ASSERT_TRUE(run_task(mount_->open_descriptor(file_, {})->prepare_page_fill({})));
+  page_ = "store";
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+}
+
+TEST_F(PageWriterTest, WriteBackThroughADescriptorWithAnOldErrorIsStored) {
+  ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
+  for (const std::uint32_t server : cluster_.list_running_servers())
+    dynamic_cast<simulation::SimulatedDisk&>(cluster_.get_disk(server))
+        .set_subdirectories_full(true);
+  const std::string data(kMaxInlineBytes + 1, 'x');
+  ASSERT_TRUE(
+      run_task(descriptor_->write_at_end({}, page_.size(), data)).has_error(Error::kNoSpace));
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+  const auto later_descriptor = open_descriptor(file_);
+  modify_page();
+  run_task(write_back_page());
+  EXPECT_TRUE(run_task(later_descriptor->commit_writes({})));
+  EXPECT_EQ(read_file(file_.id).data, "store");
+}
+
+// The parameter names a call that is committed without a registration. The descriptor has no fence,
+// as if it were older than feature version 6.
 class UnbufferedChangeTest : public PageWriterTest,
                              public testing::WithParamInterface<std::string_view> {
  protected:
@@ -370,10 +398,13 @@ TEST_F(PageWriterTest, ConcurrentWritesAndConnectionResetsLeaveNoRegistration) {
   }
 }
 
-TEST_F(PageWriterTest, PublicationSendsThreeRequests) {
+TEST_F(PageWriterTest, PublicationWaitsForThreeRequests) {
+  ASSERT_TRUE(run_task(mount_->prepare_writable_open({}, file_, /*is_created=*/false)));
+  simulation_.run_for(100ms);
   // The first round also starts the poll.
   std::uint64_t request_count = 0;
   for (int round = 0; round < 2; ++round) {
+    simulation_.run_for(100ms);  // The fence of the previous round is released in the background.
     request_count = mount_->get_counters().request_count;
     const auto created =
         run_task(mount_->create_file({}, kRootId, "new", {.prepares_writes = true}));
@@ -405,7 +436,7 @@ TEST_F(PageWriterTest, RepeatedSyncsKeepTheRegistrationUntilTheClose) {
 
 TEST_F(PageWriterTest, TruncationAtAnOpenRegistersTheWriter) {
   ASSERT_TRUE(run_task(mount_->lookup({}, kRootId, "out")));
-  ASSERT_TRUE(run_task(mount_->set_attributes({}, file_.id, {.size = 0}, Via::kHandle)));
+  ASSERT_TRUE(run_task(mount_->set_attributes({}, file_.id, {.size = 0}, Via::kDescriptor)));
   disconnect_mount();
   EXPECT_TRUE(run_task(descriptor_->write({.timeout = 1ms}, 0, "result")));
 }

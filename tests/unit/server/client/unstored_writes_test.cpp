@@ -1,6 +1,7 @@
 // What one client may do with a file to which another has buffered or lost writes.
 #include <gmock/gmock.h>
 
+#include "base/limits.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {
@@ -227,6 +228,62 @@ TEST_F(UnstoredWritesTest, IdleWriterBlocksNothing) {
   disconnect_writer();
   EXPECT_TRUE(publish_file());
   EXPECT_EQ(read_stored_file(attributes_.id).data, "line");
+}
+
+TEST_F(UnstoredWritesTest, ReleaseDoesNotHideTheRevocationOfAnIdleWriter) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "first")));
+  ASSERT_TRUE(run_task(file_->seek({}, 0, SeekTarget::kData)));  // Keeps the registration.
+  disconnect_writer();
+  ASSERT_TRUE(truncate_file());
+  write_rerun();
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(10s);
+  EXPECT_TRUE(run_task(file_->write({}, 1, "old")).has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
+}
+
+TEST_F(UnstoredWritesTest, DrainReleasesTheRegistrationOfAnEmptyOutput) {
+  const Attributes empty =
+      run_task(writer_->create_file({}, results_, "empty", {.prepares_writes = true}))
+          .value()
+          .attributes;
+  file_ = writer_->open_file(empty, std::nullopt);
+  ASSERT_TRUE(run_task(writer_->drain_writes({}, empty.id)));
+  disconnect_writer();
+  EXPECT_TRUE(publish_directory());
+}
+
+TEST_F(UnstoredWritesTest, LossDoesNotMakeUnrelatedRenamesDependOnItsFile) {
+  lose_write_at_lock_expiry();
+  ASSERT_FALSE(reconnect_and_flush());
+  ASSERT_TRUE(run_task(writer_->release_all_locks({})));
+  const auto count_rename_requests = [this](const char* source, const char* target) {
+    const std::uint64_t request_count = writer_->get_counters().request_count;
+    EXPECT_TRUE(
+        run_task(writer_->rename({}, kRootId, source, kRootId, target, RenameMode::kReplace)));
+    return writer_->get_counters().request_count - request_count;
+  };
+  // Two lookups of the source, one query in its own partition, and the rename.
+  EXPECT_LE(count_rename_requests("results", "done"), 4);
+}
+
+TEST_F(UnstoredWritesTest, ManyLaterLossesDoNotLetAFailedJobPublishItsRerun) {
+  const Attributes output = attributes_;
+  lose_write_at_lock_expiry();
+  ASSERT_FALSE(reconnect_and_flush());
+  ASSERT_TRUE(run_task(writer_->release_all_locks({})));
+  ASSERT_TRUE(truncate_file());
+  for (const std::uint32_t server : cluster_.list_running_servers())
+    dynamic_cast<simulation::SimulatedDisk&>(cluster_.get_disk(server))
+        .set_subdirectories_full(true);
+  const std::string data(kMaxInlineBytes + 1, 'x');
+  for (int index = 0; index < 4200; ++index) {
+    const auto created = run_task(writer_->create_file({}, results_, std::to_string(index), {}));
+    ASSERT_TRUE(
+        run_task(writer_->open_file(created.value().attributes, std::nullopt)->append({}, data))
+            .has_error(Error::kNoSpace));
+  }
+  EXPECT_FALSE(run_task(writer_->create_link({}, output.id, kRootId, "done")));
 }
 
 TEST_F(UnstoredWritesTest, WriterThatIsCutOffAcceptsNoFirstWrite) {
@@ -521,6 +578,31 @@ TEST(BufferedInputTest, UnavailableInputDelaysOnlyOneCreationInAnotherPartition)
   EXPECT_TRUE(simulation.run_task(client->create_file({.timeout = 3s}, kRootId, "first", {})));
   EXPECT_TRUE(simulation.run_task(client->create_file({.timeout = 500ms}, kRootId, "second", {})));
   EXPECT_TRUE(simulation.run_task(input->flush({.timeout = 1s})).has_error(Error::kUnavailable));
+}
+
+TEST(LockOutageTest, WriterThatWaitsForALockInAnotherPartitionIsNotRevoked) {
+  SimulatedCluster cluster{1, {}, /*server_count=*/3, {.replica_count = 1}};
+  simulation::Simulation& simulation = cluster.get_simulation();
+  simulation.run_for(5s);
+  const auto client = cluster.create_client();
+  const auto other = cluster.create_client();
+  const ObjectId locks =
+      simulation.run_task(client->create_directory({}, kRootId, "locks", {.partition = 1}))
+          .value()
+          .id;
+  const auto create_file = [&](ObjectId directory) {
+    return simulation.run_task(client->create_file({}, directory, "file", {})).value().attributes;
+  };
+  ASSERT_TRUE(simulation.run_task(
+      client->set_lock({}, create_file(locks).id, {}, {LockMode::kShared}, OnLockConflict::kFail)));
+  const Attributes output = create_file(kRootId);
+  const auto file = client->open_file(output, std::nullopt);
+  cluster.stop_server(2);
+  while (simulation.run_task(file->write({.timeout = 1s}, 0, "output"))) simulation.run_for(100ms);
+  EXPECT_FALSE(
+      simulation.run_task(other->open_file(output, std::nullopt)->extend({.timeout = 90s}, 0)));
+  cluster.restart_server(2);
+  EXPECT_TRUE(simulation.run_task(file->flush({.timeout = 1min})));
 }
 
 // Each of these ends by expecting the wrong result of a known issue in README.md.

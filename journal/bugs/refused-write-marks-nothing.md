@@ -1,0 +1,10 @@
+# A file was published although its writes had been refused
+
+**Symptom.** A job ignored `EDQUOT` from io_uring, or `EACCES` after its file had left the key's project, and published half of the file. Independent testers (models) found both.
+
+**Cause.** The conditional write at the end of a file bypassed the `File`, and so recorded no loss. `EACCES` did not count as one, and the servers would have refused its report.
+
+**Fix.** That write goes through the `File`, like an append. On a mount, `EACCES` and an unknown outcome count as losses, and a session with a fence may always report. It costs nothing.
+A `write` that fails under an expired lock, or through a revoked descriptor that has lost nothing, still leaves no `lost` mark.
+
+**Tests.** `WriteBackThroughADescriptorWithAnOldErrorIsStored`, `RefusedSessionCanReleaseAndReport`.

@@ -1,0 +1,197 @@
+/* Writer fences: two mounts open one file for writing, change it, and may each truncate it to zero
+ * and publish it. Comments name the functions that each step stands for. README.md has the bounds
+ * and the weakened variants.
+ *
+ * A change that has begun may stay in its mount for any time, and across a new open. Its mutation
+ * is one step, because stored replies make it apply once. writers.pml covers buffered bytes. */
+#include "properties.h"
+
+#ifndef MAX_CALLS
+#define MAX_CALLS 6
+#endif
+/* Leader changes, and timeouts of mounts that are alive. */
+#ifndef MAX_FAULTS
+#define MAX_FAULTS 2
+#endif
+
+#define MOUNT_COUNT 2
+#define OTHER(m) (1 - (m))
+
+mtype = { IDLE, WRITING, TRUNCATING };
+/* The round of a truncation, which calls the other mount back. */
+mtype = { UNSENT, SENT, RECEIVED, FINISHED };
+
+typedef Mount {
+  byte fence; /* As the mount believes. With 0, the file is not open. */
+  mtype call = IDLE;
+  byte named_fence;
+  mtype round = UNSENT;
+  bool is_call_awaited; /* By the callback that this mount has received. */
+  /* Only the properties read these. */
+  bool precedes_truncation; /* The call began before the other mount's running truncation. */
+  bool is_outdated;         /* That truncation has been applied. */
+  bool was_revoked;
+  bool is_superseded        /* The content is that of a rerun, which followed the revocation. */
+};
+
+Mount mounts[MOUNT_COUNT];
+
+/* The log. */
+byte fences[MOUNT_COUNT];
+byte last_number;
+bool has_failure_mark[MOUNT_COUNT];
+bool is_truncated_since_mark[MOUNT_COUNT];
+
+byte call_count;
+byte fault_count;
+
+DECLARE_PROPERTY(no_late_change);
+DECLARE_PROPERTY(refusal_needs_timeout);
+DECLARE_PROPERTY(failed_job_does_not_publish);
+DECLARE_PROPERTY(no_deadlock);
+
+#if defined(CHANGE_NAMES_NO_FENCE)
+#define IS_FENCE_VALID(m) true
+#elif defined(CHANGE_NAMES_CURRENT_FENCE)
+#define IS_FENCE_VALID(m) (fences[m] == mounts[m].fence)
+#else
+#define IS_FENCE_VALID(m) (fences[m] == mounts[m].named_fence)
+#endif
+#if defined(ACKNOWLEDGEMENT_BEFORE_CHANGES)
+#define CAN_ACKNOWLEDGE(m) true
+#elif defined(CALLBACK_AWAITS_TRUNCATION)
+#define CAN_ACKNOWLEDGE(m) (!mounts[m].is_call_awaited)
+#else
+/* The wait for the mount's own truncation to zero has a timeout. */
+#define CAN_ACKNOWLEDGE(m) (!mounts[m].is_call_awaited || mounts[m].call == TRUNCATING)
+#endif
+#ifdef TRUNCATION_REVOKES_AT_ONCE
+#define TIMEOUT_COST 0
+#else
+#define TIMEOUT_COST 1
+#endif
+#ifdef RELEASE_BEFORE_CHANGES
+#define CAN_RELEASE(m) true
+#else
+#define CAN_RELEASE(m) (mounts[m].call == IDLE)
+#endif
+#define IS_FLUSHED(m) (mounts[m].round == FINISHED || fences[OTHER(m)] == 0)
+#define IS_AWAITING_FENCE(m) (mounts[m].call == TRUNCATING && !IS_FLUSHED(m))
+
+/* WriterFence::Change */
+inline begin_call(m, type) {
+  call_count++;
+  mounts[m].call = type;
+  mounts[m].named_fence = mounts[m].fence
+}
+
+inline end_call(m) {
+  mounts[m].call = IDLE;
+  mounts[m].named_fence = 0;
+  mounts[m].round = UNSENT;
+  mounts[m].is_call_awaited = false;
+  mounts[m].precedes_truncation = false;
+  mounts[m].is_outdated = false
+}
+
+/* apply_set_attributes with the size 0 */
+inline truncate_file(m) {
+  mounts[OTHER(m)].is_outdated = mounts[OTHER(m)].is_outdated || mounts[OTHER(m)].precedes_truncation;
+  mounts[OTHER(m)].is_superseded = mounts[OTHER(m)].was_revoked;
+  mounts[m].was_revoked = false;
+  mounts[m].is_superseded = false;
+  has_failure_mark[m] = false;
+  is_truncated_since_mark[m] = false;
+#ifdef TRUNCATION_CLEARS_FAILURE_MARKS
+  has_failure_mark[OTHER(m)] = false;
+#endif
+  is_truncated_since_mark[OTHER(m)] = has_failure_mark[OTHER(m)]
+}
+
+/* check_writer_fence, and the mutation. */
+inline commit_call(m) {
+  if
+  :: IS_FENCE_VALID(m) && mounts[m].call == WRITING ->
+     ASSERT_PROPERTY(no_late_change, !mounts[m].is_outdated)
+  :: IS_FENCE_VALID(m) && mounts[m].call == TRUNCATING -> truncate_file(m)
+  :: else -> ASSERT_PROPERTY(refusal_needs_timeout, fault_count > 0)
+  fi;
+  end_call(m)
+}
+
+/* WriterMonitor::check_file, and the rename. */
+inline publish_file(m) {
+  call_count++;
+  if
+  :: is_truncated_since_mark[m]
+  :: else ->
+     ASSERT_PROPERTY(failed_job_does_not_publish, !mounts[m].is_superseded);
+     has_failure_mark[0] = false;
+     has_failure_mark[1] = false;
+     is_truncated_since_mark[OTHER(m)] = false;
+     mounts[0].was_revoked = false;
+     mounts[1].was_revoked = false;
+     mounts[OTHER(m)].is_superseded = false
+  fi
+}
+
+proctype run_mount(byte m) {
+end:
+  do
+  /* WriterFence::acquire, which also replaces a revoked fence. */
+  :: d_step {
+       fences[m] == 0 && call_count < MAX_CALLS ->
+       call_count++;
+       last_number++;
+       fences[m] = last_number;
+       mounts[m].fence = last_number
+     }
+  :: d_step { mounts[m].fence != 0 && CAN_RELEASE(m) -> fences[m] = 0; mounts[m].fence = 0 }
+  :: d_step {
+       mounts[m].fence != 0 && mounts[m].call == IDLE && call_count < MAX_CALLS ->
+       begin_call(m, WRITING)
+     }
+  :: d_step {
+       mounts[m].fence != 0 && mounts[m].call == IDLE && call_count < MAX_CALLS ->
+       begin_call(m, TRUNCATING);
+       mounts[OTHER(m)].precedes_truncation = mounts[OTHER(m)].call == WRITING
+     }
+  :: d_step { mounts[m].call != IDLE && !IS_AWAITING_FENCE(m) -> commit_call(m) }
+  :: d_step { mounts[m].call == IDLE && call_count < MAX_CALLS -> publish_file(m) }
+  /* WriterMonitor::await_fence_holders */
+  :: d_step { IS_AWAITING_FENCE(m) && mounts[m].round == UNSENT -> mounts[m].round = SENT }
+  /* WriterFence::wait_for_changes */
+  :: d_step {
+       mounts[OTHER(m)].round == SENT ->
+       mounts[OTHER(m)].round = RECEIVED;
+       mounts[m].is_call_awaited = mounts[m].call != IDLE
+     }
+  :: d_step {
+       mounts[OTHER(m)].round == RECEIVED && CAN_ACKNOWLEDGE(m) -> mounts[OTHER(m)].round = FINISHED
+     }
+  /* apply_revocation */
+  :: d_step {
+       IS_AWAITING_FENCE(m) && mounts[m].round != UNSENT &&
+       fault_count + TIMEOUT_COST <= MAX_FAULTS ->
+       fault_count = fault_count + TIMEOUT_COST;
+       fences[OTHER(m)] = 0;
+       has_failure_mark[OTHER(m)] = true;
+       mounts[OTHER(m)].was_revoked = true
+     }
+  od
+}
+
+init {
+  atomic { run run_mount(0); run run_mount(1) }
+  do
+  /* A new leader starts each round again. */
+  :: d_step {
+       fault_count < MAX_FAULTS && (mounts[0].round != UNSENT || mounts[1].round != UNSENT) ->
+       fault_count++;
+       mounts[0].round = UNSENT;
+       mounts[1].round = UNSENT
+     }
+  :: timeout -> break
+  od;
+  ASSERT_PROPERTY(no_deadlock, mounts[0].call == IDLE && mounts[1].call == IDLE)
+}

@@ -1,0 +1,178 @@
+#include "client/data/writer_fence.h"
+
+#include <algorithm>
+#include <chrono>
+#include <tuple>
+
+#include "base/probe.h"
+#include "client/data/writer_requests.h"
+
+namespace tetherfs::client {
+namespace {
+
+using Fence = proto::WriterFence;
+
+// Half of the longest outage that revokes nobody.
+constexpr std::chrono::seconds kMaxTruncationWait{7};
+
+}  // namespace
+
+WriterFence::Change::Change(WriterFence& fence, bool truncates_to_zero)
+    : fence_(fence), truncates_to_zero_(truncates_to_zero) {
+  fence_.running_changes_.emplace(index_, this);
+  if (fence_.is_enabled_ && fence_.state_ == State::kAbsent && fence_.user_count_ > 0 &&
+      fence_.services_.session.is_feature_active(protocol::Feature::kWriterFences)) {
+    fence_.is_requested_ = true;
+    fence_.wake();
+  }
+}
+
+WriterFence::Change::~Change() {
+  fence_.running_changes_.erase(index_);
+  fence_.changed_.notify_all();
+}
+
+Task<void> WriterFence::run() {
+  while (is_requested_ || needs_release()) {
+    if (is_requested_) {
+      const bool is_accepted = co_await (is_held() ? send_confirmation() : send_acquisition());
+      if (!is_accepted || is_confirmed()) is_requested_ = false;
+      changed_.notify_all();
+      continue;
+    }
+    co_await runtime::sleep_for(loop_, {});
+    if (is_requested_ || !needs_release()) continue;
+    set_state(State::kUnknown);
+    if (!(co_await send_action(Fence::RELEASE)).has_error(Error::kOutcomeUnknown))
+      set_state(State::kAbsent);
+  }
+  is_running_ = false;
+  changed_.notify_all();
+}
+
+void WriterFence::remove_user() {
+  --user_count_;
+  wake();
+}
+
+void WriterFence::enable(const Credentials& credentials) {
+  is_enabled_ = true;
+  credentials_ = credentials;
+}
+
+Task<Result<void>> WriterFence::acquire(const Call& call) {
+  if (is_confirmed()) co_return {};
+  credentials_ = call.credentials;
+  is_requested_ = true;
+  wake();
+  while (is_requested_) {
+    if (!co_await changed_.wait(call.deadline)) co_return Error::kUnavailable;
+  }
+  co_return {};
+}
+
+void WriterFence::adopt(std::uint64_t number, CallbackPoller::Confirmation confirmation) {
+  // A later fence of this client has replaced it.
+  if (number_ != 0) return;
+  number_ = number;
+  confirmation_ = confirmation;
+  set_state(State::kHeld);
+  wake();
+}
+
+void WriterFence::record_revocation(std::uint64_t number) {
+  if (number != number_ || !is_held()) return;
+  hit_probe<"client.fence_revoked">();
+  set_state(State::kRevoked);
+  on_revocation_();
+}
+
+// Two truncations to zero each wait for the other's callback. The older one waits longer here, and
+// so takes effect first.
+Task<void> WriterFence::wait_for_changes() {
+  const runtime::MonotonicTime callback_time = loop_.get_monotonic_time();
+  const std::uint64_t last_index = change_count_;
+  for (auto entry = running_changes_.begin();
+       entry != running_changes_.end() && entry->first <= last_index;) {
+    const auto [index, change] = *entry;
+    runtime::MonotonicTime deadline = runtime::kNoDeadline;
+    if (change->truncates_to_zero_) {
+      deadline = callback_time + std::min<runtime::Duration>(
+                                     (callback_time - change->start_time_) / 2, kMaxTruncationWait);
+    }
+    hit_probe<"client.callback_awaits_change">();
+    const bool has_timed_out = !co_await changed_.wait(deadline);
+    entry = running_changes_.lower_bound(has_timed_out ? index + 1 : index);
+  }
+}
+
+Task<Result<void>> WriterFence::shut_down(runtime::MonotonicTime deadline) {
+  is_shut_down_ = true;
+  wake();
+  while (is_running_) {
+    if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
+  }
+  co_return {};
+}
+
+void WriterFence::wake() {
+  if (is_restoring_ || is_running_ || (!is_requested_ && !needs_release())) return;
+  is_running_ = true;
+  start_();
+}
+
+bool WriterFence::is_confirmed() const {
+  return is_held() && loop_.get_monotonic_time() <
+                          services_.poller.get_expiry_time(get_partition(file_), confirmation_);
+}
+
+bool WriterFence::needs_release() const {
+  if (state_ == State::kUnknown) return true;
+  return is_held() && (user_count_ == 0 || is_shut_down_);
+}
+
+Task<Result<FileChange>> WriterFence::send_action(Fence::Action action) {
+  const CallbackPoller::Confirmation confirmation = services_.poller.start_confirmation();
+  const auto reply = co_await send_fence_action(services_.session, credentials_, file_,
+                                                services_.poller.make_fence(number_, action));
+  if (reply && action != Fence::RELEASE) {
+    confirmation_ = confirmation;
+    last_reply_ = *reply;
+  }
+  co_return reply;
+}
+
+Task<bool> WriterFence::send_acquisition() {
+  number_ = services_.poller.allocate_number();
+  set_state(State::kUnknown);
+  const auto reply = co_await send_action(Fence::ACQUIRE);
+  if (reply.has_error(Error::kOutcomeUnknown)) co_return true;
+  set_state(reply ? State::kHeld : State::kAbsent);
+  // Each later change would repeat a refused request.
+  if (!reply) is_enabled_ = false;
+  co_return reply.has_value();
+}
+
+Task<bool> WriterFence::send_confirmation() {
+  const auto reply = co_await send_action(Fence::CHECK);
+  if (reply.has_error(Error::kWriterRevoked)) record_revocation(number_);
+  co_return reply || reply.error() == Error::kWriterRevoked ||
+      reply.error() == Error::kOutcomeUnknown;
+}
+
+void WriterFence::set_state(State state) {
+  state_ = state;
+  services_.saved_files.mark_changed(to_underlying(file_));
+  set_polled(state == State::kHeld || state == State::kUnknown);
+}
+
+void WriterFence::set_polled(bool is_polled) {
+  if (std::exchange(is_polled_, is_polled) == is_polled) return;
+  if (is_polled) {
+    services_.poller.add_registration(get_partition(file_));
+  } else {
+    services_.poller.remove_registration(get_partition(file_));
+  }
+}
+
+}  // namespace tetherfs::client

@@ -1,0 +1,141 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <utility>
+
+#include "client/data/cached_file.h"
+#include "client/data/write_services.h"
+
+namespace tetherfs::proto {
+class SavedFile;
+}
+
+namespace tetherfs::client {
+
+// The fence that a mount holds on one file, from a writable open until the last descriptor is
+// released and its writes are stored. It keeps a change that waits in the mount from altering the
+// output of a rerun. specs/fences.pml is its model.
+//
+//   1. Each change names the fence that the mount had when the change began.
+//   2. Another client's truncation to zero calls the mount back, which finishes those changes.
+//   3. If the mount does not answer, the leader revokes the fence, and refuses those changes.
+//
+// It is used only on the client's event loop.
+class WriterFence {
+ public:
+  // Exists while one call changes the file. It must not outlive the WriterFence.
+  class Change {
+   public:
+    explicit Change(WriterFence& fence, bool truncates_to_zero = false);
+    Change(const Change&) = delete;
+    Change& operator=(const Change&) = delete;
+    ~Change();
+
+    // Without a fence, only the caller can tell that it has waited through a rerun.
+    [[nodiscard]] bool is_fenced() const { return fence_number_ != 0; }
+    [[nodiscard]] std::uint64_t get_fence_number() const { return fence_number_; }
+    [[nodiscard]] runtime::MonotonicTime get_start_time() const { return start_time_; }
+    // Returns the change time that the client had seen of the file at the start.
+    [[nodiscard]] Timestamp get_change_time() const { return change_time_; }
+
+   private:
+    friend class WriterFence;
+
+    WriterFence& fence_;
+    const bool truncates_to_zero_;
+    const std::uint64_t index_ = ++fence_.change_count_;
+    const std::uint64_t fence_number_ = fence_.get_number();
+    const runtime::MonotonicTime start_time_ = fence_.loop_.get_monotonic_time();
+    const Timestamp change_time_ = fence_.cache_.get_attributes().change_time;
+  };
+
+  // `start` must run `run` in the background, and keep the WriterFence alive until that ends.
+  // `on_revocation` must fail the open descriptors. The references must outlive the WriterFence.
+  WriterFence(WriteServices& services, CachedFile& cache, std::function<void()> start,
+              std::function<void()> on_revocation)
+      : services_(services),
+        cache_(cache),
+        start_(std::move(start)),
+        on_revocation_(std::move(on_revocation)) {}
+  WriterFence(const WriterFence&) = delete;
+  WriterFence& operator=(const WriterFence&) = delete;
+  ~WriterFence() { set_polled(false); }
+
+  // Sends the acquisitions and releases. Returns when none is needed.
+  Task<void> run();
+
+  // The fence is released after its last user, unless another is added before the event loop
+  // continues.
+  void add_user() { ++user_count_; }
+  void remove_user();
+  // Call for each writable descriptor of the mount. If it has no fence, because it is older than
+  // Feature::kWriterFences, its first change requests one.
+  void enable(const Credentials& credentials);
+
+  // Returns the number that a change names, which may be revoked, or 0.
+  [[nodiscard]] std::uint64_t get_number() const {
+    return is_held() || state_ == State::kRevoked ? number_ : 0;
+  }
+  [[nodiscard]] bool is_held() const { return state_ == State::kHeld; }
+  // Returns the latest reply to an acquisition.
+  [[nodiscard]] const FileChange& get_last_reply() const { return last_reply_; }
+
+  // Requires a user. Returns once the fence is certain to be valid, or the servers have refused
+  // one. Fails only at the deadline.
+  Task<Result<void>> acquire(const Call& call);
+  // For the fence that the creation of the file has carried.
+  void adopt(std::uint64_t number, CallbackPoller::Confirmation confirmation);
+  // Call when a mutation that has named `number` fails with Error::kWriterRevoked.
+  void record_revocation(std::uint64_t number);
+  // Implements WriterCallback.awaits_changes.
+  Task<void> wait_for_changes();
+  // Releases the fence whatever users it has. Fails only at the deadline.
+  Task<Result<void>> shut_down(runtime::MonotonicTime deadline);
+
+  // Recovery, in recovery/saved_files.cpp. Nothing is sent from `restore` to `resume`.
+  void encode(proto::SavedFile& saved) const;
+  void restore(const proto::SavedFile& saved);
+  void resume();
+
+ private:
+  // With kUnknown, an acquisition or a release has had no answer.
+  enum class State : std::uint8_t { kAbsent, kHeld, kRevoked, kUnknown };
+
+  void wake();
+  [[nodiscard]] bool is_confirmed() const;
+  [[nodiscard]] bool needs_release() const;
+  Task<Result<FileChange>> send_action(proto::WriterFence::Action action);
+  // Each returns false if the servers have refused it for good.
+  Task<bool> send_acquisition();
+  Task<bool> send_confirmation();
+  void set_state(State state);
+  void set_polled(bool is_polled);
+
+  WriteServices& services_;
+  runtime::EventLoop& loop_ = services_.session.get_loop();
+  CachedFile& cache_;
+  const ObjectId file_ = cache_.get_attributes().id;
+  const std::function<void()> start_;
+  const std::function<void()> on_revocation_;
+  Notifier changed_{loop_};
+
+  State state_ = State::kAbsent;
+  std::uint64_t number_ = 0;
+  CallbackPoller::Confirmation confirmation_;
+  FileChange last_reply_;
+  Credentials credentials_;
+  std::size_t user_count_ = 0;
+  bool is_enabled_ = false;
+  bool is_requested_ = false;
+  bool is_running_ = false;
+  bool is_polled_ = false;
+  bool is_restoring_ = false;
+  bool is_shut_down_ = false;
+
+  std::map<std::uint64_t, const Change*> running_changes_;  // By index.
+  std::uint64_t change_count_ = 0;
+};
+
+}  // namespace tetherfs::client

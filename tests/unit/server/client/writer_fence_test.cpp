@@ -1,0 +1,273 @@
+// Changes through a descriptor of the mount that meet the truncation of a rerun.
+#include <gmock/gmock.h>
+
+#include "unit/server/client/remote_client.h"
+
+namespace tetherfs::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The mount has an idle descriptor of "job/out", and no registration.
+class WriterFenceTest : public testing::Test {
+ protected:
+  WriterFenceTest() {
+    simulation_.run_for(5s);
+    directory_ = run_task(other_->create_directory({}, kRootId, "job", {})).value().id;
+    file_ = run_task(other_->create_file({}, directory_, "out", {.content = "first"}))
+                .value()
+                .attributes;
+    descriptor_ = open_descriptor();
+  }
+
+  template <typename T>
+  T run_task(Task<T> task) {
+    return simulation_.run_task(std::move(task));
+  }
+
+  Task<std::unique_ptr<client::ExtendedFile>> open_file() {
+    const auto file = co_await mount_->prepare_writable_open(context_, file_, /*is_created=*/false);
+    open_status_ = file ? Result<void>() : file.error();
+    co_return file ? mount_->open_descriptor(*file, {.is_writable = true}) : nullptr;
+  }
+  std::unique_ptr<client::ExtendedFile> open_descriptor() { return run_task(open_file()); }
+
+  Task<void> reopen_descriptor() { descriptor_ = co_await open_file(); }
+
+  template <typename T>
+  Task<void> record_status(Task<Result<T>> call) {
+    const Result<T> result = co_await call;
+    status_ = result ? Result<void>() : result.error();
+  }
+
+  void disconnect_mount() {
+    for (const std::uint32_t server : cluster_.list_running_servers()) {
+      simulation_.get_network().block_direction(mount_.get_process().get_address(),
+                                                SimulatedCluster::get_address(server));
+    }
+  }
+
+  void reconnect_mount() {
+    simulation_.get_network().heal_partitions();
+    simulation_.run_for(10s);
+  }
+
+  Task<void> rerun_job() {
+    EXPECT_TRUE(co_await other_->set_attributes(context_, file_.id, {.size = 0}, Via::kHandle));
+    EXPECT_TRUE(co_await other_->write(context_, file_.id, 0, "rerun", Via::kHandle));
+  }
+
+  runtime::Duration measure_rerun() {
+    const runtime::Duration start_time = simulation_.get_time();
+    run_task(rerun_job());
+    return simulation_.get_time() - start_time;
+  }
+
+  template <typename ClientPointer>
+  Result<void> publish_file(const ClientPointer& client) {
+    return run_task(client->rename({}, directory_, "out", kRootId, "done", RenameMode::kReplace));
+  }
+
+  std::string read_file() {
+    return run_task(other_->read({}, file_.id, 0, 100, Via::kHandle)).value().data;
+  }
+
+  Task<void> change_file(std::string_view call) {
+    if (call == "write") status_ = co_await descriptor_->write(context_, 1, "old");
+    if (call == "append") status_ = co_await descriptor_->append(context_, "old");
+    if (call == "write_at_end") status_ = co_await descriptor_->write_at_end(context_, 5, "old");
+    if (call == "extend") status_ = co_await descriptor_->extend(context_, 30);
+    if (call == "punch_hole") status_ = co_await descriptor_->punch_hole(context_, 0, 3);
+    if (!call.starts_with("truncate")) co_return;
+    const AttributeChanges changes{.size = call == "truncate" ? 2 : 0};
+    const auto file =
+        co_await mount_->set_attributes(context_, file_.id, changes, Via::kDescriptor);
+    status_ = file ? Result<void>() : file.error();
+  }
+
+  const Context context_{.timeout = std::nullopt};
+  SimulatedCluster cluster_;
+  simulation::Simulation& simulation_ = cluster_.get_simulation();
+  std::unique_ptr<Client> other_ = cluster_.create_client();
+  RemoteClient mount_{cluster_};
+  ObjectId directory_{};
+  Attributes file_;
+  Result<void> open_status_;
+  Result<void> status_ = Error::kOutcomeUnknown;
+  std::unique_ptr<client::ExtendedFile> descriptor_;
+  runtime::TaskScope scope_;
+};
+
+class FencedChangeTest : public WriterFenceTest,
+                         public testing::WithParamInterface<std::string_view> {};
+INSTANTIATE_TEST_SUITE_P(Calls, FencedChangeTest,
+                         testing::Values("write", "append", "write_at_end", "extend", "punch_hole",
+                                         "truncate", "truncate_to_zero"));
+
+TEST_P(FencedChangeTest, CallThatBeginsAfterALongOutageDoesNotChangeTheRerun) {
+  disconnect_mount();
+  run_task(rerun_job());
+  reconnect_mount();
+  ASSERT_TRUE(run_task(mount_->get_attributes({}, file_.id, Via::kHandle)));
+  run_task(change_file(GetParam()));
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(run_task(descriptor_->commit_writes({})).has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_file(), "rerun");
+  EXPECT_TRUE(publish_file(other_));
+}
+
+TEST_P(FencedChangeTest, CallThatWaitsForAnUnrelatedLockDoesNotChangeTheRerun) {
+  const ObjectId lock =
+      run_task(other_->create_file({}, kRootId, "lock", {})).value().attributes.id;
+  ASSERT_TRUE(run_task(mount_->set_lock({}, lock, {}, {LockMode::kShared}, OnLockConflict::kFail)));
+  disconnect_mount();
+  simulation_.run_for(17s);
+  scope_.spawn(change_file(GetParam()));
+  run_task(rerun_job());
+  reconnect_mount();
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_file(), "rerun");
+}
+
+TEST_P(FencedChangeTest, CallThatAShortOutageHasBlockedPrecedesTheRerun) {
+  disconnect_mount();
+  scope_.spawn(change_file(GetParam()));
+  simulation_.run_for(4s);
+  scope_.spawn(rerun_job());
+  simulation_.run_for(2s);
+  reconnect_mount();
+  EXPECT_TRUE(status_);
+  EXPECT_TRUE(run_task(descriptor_->commit_writes({})));
+  EXPECT_EQ(read_file(), "rerun");
+}
+
+TEST_P(FencedChangeTest, CallThatFollowsATruncationSurvivesAnOutage) {
+  EXPECT_LT(measure_rerun(), 1s);
+  disconnect_mount();
+  scope_.spawn(change_file(GetParam()));
+  simulation_.run_for(1min);
+  reconnect_mount();
+  EXPECT_TRUE(status_);
+  EXPECT_TRUE(run_task(descriptor_->commit_writes({})));
+  EXPECT_NE(read_file(), "rerun");
+}
+
+TEST_F(WriterFenceTest, FenceOfASilentMountDelaysNoOpenRenameOrSeal) {
+  disconnect_mount();
+  const runtime::Duration start_time = simulation_.get_time();
+  ASSERT_TRUE(run_task(other_->open_file(file_, std::nullopt)->append({}, "more")));
+  ASSERT_TRUE(run_task(other_->rename({}, kRootId, "job", kRootId, "done", RenameMode::kReplace)));
+  ASSERT_TRUE(run_task(other_->seal_tree({}, directory_, nullptr)));
+  EXPECT_LT(simulation_.get_time() - start_time, 10s);
+}
+
+TEST_F(WriterFenceTest, FenceEndsWithTheLastDescriptor) {
+  auto second_descriptor = open_descriptor();
+  descriptor_.reset();
+  simulation_.run_for(1s);
+  second_descriptor.reset();
+  simulation_.run_for(1s);
+  disconnect_mount();
+  EXPECT_LT(measure_rerun(), 1s);
+}
+
+TEST_F(WriterFenceTest, UnmountEndsTheFenceOfAnOpenFile) {
+  ASSERT_TRUE(run_task(mount_->release_fences({})));
+  disconnect_mount();
+  EXPECT_LT(measure_rerun(), 1s);
+}
+
+TEST_F(WriterFenceTest, FenceSurvivesARestartOfAllServers) {
+  disconnect_mount();
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    cluster_.stop_server(server);
+    cluster_.restart_server(server);
+  }
+  run_task(rerun_job());
+  reconnect_mount();
+  run_task(change_file("append"));
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+}
+
+TEST_F(WriterFenceTest, CreationCarriesTheFence) {
+  file_ = run_task(mount_->create_file({}, directory_, "new", {.prepares_writes = true}))
+              .value()
+              .attributes;
+  descriptor_ = mount_->open_descriptor(file_, {.is_writable = true});
+  simulation_.run_for(5s);
+  disconnect_mount();
+  run_task(rerun_job());
+  reconnect_mount();
+  run_task(change_file("write"));
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+}
+
+TEST_F(WriterFenceTest, LaterOpenRevokesOnlyTheEarlierDescriptor) {
+  disconnect_mount();
+  run_task(rerun_job());
+  reconnect_mount();
+  const auto later_descriptor = open_descriptor();
+  EXPECT_TRUE(run_task(later_descriptor->append({}, " again")));
+  run_task(change_file("append"));
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_file(), "rerun again");
+}
+
+TEST_F(WriterFenceTest, OpenThatWaitsThroughAPublishedRerunIsStale) {
+  descriptor_.reset();
+  simulation_.run_for(1s);
+  disconnect_mount();
+  scope_.spawn(reopen_descriptor());
+  run_task(rerun_job());
+  ASSERT_TRUE(publish_file(other_));
+  simulation_.run_for(4s);
+  reconnect_mount();
+  EXPECT_TRUE(open_status_.has_error(Error::kStale));
+}
+
+TEST_F(WriterFenceTest, RevokedJobPublishesTheFileOnlyAfterItsOwnTruncation) {
+  disconnect_mount();
+  run_task(rerun_job());
+  reconnect_mount();
+  EXPECT_TRUE(publish_file(mount_).has_error(Error::kWriteLost));
+  EXPECT_FALSE(run_task(mount_->create_link({}, file_.id, kRootId, "link")));
+  EXPECT_FALSE(run_task(mount_->rename({}, kRootId, "job", kRootId, "done", RenameMode::kReplace)));
+  descriptor_ = open_descriptor();
+  run_task(change_file("truncate_to_zero"));
+  ASSERT_TRUE(status_);
+  EXPECT_TRUE(publish_file(mount_));
+}
+
+TEST_F(WriterFenceTest, LateReplyDoesNotConfirmARevokedRegistration) {
+  const auto write_back = []() -> Task<void> { co_return; };
+  const auto mapped = mount_->open_descriptor(
+      file_, {.is_writable = true, .cache = {.evict = write_back, .is_writable = true}});
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    simulation_.get_network().block_direction(SimulatedCluster::get_address(server),
+                                              mount_.get_process().get_address());
+  }
+  scope_.spawn(record_status(mapped->prepare_page_fill(context_)));
+  simulation_.run_for(300ms);
+  disconnect_mount();
+  ASSERT_TRUE(run_task(other_->open_file(file_, std::nullopt)->extend({}, /*size=*/0)));
+  reconnect_mount();
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  scope_.cancel_all();
+}
+
+TEST_F(WriterFenceTest, AttributeChangeOfACancelledCallIsNotSentAgain) {
+  run_task(change_file("write"));
+  disconnect_mount();
+  scope_.spawn(
+      record_status(mount_->set_attributes(context_, file_.id, {.mode = 0666}, Via::kDescriptor)));
+  simulation_.run_for(1s);
+  scope_.cancel_all();
+  simulation_.run_for(5s);
+  ASSERT_TRUE(run_task(other_->set_attributes({}, file_.id, {.mode = 0600}, Via::kHandle)));
+  reconnect_mount();
+  EXPECT_EQ(read_file(), "foldt");
+  EXPECT_EQ(run_task(other_->get_attributes({}, file_.id, Via::kHandle)).value().mode, 0600);
+}
+
+}  // namespace
+}  // namespace tetherfs::server
