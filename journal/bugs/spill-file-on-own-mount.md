@@ -6,9 +6,13 @@
 
 **Cause.** The event loop created its temporary file in `/var/tmp`, and waited for its own reply.
 
-**Fix.** For each listing, the daemon resolves `/var/tmp` one component at a time with `AT_STATX_DONT_SYNC`, which sends no upcall, and stops at its own device. It then tries `/tmp`, and
-otherwise pauses reading ahead. That covers a mount on `/var`, a bind mount and a symbolic link. It does not recognize another file system that is stacked on the mount.
+**First fix.** Each listing resolved `/var/tmp` with `AT_STATX_DONT_SYNC`, and stopped at the daemon's own device. A second tester (a model) showed two faults. That flag does not cover the lookups, so any
+listing blocked the mount while `/var` led into a cut-off mount, or into an overlay above the mount itself. And mounts on `/var/tmp` and `/tmp` wrote into each other, and deadlocked.
 
-**Cost.** Three system calls per listing.
+**Fix.** The first listing chooses the directory from the mount table, and pins it with a descriptor. The path may enter only the root's file system, tmpfs, and disk file systems without a loop device.
+The candidates are `/var/tmp` and `/tmp`. Without one, reading ahead pauses at the memory limit.
 
-**Test.** `MountOnTheDirectoryOfTemporaryFilesServesSlowReaders`.
+**Cost.** The pinned file system cannot be unmounted while the daemon runs. An NFS or overlay mount there is no longer used, unless it is the root. A disk whose device mapper or network device
+depends on the mount is not recognized, and a mount between the read of the table and the pin is not either.
+
+**Tests.** `MountSpillDirectoryTest`.

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <string>
 
 namespace tetherfs::mount {
 
-// Returns a value for ListingOptions::spill_directory whose path does not enter the file system
-// with `mount_device`. The event loop would wait there for its own reply. Sends no upcall.
-[[nodiscard]] std::string choose_spill_directory(dev_t mount_device);
+// Returns the value for ListingOptions::spill_directory, which the event loop uses synchronously.
+// The first call pins /var/tmp or /tmp, without entering any mount of list_nonlocal_mountpoints, so
+// later mounts have no effect. If neither qualifies, no file can be created in the result.
+[[nodiscard]] std::string get_spill_directory();
 
 }  // namespace tetherfs::mount

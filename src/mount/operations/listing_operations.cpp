@@ -25,8 +25,7 @@ struct ListingRequest {
 
 std::unique_ptr<DirectoryReader> open_reader(const Upcall& upcall, Context context,
                                              ObjectId directory, ListingOptions options) {
-  options.spill_directory =
-      choose_spill_directory(upcall.get_state().syscall_threads.get_mount_device().value_or(0));
+  options.spill_directory = get_spill_directory();
   return upcall.get_client().open_directory(std::move(context), directory, std::move(options));
 }
 

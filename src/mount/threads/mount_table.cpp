@@ -1,14 +1,17 @@
 #include "mount/threads/mount_table.h"
 
+#include <linux/major.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <fstream>
 #include <map>
 #include <ranges>
 #include <set>
 #include <sstream>
+#include <string_view>
 
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
@@ -21,7 +24,8 @@ namespace {
 struct MountRecord {
   int parent_id = 0;
   bool has_device = false;
-  bool is_tetherfs = false;
+  std::string device_number;
+  std::string type;
   std::string root;
   std::string mountpoint;
 };
@@ -37,13 +41,21 @@ std::map<int, MountRecord> read_mount_table(dev_t device, const std::filesystem:
     if (std::istringstream(line) >> id >> mount.parent_id >> number >> root >> mountpoint &&
         absl::CUnescape(root, &mount.root) && absl::CUnescape(mountpoint, &mount.mountpoint)) {
       mount.has_device = number == device_number;
-      mount.is_tetherfs = line.find(" - fuse.tetherfs ") != std::string::npos;
+      mount.device_number = number;
+      std::istringstream(line.substr(line.find(" - ") + 2)) >> mount.type;
       if (mount.root.starts_with(kBoundRootPath)) mount.root.erase(0, kBoundRootPath.size());
       if (mount.root.empty()) mount.root = "/";
       mounts.emplace(id, std::move(mount));
     }
   }
   return mounts;
+}
+
+bool is_local_mount(const MountRecord& mount) {
+  constexpr auto kLocalTypes = std::to_array<std::string_view>(
+      {"btrfs", "ext2", "ext3", "ext4", "f2fs", "tmpfs", "xfs", "zfs"});
+  return std::ranges::count(kLocalTypes, mount.type) != 0 &&
+         !mount.device_number.starts_with(fmt::format("{}:", LOOP_MAJOR));
 }
 
 // Returns the path of the mountpoint of `mount` from the root of the file system of `parent`.
@@ -57,7 +69,7 @@ bool is_inside_tetherfs(const std::map<int, MountRecord>& mounts, const MountRec
   auto ancestor = mounts.find(mount.parent_id);
   // The root of a namespace may be its own parent.
   for (std::size_t depth = 0; ancestor != mounts.end() && depth < mounts.size(); ++depth) {
-    if (ancestor->second.is_tetherfs) return true;
+    if (ancestor->second.type == "fuse.tetherfs") return true;
     ancestor = mounts.find(ancestor->second.parent_id);
   }
   return false;
@@ -118,6 +130,20 @@ std::vector<std::string> list_covered_paths(dev_t device) {
     }
   }
   return paths;
+}
+
+std::set<std::filesystem::path> list_nonlocal_mountpoints() {
+  const std::map<int, MountRecord> mounts = read_mount_table(/*device=*/0, "/proc/self");
+  std::set<std::string> root_device_numbers;
+  for (const auto& [id, mount] : mounts) {
+    if (mount.mountpoint == "/") root_device_numbers.insert(mount.device_number);
+  }
+  std::set<std::filesystem::path> mountpoints;
+  for (const auto& [id, mount] : mounts) {
+    if (!is_local_mount(mount) && !root_device_numbers.contains(mount.device_number))
+      mountpoints.insert(mount.mountpoint);
+  }
+  return mountpoints;
 }
 
 std::vector<std::string> list_bind_mounts(dev_t device) {

@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,6 +14,11 @@ namespace tetherfs::mount {
 
 // Returns the paths, from the root of `device`, of the mountpoints on it in that namespace.
 [[nodiscard]] std::vector<std::string> list_covered_paths(dev_t device);
+
+// Returns the mountpoints in that namespace whose I/O may wait for a process or a network: all but
+// those of tmpfs and of disk file systems without a loop device. Omits the file system of the root,
+// on which the daemon already depends.
+[[nodiscard]] std::set<std::filesystem::path> list_nonlocal_mountpoints();
 
 // Returns a path through /proc to each mount of a part of `device`, in every mount namespace.
 // Omits those inside a TetherFS mount: the lookup of a moved ancestor's old name would detach them.

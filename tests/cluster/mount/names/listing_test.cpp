@@ -2,12 +2,14 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include <gmock/gmock.h>
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/mount_threads.h"
@@ -129,24 +131,50 @@ TEST_F(MountListingTest, ReaderContinuesOnANewLeaderAndAfterARestart) {
   EXPECT_EQ(get_value(read_rest(late_reader, late_first_page)), names);
 }
 
-// The unread pages exceed the daemon's 256 MiB, so it writes them to temporary files.
-TEST_F(MountListingTest, MountOnTheDirectoryOfTemporaryFilesServesSlowReaders) {
-  if (geteuid() != 0 || a.string().starts_with("/var/tmp/"))
-    GTEST_SKIP() << "covering /var/tmp requires root, and a scratch directory outside it";
-  constexpr int kStreamCount = 200;
-  const ObjectId directory = get_value(client->create_directory(kRootId, "long")).id;
-  run_concurrently(kThreadCount, [&](int thread) {
-    for (int index = thread; index < kEntryCount; index += kThreadCount)
-      ASSERT_TRUE(client->create_file(directory, fmt::format("{:0255}", index)));
-  });
-  ASSERT_EQ(get_errno(unshare(CLONE_NEWNS)), 0);
-  ASSERT_EQ(get_errno(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr)), 0);
+// Each test covers directories of temporary files, in a mount namespace of its own.
+class MountSpillDirectoryTest : public MountListingTest {
+ protected:
+  void SetUp() override {
+    MountListingTest::SetUp();
+    if (IsSkipped()) return;
+    if (geteuid() != 0 || a.string().starts_with("/var/"))
+      GTEST_SKIP() << "covering /var requires root, and a scratch directory outside it";
+    ASSERT_EQ(get_errno(unshare(CLONE_NEWNS)), 0);
+    ASSERT_EQ(get_errno(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr)), 0);
+  }
+
+  // The unread pages exceed the daemon's 256 MiB, so it writes them to temporary files.
+  void list_slowly(const std::filesystem::path& mount_path) {
+    constexpr int kStreamCount = 200;
+    const ObjectId directory = get_value(client->create_directory(kRootId, "long")).id;
+    run_concurrently(kThreadCount, [&](int thread) {
+      for (int index = thread; index < kEntryCount; index += kThreadCount)
+        ASSERT_TRUE(client->create_file(directory, fmt::format("{:0255}", index)));
+    });
+    std::vector<Stream> streams;
+    while (streams.size() < kStreamCount)
+      ASSERT_EQ(read_names(streams.emplace_back(open_stream(mount_path / "long")), 1).size(), 1);
+    EXPECT_EQ(read_names(streams.back()).size(), kEntryCount - 1);
+  }
+};
+
+TEST_F(MountSpillDirectoryTest, MountOnTheDirectoryOfTemporaryFilesServesSlowReaders) {
   const TestMount covering_mount(*cluster, "covering");
   const auto cover = create_bind_mount(covering_mount.get_path(), "/var/tmp");
-  std::vector<Stream> streams;
-  while (streams.size() < kStreamCount)
-    ASSERT_EQ(read_names(streams.emplace_back(open_stream("/var/tmp/long")), 1).size(), 1);
-  EXPECT_EQ(read_names(streams.back()).size(), kEntryCount - 1);
+  list_slowly("/var/tmp");
+}
+
+TEST_F(MountSpillDirectoryTest, SlowReadersDoNotWaitForAnotherMount) {
+  const TestMount listed_mount(*cluster, "listed");
+  const TestMount paused_mount(*cluster, "paused", {}, PidNamespace::kShared);
+  const auto cover = create_bind_mount(paused_mount.get_path(), "/var");
+  std::future<void> listing;
+  const auto pause = pause_daemon(paused_mount.get_pid());
+  listing = std::async(std::launch::async, [&] { list_slowly(listed_mount.get_path()); });
+  const auto is_finished = [&] {
+    return listing.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  };
+  EXPECT_TRUE(wait_until(is_finished, std::chrono::seconds(90)));
 }
 
 TEST_F(MountListingTest, SeekdirShowsTheSameSnapshotOrFails) {
