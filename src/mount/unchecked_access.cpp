@@ -1,5 +1,7 @@
 #include "mount/unchecked_access.h"
 
+#include <linux/capability.h>
+
 #include <string>
 
 #include "base/acl.h"
@@ -14,7 +16,7 @@ bool has_true_identity(const Upcall& upcall) {
   static const bool can_read_threads = has_own_proc_file_system();
   if (!can_read_threads || upcall.get_thread() == kUnknownThread) return false;
   if (fuse_req_ctx(upcall.get_request())->uid == 0)
-    return may_override_permissions(upcall.get_thread());
+    return has_capability(upcall.get_thread(), CAP_DAC_OVERRIDE);
   gid_t unused_group = 0;
   const int group_count = fuse_req_getgroups(upcall.get_request(), /*size=*/0, &unused_group);
   return group_count >= 0 && std::cmp_less_equal(group_count, kMaxSupplementaryGroups);

@@ -84,12 +84,13 @@ Task<std::uint64_t> choose_entry_size(const Upcall& upcall, const fuse_entry_par
 }
 
 // A second run of these handlers would have another effect: an FSYNC consumes the error that it
-// reports, and an exchange would swap the saved dentries back. Call before the next commit.
+// reports, a refused LINK would count as the kernel's repetition, and an exchange would swap the
+// saved dentries back. Call before the next commit.
 void save_unrepeatable_result(const Upcall& upcall, const Reply& reply) {
   const UpcallHeader& header = upcall.get_header();
   UpcallLog& upcalls = upcall.get_state().saved.get_upcalls();
   const auto* error = std::get_if<Error>(&reply);
-  if (header.opcode == FUSE_FSYNC && error != nullptr)
+  if ((header.opcode == FUSE_FSYNC || header.opcode == FUSE_LINK) && error != nullptr)
     upcalls.save_result(header.id, to_errno(*error));
   if ((header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2) &&
       std::holds_alternative<EmptyReply>(reply) && !upcall.get_caller().is_daemon) {

@@ -1,3 +1,5 @@
+#include <linux/capability.h>
+
 #include <fstream>
 #include <string>
 #include <utility>
@@ -7,7 +9,9 @@
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
+#include "mount/threads/user_namespace.h"
 #include "mount/tree/path_check.h"
+#include "mount/unchecked_access.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -17,12 +21,15 @@ bool are_hard_links_protected() {
   return std::ifstream("/proc/sys/fs/protected_hardlinks").get() != '0';
 }
 
+// The servers grant such a caller any access, whatever capabilities it has.
+bool is_assumed_privileged(const Credentials& caller, const Attributes& object) {
+  return caller.uid == 0 || is_id_mapped(caller.user_namespace.uid_ranges, object.uid);
+}
+
 // Applies fs.protected_hardlinks, as proc(5) defines it, to attributes that the kernel has not
 // seen.
 Task<Result<void>> check_link_permission(Client& client, Context context, Attributes object) {
-  const uid_t uid = context.credentials.uid;
-  if (uid == 0 || uid == object.uid ||
-      is_id_mapped(context.credentials.user_namespace.uid_ranges, object.uid) ||
+  if (context.credentials.uid == object.uid || is_assumed_privileged(context.credentials, object) ||
       !are_hard_links_protected())
     co_return Result<void>{};
   constexpr mode_t kExecutableSetgid = S_ISGID | S_IXGRP;
@@ -33,6 +40,16 @@ Task<Result<void>> check_link_permission(Client& client, Context context, Attrib
   const auto access = co_await client.check_access(context, object.id, kAccessRead | kAccessWrite);
   if (access) co_return Result<void>{};
   co_return access.has_error(Error::kAccessDenied) ? Error::kNotPermitted : access.error();
+}
+
+// For an object that the kernel has not checked at all. Returns false if check_link_permission
+// could accept it because of a capability or a group list that the caller may not have.
+Task<Result<bool>> confirm_link_permission(const Upcall& upcall, Credentials caller,
+                                           Attributes object) {
+  if (caller.uid == object.uid || !are_hard_links_protected()) co_return true;
+  if (is_assumed_privileged(caller, object))
+    co_return has_capability(upcall.get_thread(), CAP_FOWNER);
+  co_return co_await confirm_unchecked_access(upcall, object, kAccessRead | kAccessWrite);
 }
 
 // For a descriptor, the kernel has checked permissions that another client may have changed.
@@ -56,8 +73,8 @@ Task<Result<Attributes>> link_node(const Upcall& upcall, fuse_ino_t node, Object
 }
 
 // Links the object that has replaced `node` at `source`. Fails with Error::kStale if an ancestor
-// has moved, because that object may then never have had the path. Each further attempt needs
-// another replacement.
+// has moved, because that object may then never have had the path, or if the caller's permission
+// is uncertain. Each further attempt needs another replacement.
 Task<Result<void>> link_replacement(const Upcall& upcall, fuse_ino_t node, const NodeEntry& source,
                                     ObjectId directory, const std::string& name) {
   MountState& state = upcall.get_state();
@@ -73,6 +90,10 @@ Task<Result<void>> link_replacement(const Upcall& upcall, fuse_ino_t node, const
     if (!is_current || state.nodes.get_directories().get_path(source.parent) != path)
       co_return Error::kStale;
     if (object->type == ObjectType::kDirectory) co_return Error::kNotPermitted;
+    const auto is_confirmed =
+        co_await confirm_link_permission(upcall, context.credentials, *object);
+    if (!is_confirmed) co_return is_confirmed.error();
+    if (!*is_confirmed) co_return Error::kStale;
     const auto permitted = co_await check_link_permission(state.client, context, *object);
     if (permitted.has_error(Error::kStale)) continue;
     if (!permitted) co_return permitted;
@@ -82,13 +103,18 @@ Task<Result<void>> link_replacement(const Upcall& upcall, fuse_ino_t node, const
   }
 }
 
-// The reply names `node`, because the kernel refuses another file type, and holds the lock of that
-// inode. It has no timeout, so the next use of the new name looks it up.
+// The reply to the link of a replacement names `node`, because the kernel refuses another file
+// type, and holds the lock of that inode. It has no timeout, so the next use of the new name looks
+// it up.
+Task<Result<Attributes>> get_replaced_attributes(const Upcall& upcall, fuse_ino_t node) {
+  return upcall.get_client().get_attributes(upcall.get_context_without_groups(),
+                                            upcall.get_state().nodes.get_object(node),
+                                            Via::kDescriptor);
+}
+
 Task<Reply> serve_replaced_link(const Upcall& upcall, fuse_ino_t node, const NodeEntry& source,
                                 ObjectId directory, const std::string& name) {
-  const auto orphan = co_await upcall.get_client().get_attributes(
-      upcall.get_context_without_groups(), upcall.get_state().nodes.get_object(node),
-      Via::kDescriptor);
+  const auto orphan = co_await get_replaced_attributes(upcall, node);
   if (!orphan) co_return orphan.error();
   const auto status = co_await link_replacement(upcall, node, source, directory, name);
   if (!status) co_return status.error();
@@ -103,6 +129,11 @@ Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std:
   const bool was_refused = state.operands.start_link(upcall.get_thread()) == object;
   state.files.start_link(upcall.get_caller(), node);
   const auto linked = co_await link_node(upcall, node, directory, name);
+  if (linked && linked->id != object) {  // A predecessor has linked the replacement.
+    const auto orphan = co_await get_replaced_attributes(upcall, node);
+    if (!orphan) co_return Error::kOutcomeUnknown;
+    co_return upcall.make_mutation_reply(orphan, node);
+  }
   if (linked && linked->type == ObjectType::kFile)
     co_return upcall.make_mutation_reply(linked, node);
   // No lookup finds a refused object again, so the caller has passed its descriptor.

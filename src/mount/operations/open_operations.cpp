@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include <fstream>
 #include <string>
 
 #include "client/cache/cache_view.h"
@@ -106,9 +107,29 @@ Task<Reply> open_directory(Upcall upcall, fuse_ino_t node, int flags) {
   co_return add_directory_descriptor(upcall, id);
 }
 
+// Applies fs.protected_regular, as proc(5) defines it. The kernel does so only after the reply to a
+// CREATE, which is too late for a truncation. Error::kStale leaves the decision to its repetition.
+Task<Result<void>> check_sticky_protection(const Upcall& upcall, ObjectId directory_id,
+                                           uid_t file_owner) {
+  const Context context = upcall.get_context_without_groups();
+  if (file_owner == context.credentials.uid) co_return Result<void>();
+  const int level = std::ifstream("/proc/sys/fs/protected_regular").get();
+  if (level == '0') co_return Result<void>();
+  const auto directory =
+      co_await upcall.get_client().get_attributes(context, directory_id, Via::kDescriptor);
+  if (!directory) co_return directory.error();
+  const mode_t write_bits = level == '1' ? S_IWOTH : S_IWOTH | S_IWGRP;
+  if ((directory->mode & S_ISVTX) == 0 || (directory->mode & write_bits) == 0 ||
+      directory->uid == file_owner) {
+    co_return Result<void>();
+  }
+  co_return level == EOF ? Error::kStale : Error::kAccessDenied;
+}
+
 // Another client created the name after the kernel's lookup. The kernel takes the object for a new
 // file, so it neither checks its permissions nor truncates it.
-Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing, int flags) {
+Task<Result<Attributes>> open_existing(const Upcall& upcall, ObjectId directory,
+                                       Attributes existing, int flags) {
   if (existing.type == ObjectType::kDirectory) co_return Error::kIsDirectory;
   // The kernel accepts only a regular file in this reply. ESTALE makes it look the name up again.
   if (existing.type != ObjectType::kFile || !upcall.get_state().files.can_create_existing(
@@ -131,6 +152,8 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, Attributes existing
   if (!*is_confirmed) co_return Error::kStale;
   if (file->is_sealed && (to_access_mask(flags) & kAccessWrite) != 0) co_return Error::kSealed;
   if ((flags & O_TRUNC) != 0) {
+    const auto permitted = co_await check_sticky_protection(upcall, directory, file->uid);
+    if (!permitted) co_return permitted.error();
     file = co_await upcall.get_client().wait_for_writers(context, *file);
     if (!file) co_return file;
     file = co_await upcall.get_client().set_attributes(context, existing.id, {.size = 0},
@@ -162,7 +185,7 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
        .naming = naming});
   if (!result) co_return to_entry_error(result.error());
   Result<Attributes> file = result->attributes;
-  if (!result->created) file = co_await open_existing(upcall, *file, flags);
+  if (!result->created) file = co_await open_existing(upcall, directory, *file, flags);
   if (!file) co_return file.error();
   fuse_entry_param entry = upcall.make_entry(*file);
   vfs::OpenRequest request{upcall.get_thread(), flags, context.credentials, result->created};

@@ -13,6 +13,7 @@
 #include <fmt/core.h>
 
 #include "mount/threads/thread_progress.h"
+#include "mount/threads/thread_tracker.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -59,11 +60,13 @@ UserNamespace read_privileged_namespace(pid_t thread, const Credentials& caller)
           list_outer_ranges(read_id_map(fmt::format("/proc/{}/gid_map", thread)))};
 }
 
-bool may_override_permissions(pid_t thread) {
+bool has_capability(pid_t thread, unsigned capability) {
+  static const bool can_read_threads = has_own_proc_file_system();
+  if (!can_read_threads || thread == kUnknownThread) return false;
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = thread};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
   return syscall(SYS_capget, &header, capabilities.data()) == 0 &&
-         (capabilities[0].effective & CAP_TO_MASK(CAP_DAC_OVERRIDE)) != 0 &&
+         (capabilities.at(CAP_TO_INDEX(capability)).effective & CAP_TO_MASK(capability)) != 0 &&
          read_id_map(fmt::format("/proc/{}/uid_map", thread)) == read_id_map("/proc/self/uid_map");
 }
 

@@ -14,8 +14,7 @@ namespace tetherfs::mount {
 // ones before each upcall, but for some calls against a cached owner.
 [[nodiscard]] UserNamespace read_privileged_namespace(pid_t thread, const Credentials& caller);
 
-// Returns whether `thread` has CAP_DAC_OVERRIDE for every object. Requires
-// has_own_proc_file_system.
-[[nodiscard]] bool may_override_permissions(pid_t thread);
+// Returns whether `thread` is known to have `capability`, such as CAP_FOWNER, for every object.
+[[nodiscard]] bool has_capability(pid_t thread, unsigned capability);
 
 }  // namespace tetherfs::mount

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <linux/capability.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <functional>
 #include <thread>
 
@@ -22,6 +24,13 @@ inline void run_as(const Credentials& user, const std::function<void()>& functio
     ASSERT_EQ(syscall(SYS_setresuid, user.uid, user.uid, user.uid), 0);
     EXPECT_NO_THROW(function());
   }).join();
+}
+
+// Affects only the calling thread.
+inline void drop_capabilities() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
 }
 
 }  // namespace tetherfs::cluster_test

@@ -1,12 +1,11 @@
 // The kernel does not check the permissions of a file that a CREATE returns.
-#include <linux/capability.h>
 #include <sys/xattr.h>
 
-#include <array>
 #include <atomic>
 #include <thread>
 
 #include "cluster/mount/support/mount_calls.h"
+#include "cluster/mount/support/mount_threads.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
 #include "cluster/support/run_as.h"
 #include "tetherfs/acl.h"
@@ -15,12 +14,6 @@ namespace tetherfs::cluster_test {
 namespace {
 
 namespace fs = std::filesystem;
-
-void drop_capabilities() {
-  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
-  ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
-}
 
 class MountCreateRaceTest : public ProxiedMountTest,
                             public testing::WithParamInterface<PidNamespace> {
@@ -47,7 +40,8 @@ class MountCreateRaceTest : public ProxiedMountTest,
 
   // Opens a name with O_CREAT. Between its LOOKUP and its CREATE, the other mount gives that name
   // to a file of the group 3002 with `mode`.
-  int open_during_publication(const Credentials& user, mode_t mode, bool has_capabilities = false) {
+  int open_during_publication(const Credentials& user, mode_t mode, bool has_capabilities = false,
+                              int flags = O_RDWR) {
     fs::remove(b / "shared/result");
     write_text_file(b / "tmp", "secret");
     EXPECT_EQ(get_errno(chown((b / "tmp").c_str(), 1002, 3002)), 0);
@@ -66,7 +60,7 @@ class MountCreateRaceTest : public ProxiedMountTest,
     int error = 0;
     run_as(user, [&] {
       if (!has_capabilities) drop_capabilities();
-      error = try_open(a / "shared/result", O_CREAT | O_RDWR);
+      error = try_open(a / "shared/result", O_CREAT | flags);
     });
     return error;
   }
@@ -86,6 +80,36 @@ TEST_P(MountCreateRaceTest, OnlyTheCallersGroupsCount) {
 TEST_P(MountCreateRaceTest, RootNeedsItsCapabilities) {
   EXPECT_EQ(open_during_publication({}, 0660), EACCES);
   EXPECT_EQ(open_during_publication({}, 0660, /*has_capabilities=*/true), 0);
+}
+
+// Its daemons get a mount namespace in which the test can cover a sysctl's file.
+class MountStickyCreateRaceTest : public MountCreateRaceTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() == 0) {
+      ASSERT_EQ(get_errno(unshare(CLONE_NEWNS)), 0);
+      ASSERT_EQ(get_errno(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr)), 0);
+    }
+    MountCreateRaceTest::SetUp();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Namespaces, MountStickyCreateRaceTest,
+                         testing::Values(PidNamespace::kShared));
+
+TEST_P(MountStickyCreateRaceTest, ProtectedFileIsNotTruncated) {
+  const fs::path level_path = cluster->get_scratch_directory() / "protected_regular";
+  write_text_file(level_path, "1\n");
+  const auto cover = create_bind_mount(level_path, "/proc/sys/fs/protected_regular");
+  const auto open_with_truncation = [&] {
+    return open_during_publication({}, 0666, /*has_capabilities=*/true, O_WRONLY | O_TRUNC);
+  };
+  ASSERT_EQ(get_errno(chmod((b / "shared").c_str(), 01777)), 0);
+  EXPECT_EQ(open_with_truncation(), EACCES);
+  EXPECT_EQ(read_text_file(b / "shared/result"), "secret");
+  ASSERT_EQ(get_errno(chmod((b / "shared").c_str(), 0777)), 0);
+  EXPECT_EQ(open_with_truncation(), 0);
+  EXPECT_EQ(read_text_file(b / "shared/result"), "");
 }
 
 }  // namespace

@@ -55,13 +55,53 @@ class TakeoverRepeatedCallTest : public MountNameTest {
       const std::function<void()>& change = [] {}) {
     write_text_file(trigger_path_, std::to_string(opcode));
     auto result = std::async(std::launch::async, call);
-    EXPECT_TRUE(wait_until([&] { return !fs::exists(trigger_path_); }));
+    wait_for_trigger();
     change();
     mount_a->restart_daemon();
     return result.get();
   }
 
+  // Links a/source to a/target. Runs each of `changes` in one of the kernel's attempts, between the
+  // lookup of the source and the LINK. With `kills_daemon`, kills it just before the last of those
+  // LINKs is answered.
+  int link_during_changes(const std::vector<std::function<void()>>& changes, bool kills_daemon,
+                          bool has_capabilities = true) {
+    if (!fs::is_symlink(b / "self")) fs::create_directory_symlink(".", b / "self");
+    write_text_file(trigger_path_, std::to_string(FUSE_READLINK));
+    auto result = std::async(std::launch::async, [&] {
+      if (!has_capabilities) drop_capabilities();
+      return try_link(a / "source", a / "self/target");
+    });
+    for (const std::function<void()>& change : changes) {
+      wait_for_trigger();
+      change();
+      const bool is_last = &change == &changes.back();
+      if (!is_last || kills_daemon)
+        write_text_file(trigger_path_, std::to_string(is_last ? FUSE_LINK : FUSE_READLINK));
+      kill(mount_a->get_pid(), SIGCONT);
+    }
+    if (kills_daemon) {
+      wait_for_trigger();
+      mount_a->restart_daemon();
+    }
+    return result.get();
+  }
+
+  void replace_source(uid_t owner) const {
+    write_text_file(b / "replacement", "content");
+    fs::permissions(b / "replacement", fs::perms::owner_all);
+    EXPECT_EQ(get_errno(chown((b / "replacement").c_str(), owner, owner)), 0);
+    fs::rename(b / "replacement", b / "source");
+  }
+
  private:
+  void wait_for_trigger() const {
+    EXPECT_TRUE(wait_until([&] {
+      return !fs::exists(trigger_path_) &&
+             has_thread_with(mount_a->get_pid(), "status", "State:\tT");
+    }));
+  }
+
   fs::path trigger_path_;
 };
 
@@ -146,6 +186,39 @@ TEST_F(TakeoverRepeatedCallTest, DaemonSurvivesItsOwnCachedRead) {
   const ObjectId id = get_value(client->lookup_path("/f")).id;
   EXPECT_EQ(get_value(client->read(id, kFileBytes - 4, 4)).data, "kept");
   EXPECT_TRUE(is_process_running(mount_a->get_pid()));
+}
+
+TEST_F(TakeoverRepeatedCallTest, RefusedLinkIsRepeatedByTheKernel) {
+  replace_source(0);
+  EXPECT_EQ(link_during_changes({[&] { replace_source(0); }}, /*kills_daemon=*/true), 0);
+  EXPECT_TRUE(fs::equivalent(b / "source", b / "target"));
+}
+
+TEST_F(TakeoverRepeatedCallTest, LinkOfAReplacementWithAnotherFileTypeSucceeds) {
+  const auto replace_with_file = [&] { replace_source(0); };
+  const auto replace_with_symlink = [&] {
+    fs::create_symlink("absent", b / "replacement");
+    fs::rename(b / "replacement", b / "source");
+  };
+  replace_with_file();
+  EXPECT_EQ(link_during_changes({replace_with_file, replace_with_symlink}, /*kills_daemon=*/true),
+            0);
+  EXPECT_TRUE(fs::is_symlink(a / "target"));
+}
+
+using MountLinkReplacementTest = TakeoverRepeatedCallTest;
+
+TEST_F(MountLinkReplacementTest, RootNeedsItsCapabilitiesForAnotherUsersFile) {
+  const bool are_links_protected = read_text_file("/proc/sys/fs/protected_hardlinks") != "0\n";
+  const std::vector<std::function<void()>> changes{[&] { replace_source(0); },
+                                                   [&] { replace_source(1002); }};
+  replace_source(0);
+  EXPECT_EQ(link_during_changes(changes, /*kills_daemon=*/false, /*has_capabilities=*/false),
+            are_links_protected ? ESTALE : 0);
+  EXPECT_EQ(fs::remove(b / "target"), !are_links_protected);
+  replace_source(0);
+  EXPECT_EQ(link_during_changes(changes, /*kills_daemon=*/false), 0);
+  EXPECT_TRUE(fs::equivalent(b / "source", b / "target"));
 }
 
 // Only the mount `a` is the client host 0 of the proxy.
