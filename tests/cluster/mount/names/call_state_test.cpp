@@ -82,6 +82,27 @@ TEST_F(KnownIssueLinkTest, LinkThatFollowsSymlinksIsStaleAfterTwoReplacements) {
   });
 }
 
+using KnownIssueExchangeTest = MountCallStateTest;
+
+TEST_F(KnownIssueExchangeTest, ConcurrentLookupMarksAnExchangedDirectoryAsDeleted) {
+  create_directories({"staging/release", "current/release"});
+  const std::array paths{a / "staging/release", a / "current/release"};
+  const FileDescriptor directory = open_file(paths[0], O_PATH);
+  const auto resolve_paths = [&] {
+    for (const fs::path& path : paths) std::ignore = try_stat(path / ".");
+  };
+  const std::array threads{start_loop(resolve_paths), start_loop(resolve_paths),
+                           start_loop(resolve_paths)};
+  const fs::path link = fmt::format("/proc/self/fd/{}", directory.get());
+  expect_known_issue_in_any_round("a live directory is shown as deleted", [&](const std::string&) {
+    EXPECT_EQ(try_rename(paths[0], paths[1], RENAME_EXCHANGE), 0);
+    bool is_deleted = false;
+    for (int count = 0; count < 1000 && !is_deleted; ++count)
+      is_deleted = fs::read_symlink(link).string().ends_with(" (deleted)");
+    return is_deleted;
+  });
+}
+
 TEST_F(MountCallStateTest, FstatSucceedsAfterThatOfAChildThatLeftTheMountedDirectory) {
   create_directories({"lab/runs/7"});
   const TestMount mount(*cluster, "lab", {"--subdir", "/lab"});
