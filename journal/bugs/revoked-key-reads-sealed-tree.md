@@ -10,5 +10,6 @@
 The kernel's timeouts are one second. That also deleted the daemon's record of sealed inodes, and its invalidations after a forced recovery.
 
 **Cost.** A mount of a sealed tree sends a request per 400 ms of use, and a `LOOKUP` per name and second. It waits while no replica answers, where it used to read from its cache.
+For the top directory, and the other objects that only a leader answers for, it [needs a majority](sealed-mount-needs-leader.md).
 
 **Tests.** `RevokedKeyReadsNothingOnItsOwnMount`, `EveryReplicaServesTheInteriorAndClientsKeepItWhileOneAnswers`.

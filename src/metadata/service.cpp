@@ -186,11 +186,12 @@ class PartitionReplica final : public Partition {
     shard_.clock.observe(protocol::decode_time(request.observed_time()));
     const std::shared_ptr<Leader> leader = leader_;
     proto::Response response;
-    // A follower that is cut off could return the extents from before a compaction for ever.
-    if (!leader && request.is_sealed_read() && replica_.get_leader() &&
-        validate_request(request, state_.partition)) {
-      finish_response(shard_, request,
-                      co_await serve_sealed_read(shard_, state_, request, response), response);
+    if (!leader && request.is_sealed_read() && validate_request(request, state_.partition)) {
+      // A follower that is cut off could return the extents from before a compaction for ever.
+      const bool may_return_extents = replica_.get_leader().has_value();
+      const auto status =
+          co_await serve_sealed_read(shard_, state_, request, may_return_extents, response);
+      finish_response(shard_, request, status, response);
       co_return response;
     }
     auto status = leader ? validate_request(request, state_.partition) : Error::kNotLeader;

@@ -82,8 +82,8 @@ Task<proto::Response> Dispatcher::try_sealed_read(const proto::Request& request)
     Group& group = *hosted->second;
     const std::optional<ServerId> leader = group.replica->get_leader();
     proto::Response response = co_await run_request(group, group.handler(request));
-    if (leader && response.error() == 0) {
-      response.set_leader_hint(to_underlying(*leader));
+    if (response.error() == 0) {
+      if (leader) response.set_leader_hint(to_underlying(*leader));
       co_return response;
     }
   }

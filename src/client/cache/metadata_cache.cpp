@@ -33,6 +33,7 @@ std::uint64_t get_first_object(const proto::Query& query) {
   if (query.has_read_directory()) return query.read_directory().directory();
   if (query.has_read_symlink()) return query.read_symlink().object();
   if (query.has_get_xattr()) return query.get_xattr().object();
+  if (query.has_get_parent()) return query.get_parent().directory();
   return query.get_attributes().objects_size() == 1 ? query.get_attributes().objects(0) : 0;
 }
 

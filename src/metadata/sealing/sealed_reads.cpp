@@ -22,6 +22,17 @@ bool needs_leader(const proto::Query& query) {
          query.get_attributes().reports_last_truncation();
 }
 
+bool needs_extents(const proto::Query& query) {
+  return query.has_read() || query.lookup().detail() == proto::LookupRequest::CONTENT;
+}
+
+void remove_prefetched_extents(proto::Response& response) {
+  if (response.query().has_lookup()) response.mutable_query()->mutable_lookup()->clear_content();
+  if (!response.has_sealed_grants()) return;
+  for (proto::Grant& grant : *response.mutable_sealed_grants()->mutable_grants())
+    grant.clear_content();
+}
+
 }  // namespace
 
 bool is_interior_object(const PartitionState& state, const Object& object) {
@@ -35,9 +46,11 @@ bool is_interior_object(const PartitionState& state, const Object& object) {
 }
 
 Task<Result<void>> serve_sealed_read(ShardContext& shard, const PartitionState& state,
-                                     const proto::Request& request, proto::Response& response) {
+                                     const proto::Request& request, bool may_return_extents,
+                                     proto::Response& response) {
   const proto::Query& query = request.query();
   if (!request.has_query() || needs_leader(query)) co_return Error::kNotLeader;
+  if (!may_return_extents && needs_extents(query)) co_return Error::kNotLeader;
   for (int count = 0; !preload_rows(state, request); ++count) {
     if (count == kMaxPreloadPollCount) co_return Error::kNotLeader;
     co_await runtime::sleep_for(shard.loop, kPreloadPollInterval);
@@ -59,6 +72,7 @@ Task<Result<void>> serve_sealed_read(ShardContext& shard, const PartitionState& 
   shard.clock.observe(view.get_latest_change_time());
   ++shard.counters.queries;
   select_sealed_grants(shard, state, request, response);
+  if (!may_return_extents) remove_prefetched_extents(response);
   co_return {};
 }
 

@@ -76,6 +76,10 @@ Task<bool> is_path_outdated(MountState& state, fuse_ino_t node) {
   DentryTable& dentries = state.nodes.get_directories();
   const ObservationId observation = dentries.start_observation();
   if (!dentries.is_path_verified(node, observation)) co_return true;
+  // The query for the parent has renewed all sealed grants. A lookup in the top would need a
+  // leader.
+  if (state.sealed_inodes.is_caching_enabled() && is_path_confirmed_by_cache(state, node))
+    co_return false;
   std::vector<fuse_ino_t> path = dentries.list_path(node);
   path.resize(std::min(path.size(), kMaxCheckedDepth));
   const Result<void> status = co_await check_entries(state, std::move(path));

@@ -2,10 +2,12 @@
 #include <dirent.h>
 #include <sys/file.h>
 
+#include <future>
 #include <latch>
 
 #include <gmock/gmock.h>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/mount/support/reply_count.h"
@@ -235,6 +237,30 @@ TEST_F(MountSealedTreeTest, RenameAndRemovalOfTheTopAreVisibleAtOnce) {
   EXPECT_EQ(run_tetherfs({"fsck", "--config", cluster->get_admin_config()}).exit_status, 0);
 }
 
+class MountSealedTreeOutageTest : public MountSealedTreeTest {
+ protected:
+  MountSealedTreeOutageTest() : MountSealedTreeTest({"--partitions", "1"}) { server_count = 3; }
+};
+
+TEST_F(MountSealedTreeOutageTest, OneReplicaServesCallsThatStartBelowTheTop) {
+  seal_tree("/top");
+  const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
+  const FileDescriptor directory = open_file(mount.get_path() / "inner", O_RDONLY);
+  ASSERT_EQ(try_stat(mount.get_path() / "inner/file"), 0);
+  cluster->kill_server(1);
+  cluster->kill_server(2);
+  auto calls = std::async(std::launch::async, [&] {
+    for (int round = 0; round < 2; ++round) {
+      // Exceeds the kernel's timeouts and the lifetime of sealed grants.
+      std::this_thread::sleep_for(std::chrono::milliseconds(1500));
+      EXPECT_EQ(try_fstat(directory), 0);
+      EXPECT_EQ(try_stat(make_relative_path(directory, "file")), 0);
+    }
+  });
+  EXPECT_EQ(calls.wait_for(kDefaultTimeout), std::future_status::ready);
+  cluster->start();
+}
+
 class MountRemovedSealedTreeTest : public MountSealedTreeTest {
  protected:
   MountRemovedSealedTreeTest() : MountSealedTreeTest({"--orphan-grace-seconds", "1"}) {}
@@ -261,6 +287,27 @@ TEST_F(MountRemovedSealedTreeTest, HandleOfAFreedFileBecomesStaleOnItsOwnMount) 
   };
   // One open can fall into a lapse of the grants.
   EXPECT_TRUE(wait_until([&] { return is_stale() && is_stale() && is_stale(); }));
+}
+
+using KnownIssueSealedTreeTest = MountRemovedSealedTreeTest;
+
+// Each read of the mounted tree renews all sealed grants.
+TEST_F(KnownIssueSealedTreeTest, HandleOfAFreedFileOpensOnTheMountOfAnotherTree) {
+  create_directories({"other"});
+  write_text_file(b / "other/file", "other");
+  for (const char* path : {"/top", "/other"}) seal_tree(path);
+  KernelHandle handle(b / "other/file");
+  const ObjectId id{get_stat(b / "other/file").st_ino};
+  const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
+  ASSERT_EQ(read_content(mount.get_path() / "inner/file"), "content");
+  ASSERT_EQ(read_content(handle.open_on(mount.get_path())), "other");
+  ASSERT_EQ(run_fs_command({"rm", "--sealed-tree", "/other"}).exit_status, 0);
+  const auto client = create_client(*cluster);
+  ASSERT_TRUE(wait_until([&] { return client->get_attributes(id).has_error(Error::kStale); }));
+  expect_known_issue_in_any_round("the handle of a freed file opens", [&](const std::string&) {
+    EXPECT_EQ(read_content(mount.get_path() / "inner/file"), "content");
+    return handle.open_on(mount.get_path()).is_open();
+  });
 }
 
 }  // namespace

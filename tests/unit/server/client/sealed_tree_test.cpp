@@ -144,7 +144,13 @@ TEST_F(SealedTreeTest, EveryReplicaServesTheInteriorAndClientsKeepItWhileOneAnsw
   const std::uint64_t initial_hit_count = client.get_counters().hit_count;
   walk_tree(client);
   EXPECT_EQ(client.get_counters().hit_count - initial_hit_count, kDepth - 2);
-  for (const std::uint32_t server : {1, 2, 3}) cluster_.stop_server(server);
+  for (const std::uint32_t server : {1, 2}) cluster_.stop_server(server);
+  run_for(10s);
+  for (int depth = 1; depth < kDepth; ++depth) {
+    EXPECT_TRUE(run(client.lookup({.timeout = 1s}, directories[depth], "next"))) << depth;
+    run_for(400ms);
+  }
+  cluster_.stop_server(3);
   run_for(400ms);
   EXPECT_TRUE(
       run(client.lookup({.timeout = 1s}, directories[1], "next")).has_error(Error::kUnavailable));
