@@ -58,7 +58,7 @@ void SavedMount::prepare_reply(const Upcall& upcall, const Reply& reply) {
   // The NodeTable marks its own changes. The permissions of an inode change only with its first
   // reply, with a mutation's, and with one to the daemon's threads.
   if (state_.files.contains(header.node) || header.opcode == FUSE_SETATTR ||
-      upcall.get_caller().is_daemon ||
+      upcall.get_caller().is_daemon || state_.acls.has_had_acl(header.node) ||
       (header.node == FUSE_ROOT_ID && !nodes.contains(FUSE_ROOT_ID))) {
     nodes.mark_changed(header.node);
   }
@@ -122,6 +122,7 @@ Task<void> SavedMount::attach_nodes() {
     }
     state_.inherited_timeouts.encode(node, saved);
     if (node == FUSE_ROOT_ID) saved.set_is_cached_root(state_.sealed_inodes.is_caching_enabled());
+    saved.set_has_had_acl(state_.acls.has_had_acl(node));
     saved.set_is_retained_fifo(state_.retained_fifos.contains(node));
     if (state_.files.contains(node)) state_.files.encode_inode(node, *saved.mutable_inode());
     return true;
@@ -131,6 +132,7 @@ Task<void> SavedMount::attach_nodes() {
     if (node != FUSE_ROOT_ID) state_.nodes.restore(node, saved);
     const PermissionRefresher::Permissions permissions{saved.mode(), saved.uid(), saved.gid()};
     state_.permissions.restore(node, saved.mode() != 0 ? std::optional(permissions) : std::nullopt);
+    if (saved.has_had_acl()) state_.acls.record_mode(node, {.has_access_acl = true});
     if (saved.is_retained_fifo()) state_.client.retain(state_.retained_fifos[node] = object);
     if (saved.has_inode()) state_.files.restore_inode(node, object, saved.inode());
     state_.inherited_timeouts.restore(node, saved);

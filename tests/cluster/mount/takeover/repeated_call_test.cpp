@@ -22,6 +22,7 @@
 #include "cluster/support/build_paths.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/run_as.h"
+#include "tetherfs/acl.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -168,6 +169,26 @@ TEST_F(TakeoverRepeatedCallTest, LinkSucceedsDespiteALaterChown) {
     EXPECT_EQ(get_errno(chown((b / "target").c_str(), 1000, 1000)), 0);
   };
   EXPECT_EQ(run_with_kill(FUSE_LINK, link_as_owner, change_owner), 0);
+}
+
+// The kernel has read the mode 0640, whose group bits are the mask, before it asks for the ACL.
+TEST_F(TakeoverRepeatedCallTest, CheckOfARemovedAclUsesTheNewMode) {
+  const auto set_acl = [&](const Acl& entries) {
+    const std::string acl = encode_acl(entries);
+    EXPECT_EQ(setxattr((b / "f").c_str(), "system.posix_acl_access", acl.data(), acl.size(), 0), 0);
+  };
+  using enum AclTag;
+  write_text_file(b / "f", "content");
+  set_acl({{kOwner, 0, 6}, {kUser, 1001, 4}, {kOwningGroup}, {kMask, 0, 4}, {kOther}});
+  const FileDescriptor file = open_file(a / "f", O_PATH);
+  const auto open_as_user = [&] {
+    int error = 0;
+    run_as({.uid = 1001, .gid = 1001},
+           [&] { error = try_open(fmt::format("/proc/thread-self/fd/{}", file.get()), O_RDONLY); });
+    return error;
+  };
+  const auto remove_acl = [&] { set_acl({{kOwner, 0, 6}, {kOwningGroup, 0, 4}, {kOther, 0, 4}}); };
+  EXPECT_EQ(run_with_kill(FUSE_GETXATTR, open_as_user, remove_acl), 0);
 }
 
 // The file is so large that no read-ahead caches its first page.
