@@ -117,7 +117,8 @@ int tetherfs_write_file(struct TetherfsFile* file, uint64_t offset, const void* 
                         size_t length);
 int tetherfs_truncate_file(struct TetherfsFile* file, uint64_t size);
 int tetherfs_get_file_attributes(struct TetherfsFile* file, struct TetherfsAttributes* attributes);
-// Makes the earlier writes durable and visible. After ETIMEDOUT they remain buffered.
+// Makes the earlier writes durable and visible. It times out only if nothing is stored for a whole
+// timeout, and the writes then remain buffered.
 int tetherfs_sync_file(struct TetherfsFile* file);
 // Syncs a writable file. Frees `file` even if that fails.
 int tetherfs_close_file(struct TetherfsFile* file);

@@ -68,7 +68,7 @@ Task<Status> get_attributes(Connection& connection, OpenFile& file, TetherfsAttr
 }
 
 Task<Status> sync_file(Connection& connection, OpenFile& file) {
-  co_return to_status(co_await file.content->flush(connection.get_context()));
+  co_return to_status(co_await file.content->flush_while_progressing(connection.get_context()));
 }
 
 }  // namespace

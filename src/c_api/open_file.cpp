@@ -88,7 +88,7 @@ Task<Status> open_handle(Connection& connection, const char* text, int flags, Te
 Task<Status> close_file(Connection& connection, TetherfsFile& file) {
   Result<void> result;
   if (file.state->is_writable()) {
-    result = co_await file.state->content->flush(connection.get_context());
+    result = co_await file.state->content->flush_while_progressing(connection.get_context());
   }
   file.state.reset();
   // The client keeps trying to store the buffered writes.

@@ -48,7 +48,8 @@ Task<Status> rename_into_place(Connection& connection, TetherfsPublication& publ
   if (publication.file->has_failed_write) {
     co_return Failure(EIO, "a write to the file has failed, so it is not published");
   }
-  auto result = co_await publication.file->content->flush(connection.get_context());
+  auto result =
+      co_await publication.file->content->flush_while_progressing(connection.get_context());
   if (!result) co_return result.error();
   const ObjectId directory = publication.target.directory;
   result = co_await connection.get_client().rename(connection.get_context(), directory,

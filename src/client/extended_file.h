@@ -30,6 +30,10 @@ class ExtendedFile : public File {
  public:
   [[nodiscard]] virtual std::uint64_t get_error_count_at_open() const = 0;
 
+  // File::flush, which starts again after each timeout in which some bytes were stored. A slow link
+  // needs several timeouts for a full buffer.
+  virtual Task<Result<void>> flush_while_progressing(Context context) = 0;
+
   // Await this before bytes enter the page cache through any descriptor, and at an open that can
   // modify pages which are already cached. If any descriptor can modify pages, it registers the
   // client as a writer. It waits only for servers.

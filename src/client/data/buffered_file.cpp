@@ -142,6 +142,16 @@ class BufferedFile final : public ExtendedFile {
     co_return co_await files_.get_lost_writes().take_error(call, id_);
   }
 
+  Task<Result<void>> flush_while_progressing(Context context) override {
+    const WriteBuffer& buffer = writer_.get_buffer();
+    while (true) {
+      const std::uint64_t block_count = buffer.get_removed_block_count();
+      const auto status = co_await flush(context);
+      if (!status.has_error(Error::kUnavailable) || buffer.get_removed_block_count() == block_count)
+        co_return status;
+    }
+  }
+
   Task<Result<void>> punch_hole(Context context, std::uint64_t offset,
                                 std::uint64_t length) override {
     const Call call = start_call(context);

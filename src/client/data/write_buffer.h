@@ -87,6 +87,7 @@ class WriteBuffer {
   [[nodiscard]] bool has_removed(std::uint64_t block_number) const {
     return removed_block_count_ >= block_number;
   }
+  [[nodiscard]] std::uint64_t get_removed_block_count() const { return removed_block_count_; }
   [[nodiscard]] bool has_sealed_blocks() const { return !sealed_blocks_.empty(); }
 
   // Commits

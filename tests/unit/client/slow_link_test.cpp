@@ -1,5 +1,6 @@
 // Uploads over a link that needs minutes for the client's buffers.
 #include "base/limits.h"
+#include "client/extended_file.h"
 #include "unit/client/client_fixture.h"
 
 namespace tetherfs::client {
@@ -62,6 +63,18 @@ TEST_F(SlowUploadTest, UploadsOverASlowLinkSendEachByteOnce) {
   ASSERT_TRUE(simulation.run_task(file->write({}, 0, std::string(kFileBytes, 'x'))));
   const auto transfer_time = std::chrono::ceil<std::chrono::seconds>(kTimePerByte * kFileBytes);
   EXPECT_TRUE(simulation.run_task(file->flush({.timeout = transfer_time + 1s})));
+}
+
+TEST_F(SlowUploadTest, FlushContinuesOnlyWhileEachTimeoutStoresBytes) {
+  create_slow_client(1us);
+  const auto file = client->open_file({.id = ObjectId{2}}, std::nullopt);
+  ASSERT_TRUE(simulation.run_task(file->write({}, 0, std::string(64 * kMebibyte, 'x'))));
+  const auto flush_file = [&](std::chrono::seconds timeout) {
+    return simulation.run_task(
+        dynamic_cast<ExtendedFile&>(*file).flush_while_progressing({.timeout = timeout}));
+  };
+  EXPECT_TRUE(flush_file(1s).has_error(Error::kUnavailable));
+  EXPECT_TRUE(flush_file(30s));
 }
 
 }  // namespace
