@@ -5,6 +5,6 @@
 **Cause.** The conditional write at the end of a file bypassed the `File`, and so recorded no loss. `EACCES` did not count as one, and the servers would have refused its report.
 
 **Fix.** That write goes through the `File`, like an append. On a mount, `EACCES` and an unknown outcome count as losses, and a session with a fence may always report. It costs nothing.
-A `write` that fails under an expired lock, or through a revoked descriptor that has lost nothing, still leaves no `lost` mark.
+So does the first `write` that fails after a revocation which had lost nothing, unless the mount has registered again. One that fails under an expired lock still leaves no mark.
 
-**Tests.** `WriteBackThroughADescriptorWithAnOldErrorIsStored`, `RefusedSessionCanReleaseAndReport`.
+**Tests.** `WriteBackThroughADescriptorWithAnOldErrorIsStored`, `RefusedSessionCanReleaseAndReport`, `FailedWriteOfARevokedMountThatHadLostNothingBlocksPublication`.

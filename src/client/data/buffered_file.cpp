@@ -339,9 +339,14 @@ class BufferedFile final : public ExtendedFile {
 
   // Runs `commit`, which stores bytes without buffering them.
   Task<Result<FileChange>> commit_write(const Call& call, Task<Result<FileChange>> commit) {
-    if (const auto status = co_await prepare_mutation(call); !status) co_return status.error();
-    if (const auto status = get_status(); !status) co_return status.error();
-    const auto change = co_await files_.apply_change(call, id_, std::move(commit));
+    auto status = co_await prepare_mutation(call);
+    if (status) status = get_status();
+    Result<FileChange> change = Error::kWriterRevoked;
+    if (status) {
+      change = co_await files_.apply_change(call, id_, std::move(commit));
+    } else if (status.error() != Error::kWriterRevoked) {
+      co_return status.error();
+    }
     if (change || change.has_error(Error::kWouldBlock)) co_return change;
     writer_.record_credentials(call.credentials);
     co_await writer_.handle_failed_write(call, descriptor_, change.error());

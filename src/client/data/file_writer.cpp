@@ -38,6 +38,12 @@ Task<void> FileWriter::handle_failed_write(const Call& call, Descriptor descript
       error == Error::kTooManyWriters ||
       (fence_.is_held() && (error == Error::kAccessDenied || error == Error::kOutcomeUnknown));
   if (is_loss && errors_.get_status(descriptor.error_count_at_open)) record_loss(error, {});
+  // Unlike record_loss, this must not revoke the descriptors that were opened since.
+  if (error == Error::kWriterRevoked && std::exchange(is_revoked_without_loss_, false)) {
+    unreported_loss_ = error;
+    services_.lost_writes.record_loss(file_, error, {});
+    wake();
+  }
   if (!errors_.get_status(descriptor.error_count_at_open))
     services_.lost_writes.record_failed_write(file_);
   while (unreported_loss_ && !update_error_) {
@@ -139,6 +145,7 @@ void FileWriter::adopt_registration(const proto::WriterUpdate& update, const Fil
 
 void FileWriter::record_truncation(const FileChange& change, std::uint64_t error_count) {
   own_truncation_time_ = change.attributes.change_time;
+  is_revoked_without_loss_ = false;
   registration_.set_truncation_time(own_truncation_time_);
   mark_changed();
   // A write that was lost meanwhile may have followed the truncation.

@@ -234,6 +234,8 @@ class FileWriter {
 
   DescriptorErrors errors_;
   std::optional<Error> unreported_loss_;
+  // The latest registration was revoked without a loss, so the first write that fails is one.
+  bool is_revoked_without_loss_ = false;
   // The servers have refused the last update of the registration. It is repeated at `retry_time_`.
   std::optional<Error> update_error_;
   runtime::MonotonicTime retry_time_;

@@ -167,8 +167,10 @@ Task<Result<FileChange>> FileWriter::send_update(Update::Action action,
     record_refusal(result.error());
   }
   if (registration_.is_absent()) has_writes_ = false;
-  if (action == Update::KEEP && result.has_error(Error::kWriterRevoked))
+  if (action == Update::KEEP && result.has_error(Error::kWriterRevoked)) {
     revoke_descriptors(registration_.get_truncation_time());
+    is_revoked_without_loss_ = !unreported_loss_;
+  }
   co_return result;
 }
 
@@ -177,6 +179,7 @@ Task<void> FileWriter::end_exclusivity() {
 }
 
 Task<void> FileWriter::register_writer() {
+  is_revoked_without_loss_ = false;  // A report would end the new registration.
   reregistration_count_ =
       loop_.get_monotonic_time() < release_time_ ? reregistration_count_ + 1 : 0;
   std::ignore = co_await send_update(Update::REGISTER);
@@ -263,6 +266,7 @@ void FileWriter::record_loss(Error error, std::span<const WriteBlock::Range> ran
     update_error_.reset();
   }
   unreported_loss_ = error;
+  is_revoked_without_loss_ = false;
   services_.lost_writes.record_loss(file_, error, ranges);
   cache_.record_loss();
   if (error == Error::kWriterRevoked) {

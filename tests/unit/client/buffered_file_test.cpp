@@ -361,11 +361,12 @@ TEST_F(BufferedFileTest, WritesThatAForcedRecoveryDiscardedAreNotServed) {
   EXPECT_EQ(simulation.run_task(file->read({}, 2, 2)), "fo");
 }
 
-TEST_F(BufferedFileTest, RenameOfCleanFilesSendsOneRequest) {
+TEST_F(BufferedFileTest, RenameOfCleanFilesSendsOneConditionalMutation) {
   ASSERT_TRUE(write(*file) && flush(*file));
   requests.clear();
   EXPECT_TRUE(rename(kRootId, "inside"));
-  EXPECT_THAT(requests, SizeIs(1));
+  ASSERT_EQ(std::ranges::count_if(requests, &proto::Request::has_mutation), 1);
+  EXPECT_TRUE(requests.back().mutation().rename().has_expected_source());
 }
 
 TEST_F(BufferedFileTest, RenameLinkAndAttributeChangesFollowEarlierWrites) {
@@ -375,11 +376,11 @@ TEST_F(BufferedFileTest, RenameLinkAndAttributeChangesFollowEarlierWrites) {
   ASSERT_TRUE(write(*file) && simulation.run_task(client->create_link({}, kFile, kRootId, "new")));
   ASSERT_TRUE(write(*file) &&
               simulation.run_task(client->set_attributes({}, kFile, {.mode = 0}, Via::kHandle)));
-  EXPECT_THAT(list_write_flags(), ElementsAre(true, false, true, false, true, false, true));
-  EXPECT_TRUE(mutations.back().write().has_attribute_changes());
+  EXPECT_THAT(list_write_flags(), ElementsAre(true, false, true, false, true, false, true, false));
+  EXPECT_TRUE(mutations.back().has_set_attributes());
 }
 
-TEST_F(BufferedFileTest, TimedOutAttributeChangeIsAppliedOnlyIfItsOutcomeWasUnknown) {
+TEST_F(BufferedFileTest, AttributeChangeThatTimesOutBehindAWriteIsNeverApplied) {
   ASSERT_TRUE(write(*file) && flush(*file));
   for (const bool needs_upload : {true, false}) {
     ASSERT_TRUE(write(*file, 0, needs_upload ? kMaxInlineBytes + 1 : 1));
@@ -387,10 +388,11 @@ TEST_F(BufferedFileTest, TimedOutAttributeChangeIsAppliedOnlyIfItsOutcomeWasUnkn
         answer, [](const proto::Request&) { return make_error(Error::kInterrupted); });
     const auto changed = simulation.run_task(
         client->set_attributes({.timeout = 1s}, kFile, {.mode = 0}, Via::kHandle));
-    EXPECT_TRUE(changed.has_error(needs_upload ? Error::kUnavailable : Error::kOutcomeUnknown));
+    EXPECT_TRUE(changed.has_error(Error::kUnavailable));
     answer = serve;
     ASSERT_TRUE(flush(*file));
-    EXPECT_EQ(mutations.back().write().has_attribute_changes(), !needs_upload);
+    EXPECT_TRUE(mutations.back().has_write());
+    EXPECT_FALSE(mutations.back().write().has_attribute_changes());
   }
 }
 

@@ -72,6 +72,23 @@ TEST_F(LateMutationTest, LateRenameOfALibraryJobDoesNotPublishItsRerun) {
   EXPECT_TRUE(lookup_target().has_error(Error::kNotFound));
 }
 
+// It ends by expecting the wrong result of a known issue.
+using KnownIssueLateMutationTest = LateMutationTest;
+
+TEST_F(KnownIssueLateMutationTest, LateLinkOfALibraryJobPublishesItsRerun) {
+  const ObjectId output =
+      simulation_.run_task(caller_->create_file({}, source_, "out.tmp", {})).value().attributes.id;
+  simulation_.run_for(5s);
+  const auto rerun = cluster_.create_client();
+  network_.partition_hosts({process_.get_address()}, servers_);
+  ASSERT_FALSE(simulation_.try_run_task(
+      caller_->create_link({.timeout = std::nullopt}, output, target_, "out"), 10ms));
+  ASSERT_TRUE(simulation_.run_task(rerun->set_attributes({}, output, {.size = 0}, Via::kHandle)));
+  network_.heal_partitions();
+  simulation_.run_for(5s);
+  EXPECT_TRUE(lookup_target());
+}
+
 TEST_F(LateMutationTest, DirectoryMoveIsNotAppliedAfterTheExitOfItsCaller) {
   create_directory(source_, "out.tmp", 0);
   simulation_.run_for(5s);

@@ -198,6 +198,29 @@ TEST_F(PageWriterTest, StoresOfARevokedMountDoNotOverwriteTheRerun) {
   EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
 }
 
+TEST_F(PageWriterTest, FailedWriteOfARevokedMountThatHadLostNothingBlocksPublication) {
+  ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
+  disconnect_mount();
+  revoke_mount();
+  reconnect_mount();
+  ASSERT_TRUE(run_task(descriptor_->append({}, "rest")).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+}
+
+// It ends by expecting the wrong result of a known issue.
+using KnownIssuePageWriterTest = PageWriterTest;
+
+TEST_F(KnownIssuePageWriterTest, RerunIsPublishedWithoutTheLaterStoreOfARevokedMapper) {
+  ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
+  disconnect_mount();
+  rerun_job();
+  page_ = "later";
+  ASSERT_TRUE(publish_file());
+  reconnect_mount();
+  ASSERT_TRUE(run_task(descriptor_->commit_writes({})).has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_file(file_.id).data, "rerun");
+}
+
 TEST_F(PageWriterTest, RefillOfARevokedMappingRegistersAgain) {
   ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
   disconnect_mount();

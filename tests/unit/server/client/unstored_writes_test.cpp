@@ -658,6 +658,31 @@ TEST_F(KnownIssueUnstoredWritesTest, OutputOfAnotherClientIsOlderThanBufferedByt
             read_stored_file(attributes_.id).attributes.modification_time);
 }
 
+TEST_F(KnownIssueUnstoredWritesTest, IdleLibraryFileChangesItsRerunAfterAnOutage) {
+  ASSERT_TRUE(run_task(file_->write({}, 0, "first")) && run_task(file_->flush({})));
+  disconnect_writer();
+  simulation_.run_for(20s);
+  ASSERT_TRUE(truncate_file());
+  write_rerun();
+  ASSERT_TRUE(publish_file());
+  simulation_.get_network().heal_partitions();
+  ASSERT_TRUE(run_task(writer_->get_attributes({}, attributes_.id, Via::kHandle)));
+  ASSERT_TRUE(run_task(file_->write({}, 1, "old")) && run_task(file_->flush({})));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "roldn");
+}
+
+TEST_F(KnownIssueUnstoredWritesTest, WriteThatAnExpiredLockRefusesDoesNotBlockPublication) {
+  ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kExclusive},
+                                         OnLockConflict::kFail)));
+  ASSERT_TRUE(run_task(file_->write({}, 0, "first")) && run_task(file_->flush({})));
+  disconnect_writer();
+  simulation_.run_for(20s);
+  expire_lock();
+  simulation_.get_network().heal_partitions();
+  ASSERT_TRUE(run_task(file_->write({}, 5, "second")).has_error(Error::kLockLost));
+  EXPECT_TRUE(publish_file());
+}
+
 TEST_F(UnstoredWritesTest, ExpiredLockFencesEveryMutationUntilItsUnlock) {
   lose_write_at_lock_expiry();
   ASSERT_TRUE(reconnect_and_flush().has_error(Error::kLockLost));
