@@ -15,6 +15,9 @@ about 5 s. Otherwise it reads the ancestors of their directories, and adds or mo
 A listing and the collection of an orphan first finish the records that precede them. A removed sealed tree passes its project down, because no retag enters it.
 
 The cost is one more cell per removal, a log entry per 256 removals, and a query per directory and ancestor of another partition during and for 30 s after a retag or a failover. It needs feature version 6.
-If the tree leaves the project again within the second before the check, the entry stays in the project that the directory had stored.
+
+The first fix took every rename that changed a directory's stored project for a move between projects. A reviewer (a model) lost entries by renaming a directory that the retag had not reached.
+Now the projects of the two parents must differ. A removal still keeps the outdated project if, in the second before its check, its directory leaves the project, or moves between a parent
+that the retag has reached and one that it has not.
 
 Tests: `MovedTreeTrashTest`, `UsageAggregatorTest.ProjectsAreCurrentOnlyLongAfterARetagOrALateReport`.

@@ -8,6 +8,9 @@ Independent testers (models) lost the whole trash in two ways.
 The fill level is now a lower bound. A silent data disk counts as empty, garbage that awaits repacking as free, and an unknown size or an absent voter of a coded group prevents the measurement.
 A step also needs a report of every partition, waits while the level falls, and spares what a restore holds. Nothing is repacked while a voter is absent.
 
+The first fix still dropped the capacity of a failed disk and of a lost server. A reviewer (a model) showed that their repair then filled the other disks, which purged the trash of a half-full cluster.
+Both now count as empty until the operator removes them, and during a fault or a move the plain sum over all disks must be over the limit too.
+
 The cost is that a full cluster can give `ENOSPC` during such a fault, although it has trash.
 
 Tests: `FileSystemSpaceTest`, `TrashEvictionTest`, `TrashTest.HoldSuspendsThePurgeForSpace`, `StripeFaultTest.NothingIsRepackedWhileNoFragmentCanBeDeleted`.

@@ -4,7 +4,10 @@ An independent tester (a model) repeated a failed restore with a narrower range,
 All attempts built in one staged directory, and none compared its entries with the plan.
 
 Each attempt now builds a tree of its own inside a private container. It first renames the other trees there, so that their restores cannot publish them. It moves over each file that equals its
-source in attributes and bytes, and removes the rest. The container keeps a directory that another user has renamed to the staging name from being emptied.
+source in attributes, extended attributes and bytes, and removes the rest. The container keeps a directory that another user has renamed to the staging name from being emptied.
+
+The first fix compared neither ACLs nor extended attributes, and a reviewer (a model) got those of another version.
+`ResumedRestoreKeepsNoExtendedAttributeOfAnotherVersion` tests that.
 
 A resumed restore now reads the files that it keeps. Of two concurrent restores, one may fail.
 

@@ -6,5 +6,6 @@ An entry now stores the version of its directory, which orders the removals from
 entries of different directories. It needs feature version 6.
 
 The first attempt made that version part of the step's identity. `RandomLeaseTest` caught it: a change of another name in the directory made the recovery of a staged commit refuse its own prepared step.
+It also gave the interior of a removed sealed tree no version, so a reviewer (a model) got a replaced draft in place of the sealed file.
 
-Test: `TrashTest.NewestVersionWinsAlthoughTheClockWentBack`.
+Tests: `TrashTest.NewestVersionWinsAlthoughTheClockWentBack`, `TrashTest.SealedFileIsNewerThanTheDraftThatItReplaced`.

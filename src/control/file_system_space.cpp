@@ -39,9 +39,13 @@ std::uint64_t compute_file_bytes(protocol::DomainBytes domains, const proto::Clu
 
 enum class SpaceKind : std::uint8_t { kChunks, kMetadata };
 
-// Counts a data disk that does not answer as empty. Returns nothing if the size is unknown.
+// Counts a data disk that is absent or has failed as empty, until the operator removes it or its
+// server. Its repair fills the others, but only until it is replaced. Returns nothing if the size
+// is unknown.
 std::optional<proto::Space> estimate_space(const ServerHealth& server, SpaceKind kind) {
-  if (server.error && !is_permanent(server.info)) return proto::Space();
+  const proto::ServerInfo::State state = server.info.state();
+  if (server.error && (state == proto::ServerInfo::JOINING || state == proto::ServerInfo::REMOVING))
+    return proto::Space();
   if (server.error && (kind == SpaceKind::kMetadata || server.info.disks().empty()))
     return std::nullopt;
   if (kind == SpaceKind::kMetadata) return server.status.disk_space();
@@ -54,7 +58,8 @@ std::optional<proto::Space> estimate_space(const ServerHealth& server, SpaceKind
     const auto is_attached = [&](const proto::DiskStatus& disk) {
       return disk.record().id() == record.id() && disk.has_space();
     };
-    if (record.state() != proto::DiskRecord::ACTIVE ||
+    if (record.state() == proto::DiskRecord::REMOVING ||
+        record.state() == proto::DiskRecord::REMOVED ||
         std::ranges::any_of(server.status.disks(), is_attached)) {
       continue;
     }
@@ -81,6 +86,17 @@ std::optional<std::uint64_t> count_reclaimable_bytes(const ClusterHealth& health
   return byte_count;
 }
 
+// True while the data is distributed as a fault or an unfinished move has left it.
+bool is_distribution_temporary(const ClusterHealth& health) {
+  const auto has_fault = [](const ServerHealth& server) {
+    return server.error || server.info.state() == proto::ServerInfo::LOST ||
+           std::ranges::any_of(server.status.disks(),
+                               [](const proto::DiskStatus& disk) { return !disk.has_space(); });
+  };
+  return std::ranges::any_of(health.servers, has_fault) ||
+         std::ranges::any_of(health.map->chunk_groups(), &proto::GroupPlacement::has_move);
+}
+
 // Returns 0 if the space is unknown.
 double compute_fill_percent(const ClusterHealth& health, SpaceKind kind,
                             std::uint64_t reclaimable_bytes) {
@@ -93,8 +109,19 @@ double compute_fill_percent(const ClusterHealth& health, SpaceKind kind,
   const proto::Space sum =
       sum_file_system_space(*health.map, [&](ServerId id) { return spaces[id]; });
   if (sum.total_bytes() == 0) return 0;
-  return 100 * (1 - static_cast<double>(sum.available_bytes() + reclaimable_bytes) /
-                        static_cast<double>(sum.total_bytes()));
+  double available_share = static_cast<double>(sum.available_bytes() + reclaimable_bytes) /
+                           static_cast<double>(sum.total_bytes());
+  if (is_distribution_temporary(health)) {
+    // The fullest domain does not decide, because its excess may move away again.
+    double total_bytes = 0;
+    double available_bytes = 0;
+    for (const auto& [id, space] : spaces) {
+      total_bytes += static_cast<double>(space.total_bytes());
+      available_bytes += static_cast<double>(space.available_bytes());
+    }
+    available_share = std::max(available_share, available_bytes / total_bytes);
+  }
+  return 100 * (1 - available_share);
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ bool has_timed_out(const proto::ClusterMap& map, const ServerInfo& server,
                    const ServerObservation& observed) {
   const std::optional<runtime::Duration> outage =
       observed.is_reachable ? observed.stall_duration : observed.duration;
-  return is_permanent(server) && outage >= protocol::get_lost_server_timeout(map, server);
+  return outage >= protocol::get_lost_server_timeout(map, server);
 }
 
 // Returns, by server id, whether the server has replicas of which none can be replaced.
@@ -72,12 +72,20 @@ std::vector<bool> find_irreplaceable_servers(const proto::ClusterMap& map,
 
 void declare_lost_servers(proto::ClusterMap& map, const ClusterObservation& observation) {
   int reachable_margin = 0;
+  int stalled_count = 0;
   std::vector<ServerInfo*> candidates;
   for (ServerInfo& server : *map.mutable_servers()) {
     const ServerObservation& observed = observation.get_server(server.id());
-    if (is_permanent(server))
-      reachable_margin += observed.is_reachable && !observed.stall_duration ? 1 : -1;
+    if (!is_permanent(server)) continue;
+    reachable_margin += observed.is_reachable ? 1 : -1;
+    stalled_count += observed.is_reachable && observed.stall_duration ? 1 : 0;
     if (has_timed_out(map, server, observed)) candidates.push_back(&server);
+  }
+  // A stalled server is given up only beside a majority that works.
+  if (reachable_margin <= 2 * stalled_count) {
+    std::erase_if(candidates, [&](const ServerInfo* server) {
+      return observation.get_server(server->id()).is_reachable;
+    });
   }
   if (candidates.empty() || reachable_margin <= 0) return;
 

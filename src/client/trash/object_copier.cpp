@@ -159,6 +159,8 @@ Task<Result<bool>> ObjectCopier::is_copy(const TrashItem& source, const Attribut
                                    ? object.mode == (original.mode & kRestrictedModeMask)
                                    : object.mode == original.mode && object.gid == original.gid;
   if (get_fields(original) != get_fields(object) || !has_permissions) co_return false;
+  if (const auto is_equal = co_await has_equal_xattrs(source, object); !is_equal.value_or(false))
+    co_return is_equal;
   if (object.type == ObjectType::kSymlink) {
     const auto expected = co_await read_symlink(session_, start_call(), source.attributes.id);
     const auto target = co_await read_symlink(session_, start_call(), object.id);
@@ -211,17 +213,40 @@ Task<Result<bool>> ObjectCopier::copy_attributes(const TrashItem& source, const 
   co_return changes.gid.has_value();
 }
 
-Task<Result<void>> ObjectCopier::copy_xattrs(const TrashItem& source, ObjectId copy) {
-  const auto names =
-      co_await list_xattrs(session_, start_call(), source.attributes.id, Via::kDescriptor);
+Task<Result<ObjectCopier::Xattrs>> ObjectCopier::read_xattrs(ObjectId object) {
+  const auto names = co_await list_xattrs(session_, start_call(), object, Via::kDescriptor);
   if (!names) co_return names.error();
+  Xattrs xattrs;
   for (const std::string& name : *names) {
     if (name == kAccessAclName) continue;
-    auto value =
-        co_await get_xattr(session_, start_call(), source.attributes.id, name, Via::kDescriptor);
+    auto value = co_await get_xattr(session_, start_call(), object, name, Via::kDescriptor);
     if (value.has_error(Error::kAccessDenied)) continue;  // A directory of another user.
     if (!value) co_return value.error();
-    if (const auto status = co_await store_xattr(copy, name, std::move(*value)); !status)
+    xattrs[name] = std::move(*value);
+  }
+  co_return xattrs;
+}
+
+Task<Result<bool>> ObjectCopier::has_equal_xattrs(const TrashItem& source,
+                                                  const Attributes& object) {
+  if (object.has_access_acl) {
+    const auto acl = co_await get_xattr(session_, start_call(), object.id,
+                                        std::string(kAccessAclName), Via::kDescriptor);
+    if (!acl) co_return acl.error();
+    if (*acl != apply_mode_to_acl(source.access_acl, object.mode)) co_return false;
+  }
+  const auto expected = co_await read_xattrs(source.attributes.id);
+  if (!expected) co_return expected.error();
+  const auto xattrs = co_await read_xattrs(object.id);
+  if (!xattrs) co_return xattrs.error();
+  co_return *xattrs == *expected;
+}
+
+Task<Result<void>> ObjectCopier::copy_xattrs(const TrashItem& source, ObjectId copy) {
+  auto xattrs = co_await read_xattrs(source.attributes.id);
+  if (!xattrs) co_return xattrs.error();
+  for (auto& [name, value] : *xattrs) {
+    if (const auto status = co_await store_xattr(copy, name, std::move(value)); !status)
       co_return status;
   }
   co_return {};

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
 
 #include "client/data/content_reader.h"
@@ -27,11 +28,12 @@ class ObjectCopier {
   Task<Result<Attributes>> make_private(Attributes copy);
   // Returns false if the caller cannot set the group, and only the owner got permissions.
   Task<Result<bool>> copy_attributes(const TrashItem& source, const Attributes& copy);
-  // Compares the attributes and the bytes.
+  // Compares the attributes, the extended attributes and the bytes.
   Task<Result<bool>> is_copy(const TrashItem& source, const Attributes& object);
 
  private:
   using BlockVisitor = std::function<Task<Result<void>>(std::uint64_t offset, std::string data)>;
+  using Xattrs = std::map<std::string, std::string>;
   struct Block {
     std::uint64_t offset = 0;
     std::uint64_t length = 0;
@@ -47,6 +49,9 @@ class ObjectCopier {
   Task<Result<void>> write_block(ObjectId file, std::uint64_t offset, std::string data);
   // Gives Error::kExists if the bytes differ.
   Task<Result<void>> compare_block(ObjectId file, std::uint64_t offset, std::string data);
+  // Omits the access ACL, and the values that the caller may not read.
+  Task<Result<Xattrs>> read_xattrs(ObjectId object);
+  Task<Result<bool>> has_equal_xattrs(const TrashItem& source, const Attributes& object);
   Task<Result<void>> copy_xattrs(const TrashItem& source, ObjectId copy);
   Task<Result<void>> store_xattr(ObjectId copy, std::string_view name, std::string value);
 

@@ -154,8 +154,8 @@ void add_to_trash(PartitionState& state, const Step::RemoveLink& removal, ApplyP
   // No retag enters a removed tree, whose entries take the project of their directory.
   if (removal.is_sealed_tree && std::exchange(object.project, project) != project)
     count_retag(state);
-  // The removal of the interior of a sealed tree has no version.
-  if (removal.directory_version != 0)
+  // The removal of the interior of a sealed tree has no remover.
+  if (removal.directory_version != 0 && removal.remover_uid)
     state.trash.add_unverified_removal(point.index, added_key.value_or(key), std::move(record));
 }
 

@@ -47,7 +47,8 @@ void apply_retag_step(PartitionState& state, const Step& step, Object object, Ap
   const auto* inheritance = step.get_if<Step::InheritProject>();
   const bool changes_root = inheritance == nullptr;
   if (!changes_root && object.project == previous_project) return;
-  if ((changes_root || inheritance->old_link != inheritance->new_link) && object.is_directory() &&
+  // A rename within a project may only correct an outdated project of the directory.
+  if ((changes_root || inheritance->checks_quota) && object.is_directory() &&
       state.header.has_feature(protocol::Feature::kTrashVerification)) {
     object.project_change_time = point.time;
   }

@@ -64,16 +64,18 @@ TEST_F(FileSystemSpaceTest, FullestKindOfDiskOfAServerThatEveryGroupNeedsCounts)
   EXPECT_EQ(compute_fill_percent(health_), 25);
 }
 
-TEST_F(FileSystemSpaceTest, SilentServerOfUnknownSizePreventsAMeasurementUntilItIsLost) {
+TEST_F(FileSystemSpaceTest, SilentServerOfUnknownSizePreventsAMeasurementUntilItIsRemoved) {
   add_servers(4);
   get_chunk_space(0).set_available_bytes(0);
   health_.servers[1].error = Error::kUnavailable;
   EXPECT_EQ(compute_fill_percent(health_), 0);
   health_.servers[1].info.set_state(proto::ServerInfo::LOST);
-  EXPECT_EQ(compute_fill_percent(health_), 100);
+  EXPECT_EQ(compute_fill_percent(health_), 0);
+  health_.servers[1].info.set_state(proto::ServerInfo::REMOVING);
+  EXPECT_EQ(compute_fill_percent(health_), 50);
 }
 
-TEST_F(FileSystemSpaceTest, SilentOrMissingDataDiskCountsAsEmpty) {
+TEST_F(FileSystemSpaceTest, SilentMissingOrFailedDataDiskCountsAsEmpty) {
   add_servers(4, /*has_data_disks=*/true);
   get_chunk_space(0).set_available_bytes(0);
   const double percent = compute_fill_percent(health_);
@@ -81,9 +83,23 @@ TEST_F(FileSystemSpaceTest, SilentOrMissingDataDiskCountsAsEmpty) {
   health_.servers[1].status.mutable_disks(0)->clear_space();
   get_chunk_space(1).set_total_bytes(protocol::kNoDiskTotalBytes);
   EXPECT_LE(compute_fill_percent(health_), percent);
+  health_.servers[1].info.mutable_disks(0)->set_state(proto::DiskRecord::FAILED);
+  EXPECT_LE(compute_fill_percent(health_), percent);
   health_.servers[1].error = Error::kUnavailable;
   EXPECT_LE(compute_fill_percent(health_), percent);
-  get_chunk_space(2).set_available_bytes(0);
+}
+
+TEST_F(FileSystemSpaceTest, RepairThatFillsTheOtherServersDoesNotRaiseTheLevel) {
+  add_servers(4, /*has_data_disks=*/true);
+  for (const int index : {0, 1, 2}) get_chunk_space(index).set_available_bytes(0);
+  const ServerHealth answering_server = health_.servers[3];
+  health_.servers[3] = {.info = answering_server.info, .error = Error::kUnavailable};
+  EXPECT_EQ(compute_fill_percent(health_), 75);
+  health_.servers[3] = answering_server;
+  get_chunk_space(3).set_available_bytes(kDiskBytes);
+  map_->add_chunk_groups()->mutable_move();
+  EXPECT_EQ(compute_fill_percent(health_), 75);
+  map_->clear_chunk_groups();
   EXPECT_EQ(compute_fill_percent(health_), 100);
 }
 

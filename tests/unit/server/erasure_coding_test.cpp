@@ -178,6 +178,10 @@ TEST_F(ErasureCodingTest, RepackingFreesTheSpaceOfDeletedFiles) {
 TEST_F(ErasureCodingTest, FragmentsRemainUntilEveryReplicaHasLoggedTheirRelease) {
   write_files(1);
   cluster_.stop_server(5);
+  // Without this, the rebuild of that server's fragment would add a file.
+  proto::MembershipRequest change;
+  change.set_lost_server_seconds(3600);
+  ASSERT_EQ(request_change(change), "");
   const std::size_t file_count = list_files().size();
   ASSERT_TRUE(simulation_.run_task(client_->unlink({}, kRootId, "0")));
   simulation_.run_for(3min);

@@ -193,6 +193,7 @@ TEST_F(StripeFaultTest, LostStripeIsDroppedWithItsUnreadableFiles) {
   for (const std::uint32_t server : {1, 2, 3}) visit_fragment_files(server, /*removes_files=*/true);
   start_scrub();
   run_for(20s);
+  EXPECT_GT(sum_counters("stripe_bytes_repacked"), 0);
   std::erase_if(files_, [&](const auto& file) {
     return !is_readable(file.first) && run_task(client_->unlink({}, kRootId, file.first));
   });
@@ -245,9 +246,9 @@ TEST_F(StripeFaultTest, LostStripeDoesNotKeepOtherFragmentsOnALeavingServer) {
   ASSERT_GT(visit_fragment_files(5), lost_file_count);
   cluster_->remove_server(5);
   run_for(2min);
-  EXPECT_LE(
+  EXPECT_EQ(
       sum_replicas([](const auto& replica) { return replica.coding().moving_fragment_count(); }),
-      lost_file_count);
+      0);
 }
 
 TEST_F(StripeFaultTest, OneScrubSpreadsTheFragmentsOverAReturnedDomain) {

@@ -375,6 +375,43 @@ TEST_F(TrashTest, RestoreOfAnotherRangeTakesNothingWrongFromAFailedAttempt) {
   EXPECT_EQ(read_path("/lab/run/result"), "good");
 }
 
+TEST_F(TrashTest, ResumedRestoreKeepsNoExtendedAttributeOfAnotherVersion) {
+  for (const char* version : {"old", "new"}) {
+    for (const char* name : {"a", "b"}) {
+      const ObjectId file = create_file(deep_, name, "12345");
+      ASSERT_TRUE(run(client_->set_xattr({}, file, "user.version", version, XattrCondition::kNone,
+                                         Via::kHandle)));
+      const TimeChange time{Timestamp(1h)};
+      ASSERT_TRUE(run(client_->set_attributes(
+          {}, file, {.access_time = time, .modification_time = time}, Via::kHandle)));
+    }
+    for (const char* name : {"a", "b"}) remove_tree(deep_, name);
+  }
+  remove_tree(lab_, "run");
+  // The entries are the two directories, and two versions of each file.
+  const Timestamp time = run(client_->list_trash({}, {"/lab"})).value().entries.at(4).removal_time;
+  set_quota(5);
+  ASSERT_TRUE(restore_paths({"/lab/run", {}, time}).has_error(Error::kQuotaExceeded));
+  set_quota(100);
+  ASSERT_TRUE(restore_paths({"/lab/run"}));
+  for (const char* path : {"/lab/run/deep/a", "/lab/run/deep/b"}) {
+    EXPECT_EQ(
+        run(client_->get_xattr({}, lookup_path(path).id, "user.version", Via::kHandle)).value(),
+        "new");
+  }
+}
+
+TEST_F(TrashTest, SealedFileIsNewerThanTheDraftThatItReplaced) {
+  create_file(deep_, "result", "draft");
+  remove_tree(deep_, "result");
+  create_file(deep_, "result", "final");
+  ASSERT_TRUE(run(client_->seal_tree({}, deep_, nullptr)));
+  ASSERT_TRUE(run(client_->remove_sealed_tree({}, run_, "deep")));
+  wait_for_collection();
+  ASSERT_TRUE(restore_paths({"/lab"}));
+  EXPECT_EQ(read_path("/lab/run/deep/result"), "final");
+}
+
 TEST_F(TrashTest, FailedAttemptIsRemovedOnceItsNameExists) {
   for (const char* name : {"a", "b", "c"}) create_file(deep_, name, "12345");
   remove_tree(lab_, "run");
@@ -476,7 +513,7 @@ TEST_F(TrashTest, IdleClientRestoresFromNewPartitions) {
   client_ = cluster_.create_client();
   ASSERT_EQ(get_partition(create_directory(run_, "new", partition)), GroupId{partition});
   remove_tree(lab_, "run");
-  ASSERT_TRUE(run(idle_client->restore_trash({}, {"/lab"}, {}, nullptr)));
+  ASSERT_TRUE(run(idle_client->restore_trash({}, {"/"}, {}, nullptr)));
   EXPECT_THAT(list_names(lookup_path("/lab/run").id), ElementsAre("deep", "new"));
 }
 
@@ -652,6 +689,19 @@ TEST_F(MovedTreeTrashTest, RemovalIsKeptWithoutAListingAndThroughARestart) {
   for (const std::uint32_t server : {1, 2, 3}) cluster_.restart_server(server);
   wait_for_collection();
   expect_restored_sample();
+}
+
+TEST_F(MovedTreeTrashTest, LaterRenameWithinTheProjectKeepsTheRemoval) {
+  const ObjectId top = lookup_path("/scratch/top").id;
+  for (int index = 0; index < 2000; ++index) create_directory(top, std::to_string(index), 2);
+  const DirectoryEntry last =
+      run(client_->read_directory({}, top, 0, kMaxPageEntries)).value().entries.back();
+  create_file(last.id, "result", "content");
+  move_tree(scratch_);
+  remove_tree(last.id, "result");
+  ASSERT_NE(run(client_->get_quotas({}, last.id)).value().project_id, project_);
+  ASSERT_TRUE(run(client_->rename({}, top, last.name, top, "done", RenameMode::kReplace)));
+  EXPECT_THAT(list_paths({"/lab"}), ElementsAre("/lab/top/done/result"));
 }
 
 TEST_F(MovedTreeTrashTest, EntryLeavesTheTrashOfTheFormerProject) {
