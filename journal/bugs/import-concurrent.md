@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** Every temporary name counted as that of an earlier run, and a creation that lost a race was not followed by a lookup.
 
-**Fix.** A temporary name has hashes of the source directory and of the entry name, and an import removes only those that match its source. Partial
-files of earlier releases are neither resumed nor removed. An existing directory is looked up.
+**Fix.** A temporary name has hashes of the source directory and of the entry name, and an import removes only those that match its source.
+An existing directory is looked up.
 
 **Test.** `KeepsTheTemporaryFileOfAnotherSource`, `ConcurrentImportsCreateTheirCommonAncestors`.

@@ -140,7 +140,16 @@ bool LeafImporter::validate_existing(const SourceEntry& source, const TargetEntr
   if (target.existing->type == ObjectType::kDirectory) {
     throw std::runtime_error("the target is a directory and the source is not; remove the target");
   }
-  return is_equivalent(state_, source, target.client, *target.existing);
+  Attributes existing = *target.existing;
+  existing.change_time = record_change_time(existing);
+  return is_equivalent(state_, source, target.client, existing);
+}
+
+Timestamp LeafImporter::record_change_time(const Attributes& object) {
+  const std::scoped_lock lock(mutex_);
+  if (object.link_count > 1) initial_change_times_.try_emplace(object.id, object.change_time);
+  const auto entry = initial_change_times_.find(object.id);
+  return entry == initial_change_times_.end() ? object.change_time : entry->second;
 }
 
 bool LeafImporter::claim_object(const SourceEntry& source, const Attributes& object) {

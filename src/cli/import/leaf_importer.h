@@ -49,6 +49,9 @@ class LeafImporter {
                    const std::string& temporary_name, ObjectId object);
   // Returns whether `target.existing` has the content of `source`. Throws if it is a directory.
   bool validate_existing(const SourceEntry& source, const TargetEntry& target);
+  // Returns the change time that `object` had before this import. The import of one of its names
+  // can raise it, which verifies nothing about the others.
+  Timestamp record_change_time(const Attributes& object);
   // Makes `object` the copy of `source`. Returns false if it is already that of another inode.
   bool claim_object(const SourceEntry& source, const Attributes& object);
   // Throws unless a different entry may be replaced.
@@ -59,10 +62,12 @@ class LeafImporter {
                                  const std::string& name);
 
   ImportState& state_;
-  std::mutex mutex_;  // Guards the next two members.
+  std::mutex mutex_;  // Guards the next three members.
   absl::btree_map<SourceInode, LinkGroup> link_groups_;
   // Has the kept objects that have several names.
   absl::flat_hash_map<ObjectId, SourceInode> source_of_object_;
+  // Has the existing objects that had several names.
+  absl::flat_hash_map<ObjectId, Timestamp> initial_change_times_;
 };
 
 }  // namespace tetherfs::cli

@@ -20,6 +20,9 @@ namespace {
 constexpr std::string_view kTemporaryPrefix = ".tetherfs-import-";
 constexpr std::size_t kHashDigitCount = 16;
 constexpr std::size_t kNameHashOffset = kTemporaryPrefix.size() + kHashDigitCount;
+constexpr std::size_t kNameLength = kTemporaryPrefix.size() + (3 * kHashDigitCount);
+// Release 34beb6b2 used one 128-bit hash, and removed every such name that the source lacked.
+constexpr std::size_t kLegacyNameLength = kTemporaryPrefix.size() + 32;
 
 std::string hash_text(std::string_view text) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
@@ -35,7 +38,7 @@ std::string make_directory_prefix(const SourceEntry& source_directory) {
 
 bool is_temporary_name(std::string_view name) {
   return name.starts_with(kTemporaryPrefix) &&
-         name.size() == kTemporaryPrefix.size() + (3 * kHashDigitCount) &&
+         (name.size() == kNameLength || name.size() == kLegacyNameLength) &&
          std::ranges::all_of(name.substr(kTemporaryPrefix.size()), absl::ascii_isxdigit);
 }
 
@@ -76,7 +79,8 @@ void remove_obsolete_temporary_names(BlockingClient& client, const SourceEntry& 
     }
   }
   for (const DirectoryEntry& entry : entries) {
-    if (!entry.name.starts_with(make_directory_prefix(source_directory)) &&
+    if (entry.name.size() == kNameLength &&
+        !entry.name.starts_with(make_directory_prefix(source_directory)) &&
         !name_hashes.contains(entry.name.substr(kNameHashOffset, kHashDigitCount))) {
       continue;
     }

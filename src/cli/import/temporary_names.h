@@ -18,7 +18,8 @@ namespace tetherfs::cli {
 void remove_temporary_name(BlockingClient& client, ObjectId directory, const std::string& name);
 
 // Removes the temporary names in `directory` that earlier imports have left for `source_directory`
-// or for a name in it. Any other can belong to a running import. Throws std::runtime_error.
+// or for a name in it, and those with a single hash. Any other can belong to a running import.
+// Throws std::runtime_error.
 void remove_obsolete_temporary_names(BlockingClient& client, const SourceEntry& source_directory,
                                      ObjectId directory);
 

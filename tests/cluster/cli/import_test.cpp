@@ -7,7 +7,9 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <csignal>
+#include <ctime>
 #include <deque>
 #include <future>
 #include <map>
@@ -19,6 +21,7 @@
 
 #include "base/escape.h"
 #include "base/limits.h"
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/support/cluster_proxy.h"
 #include "cluster/support/command_matchers.h"
@@ -333,6 +336,55 @@ TEST_F(ImportTest, SeparatesNamesThatTheSourceNoLongerLinks) {
   }
   EXPECT_THAT(run_import(), has_failure(1, "the target exists and differs"));
   EXPECT_THAT(run_import({"--overwrite"}), has_exit_status(0));
+  expect_equal_trees();
+}
+
+class ImportSplitLinkTest : public ImportTest {
+ protected:
+  // Imports two linked names, and replaces them by separate files with the same size and times.
+  void import_and_split_link() {
+    const auto replace_file = [&](const char* name, const std::string& content) {
+      fs::remove(source / name);
+      write_text_file(source / name, content);
+      set_times(source / name, {.tv_sec = 1, .tv_nsec = 0}, {.tv_sec = 1, .tv_nsec = 0});
+    };
+    fs::create_directory(source / "directory");
+    replace_file("first", "old");
+    fs::create_hard_link(source / "first", source / "directory/second");
+    ASSERT_THAT(run_import(), has_exit_status(0));
+    // The kernel's coarse clock can lag behind the servers' clock.
+    const time_t import_time = read_status(target / "first").st_ctim.tv_sec;
+    while (time(nullptr) <= import_time) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    replace_file("first", "one");
+    replace_file("directory/second", "two");
+  }
+};
+
+TEST_F(ImportSplitLinkTest, ReplacesTheContentOfEveryName) {
+  ASSERT_NO_FATAL_FAILURE(import_and_split_link());
+  EXPECT_THAT(run_import({"--overwrite", "--jobs", "1"}), has_exit_status(0));
+  expect_equal_trees();
+}
+
+using KnownIssueImportTest = ImportSplitLinkTest;
+
+TEST_F(KnownIssueImportTest, SecondNameOfASplitLinkIsReplacedByALaterImport) {
+  ASSERT_NO_FATAL_FAILURE(import_and_split_link());
+  const std::string old_content = describe_content(target / "directory/second");
+  // This import ends before the second name, as an interrupted one can.
+  fs::rename(source / "directory", source.parent_path() / "omitted");
+  ASSERT_THAT(run_import({"--overwrite"}), has_exit_status(0));
+  fs::rename(source.parent_path() / "omitted", source / "directory");
+  ASSERT_THAT(run_import({"--overwrite"}), has_exit_status(0));
+  expect_known_issue(describe_content(target / "directory/second") == old_content,
+                     "the second name keeps its old content");
+}
+
+TEST_F(ImportTest, RemovesThePartialFileOfAnEarlierRelease) {
+  write_text_file(source / "file", "complete");
+  fs::create_directories(target);
+  write_text_file(target / (".tetherfs-import-" + std::string(32, 'a')), "partial");
+  EXPECT_THAT(run_import(), has_exit_status(0));
   expect_equal_trees();
 }
 
