@@ -66,7 +66,7 @@ TEST_F(MountPreloadTest, FilesBypassTheKernelAndDirectoriesDoNot) {
   ASSERT_EQ(rename_with_library(a / "file", a / "output/file"), 0);
   for (const fs::path& mount : {a, b}) {
     EXPECT_EQ(try_stat(mount / "file"), ENOENT);
-    EXPECT_EQ(fs::file_size(mount / "output/file"), 7);
+    EXPECT_EQ(read_content(mount / "output/file"), "results");
   }
   ASSERT_EQ(rename_with_library(a / "output/file", a / "old"), 0);
   ASSERT_EQ(rename_with_library(a / "old", a / "older"), 0);
