@@ -19,28 +19,33 @@ Reading fsspec's base class showed defaults that give wrong answers, so they are
 
 ## How an fsspec output ends
 
-`OpenFile.__exit__` and `TextIOWrapper` pass no exception on, and DuckDB and pyarrow drop complete files without closing them. The first release
-published on every `close` and discarded on every drop, and lost data both ways. No rule can be right in all cases: a dropped file is complete
-for DuckDB and partial after an exception. The rules now use the evidence that there is, and a case without evidence keeps both the old file and
-the new bytes.
+`OpenFile.__exit__` and `TextIOWrapper` pass no exception on, and DuckDB drops some complete files without closing them. The first release
+published on every `close`, so an exception in pandas replaced a good file, and DuckDB's exports succeeded without a file.
+
+A second design inferred from the call frames whether a dropped file was complete. [It published partial files](bugs/fsspec-guessed-completeness.md),
+and no such design can work: DuckDB 1.5.1 makes the same calls for a failed compressed `COPY` as for a successful one, the gzip trailer included.
+A failed `pickle.dump` drops its argument at the same instruction as a successful one. The rule is now that **only a `close` publishes**.
 
 | Case | Result | Reason |
 | --- | --- | --- |
 | `close` while a new exception is handled | Discarded | `sys.exc_info` shows it through any wrapper |
 | The same, outside an `__exit__` that has received the exception | Also raises it again | An `except` clause could continue. In `finally` it changes nothing. Raising in `__exit__` would keep `open_files` from closing its other files |
-| Dropped after the opening function has ended, at exit, or in a collected cycle | Kept under another name | A traceback releases its frames after the `except` clause, when no exception is visible. In a cycle, a wrapper may not have flushed |
-| Dropped while the opening function runs | Published unless the name exists | This is `del file`, an unnamed stream, or DuckDB. A partial file gets here if that same function catches an exception and then drops it |
-| Dropped inside the pyarrow call that opened it | Discarded | Such calls close their files on success |
-| Dropped inside the native call that opened it | Published only if it is compressed or an export's script | DuckDB closes the others on success. After a failure it calls `isfile` and `rm` for some plans, which discards the file, and for others nothing |
+| The exception is `GeneratorExit`, `StopIteration` or `SystemExit(0)` | Kept under another name. `close` raises `OSError` | They end successful and failed writers alike: a generator is also closed when its producer fails. The file's own `with` block only warns, since it never published in this case |
+| Dropped | Discarded, with a warning that no filter hides. It fails a transaction | This is the documented rule of the first release. A copy beside the name was read by `table/*` |
+| DuckDB writes gzip, zstd or an export's script | Refused, with an error that names the mount | It never closes those, so they never worked. The query now fails |
+| DuckDB closes a file | Published, whatever `sys.exc_info` says | It closes only after a success, from any of its threads |
 
-A finalizer cannot raise, so a loss there sets the exit status 120, as Python does for its standard streams. Storing each write at once would report most
-such errors earlier, but costs a commit per write, and nothing identifies DuckDB at the `open`. `pyarrow.fs.copy_files` writes
-blocks of one length, so a file of pyarrow gets that until the lengths differ. Its other writers pay two commits per file.
+DuckDB has no Python frames and passes only a URL and a mode, so it is recognized by its extension module on the native stack. That decides only
+about an error. If it is not recognized, the rule for a dropped file applies, and nothing partial is published.
 
-A first version looked for the opening call in all threads. Under 16 threads, Python 3.11.2 returned a string as a frame's `f_back`, so only the
-calling thread's frames are read.
+The exit status 120 for a lost output is gone. It did not reach `multiprocessing` workers. Applied to every dropped file, it would fail programs that
+catch an exception and rely on the documented discard. So Python code that forgets `close` still gets only the warning.
 
-Tested with fsspec 2022.11 and 2026.9, and with the pandas, pyarrow and DuckDB of conda-forge: 16 writers, run twice, at a quota and in an outage.
-Three cases remain. An unclosed compressed stream of pyarrow hides an error of its last writes, because its destructor only prints the error of `close`.
-An unclosed stream of pyarrow over an existing name gives only the warning. A compressed `COPY` of DuckDB whose query fails can leave a partial file at an unused
-name, as it does on a local disk.
+Three kinds of program that worked with the first release now get an error, because each makes the calls of a failed writer: a `close` in an `except`
+clause, a wrapper in a generator that is closed, and a file that is not closed within its transaction, whose wrapper may hold pending bytes.
+
+`pyarrow.fs.copy_files` ignores the error of `close`, and writes blocks of one length. Its files are stored at each write until the lengths differ.
+pyarrow's worker threads do not show their caller, so they all get that. An unclosed compressed stream of pyarrow hides an error of its last writes,
+because its destructor only prints the error of `close`.
+
+Only the calling thread's frames are read. Under 16 threads, Python 3.11.2 returned a string as the `f_back` of another thread's frame.

@@ -6,8 +6,8 @@ Found by an independent tester (a model).
 
 **Cause.** The first two drop their files without closing them. The third ignores the error of `close`.
 
-**Fix.** [The rules for a dropped file](../python-client.md#how-an-fsspec-output-ends) publish it or keep it under another name. They give up the
-promise that an unclosed file never appears, which cannot hold together with these exports. `copy_files` waits for a commit per write.
+**Fix.** DuckDB [gets an error](../python-client.md#how-an-fsspec-output-ends) for the files that it never closes. `copy_files` waits for a commit
+per write. The tester's script shows the fix with the real DuckDB. Its imitation in plain Python is an ordinary unclosed file, which is still
+discarded with only a warning (`test_known_issue_unclosed_output_fails_the_process`).
 
-**Test.** `test_output_that_duckdb_releases`, `test_loss_of_a_released_output_fails_the_process`,
-`test_copy_files_of_pyarrow_gets_the_error_from_write` and the other tests of released outputs.
+**Test.** `test_output_that_duckdb_never_closes_is_refused`, `test_copy_files_of_pyarrow_gets_the_error_from_write`.

@@ -9,4 +9,4 @@ Found by an independent tester (a model).
 **Fix.** Text files of the package keep no pending text. Wrappers of others are out of reach, so a file that is still open fails the transaction,
 even a binary one.
 
-**Test.** `test_transaction_publishes_a_released_output_whole`, `test_transaction_with_an_open_file_publishes_nothing`.
+**Test.** `test_transaction_with_a_released_output_publishes_nothing`, `test_transaction_with_an_open_file_publishes_nothing`.

@@ -142,8 +142,8 @@ def test_move_to_an_absent_directory(file_system, directory, source, expected_pa
     assert read_tree(file_system, directory) == {expected_path: "run.tmp/file"}
 
 
-@pytest.mark.parametrize("name", ["reads[1]", "reads?"])
-def test_repeated_removal_removes_no_other_file(file_system, client, directory, name):
+def test_repeated_removal_removes_no_other_file(file_system, client, directory):
+    name = "reads[1]"
     create_files(file_system, directory, [name, "reads1"])
     file_system.rm(f"{directory}/{name}")
     with pytest.raises(FileNotFoundError):
@@ -151,12 +151,15 @@ def test_repeated_removal_removes_no_other_file(file_system, client, directory, 
     assert client.listdir(directory) == ["reads1"]
 
 
-def test_removal_refuses_a_name_that_is_also_a_pattern(file_system, client, directory):
-    create_files(file_system, directory, ["reads*", "reads1"])
+@pytest.mark.parametrize("name", ["reads*", "reads?"])
+def test_removal_refuses_a_name_that_is_also_a_pattern(file_system, client, directory, name):
+    create_files(file_system, directory, [name, "reads1"])
     with pytest.raises(ValueError, match="also matches"):
-        file_system.rm(f"{directory}/reads*")
+        file_system.rm(f"{directory}/{name}")
     file_system.rm(f"{directory}/reads1")
-    file_system.rm(f"{directory}/reads*")
+    file_system.rm(f"{directory}/{name}")
+    create_files(file_system, directory, ["reads1", "reads2"])
+    file_system.rm(f"{directory}/{name}")
     assert client.listdir(directory) == []
 
 

@@ -2,13 +2,15 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import errno
 import gc
 import gzip
 import io
-import operator
+import pickle
 import subprocess
 import sys
+import warnings
 
 import fsspec
 import pandas
@@ -76,6 +78,15 @@ def test_file_that_is_opened_in_an_except_clause_is_published(cluster, client, o
     assert read_file(client, old_file) == b"error report"
 
 
+@pytest.mark.parametrize("error", [SystemExit(0), GeneratorExit(), StopIteration()])
+def test_unreported_exception_keeps_the_content_and_raises(cluster, client, directory, error):
+    with pytest.raises(OSError, match=r"content is in .*\.unpublished"):
+        with fsspec.open(f"tetherfs://{directory}/file", "w", config=cluster.config) as file:
+            file.write("data")
+            raise error
+    assert read_directory(client, directory) == {"unpublished": b"data"}
+
+
 def test_successful_exit_keeps_the_content(file_system, client, directory):
     with pytest.warns(RuntimeWarning, match="not published"), pytest.raises(SystemExit):
         with file_system.open(f"{directory}/file", "w") as file:
@@ -85,17 +96,24 @@ def test_successful_exit_keeps_the_content(file_system, client, directory):
 
 
 @MODES
-def test_released_output_gets_an_unused_name(file_system, client, directory, mode, data):
-    file_system.open(f"{directory}/file", mode).write(data)
-    assert read_directory(client, directory) == {"file": b"data"}
+def test_unclosed_output_is_not_published(file_system, client, directory, mode, data):
+    with pytest.warns(RuntimeWarning, match="not published"):
+        file_system.open(f"{directory}/file", mode).write(data)
+    assert client.listdir(directory) == []
 
 
 @MODES
-def test_released_output_replaces_no_file(cluster, file_system, client, directory, old_file, mode,
-                                          data):
+def test_released_output_replaces_no_file(cluster, client, directory, old_file, mode, data):
     with pytest.warns(RuntimeWarning, match="not published"):
+        warnings.simplefilter("ignore")
         fsspec.open(f"tetherfs://{old_file}", mode, config=cluster.config).open().write(data)
-    assert read_directory(client, directory) == {"file": b"old", "unpublished": b"data"}
+    assert read_directory(client, directory) == {"file": b"old"}
+
+
+def test_failed_pickle_dump_is_not_published(file_system, client, directory):
+    with pytest.warns(RuntimeWarning, match="not published"), pytest.raises(TypeError):
+        pickle.dump([bytes(1_000_000), sys], file_system.open(f"{directory}/file", "wb"))
+    assert client.listdir(directory) == []
 
 
 @MODES
@@ -108,32 +126,51 @@ def test_output_of_a_failed_function_is_not_published(file_system, client, direc
     with pytest.warns(RuntimeWarning, match="not published"):
         with contextlib.suppress(KeyError):
             write_and_fail()
-    assert read_directory(client, directory) == {"unpublished": b"data"}
+    assert client.listdir(directory) == []
 
 
-@pytest.mark.parametrize("name, is_compressed, ending, expected_names, expected_status", [
-    ("new.gz", True, "pass", ["file", "gz", "sql"], 0),
-    ("new.gz", True, "assert fs.isfile(path); fs.rm(path)", ["file", "sql"], 0),
-    ("new.csv", False, "pass", ["file", "sql", "unpublished"], 0),
-    ("file", True, "pass", ["file", "sql", "unpublished"], 120),
-    ("load.sql", False, "pass", ["file", "sql"], 0)])
-def test_output_that_duckdb_releases(cluster, client, directory, old_file, name, is_compressed,
-                                     ending, expected_names, expected_status):
-    write_file(client, f"{directory}/load.sql", b"old")
-    data = gzip.compress(b"data") if is_compressed else b"data"
-    # Debian has no DuckDB. As there, one call of native code opens the file and releases it.
-    program = f"""if True:
-        from tetherfs.file_system import TetherFileSystem
-        fs, path = TetherFileSystem({cluster.config!r}), "{directory}/{name}"
-        def write_content(file):
-            file.write({data!r})
-            {ending}
-        list(map(write_content, map(fs.open, [path], ["wb"])))
-    """
-    assert subprocess.run([sys.executable, "-c", program]).returncode == expected_status
-    contents = read_directory(client, directory)
-    assert sorted(contents) == expected_names and contents["file"] == b"old"
-    assert (data in contents.values()) == (ending == "pass")
+@pytest.fixture(scope="module")
+def call_from_duckdb(tmp_path_factory):
+    """Debian has no DuckDB. This calls a function from a shared library with its name."""
+    path = tmp_path_factory.mktemp("duckdb") / "_duckdb.test.so"
+    source = """void *PyObject_CallObject(void *, void *);
+                void *call(void *function, void *arguments) {
+                  return PyObject_CallObject(function, arguments);
+                }"""
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-O0", "-xc", "-", "-o", path], input=source,
+                   text=True, check=True)
+    call = ctypes.PYFUNCTYPE(*[ctypes.py_object] * 3)(("call", ctypes.PyDLL(str(path))))
+    return lambda function, *arguments: call(function, arguments)
+
+
+@pytest.mark.parametrize("name, data", [("file", gzip.compress(b"data", mtime=0)),
+                                        ("new", b"\x28\xb5\x2f\xfd"), ("schema.sql", b"CREATE")])
+def test_output_that_duckdb_never_closes_is_refused(file_system, client, directory, old_file,
+                                                    call_from_duckdb, name, data):
+    with pytest.raises(OSError, match="DuckDB does not close .* mount"):
+        call_from_duckdb(file_system.open, f"tetherfs://{directory}/{name}", "wb").write(data)
+    assert read_directory(client, directory) == {"file": b"old"}
+    file_system.pipe_file(f"tetherfs://{directory}/{name}", data)
+    assert file_system.cat_file(f"{directory}/{name}") == data
+
+
+def test_duckdb_closes_in_a_thread_that_handles_an_exception(file_system, client, old_file,
+                                                             call_from_duckdb):
+    file = call_from_duckdb(file_system.open, f"tetherfs://{old_file}", "wb")
+    file.write(b"data")
+    try:
+        raise KeyError
+    except KeyError:
+        file.close()
+    assert read_file(client, old_file) == b"data"
+
+
+def test_cleanup_of_duckdb_keeps_the_old_file(file_system, client, directory, old_file,
+                                              call_from_duckdb):
+    file = call_from_duckdb(file_system.open, f"tetherfs://{old_file}", "wb")
+    file.write(b"partial")
+    call_from_duckdb(file_system.rm, f"tetherfs://{old_file}")
+    assert read_directory(client, directory) == {"file": b"old"}
 
 
 @pytest.fixture
@@ -154,38 +191,53 @@ def full_directory(cluster, client, directory):
     return directory
 
 
-def test_loss_of_a_released_output_fails_the_process(cluster, client, full_directory):
+class UnreportedLossError(Exception):
+    """A process has exited with status 0, and its output is absent."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnreportedLossError, reason="a finalizer cannot raise")
+def test_known_issue_unclosed_output_fails_the_process(cluster, client, directory):
     program = f"""if True:
         from tetherfs.file_system import TetherFileSystem
-        TetherFileSystem({cluster.config!r}).open("{full_directory}/f", "wb").write(bytes(100_000))
+        TetherFileSystem({cluster.config!r}).open("{directory}/file", "wb").write(b"data")
         print("end")
     """
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
-    assert (result.returncode, result.stdout) == (120, "end\n")
-    assert "quota exceeded" in result.stderr
-    assert client.listdir(full_directory) == []
+    assert result.stdout == "end\n"
+    if result.returncode == 0 and client.listdir(directory) == []:
+        raise UnreportedLossError
+
+
+def make_pyarrow_function(name):
+    """Debian has no pyarrow. The function opens a file and does not close it."""
+    module = {"__name__": "pyarrow.fs"}
+    exec(f"""if True:
+        def {name}(file_system, path):
+            return file_system.open(path, "wb")
+    """, module)
+    return module[name]
 
 
 def test_copy_files_of_pyarrow_gets_the_error_from_write(file_system, client, full_directory):
-    # Debian has no pyarrow. Its function ignores the error of `close`.
-    module = {"__name__": "pyarrow.fs"}
-    exec("""if True:
-        def copy_files(file_system, path, write_content):
-            file = file_system.open(path, "wb")
-            write_content(file)
-    """, module)
+    file = make_pyarrow_function("copy_files")(file_system, f"{full_directory}/file")
     with pytest.raises(OSError, match="quota exceeded"):
-        module["copy_files"](file_system, f"{full_directory}/file",
-                             operator.methodcaller("write", bytes(100_000)))
+        file.write(bytes(100_000))
     assert client.listdir(full_directory) == []
 
 
+def test_stream_of_pyarrow_buffers_equal_writes(file_system, directory):
+    with make_pyarrow_function("open_output_stream")(file_system, f"{directory}/file") as file:
+        for _ in range(10):
+            file.write(bytes(16))
+        assert file.raw.tell() == 0
+
+
 def test_threads_publish_concurrently(file_system, client, directory):
-    def write_released_file(index):
-        file_system.open(f"{directory}/{index}", "wb").write(b"data")
+    def publish_file(index):
+        file_system.pipe_file(f"tetherfs://{directory}/{index}", b"data")
 
     with concurrent.futures.ThreadPoolExecutor(16) as executor:
-        list(executor.map(write_released_file, range(300)))
+        list(executor.map(publish_file, range(300)))
     assert sorted(map(int, client.listdir(directory))) == list(range(300))
 
 
@@ -196,7 +248,7 @@ def test_output_in_a_collected_cycle_is_not_published(file_system, client, direc
     with pytest.warns(RuntimeWarning, match="not published"):
         del cycle
         gc.collect()
-    assert read_directory(client, directory) == {"unpublished": b"data"}
+    assert client.listdir(directory) == []
 
 
 @pytest.mark.parametrize("ending", ["pass", "raise KeyError", "def keep_globals(): pass"])
@@ -209,14 +261,17 @@ def test_output_that_is_open_at_exit_is_not_published(cluster, client, directory
     """
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
     assert "not published" in result.stderr
-    assert read_directory(client, directory) == {"unpublished": b"data"}
+    assert client.listdir(directory) == []
 
 
 @MODES
-def test_transaction_publishes_a_released_output_whole(file_system, client, old_file, mode, data):
-    with file_system.transaction:
-        file_system.open(old_file, mode).write(data)
-    assert read_file(client, old_file) == b"data"
+def test_transaction_with_a_released_output_publishes_nothing(file_system, client, directory,
+                                                              old_file, mode, data):
+    with pytest.raises(OSError, match="not closed"), file_system.transaction:
+        file_system.pipe_file(f"{directory}/other", b"data")
+        with pytest.warns(RuntimeWarning, match="not published"):
+            file_system.open(old_file, mode).write(data)
+    assert read_directory(client, directory) == {"file": b"old"}
 
 
 def test_transaction_with_an_open_file_publishes_nothing(file_system, client, directory, old_file):

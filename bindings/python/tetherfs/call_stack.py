@@ -1,12 +1,22 @@
-"""What the call stack tells about a writer. fsspec's files get no signal of success or failure.
+"""Identifies the library that is calling, for which fsspec's interface has no parameter.
 
 It reads only the calling thread's frames. Python 3.11 can free those of others during a traversal.
 """
 
+import ctypes
+import os
 import sys
-import threading
 from types import FrameType
 from typing import Iterator
+
+_MAX_NATIVE_FRAME_COUNT = 64
+_libc = ctypes.PyDLL(None)
+
+
+class _SymbolInfo(ctypes.Structure):
+    """Dl_info of dladdr(3)."""
+
+    _fields_ = [("library_path", ctypes.c_char_p), ("other_fields", ctypes.c_void_p * 3)]
 
 
 def _iterate_frames(frame: FrameType | None) -> Iterator[FrameType]:
@@ -19,44 +29,21 @@ def _get_package(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__", "")).partition(".")[0]
 
 
-class Opener:
-    """The application's call that is opening a file. A native thread has none.
+def is_called_by_duckdb() -> bool:
+    """Returns whether DuckDB's extension module is on the native stack. It has no Python frames."""
+    addresses, symbol = (ctypes.c_void_p * _MAX_NATIVE_FRAME_COUNT)(), _SymbolInfo()
+    return any(_libc.dladdr(ctypes.c_void_p(address), ctypes.byref(symbol))
+               and os.path.basename(symbol.library_path).startswith((b"duckdb.", b"_duckdb."))
+               for address in addresses[:_libc.backtrace(addresses, len(addresses))])
 
-    It keeps no reference to the frame, which would keep the file alive.
-    """
 
-    def __init__(self) -> None:
-        self.adapter_packages: set[str] = set()  # Those that open the file on its behalf.
-        self._thread_id = threading.get_ident()
-        self._call: object = None
-        self._instruction = -1
-        for frame in _iterate_frames(sys._getframe(1)):
-            package = _get_package(frame)
-            if package in ("fsspec", "pyarrow"):
-                self.adapter_packages.add(package)
-            elif package != "tetherfs":
-                self._call, self._instruction = (id(frame), frame.f_code), frame.f_lasti
-                break
-
-    def is_running(self) -> bool:
-        return self._call is None or self._is_native_worker() or self._find_instruction() >= 0
-
-    def is_in_opening_call(self) -> bool:
-        """Returns whether the library function that has opened the file is still running."""
-        return (self._call is None or self._find_instruction() == self._instruction
-                or not self.adapter_packages and self._is_native_worker())
-
-    def _is_native_worker(self) -> bool:
-        """Returns whether the caller is a thread of a library, which works for the opener."""
-        return threading.get_ident() != self._thread_id and all(
-            _get_package(frame) == "tetherfs" for frame in _iterate_frames(sys._getframe(1)))
-
-    def _find_instruction(self) -> int:
-        """Returns -1 if the call is not on the calling thread's stack."""
-        for frame in _iterate_frames(sys._getframe(1)):
-            if (id(frame), frame.f_code) == self._call:
-                return frame.f_lasti
-        return -1
+def may_be_called_by_copy_files() -> bool:
+    """Returns whether the caller is pyarrow.fs.copy_files, or any worker thread of pyarrow."""
+    frames = [frame for frame in _iterate_frames(sys._getframe(1))
+              if _get_package(frame) not in ("tetherfs", "fsspec")]
+    pyarrow_functions = [frame.f_code.co_name for frame in frames
+                         if _get_package(frame) == "pyarrow"]
+    return "copy_files" in pyarrow_functions or 0 < len(pyarrow_functions) == len(frames)
 
 
 def is_leaving_with_block(error: BaseException) -> bool:

@@ -17,8 +17,10 @@ from fsspec.config import apply_config
 from fsspec.core import get_compression
 
 from tetherfs.attributes import Attributes, convert_attributes
+from tetherfs.call_stack import is_called_by_duckdb, may_be_called_by_copy_files
 from tetherfs.client import Client, resolve_config_path
 from tetherfs.errors import StaleHandleError
+from tetherfs.fsspec_duckdb import DuckdbOutputFile, check_duckdb_path
 from tetherfs.fsspec_files import (CompressedAppendFile, CompressingFile, InputFile,
                                    PyarrowOutputFile, ReadWriteOutputFile, TextOutputFile,
                                    WriteOnlyOutputFile)
@@ -66,7 +68,7 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         # fsspec passes the values of FSSPEC_TETHERFS_* variables as text.
         self.client = Client(config, None if timeout is None else float(timeout))
         self.auto_mkdir = auto_mkdir
-        self._output_of_path: weakref.WeakValueDictionary[str, Output] = (
+        self._duckdb_files: weakref.WeakValueDictionary[str, DuckdbOutputFile] = (
             weakref.WeakValueDictionary())
 
     @property
@@ -185,8 +187,6 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         return self._find_attributes(path, follow_symlinks=False) is not None
 
     def isfile(self, path: str) -> bool:
-        if self._find_native_output(path) is not None:
-            return True
         attributes = self._find_attributes(path)
         return attributes is not None and attributes.is_file()
 
@@ -202,12 +202,14 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         """The returned file owns all its layers, whereas fsspec's compressors close nothing."""
         if mode[0] == "r":
             return super().open(path, mode, compression=compression, **kwargs)
+        # DuckDB passes a URL and "wb". Python code that it calls is on its stack too.
+        is_duckdb = mode == "wb" and str(path).startswith("tetherfs://") and is_called_by_duckdb()
         path = self._strip_protocol(path)
         text_options: Any = {key: kwargs.get(key) for key in ("encoding", "errors", "newline")}
         parse_mode(mode, text_options["encoding"] or "utf-8")
         file = self._open(path, mode.replace("t", "").replace("b", "") + "b",
                           kwargs.get("autocommit", not self._intrans),
-                          get_compression(path, compression))
+                          get_compression(path, compression), is_duckdb)
         if "b" in mode:
             return file
         try:
@@ -219,11 +221,11 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
                 raise
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True,
-              output_compression: str | None = None, **kwargs: Any) -> Any:
+              output_compression: str | None = None, is_duckdb: bool = False, **kwargs: Any) -> Any:
         if self.auto_mkdir and mode[0] != "r":
             self.makedirs(self._parent(path), exist_ok=True)
         if mode[0] in "wx":
-            return self._open_output(path, mode, autocommit, output_compression)
+            return self._open_output(path, mode, autocommit, output_compression, is_duckdb)
         if mode != "rb" and not autocommit:
             raise ValueError(f"a transaction cannot undo the changes of mode {mode!r}")
         file: Any = self.client.open(path, mode)
@@ -231,7 +233,10 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
             return CompressedAppendFile(CompressingFile(file, output_compression))
         return InputFile(file.detach()) if mode == "rb" else file
 
-    def _open_output(self, path: str, mode: str, autocommit: bool, compression: str | None) -> Any:
+    def _open_output(self, path: str, mode: str, autocommit: bool, compression: str | None,
+                     is_duckdb: bool) -> Any:
+        if is_duckdb:
+            check_duckdb_path(path)
         if mode[0] == "x" and self.lexists(path):
             raise FileExistsError(errno.EEXIST, "name exists", path)
         publication = self.client.publish(path, mode)
@@ -240,19 +245,17 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
             raw = publication.file = stream.detach()
         else:
             raw = CompressingFile(stream, compression)
-        output = self._output_of_path[path] = Output(self.client, publication, path, autocommit)
+        output = Output(self.client, publication, path, autocommit)
         if self._intrans and not autocommit:
             self.transaction.files.append(output)
         if raw.readable():
             return ReadWriteOutputFile(raw, output)
-        if compression is None and output.is_opened_by_pyarrow():
+        if is_duckdb:
+            file = self._duckdb_files[path] = DuckdbOutputFile(raw, output)
+            return file
+        if compression is None and may_be_called_by_copy_files():
             return PyarrowOutputFile(raw, output)
         return WriteOnlyOutputFile(raw, output)
-
-    def _find_native_output(self, path: Any) -> Output | None:
-        """After an error, DuckDB calls `isfile` and `rm` for its open files, and releases them."""
-        output = self._output_of_path.get(self._strip_protocol(path))
-        return output if output is not None and output.is_owned_by_native_call() else None
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **kwargs: Any) -> None:
         with self.open(path, "xb" if mode == "create" else "wb", **kwargs) as file:
@@ -302,8 +305,10 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Removes a symbolic link, and never what it points to."""
         _refuse_depth_limit(maxdepth)
-        if isinstance(path, str) and (output := self._find_native_output(path)) is not None:
-            output.discard()
+        # After an error, DuckDB removes its open files. Their names still have the earlier files.
+        file = self._duckdb_files.get(self._strip_protocol(path)) if isinstance(path, str) else None
+        if file is not None and not file.closed and is_called_by_duckdb():
+            file.discard()
             return
         for match in self.expand_patterns(path):
             directory, name = posixpath.split(match)

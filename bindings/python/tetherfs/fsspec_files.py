@@ -1,8 +1,8 @@
 """Streams with the attributes that fsspec expects of a file."""
 
+import errno
 import functools
 import io
-import weakref
 from types import TracebackType
 from typing import IO, Any, cast
 
@@ -11,7 +11,7 @@ from fsspec.compression import compr
 from tetherfs._library import finalize_after
 from tetherfs.call_stack import is_leaving_with_block
 from tetherfs.failure_latch import FailureLatch
-from tetherfs.fsspec_output import Output
+from tetherfs.fsspec_output import Output, show_warning
 from tetherfs.raw_file import BUFFER_BYTES, RawFile
 
 
@@ -75,8 +75,6 @@ class OutputFile(io.BufferedIOBase):
         super().__init__(raw, BUFFER_BYTES)  # type: ignore[call-arg]
         self.path, self.autocommit = output.path, output.autocommit
         self._is_wrapper_finalizing = False
-        # The garbage collector clears it before it calls __del__. A reference count of 0 does not.
-        self._weak_reference = weakref.ref(self, lambda reference: None)
         finalize_after(self, raw)
 
     def close(self) -> None:
@@ -88,7 +86,8 @@ class OutputFile(io.BufferedIOBase):
         if error is None or not self._output.is_open:
             self._output.close(super().close)
             return
-        self._output.abort(super().close, error)
+        if message := self._output.abort(super().close, error):
+            raise OSError(errno.ECANCELED, message)
         if not is_leaving_with_block(error):
             # An `except` clause could otherwise continue as if the file were published.
             raise error
@@ -106,14 +105,14 @@ class OutputFile(io.BufferedIOBase):
         self._is_wrapper_finalizing = True
 
     def __del__(self) -> None:
-        self._output.release(super().close, is_in_cycle=self._weak_reference() is None)
+        self._output.release(super().close)
 
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
                  traceback: TracebackType | None) -> None:
         if error is None:
             self._output.close(super().close)
-        else:
-            self._output.abort(super().close, error)
+        elif message := self._output.abort(super().close, error):
+            show_warning(message)
 
 
 class WriteOnlyOutputFile(OutputFile, io.BufferedWriter):  # type: ignore[misc]

@@ -8,8 +8,8 @@ Move = tuple[str, str]
 
 
 def is_pattern(path: str) -> bool:
-    """Only "*" makes a pattern of a path that is removed or moved. File names often have "["."""
-    return "*" in path
+    """A "[" alone makes no pattern of a path that is removed or moved: file names have it."""
+    return "*" in path or "?" in path
 
 
 def remove_descendants(paths: list[str]) -> list[str]:

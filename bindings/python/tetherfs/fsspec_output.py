@@ -1,7 +1,6 @@
 """Decides whether and when an fsspec output is published."""
 
 import contextlib
-import ctypes
 import errno
 import os
 import sys
@@ -10,24 +9,15 @@ from typing import Any, Callable
 
 from fsspec.transaction import Transaction
 
-from tetherfs.call_stack import Opener
 from tetherfs.client import Client
 from tetherfs.publication import Publication
 
 CloseFunction = Callable[[], None]
 
-# Python's own exit status if it cannot flush its standard streams.
-_LOST_OUTPUT_EXIT_STATUS = 120
 
-# After a success, DuckDB closes all files except gzip and zstd streams and an export's scripts.
-_COMPRESSED_PREFIXES = (b"\x1f\x8b", b"\x28\xb5\x2f\xfd")
-_EXPORT_SCRIPT_NAMES = ("schema.sql", "load.sql")
-
-
-def _fail_process_at_exit() -> None:
-    """Calls exit(3) again after Python's finalization. glibc then runs the remaining handlers."""
-    libc = ctypes.CDLL(None)
-    libc["__cxa_atexit"](libc.exit, ctypes.c_void_p(_LOST_OUTPUT_EXIT_STATUS), None)
+def show_warning(message: str) -> None:
+    """Unlike warnings.warn, it is not subject to the warning filters."""
+    warnings.showwarning(RuntimeWarning(message), RuntimeWarning, __file__, 0, line="")
 
 
 class Output:
@@ -46,7 +36,6 @@ class Output:
         self._client = client
         self._publication = publication
         self._process_id = os.getpid()
-        self._opener = Opener()
         self._opening_error = sys.exc_info()[1]
 
     def get_new_error(self) -> BaseException | None:
@@ -54,54 +43,30 @@ class Output:
         error = sys.exc_info()[1]
         return None if error is self._opening_error else error
 
-    def is_opened_by_pyarrow(self) -> bool:
-        return "pyarrow" in self._opener.adapter_packages
-
-    def is_owned_by_native_call(self) -> bool:
-        """Returns whether a running native function, such as a query of DuckDB, has opened it."""
-        return (self.is_open and not self._opener.adapter_packages
-                and self._opener.is_in_opening_call())
-
     def close(self, close_streams: CloseFunction) -> None:
         if self.is_open:
             self._store(close_streams)
             if self.autocommit:
                 self.commit()
 
-    def abort(self, close_streams: CloseFunction, error: BaseException) -> None:
-        """Ends the writing after `error`."""
+    def abort(self, close_streams: CloseFunction, error: BaseException) -> str | None:
+        """Ends the writing after `error`. Returns a message for the user if it keeps the file."""
         if not self.is_open:
-            return
-        # Nobody reports these two, so the program may take the output for complete.
-        if isinstance(error, GeneratorExit) or isinstance(error, SystemExit) and not error.code:
+            return None
+        # These end a successful writer too, and a program takes none of them for a failure.
+        if (isinstance(error, (GeneratorExit, StopIteration))
+                or isinstance(error, SystemExit) and not error.code):
             self._store(close_streams)
-            self._keep_unpublished(f"was closed during {error!r}")
-        else:
-            self.discard(close_streams)
+            return (f"{self.path!r} was closed during {error!r} and may be partial, so it is not "
+                    f"published; its content is in {self._keep_unpublished()!r}")
+        self.discard(close_streams)
+        return None
 
-    def release(self, close_streams: CloseFunction, is_in_cycle: bool) -> None:
-        """Ends the writing when the last reference to an open file is dropped.
-
-        DuckDB and pyarrow end complete files so, and an exception ends partial ones so.
-        journal/python-client.md gives the reason for each case.
-        """
-        if not self.is_open or self._process_id != os.getpid():
-            return
-        if self._publication.has_failed_write() or (
-                self.is_opened_by_pyarrow() and self._opener.is_in_opening_call()):
+    def release(self, close_streams: CloseFunction) -> None:
+        """Discards an open file whose last reference is dropped. Nothing shows it is complete."""
+        if self.is_open and self._process_id == os.getpid():
             self.abandon(close_streams)
-        elif (is_in_cycle or sys.is_finalizing() or self.get_new_error() is not None
-              or not self._opener.is_running()):
-            self._store(close_streams)
-            self._keep_unpublished("was not closed")
-        elif not self.autocommit:
-            self._store(close_streams)
-        else:
-            try:
-                self._publish_released_file(close_streams)
-            except OSError:
-                _fail_process_at_exit()  # A finalizer's exception is only printed.
-                raise
+            show_warning(f"{self.path!r} was not closed, so it is not published")
 
     def check_stored(self) -> None:
         """Raises unless a commit has only the rename left to do."""
@@ -136,36 +101,11 @@ class Output:
             raise
         self._is_stored = True
 
-    def _publish_released_file(self, close_streams: CloseFunction) -> None:
-        is_native, name = self.is_owned_by_native_call(), os.path.basename(self.path)
-        self._store(close_streams)
-        if is_native and name in _EXPORT_SCRIPT_NAMES:
-            self.commit()  # Each has a single write, so it cannot be partial.
-        elif is_native and not self._is_compressed():
-            self._keep_unpublished("was not closed")
-        else:
-            try:
-                self._rename_file(lambda temporary_name: name)
-            except FileExistsError:
-                if is_native:
-                    _fail_process_at_exit()  # Its user has no file to close.
-                self._keep_unpublished("was not closed and its name exists")
-
-    def _is_compressed(self) -> bool:
-        with self._client.open_handle(self._publication.handle) as file:
-            return bool(file.read(4).startswith(_COMPRESSED_PREFIXES))
-
-    def _keep_unpublished(self, reason: str) -> None:
+    def _keep_unpublished(self) -> str:
+        """Renames the stored file so that it outlives its publication. Returns its path."""
         self._is_stored = False
-        path = self._rename_file(lambda name: f"{name.removesuffix('.tmp')}.unpublished")
-        warnings.warn(f"{self.path!r} {reason}, so it is not published; its content is in {path!r}",
-                      RuntimeWarning)
-
-    def _rename_file(self, get_new_name: Callable[[str], str]) -> str:
-        """Gives the stored file a name that is unused in its directory. Returns its path."""
         temporary_path = self._client.resolve_handle(self._publication.handle)
-        directory, name = os.path.split(temporary_path)
-        path = os.path.join(directory, get_new_name(name))
+        path = f"{temporary_path.removesuffix('.tmp')}.unpublished"
         self._client.rename(temporary_path, path, replace=False)
         self._publication.discard()
         return path
