@@ -7,6 +7,6 @@ Found by an independent tester (a model).
 **Cause.** An `ioctl` cannot move the dentry of a file.
 
 **Fix.** The daemon leaves the rename of a file that is open on its mount to the kernel, so that one takes the directory locks again. An `O_PATH`
-descriptor causes no upcall, and still keeps the old name.
+descriptor causes no upcall, and still keeps the old name (`KnownIssuePreloadTest`).
 
 **Test.** `DescriptorHasThePathAfterItsRename`. `FilesBypassTheKernelAndDirectoriesDoNot` now has its writer on the other mount.

@@ -14,6 +14,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/support/build_paths.h"
@@ -89,6 +90,16 @@ TEST_F(MountPreloadTest, DescriptorHasThePathAfterItsRename) {
     EXPECT_EQ(try_stat(mount / "file"), ENOENT);
     EXPECT_EQ(read_content(mount / "output/file"), "results");
   }
+}
+
+using KnownIssuePreloadTest = MountPreloadTest;
+
+TEST_F(KnownIssuePreloadTest, PathDescriptorHasThePathAfterItsRename) {
+  const FileDescriptor file = open_file(a / "file", O_PATH);
+  ASSERT_EQ(rename_with_library(a / "file", a / "output/file"), 0);
+  const fs::path path = fs::read_symlink("/proc/self/fd/" + std::to_string(file.get()));
+  expect_known_issue(path == a / "file" || path == a / "file (deleted)",
+                     "an O_PATH descriptor keeps the name from before a preloaded rename");
 }
 
 TEST_F(MountPreloadTest, RenameFromOrToAClosedDescriptorChangesNothing) {
