@@ -1,5 +1,7 @@
 # Reads of new files
 
+The page cache for plain reads was [later given up](bugs/cached-reads-of-changing-files.md).
+
 ## Problem
 
 A file that was under a minute old, or open with `O_RDWR`, bypassed the kernel's page cache. `mawk` makes 9,500 reads of 39 MB, so a new file took 5 to 6 times as long as an old one.

@@ -30,9 +30,8 @@ struct FileSystem::Parts {
   absl::flat_hash_map<const OpenFile*, std::unique_ptr<OpenFile>> descriptors{};
 };
 
-FileSystem::FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel,
-                       std::uint64_t min_cached_file_bytes)
-    : parts_(new Parts{{loop, client, kernel, min_cached_file_bytes}}) {
+FileSystem::FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel)
+    : parts_(new Parts{{loop, client, kernel}}) {
   client.set_lock_listener([this] { return revalidate_open_files(parts_->services); });
 }
 

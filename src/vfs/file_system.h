@@ -7,7 +7,6 @@
 #include <string>
 #include <string_view>
 
-#include "base/limits.h"
 #include "client/extended_client.h"
 #include "runtime/state/state_store.h"
 #include "vfs/kernel.h"
@@ -36,10 +35,7 @@ class OpenFile;
 class FileSystem {
  public:
   // The references must outlive it.
-  // A file below `min_cached_file_bytes` is read without the page cache, if the kernel leaves a
-  // choice. The client caches inline data, so such a read needs no request.
-  FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel,
-             std::uint64_t min_cached_file_bytes = kMaxInlineBytes + 1);
+  FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel);
   FileSystem(const FileSystem&) = delete;
   FileSystem& operator=(const FileSystem&) = delete;
   ~FileSystem();

@@ -17,14 +17,15 @@ namespace {
 
 constexpr std::uint64_t kMaxSinglePageCount = 16;
 
+// A cached read(2) sends no upcall, so it can return old bytes, or the padding of the last page in
+// place of an append. See journal/bugs/cached-reads-of-changing-files.md.
 bool can_cache_reads(const Services& services, const Attributes& file, const OpenRequest& request) {
   if (file.is_sealed) return true;
   // A growth could not always wait for a read(2) of this thread that has a padded page.
   if (!services.kernel.can_observe(request.thread)) return false;
-  // O_DIRECT copies no page, and with direct I/O its asynchronous reads would not refresh the size.
-  if ((request.flags & O_DIRECT) != 0) return true;
-  // Each growth of an unfinished file would drop its pages, and wait for their readers.
-  return file.size >= services.min_cached_file_bytes && !file.has_writers;
+  // With direct I/O, the asynchronous reads of O_DIRECT would not refresh the size, and each start
+  // of a program would drop its pages. Neither copies from a page with read(2).
+  return (request.flags & (O_DIRECT | kOpenForExecution)) != 0;
 }
 
 // Writing is better off without the page cache: the kernel would split writes at page boundaries,

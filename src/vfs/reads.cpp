@@ -26,6 +26,8 @@ using Guard = runtime::FifoMutex::Guard;
 constexpr int kMaxPageFaultAttempts = 32;
 constexpr int kMaxAttempts = 160;
 constexpr int kMaxBackoffExponent = 4;
+// The caller of a pending reply may itself wait for the pages of the READ.
+constexpr std::chrono::milliseconds kPendingReplyTimeout{500};
 
 // One READ whose pages the kernel keeps locked.
 class PageRead {
@@ -43,16 +45,27 @@ class PageRead {
     const std::uint64_t grant_count = services_.lock_grant_count;
     if (inode_->lock_grant_count == grant_count || inode_->unsealed_descriptor_count == 0)
       co_return {};
-    const Guard guard = co_await lock_unless_beyond_end();
-    if (!guard) co_return {};
-    const auto file = co_await services_.query_attributes(inode_->file);
-    if (!file) co_return file.error();
-    ResizeStatus status = ResizeStatus::kDone;
-    if (file->size > inode_->size.get_recorded()) {
+    const runtime::MonotonicTime deadline = services_.get_time() + kPendingReplyTimeout;
+    for (bool can_wait = true;;) {
+      Guard guard = co_await lock_unless_beyond_end();
+      if (!guard) co_return {};
+      const auto file = co_await services_.query_attributes(inode_->file);
+      if (!file) co_return file.error();
+      if (file->size <= inode_->size.get_recorded()) break;
+      // The caller of a reply that lowers i_size again would wait for this READ's pages.
+      if (can_wait && inode_->size.has_conflict(file->size)) {
+        guard.reset();
+        can_wait =
+            co_await wait_for_replies(services_, inode_, file->size, request_.thread, deadline);
+        continue;
+      }
       inode_->has_grown = true;
-      status = co_await resize_inode(services_, inode_, file->size, request_.thread, guard);
+      const ResizeStatus status =
+          co_await resize_inode(services_, inode_, file->size, request_.thread, guard);
+      if (status != ResizeStatus::kDone) co_return {};
+      break;
     }
-    if (status == ResizeStatus::kDone) inode_->lock_grant_count = grant_count;
+    inode_->lock_grant_count = grant_count;
     co_return {};
   }
 

@@ -104,7 +104,12 @@ void record_locked_reply(Services& services, const InodePointer& inode, ThreadId
                          .thread = thread,
                          .descriptor = descriptor,
                          .size_lease = lease});
-  if (lease) start_confirmation(services, inode, inode->size.get_recorded() + 1, thread);
+  // The next holder of the lock may be a write through the page cache, which waits for a READ of
+  // the last page before it sends any proof. That READ waits for the proof.
+  const bool may_block_read = !services.has_direct_mmap() && inode->mappable_descriptor_count > 0 &&
+                              !services.kernel.can_observe(thread);
+  if (lease || may_block_read)
+    start_confirmation(services, inode, inode->size.get_recorded() + 1, thread);
 }
 
 void start_confirmation(Services& services, const InodePointer& inode, std::uint64_t size,

@@ -34,7 +34,6 @@ struct Services {
   runtime::EventLoop& loop;
   client::ExtendedClient& client;
   Kernel& kernel;
-  std::uint64_t min_cached_file_bytes;  // As in the constructor of FileSystem.
   // As in FileSystem::attach_store.
   runtime::StateStore* store = nullptr;
   std::function<void(NodeId)> commit_inode{};

@@ -35,7 +35,10 @@ Task<Result<Action>> choose_action(Services& services, InodePointer inode, Threa
   if (call == CallType::kPageFault) co_return Action::kIgnore;
   if (call == CallType::kTruncation || (call == CallType::kOther && has_capability_read))
     co_return Action::kTruncate;
-  const auto file = co_await services.query_attributes(inode->file);
+  auto file = co_await services.query_attributes(inode->file);
+  // A truncation that changes no byte must also follow the buffered writes of other clients.
+  if (file && file->has_writers && has_capability_read && !is_size_refreshed)
+    file = co_await services.client.wait_for_writers({.timeout = std::nullopt}, *file);
   if (!file) co_return file.error();
   if (file->size != size && (!is_size_refreshed || call == CallType::kOther)) {
     inode->size.clear_replaced_sizes();
@@ -140,8 +143,12 @@ Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadI
   if (is_too_large || (can_query && (!is_identified || may_be_modified(*inode))) ||
       has_modifiable_padding || may_race_reader) {
     auto file = co_await services.query_attributes(inode->file);
-    // The truncation's own barrier would reveal a buffered append too late.
-    if (file && file->has_writers && may_be_modified(*inode) && call == CallType::kTruncation)
+    // The truncation's own barrier would reveal a buffered append too late, and an unidentified one
+    // may have none.
+    const bool needs_barrier = is_identified
+                                   ? may_be_modified(*inode) && call == CallType::kTruncation
+                                   : can_query && inode->writable_descriptor_count > 0;
+    if (file && file->has_writers && needs_barrier)
       file = co_await services.client.wait_for_writers({.timeout = std::nullopt}, *file);
     if (file) {
       const auto status = co_await synchronize_size(services, inode, file->size, thread, deadline);

@@ -102,8 +102,8 @@ class Round {
     std::unique_ptr<MountCaller> caller;
     OpenObject file;
   };
-  // Opens the empty file `path` on each mount. It is large and old meanwhile, so these descriptors
-  // read through the page cache.
+  // Opens the empty file `path` on each mount. It is large and old meanwhile. Before Linux 6.6,
+  // these descriptors read through the page cache.
   std::vector<CachedReader> open_cached_readers(MountCaller& caller, const std::string& path);
 
   // Checks the `version` that a read of `path` has just returned. `minimum` is that of `bounds`

@@ -234,8 +234,9 @@ Task<Result<void>> Daemon::execute_command(Request request) {
 
 Task<Result<kernel::Reply>> Daemon::add_descriptor(Request request, Attributes file,
                                                    bool is_created) {
-  const vfs::OpenRequest open_request{
+  vfs::OpenRequest open_request{
       .thread = request.thread, .flags = request.flags, .is_created = is_created};
+  if (file.size >= min_cached_file_bytes_ && !file.has_writers) open_request.flags |= O_DIRECT;
   const auto descriptor = co_await file_system_.open(request.node, file, open_request);
   if (!descriptor) co_return descriptor.error();
   descriptors_.emplace(++descriptor_count_, *descriptor);

@@ -13,13 +13,15 @@ namespace tetherfs::simulation::mounts {
 // pages.
 class Daemon {
  public:
-  // The references must outlive the daemon.
+  // The references must outlive the daemon. A reader of a file that has `min_cached_file_bytes` and
+  // no writer uses the page cache on any kernel, as after fcntl(2) has cleared O_DIRECT.
   Daemon(runtime::EventLoop& loop, client::ExtendedClient& client, vfs::Kernel& kernel,
          ObjectId directory, std::uint64_t min_cached_file_bytes)
       : loop_(loop),
         client_(client),
         directory_(directory),
-        file_system_(loop, client, kernel, min_cached_file_bytes) {}
+        min_cached_file_bytes_(min_cached_file_bytes),
+        file_system_(loop, client, kernel) {}
   Daemon(const Daemon&) = delete;
   Daemon& operator=(const Daemon&) = delete;
   ~Daemon();
@@ -53,6 +55,7 @@ class Daemon {
   runtime::EventLoop& loop_;
   client::ExtendedClient& client_;
   const ObjectId directory_;
+  const std::uint64_t min_cached_file_bytes_;
   vfs::FileSystem file_system_;
   std::map<vfs::NodeId, std::uint64_t> lookup_counts_;
   std::map<std::uint64_t, vfs::OpenFile*> descriptors_;

@@ -77,7 +77,6 @@ Host::Host(Simulation& simulation, const Configuration& configuration, ObjectId 
       directory_(directory),
       index_(index),
       options_(options),
-      // The default would cache no file of the scenarios, which are small.
       min_cached_file_bytes_(simulation.get_random().generate_bool(0.7) ? 0
                                                                         : 2 * options.page_size),
       mount_(std::make_unique<Mount>(*this)) {}

@@ -161,7 +161,9 @@ vfs::KernelFeatures ModelKernel::get_features() const {
   const kernel::KernelOptions& options = connection_.get_options();
   return {.page_bytes = options.page_size,
           .has_direct_mmap = options.has_direct_mmap,
-          .has_asynchronous_write_back = options.copies_pages_for_write_back};
+          .has_asynchronous_write_back = options.copies_pages_for_write_back,
+          // The hosts with the shortest read-ahead also stand for those with little memory.
+          .max_baseline_bytes = options.readahead_page_count == 1 ? options.page_size : SIZE_MAX};
 }
 
 void ModelKernel::discard_replies(vfs::NodeId node) {

@@ -37,7 +37,7 @@ std::string follow_file(const FileDescriptor& file, std::size_t read_bytes,
 // Opens `path`, and returns whether the kernel then has any page of its first MiB.
 bool has_cached_page(const fs::path& path) {
   void* mapping =
-      mmap(nullptr, kMebibyte, PROT_READ, MAP_SHARED, open_file(path, O_RDONLY).get(), 0);
+      mmap(nullptr, kMebibyte, PROT_READ, MAP_SHARED, open_cached_reader(path).get(), 0);
   std::vector<unsigned char> page_flags(kMebibyte / getpagesize());
   EXPECT_EQ(get_errno(mincore(mapping, kMebibyte, page_flags.data())), 0);
   munmap(mapping, kMebibyte);
@@ -310,7 +310,7 @@ TEST_F(MountPageCacheTest, LockGivesSendfileAndAppendFlagTheCurrentSize) {
 TEST_F(MountPageCacheTest, PagesSurviveChangesOfMetadataButNotOfData) {
   std::string content = make_random_bytes(5 * kMebibyte, 1);
   write_text_file(a / "f", content);
-  ASSERT_TRUE(compare_bytes(read_content(b / "f"), content));
+  ASSERT_TRUE(compare_bytes(read_content(open_cached_reader(b / "f")), content));
   // On an earlier kernel, this open drops the pages, which have no baseline.
   if (has_direct_mmap()) ASSERT_EQ(try_open(b / "f", O_RDWR), 0);
   EXPECT_TRUE(has_cached_page(b / "f"));
@@ -322,8 +322,8 @@ TEST_F(MountPageCacheTest, PagesSurviveChangesOfMetadataButNotOfData) {
   const auto modification_time = fs::last_write_time(a / "link");
   ASSERT_EQ(try_write(open_file(a / "link", O_WRONLY), std::string(kMebibyte, 'x')), 0);
   fs::last_write_time(a / "link", modification_time);
-  EXPECT_TRUE(
-      compare_bytes(read_content(b / "renamed"), content.replace(0, kMebibyte, kMebibyte, 'x')));
+  EXPECT_TRUE(compare_bytes(read_content(open_cached_reader(b / "renamed")),
+                            content.replace(0, kMebibyte, kMebibyte, 'x')));
 }
 
 // MPI-IO orders a read after a write in this way.

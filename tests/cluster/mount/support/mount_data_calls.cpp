@@ -17,11 +17,8 @@ namespace tetherfs::cluster_test {
 namespace fs = std::filesystem;
 
 FileDescriptor open_cached_reader(const fs::path& path) {
-  constexpr std::uintmax_t kAddedBytes = 1 << 20;
-  const std::uintmax_t size = fs::file_size(path);
-  fs::resize_file(path, size + kAddedBytes);
-  FileDescriptor file = open_file(path, O_RDONLY);
-  fs::resize_file(path, size);
+  FileDescriptor file = open_file(path, O_RDONLY | O_DIRECT);
+  EXPECT_EQ(get_errno(fcntl(file.get(), F_SETFL, 0)), 0);
   return file;
 }
 

@@ -14,8 +14,8 @@
 // For tests of file data on mounts.
 namespace tetherfs::cluster_test {
 
-// Returns a descriptor that reads through the page cache, since `path` is large during the open.
-// The file must have no registered writer.
+// Returns a descriptor that reads through the page cache on any kernel, since it was opened with
+// O_DIRECT and then lost that flag.
 [[nodiscard]] FileDescriptor open_cached_reader(const std::filesystem::path& path);
 // Returns a descriptor whose writes need no server, and leaves no page cached. `path` must not be
 // empty. A page fill keeps the mount registered as a writer until the descriptor is closed.
