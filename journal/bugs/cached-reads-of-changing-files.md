@@ -21,6 +21,6 @@ without `O_DIRECT` [stops at the size that the mount last saw](../limit-old-size
 **What remains.** Before Linux 6.6 a descriptor with direct I/O cannot be mapped with `MAP_SHARED`, so reads stay cached there. `sendfile` and `splice` use pages on every kernel.
 
 One trigger of `EIO` on those kernels had no truncation. A `READ` waited for the proof that an unidentified `link` or `chmod` had returned, while the next holder of the inode's lock, a `write`, waited
-for that `READ`. The daemon now takes the lock itself right after such a reply.
+for that `READ`. The daemon now takes the lock itself right after such a reply. A `write` that gets the lock first still causes the error.
 
 **Tests.** `MountUncachedReadTest`.

@@ -6,8 +6,10 @@
 
 **Cause.** [Rule K8](../kernel-rules.md) turns such a truncation into a no-op if the file has that size. It compared only the stored size, and a no-op runs no barrier.
 
-**Fix.** The comparison follows a barrier. From Linux 6.6 on that runs in the `GETXATTR` before the truncation, so the size is refreshed and the truncation is real. On an earlier kernel it runs in the
-`SETATTR`, which then gives `EAGAIN` once.
+**Fix.** From Linux 6.6 on, the `GETXATTR` before the truncation runs a barrier and then refreshes the size, so the truncation is a real one.
+
+**What remains.** An earlier kernel sends that `GETXATTR` before every `write`, and the daemon does not refresh the size there. A barrier in the `SETATTR` was tried. The simulator showed a
+deadlock: it waits for this mount's modified pages, which the kernel does not write back during a truncation.
 
 **Cost.** While the file is open for writing here and another client has buffered writes, an unidentified `chown`, `fallocate` or read of `security.capability` also waits for them.
 

@@ -35,10 +35,7 @@ Task<Result<Action>> choose_action(Services& services, InodePointer inode, Threa
   if (call == CallType::kPageFault) co_return Action::kIgnore;
   if (call == CallType::kTruncation || (call == CallType::kOther && has_capability_read))
     co_return Action::kTruncate;
-  auto file = co_await services.query_attributes(inode->file);
-  // A truncation that changes no byte must also follow the buffered writes of other clients.
-  if (file && file->has_writers && has_capability_read && !is_size_refreshed)
-    file = co_await services.client.wait_for_writers({.timeout = std::nullopt}, *file);
+  const auto file = co_await services.query_attributes(inode->file);
   if (!file) co_return file.error();
   if (file->size != size && (!is_size_refreshed || call == CallType::kOther)) {
     inode->size.clear_replaced_sizes();

@@ -111,14 +111,13 @@ TEST_F(MountUnidentifiedWriteTest, WritersOfDisjointRangesSucceedByTheSecondAtte
 }
 
 TEST_F(MountUnidentifiedWriteTest, TruncationToTheKnownSizeRemovesABufferedRemoteWrite) {
+  if (!has_direct_mmap()) GTEST_SKIP() << "before Linux 6.6 such a truncation runs no barrier";
   for (const off_t size : {0, 3}) {
     write_text_file(a / "f", std::string(size, 'a'));
     const FileDescriptor writer = open_file(a / "f", O_WRONLY);
     const FileDescriptor file = open_file(b / "f", O_WRONLY);
     ASSERT_EQ(pwrite(writer.get(), "b", 1, size + 1), 1);
-    int error = get_errno(ftruncate(file.get(), size));
-    if (error == EAGAIN && !has_direct_mmap()) error = get_errno(ftruncate(file.get(), size));
-    ASSERT_EQ(error, 0);
+    ASSERT_EQ(get_errno(ftruncate(file.get(), size)), 0);
     ASSERT_EQ(get_errno(fsync(writer.get())), 0);
     EXPECT_EQ(read_content(a / "f"), std::string(size, 'a'));
   }
