@@ -7,7 +7,8 @@
 **Cause.** The kernel caches both ACLs without a timeout. It drops them at a permission check and when it revalidates a name, and these calls have neither.
 
 **Fix.** The daemon invalidates the inode before it answers the `GETXATTR` of an ACL. `__get_acl` then finds its sentinel gone, and does not keep the reply.
-That includes `ENODATA`, so a `getxattr` no longer gives [a concurrent check](old-mask-of-another-thread.md) the old mask. A successor of 34beb6b2 invalidates each inherited inode once.
+That includes `ENODATA`, so a `getxattr` no longer gives [a concurrent check](old-mask-of-another-thread.md) the old mask. Each successor on a mount that 34beb6b2 has served invalidates every inherited inode.
+At first only the direct successor did, so its death left old ACLs cached, as an independent tester (a model) suspected.
 
 The invalidation also makes the kernel discard the reply to each `GETATTR` in progress. The size rules and the refresh of permissions repeat their `statx` in that case, and the `GETXATTR` waits up to 100 ms
 for such a `statx`, so that a loop of reads cannot starve it.
@@ -17,4 +18,4 @@ have replaced that by then. Servers repeat every other check.
 
 **Cost.** One more write to the device for each `GETXATTR` of an ACL, which a caller sends for each path component that it does not own.
 
-**Tests.** `MountAclCacheTest`.
+**Tests.** `MountAclCacheTest`, `tests/upgrade/kernel_cache_takeover.py`.

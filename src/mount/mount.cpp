@@ -305,7 +305,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   if (utsname system{}; uname(&system) == 0)
     config.host.has_asynchronous_unmap = strverscmp(system.release, "6.16") < 0;
   proto::MountDescription& description = connection_.description;
-  const bool has_version_1_predecessor = description.format_version() == 1;
+  if (description.format_version() == 1) description.set_may_have_cached_acls(true);
   describe_process(description);  // The process may have forked.
   if (config.description) {
     config.description->set_process_id(getpid());
@@ -327,7 +327,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   // Root passes the kernel's permission checks, so only an upcall can refuse it.
   if (key->get_principal().squashes_root) state.sealed_inodes.record_root(/*is_sealed=*/false);
   if (has_acl_flag(description.init_upcall())) state.acls.enable_acls();
-  if (state.acls.is_enabled() && has_version_1_predecessor)
+  if (state.acls.is_enabled() && description.may_have_cached_acls())
     state.inherited_timeouts.enable_acl_invalidation();
   state.nodes.set_root(ObjectId{description.root_object()}, description.root_node());
   state.syscall_threads.set_mount_device(description.device_number());

@@ -1,19 +1,22 @@
 """Usage: kernel_cache_takeover.py OLD_BINARY NEW_BINARY
 
 The new release takes over a mount whose kernel has cached the names of busy directories, a sealed
-tree, an ACL and a directory's second inode. No call may then get an outdated answer.
+tree, an ACL and a directory's second inode. No call may then get an outdated answer, also if
+the first successor is killed.
 """
 import contextlib
 import os
 import pathlib
 import struct
+import subprocess
 import sys
 import tempfile
 
-from testbed import Testbed, run_command
+from testbed import TIMEOUT_SECONDS, Testbed, run_command
 
 ACCESS_ACL = "system.posix_acl_access"
 BUSY_DIRECTORY_COUNT = 20
+PRELOAD_DIRECTORY = pathlib.Path(__file__).resolve().parents[1] / "cluster/preload"
 
 
 def encode_user_acl(uid):
@@ -28,7 +31,21 @@ def open_path(testbed, path, flags=os.O_PATH):
     return descriptor
 
 
-def run_takeover(testbed):
+def take_over_with_kill(testbed, mountpoint):
+    """The successor is killed before its first invalidation, and its reaper starts another."""
+    trigger = testbed.directory / "trigger"
+    trigger.touch()
+    library = testbed.directory / "preload.so"
+    run_command("clang++-19", "-shared", "-fPIC", "-o", library,
+                PRELOAD_DIRECTORY / "kill_before_invalidation.cpp")
+    subprocess.run([testbed.new_binary, "mount", "--takeover", "--config",
+                    testbed.cluster / "client.toml", mountpoint], timeout=TIMEOUT_SECONDS,
+                   env=dict(os.environ, LD_PRELOAD=str(library),
+                            KILL_BEFORE_INVALIDATION_TRIGGER=str(trigger)))
+    assert not trigger.exists(), "the successor was not killed"
+
+
+def run_takeover(testbed, kills_successor):
     testbed.start_old_servers()
     host, other = (testbed.start_mount(testbed.old_binary, name) for name in ("host", "other"))
     busy_names = [f"busy/{index}" for index in range(BUSY_DIRECTORY_COUNT)]
@@ -55,8 +72,11 @@ def run_takeover(testbed):
     for _ in range(10):
         for name in busy_names:
             (host / name).stat()
-    run_command(testbed.new_binary, "mount", "--takeover", "--config",
-                testbed.cluster / "client.toml", host)
+    if kills_successor:
+        take_over_with_kill(testbed, host)
+    else:
+        run_command(testbed.new_binary, "mount", "--takeover", "--config",
+                    testbed.cluster / "client.toml", host)
     testbed.callback(run_command, "fusermount3", "-uz", host)
     for name in busy_names:
         (other / name).rmdir()
@@ -75,9 +95,10 @@ def run_takeover(testbed):
 def main():
     if len(sys.argv) != 3:
         sys.exit(__doc__)
-    with tempfile.TemporaryDirectory(prefix="tetherfs-upgrade-") as directory:
-        with Testbed(pathlib.Path(directory), *map(os.path.abspath, sys.argv[1:])) as testbed:
-            run_takeover(testbed)
+    for kills_successor in (False, True):
+        with tempfile.TemporaryDirectory(prefix="tetherfs-upgrade-") as directory:
+            with Testbed(pathlib.Path(directory), *map(os.path.abspath, sys.argv[1:])) as testbed:
+                run_takeover(testbed, kills_successor)
 
 
 if __name__ == "__main__":
