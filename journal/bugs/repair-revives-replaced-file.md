@@ -10,4 +10,8 @@ except the one that gives a replaced orphan its link back.
 **Fix.** That step first runs the removal of the entry as a dry run. A really stale entry cannot change afterwards, because a client's removal or replacement of it fails.
 Below feature version 6 the real removal comes first, so an interruption between the two steps leaves the name absent.
 
-**Test.** `ConcurrentTreeRepairTest.FileThatAClientHasReplacedDoesNotReturn`.
+A second tester showed another route: the directory's partition has the replacement, and loses only a later move of the new file, so the entry is really stale. The old file now gets its name back
+only if the new file's partition was recovered no earlier than the directory's, and the new file is absent or older than the replacement. It stays deleted if that partition was never recovered, and otherwise moves to `lost+found`.
+If both partitions were recovered and the new file was already freed, the two cases look the same, and the old file returns.
+
+**Tests.** `ConcurrentTreeRepairTest.FileThatAClientHasReplacedDoesNotReturn` and `TreeRepairTest.ReplacedFileStaysDeletedIfOnlyALaterMoveIsLost`.

@@ -8,4 +8,7 @@
 
 **Fix.** It readmits every removed server that runs on a restored disk. Each leaves again once its replicas and fragments have moved.
 
-**Test.** `BackupRestoreTest.RestoreReadsTheFragmentsOfServersThatWereRemovedLater`.
+**Open.** A second independent tester (a model) started the removed servers only after the command. The map has no trace of a removed server, so the command does not wait for them.
+Readmitting them in a later run did not bring the stripes back, and why is not traced. The backup stays intact, so the restore can be repeated.
+
+**Tests.** `RemovedFragmentsTest.RestoreReadsThem` and `KnownIssueRemovedFragmentsTest`.

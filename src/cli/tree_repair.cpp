@@ -59,7 +59,12 @@ void repair_tree(const client::ClientConfig& config, const rpc::SharedClusterMap
   if (!map->awaits_tree_repair()) return;
   proto::MembershipRequest request;
   request.set_finish_tree_repair(protocol::get_history_id(map->history()));
-  change_membership(config, request, "record the end of the repair", timeout_seconds);
+  const proto::ClusterMap repaired_map =
+      change_membership(config, request, "record the end of the repair", timeout_seconds);
+  // A server with the previous map would make `status` report an unfinished repair.
+  wait_for_cluster(config, timeout_seconds, [&](const ClusterHealth& health) {
+    return describe_map_distribution(health, repaired_map.version());
+  });
 }
 
 }  // namespace tetherfs::cli

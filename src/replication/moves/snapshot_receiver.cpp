@@ -18,6 +18,10 @@ std::uint64_t get_margin_bytes(const proto::SnapshotChunk& chunk) {
   return std::min<std::uint64_t>(chunk.cell_bytes(), 16 * kMebibyte);
 }
 
+std::uint64_t get_required_bytes(const proto::SnapshotChunk& chunk) {
+  return chunk.cell_bytes() + get_margin_bytes(chunk);
+}
+
 }  // namespace
 
 SnapshotReceiver::SnapshotReceiver(ReplicaParts replica, runtime::Callback on_store_replaced)
@@ -67,7 +71,7 @@ void SnapshotReceiver::cancel() {
 }
 
 bool SnapshotReceiver::has_space(const proto::SnapshotChunk& first_chunk) {
-  const std::uint64_t required_bytes = first_chunk.cell_bytes() + get_margin_bytes(first_chunk);
+  const std::uint64_t required_bytes = get_required_bytes(first_chunk);
   const std::uint64_t free_bytes = replica_.shard.get_store_free_bytes();
   const bool was_short = std::exchange(lacks_space_, free_bytes < required_bytes);
   if (!lacks_space_) return true;
@@ -88,7 +92,8 @@ bool SnapshotReceiver::begin_transfer(ServerId sender, const proto::SnapshotChun
     abandon_transfer();
   }
   if (!has_space(first_chunk)) return false;
-  TransferLimiter::Slot slot = replica_.shard.limiters.inbound.try_acquire_slot();
+  TransferLimiter::Slot slot = replica_.shard.limiters.inbound.try_acquire_slot(
+      get_required_bytes(first_chunk), replica_.shard.get_store_free_bytes());
   if (!slot) return false;
   replica_.store.begin_snapshot();
   transfer_ = Transfer{.id = first_chunk.transfer_id(), .sender = sender, .slot = std::move(slot)};

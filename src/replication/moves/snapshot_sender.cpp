@@ -29,7 +29,7 @@ void SnapshotSender::try_start() {
   reader_ = replica_.store.create_snapshot_reader();
   proto::SnapshotChunk& chunk = *message_.mutable_snapshot_chunk();
   chunk.set_transfer_id(replica_.shard.loop.generate_random());
-  chunk.set_cell_bytes(replica_.store.get_cell_bytes());
+  chunk.set_cell_bytes(std::min(replica_.store.get_cell_bytes(), compressed_bytes_));
   *chunk.mutable_metadata() =
       replica_.node.get_log().describe_prefix(reader_->get_position().index);
   send_new_chunk();
@@ -45,6 +45,7 @@ void SnapshotSender::handle_response(const proto::SnapshotResponse& response) {
     return;
   } else if (response.is_deferred() && chunk.sequence() == 0) {
     slot_.reset();
+    if (estimate_.get_task_count() == 0) estimate_.spawn(estimate_compressed_bytes(reader_));
     reader_.reset();
     waited_ticks_ = 0;
     retry_ticks_ = 1 + replica_.shard.loop.generate_random() %
@@ -56,6 +57,11 @@ void SnapshotSender::handle_response(const proto::SnapshotResponse& response) {
     ++replica_.shard.counters.snapshots_sent;
     transfer_.spawn(send_chunks(response.accepts_compression()));
   }
+}
+
+Task<void> SnapshotSender::estimate_compressed_bytes(
+    std::shared_ptr<storage::SnapshotReader> reader) {
+  compressed_bytes_ = co_await reader->estimate_stored_bytes();
 }
 
 void SnapshotSender::tick() {

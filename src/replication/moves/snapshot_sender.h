@@ -40,6 +40,7 @@ class SnapshotSender {
   [[nodiscard]] std::size_t choose_chunk_bytes(std::size_t last_bytes) const;
   Task<void> send_chunks(bool compresses);
   void send_new_chunk();
+  Task<void> estimate_compressed_bytes(std::shared_ptr<storage::SnapshotReader> reader);
 
   ReplicaParts replica_;
   ServerId receiver_;
@@ -53,6 +54,9 @@ class SnapshotSender {
   std::uint64_t waited_ticks_ = 0;
   std::uint64_t retry_ticks_ = 0;
   std::uint64_t silent_ticks_ = 0;  // Since then, or since the last response.
+  // Measured after a deferral, because the receiver may have space only for the compressed cells.
+  std::uint64_t compressed_bytes_ = UINT64_MAX;
+  runtime::TaskScope estimate_;
   runtime::TaskScope transfer_;
 };
 

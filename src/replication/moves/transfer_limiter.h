@@ -15,7 +15,9 @@ namespace tetherfs::replication {
 // Limits the number and the total rate of a server's snapshots in one direction. Thread-safe.
 class TransferLimiter {
   struct SlotReleaser {
-    void operator()(TransferLimiter* limiter) const { limiter->release_slot(); }
+    void operator()(TransferLimiter* limiter) const { limiter->release_slot(disk_bytes); }
+
+    std::uint64_t disk_bytes;
   };
 
  public:
@@ -26,12 +28,15 @@ class TransferLimiter {
       : max_transfer_count_(options.max_concurrent_snapshots),
         rate_(options.snapshot_bytes_per_second) {}
 
-  // Returns null at the limit.
-  [[nodiscard]] Slot try_acquire_slot() {
+  // Returns null at the limit, or if the transfers together could need more than `free_bytes` of
+  // the disk. This one needs `disk_bytes`.
+  [[nodiscard]] Slot try_acquire_slot(std::uint64_t disk_bytes = 0, std::uint64_t free_bytes = 0) {
     const std::scoped_lock lock(mutex_);
-    if (transfer_count_ == max_transfer_count_) return nullptr;
+    if (transfer_count_ == max_transfer_count_ || disk_bytes_ + disk_bytes > free_bytes)
+      return nullptr;
     ++transfer_count_;
-    return Slot(this);
+    disk_bytes_ += disk_bytes;
+    return {this, {disk_bytes}};
   }
 
   [[nodiscard]] std::uint32_t get_transfer_count() const {
@@ -46,8 +51,9 @@ class TransferLimiter {
   }
 
  private:
-  void release_slot() {
+  void release_slot(std::uint64_t disk_bytes) {
     const std::scoped_lock lock(mutex_);
+    disk_bytes_ -= disk_bytes;
     --transfer_count_;
   }
 
@@ -55,6 +61,7 @@ class TransferLimiter {
   runtime::RateLimiter rate_;
   mutable std::mutex mutex_;
   std::uint32_t transfer_count_ = 0;
+  std::uint64_t disk_bytes_ = 0;
 };
 
 // What all shards of a server share.

@@ -109,6 +109,7 @@ SnapshotReader::SnapshotReader(runtime::EventLoop& loop, StoreWriter& writer, Ke
                                LogPosition position, std::string replica_metadata)
     : loop_(loop),
       executor_(writer.get_snapshot_executor()),
+      store_(writer.get_store()),
       position_(position),
       replica_metadata_(std::move(replica_metadata)),
       cursor_(std::make_shared<Cursor>(keys)) {
@@ -135,6 +136,13 @@ Task<DigestProgress> SnapshotReader::extend_digest(std::uint64_t digest, std::si
   co_await wait_until_open();
   co_return co_await run_in_background(executor_, loop_, [cursor = cursor_, digest, max_bytes] {
     return cursor->extend_digest(digest, max_bytes);
+  });
+}
+
+Task<std::uint64_t> SnapshotReader::estimate_stored_bytes() {
+  co_await wait_until_open();
+  co_return co_await run_in_background(executor_, loop_, [&store = store_, keys = cursor_->keys] {
+    return store.estimate_stored_bytes(keys.get_first_key(), keys.get_end_key());
   });
 }
 

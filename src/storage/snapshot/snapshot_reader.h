@@ -46,6 +46,8 @@ class SnapshotReader {
   Task<DigestProgress> extend_digest(std::uint64_t digest, std::size_t max_bytes);
   // Like read_chunk, but calls `function` with a read-only store, which is the same in every call.
   Task<void> read_rows(absl::AnyInvocable<void(RowStore&)> function);
+  // See KeyValueStore::estimate_stored_bytes.
+  Task<std::uint64_t> estimate_stored_bytes();
 
  private:
   struct Cursor;
@@ -54,6 +56,7 @@ class SnapshotReader {
 
   runtime::EventLoop& loop_;
   runtime::Executor& executor_;
+  KeyValueStore& store_;
   LogPosition position_;
   std::string replica_metadata_;
   std::shared_ptr<Cursor> cursor_;  // Used only on `executor_` once it is open.

@@ -83,6 +83,13 @@ class KeyValueStore : public KeyValueReader {
   // May rewrite the whole range.
   virtual void purge_erased_ranges(std::string_view first_key, std::string_view end_key) = 0;
 
+  // Returns about the disk space of [first_key, end_key), which includes erased values until they
+  // are compacted. UINT64_MAX means that the store cannot tell.
+  [[nodiscard]] virtual std::uint64_t estimate_stored_bytes(std::string_view /*first_key*/,
+                                                            std::string_view /*end_key*/) {
+    return UINT64_MAX;
+  }
+
   // These two read the files of the store as a restart would, without its caches, and call
   // report_corruption. The first returns the paths of the tables.
   [[nodiscard]] virtual std::vector<std::string> verify_manifest() { return {}; }

@@ -232,6 +232,19 @@ class RocksDbStore final : public KeyValueStore {
                  "compaction");
   }
 
+  std::uint64_t estimate_stored_bytes(std::string_view first_key,
+                                      std::string_view end_key) override {
+    const rocksdb::Range range(first_key, end_key);
+    rocksdb::SizeApproximationOptions options;
+    options.include_memtables = true;
+    std::uint64_t byte_count = 0;
+    check_status(*database_,
+                 database_->GetApproximateSizes(options, database_->DefaultColumnFamily(), &range,
+                                                1, &byte_count),
+                 "estimating a size");
+    return byte_count;
+  }
+
   std::vector<std::string> verify_manifest() override {
     // Otherwise a compaction could remove a table that the manifest listed when it was read.
     check_status(*database_, database_->DisableFileDeletions(), "verification");

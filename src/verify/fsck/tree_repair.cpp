@@ -12,6 +12,8 @@
 #include <fmt/format.h>
 
 #include "base/limits.h"
+#include "protocol/cluster_map.h"
+#include "protocol/conversions.h"
 #include "protocol/features.h"
 #include "verify/fsck/cluster_reader.h"
 #include "verify/fsck/confirmation.h"
@@ -66,6 +68,7 @@ class TreeRepairer {
                const FsckOptions& options)
       : loop_(loop),
         caller_(caller),
+        map_(map),
         options_(options),
         reader_(loop, caller, map, options.request_timeout),
         follows_recovery_(map.awaits_tree_repair()),
@@ -82,7 +85,9 @@ class TreeRepairer {
     const std::vector<ObjectName> cycles = co_await find_cycles();
     if (!cycles.empty()) co_await create_lost_and_found();
     co_await repair_all(cycles, &TreeRepairer::break_cycle);
-    const std::vector<ObjectName> mistagged_links = co_await find_wrong_projects();
+    // A recovered partition may have lost retags that the parents' partitions have finished. The
+    // retag of a false suspect has no effect.
+    const std::vector<ObjectName> mistagged_links = co_await list_links(project_suspects_);
     co_await repair_all(mistagged_links, &TreeRepairer::retag_object);
     co_await list_removed_paths();
     if (reader_.has_failed()) record_failure(Error::kUnavailable);
@@ -158,9 +163,27 @@ class TreeRepairer {
         });
     for (const auto& [name, orphan] : best_orphans) {
       const ObjectId target = stale_targets.at(name);
+      // An entry is also stale if its own partition has lost a later move or removal of `target`.
+      const bool is_replacement = target == ObjectId{orphan.replacement().object()};
+      if (is_replacement && get_recovery_term(target) == 0) continue;
       if (co_await confirm_stale_entry({target, ObjectType::kFile, name}))
         co_await relink_orphan(orphan, name, target);
     }
+  }
+
+  // Of the last forced recovery of the object's partition, or 0.
+  [[nodiscard]] Term get_recovery_term(ObjectId object) const {
+    const proto::GroupPlacement* group = protocol::find_group(map_, get_partition(object));
+    return group == nullptr ? 0 : group->recovery_term();
+  }
+
+  // Returns true only if the partition of `replacement` has lost the rename that replaced `orphan`.
+  Task<bool> is_replacement_lost(const ReplacedOrphan& orphan, ObjectId replacement) {
+    const ObjectId directory{orphan.replacement().link().directory()};
+    if (get_recovery_term(replacement) < get_recovery_term(directory)) co_return false;
+    const std::optional<Attributes> attributes = co_await reader_.get_attributes(replacement);
+    co_return !attributes ||
+        protocol::encode_time(attributes->change_time) < orphan.attributes().change_time();
   }
 
   // A client that moves an object during the scans makes its entry a suspect. Before feature
@@ -181,12 +204,15 @@ class TreeRepairer {
                            ObjectId stale_target) {
     const ObjectName link{ObjectId{orphan.attributes().id()},
                           static_cast<ObjectType>(orphan.attributes().type()), name};
+    bool gets_name = is_last_holder(orphan, stale_target);
+    if (gets_name && stale_target != link.object)
+      gets_name = co_await is_replacement_lost(orphan, stale_target);
     proto::Mutation mutation;
     mutation.mutable_relink_orphan()->set_object(to_underlying(link.object));
     mutation.mutable_relink_orphan()->set_min_queue_index(orphan.queue_index());
     const auto result = co_await send_mutation(link.object, std::move(mutation));
     if (!result) co_return record_failure(result.error());
-    if (!is_last_holder(orphan, stale_target)) co_return displaced_links_.push_back(link);
+    if (!gets_name) co_return displaced_links_.push_back(link);
     missing_entries_.push_back(link);
     relinked_names_.insert(name);
   }
@@ -196,19 +222,12 @@ class TreeRepairer {
     FsckReport report;
     co_await confirm_unreachable_directories(reader_, detached_directories_, report);
     report_.has_unconfirmed_cycle = report.has_unconfirmed_cycle;
-    co_return co_await list_links(report.defects);
+    std::vector<ObjectId> directories(report.defects.size());
+    std::ranges::transform(report.defects, directories.begin(), &Defect::object);
+    co_return co_await list_links(std::move(directories));
   }
 
-  // A recovered partition may have lost retags that the parents' partitions have finished.
-  Task<std::vector<ObjectName>> find_wrong_projects() {
-    FsckReport report;
-    co_await confirm_projects(reader_, std::move(project_suspects_), report);
-    co_return co_await list_links(report.defects);
-  }
-
-  Task<std::vector<ObjectName>> list_links(const std::vector<Defect>& defects) {
-    std::vector<ObjectId> objects(defects.size());
-    std::ranges::transform(defects, objects.begin(), &Defect::object);
+  Task<std::vector<ObjectName>> list_links(std::vector<ObjectId> objects) {
     std::ranges::sort(objects);
     const auto records_by_id = co_await read_records(std::move(objects));
     std::vector<ObjectName> links;
@@ -359,6 +378,7 @@ class TreeRepairer {
 
   runtime::EventLoop& loop_;
   rpc::Caller& caller_;
+  const proto::ClusterMap& map_;
   const FsckOptions& options_;
   ClusterReader reader_;
   bool follows_recovery_;

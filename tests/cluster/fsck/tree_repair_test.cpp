@@ -294,6 +294,18 @@ TEST_F(TreeRepairTest, UndoneRenameReturnsTheReplacedFile) {
   expect_path(old_version, "/intact/output");
 }
 
+TEST_F(TreeRepairTest, ReplacedFileStaysDeletedIfOnlyALaterMoveIsLost) {
+  const ObjectId old_version = create_file(restored_, "output");
+  const ObjectId new_version = create_file(intact_, "temporary");
+  get_value(client_->rename(intact_, "temporary", restored_, "output"));
+  cluster_.back_up_running_server(restored_server_);
+  get_value(client_->rename(restored_, "output", intact_, "claimed"));
+  restore_partition();
+  expect_path(new_version, "/intact/claimed");
+  EXPECT_FALSE(has_entry(restored_, "output"));
+  EXPECT_EQ(resolve_path(old_version), "");
+}
+
 TEST_F(TreeRepairTest, StatusAndPlanReportAnUnfinishedRepair) {
   // The first step of a recovery, as a command leaves it that is then killed.
   proto::Request request;

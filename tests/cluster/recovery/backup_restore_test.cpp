@@ -107,29 +107,47 @@ TEST(BackupRestoreTest, KeyOfALostProjectDoesNotReachALaterOne) {
   EXPECT_THAT(run_tetherfs(read_command), has_failure(1, "permission denied"));
 }
 
-// The logs of servers 1 and 2 suffice for every group, but their fragments do not.
-TEST(BackupRestoreTest, RestoreReadsTheFragmentsOfServersThatWereRemovedLater) {
-  RestorableCluster cluster(5, {"--partitions", "2", "--replicas", "5", "--cores", "1"});
-  cluster.expect_success({"configure", "--erasure-code=3+2", "--encode-after-seconds=0"});
-  const SavedFiles files(cluster);
-  ASSERT_TRUE(wait_until([&] {
-    const nlohmann::json status = get_status(cluster);
-    return status["state"] == "healthy" && status["coding"]["replicated_bytes"] == 0;
-  }));
-  cluster.stop();
-  cluster.back_up_data({1, 2, 3, 4, 5});
-  grow_cluster(cluster, 8);
-  const std::string config_with_servers = read_text_file(cluster.get_admin_config());
-  for (const char* server : {"3", "4", "5"}) cluster.expect_success({"remove-server", server});
+// Servers 3 to 5 were removed after the backup, and are restored but not started. The logs of
+// servers 1 and 2 suffice for every group, but their fragments do not.
+class RemovedFragmentsTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.expect_success({"configure", "--erasure-code=3+2", "--encode-after-seconds=0"});
+    ASSERT_TRUE(wait_until([&] {
+      const nlohmann::json status = get_status(cluster_);
+      return status["state"] == "healthy" && status["coding"]["replicated_bytes"] == 0;
+    }));
+    cluster_.stop();
+    cluster_.back_up_data({1, 2, 3, 4, 5});
+    grow_cluster(cluster_, 8);
+    const std::string config_with_servers = read_text_file(cluster_.get_admin_config());
+    for (const char* server : {"3", "4", "5"}) cluster_.expect_success({"remove-server", server});
 
-  cluster.stop();
-  cluster.restore_data({1, 2, 3, 4, 5});
-  for (const int server : {6, 7, 8}) fs::remove_all(cluster.get_data_path(server));
-  write_text_file(cluster.get_admin_config(), config_with_servers);
-  cluster.start_servers({1, 2, 3, 4, 5, 6, 7, 8});
-  ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster, 1).last_server_id() == 8; }));
-  ASSERT_NO_FATAL_FAILURE(recover_cluster(cluster));
-  files.expect_intact();
+    cluster_.stop();
+    cluster_.restore_data({1, 2, 3, 4, 5});
+    for (const int server : {6, 7, 8}) fs::remove_all(cluster_.get_data_path(server));
+    write_text_file(cluster_.get_admin_config(), config_with_servers);
+    cluster_.start_servers({1, 2, 6, 7, 8});
+    ASSERT_TRUE(wait_until([&] { return read_stored_map(cluster_, 1).last_server_id() == 8; }));
+  }
+
+  RestorableCluster cluster_{5, {"--partitions", "2", "--replicas", "5", "--cores", "1"}};
+  SavedFiles files_{cluster_};
+};
+
+TEST_F(RemovedFragmentsTest, RestoreReadsThem) {
+  cluster_.start_servers({3, 4, 5});
+  ASSERT_NO_FATAL_FAILURE(recover_cluster(cluster_));
+  files_.expect_intact();
+}
+
+using KnownIssueRemovedFragmentsTest = RemovedFragmentsTest;
+
+TEST_F(KnownIssueRemovedFragmentsTest, RestoreDoesNotWaitForTheirServers) {
+  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+  expect_known_issue(
+      wait_until([&] { return get_status(cluster_)["coding"]["lost_stripe_count"] > 0; }),
+      "the recovery succeeds, and stripes are lost");
 }
 
 // Only server 1 has a backup, and all its replicas have moved away since.

@@ -523,6 +523,24 @@ TEST_F(LargeStoreFullDiskTest, RecoveryDeletesTheQuarantinedStoreIfItNeedsTheSpa
   EXPECT_FALSE(fs::exists(cluster->get_server_directory(3) / "data/damaged-1"));
 }
 
+TEST_F(LargeStoreFullDiskTest, SnapshotThatFitsOnlyCompressedRefillsAnEmptyDisk) {
+  cluster->stop();
+  for (int server = 1; server <= 3; ++server)
+    set_config_value(*cluster, server, "wal_mebibytes", "2");
+  cluster->start();
+  const auto client = create_client(*cluster);
+  for (int index = 0; index < 2500; ++index) {
+    get_value(client->create_file(kRootId, std::to_string(index),
+                                  {.content = make_content(index, kMaxInlineBytes)}));
+  }
+  cluster->kill_server(3);
+  const fs::path data_directory = cluster->get_server_directory(3) / "data";
+  ASSERT_EQ(::mount("tmpfs", data_directory.c_str(), "tmpfs", 0, "size=80m,mode=0700"), 0);
+  cluster->start();
+  EXPECT_TRUE(wait_until([&] { return get_status(*cluster)["servers"][2]["state"] == "up"; }))
+      << get_status(*cluster)["problems"];
+}
+
 TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantineBlocksARecoveryAfterAForcedRecovery) {
   cluster->stop();
   std::list<Process> servers;

@@ -301,6 +301,22 @@ TEST_F(MoveTest, SnapshotWaitsUntilItFitsAndEndsIfItsSpaceIsTaken) {
   finish_move();
 }
 
+TEST_F(MoveTest, SnapshotsThatDoNotFitTogetherRunInTurn) {
+  ClusterOptions options = make_slow_snapshot_options();
+  options.group_count = 2;
+  start_with_spares(options);
+  const std::uint64_t stored_bytes = cluster->get_replica(kServer1).get_status().stored_bytes();
+  for (const GroupId group : {GroupId{0}, GroupId{1}}) {
+    cluster->get_host(kServer4, group).get_context().get_store_free_bytes = [=] {
+      return 3 * stored_bytes;
+    };
+    start_move(kServer4, kNoServer, group);
+  }
+  run_for(1s);
+  EXPECT_EQ(cluster->sum_counter(&Counters::snapshots_sent), 1);
+  for (const GroupId group : {GroupId{0}, GroupId{1}}) finish_move(group);
+}
+
 TEST_F(MoveTest, AbandonedSnapshotLeavesNoCellsAndFreesItsSlots) {
   ClusterOptions options = make_slow_snapshot_options();
   options.replication.max_concurrent_snapshots = 1;

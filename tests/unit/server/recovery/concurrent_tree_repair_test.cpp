@@ -85,6 +85,7 @@ class ConcurrentTreeRepairTest : public testing::Test, public rpc::Caller {
 TEST_F(ConcurrentTreeRepairTest, FileThatAClientHasReplacedDoesNotReturn) {
   proto::ClusterMap map = cluster_.get_map();
   map.set_awaits_tree_repair(true);
+  for (proto::GroupPlacement& partition : *map.mutable_partitions()) partition.set_recovery_term(1);
   const verify::RepairReport report =
       simulation_.run_task(verify::repair_tree(process_.get_loop(), *this, map, {}));
   EXPECT_TRUE(report.status) << get_message(report.status.error());
