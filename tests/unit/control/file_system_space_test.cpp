@@ -78,15 +78,17 @@ TEST_F(FileSystemSpaceTest, SilentServerOfUnknownSizePreventsAMeasurementUntilIt
 TEST_F(FileSystemSpaceTest, SilentMissingOrFailedDataDiskCountsAsEmpty) {
   add_servers(4, /*has_data_disks=*/true);
   get_chunk_space(0).set_available_bytes(0);
-  const double percent = compute_fill_percent(health_);
-  ASSERT_LT(percent, 50);
-  health_.servers[1].status.mutable_disks(0)->clear_space();
+  // The sum over the disks is (100 + 0 + 25 + 25) / 4.
+  ServerHealth& server = health_.servers[1];
+  server.status.mutable_disks(0)->clear_space();
   get_chunk_space(1).set_total_bytes(protocol::kNoDiskTotalBytes);
-  EXPECT_LE(compute_fill_percent(health_), percent);
-  health_.servers[1].info.mutable_disks(0)->set_state(proto::DiskRecord::FAILED);
-  EXPECT_LE(compute_fill_percent(health_), percent);
-  health_.servers[1].error = Error::kUnavailable;
-  EXPECT_LE(compute_fill_percent(health_), percent);
+  server.status.mutable_disk_space()->set_available_bytes(kDiskBytes);
+  EXPECT_EQ(compute_fill_percent(health_), 37.5);
+  server.info.mutable_disks(0)->set_state(proto::DiskRecord::FAILED);
+  EXPECT_EQ(compute_fill_percent(health_), 37.5);
+  server.error = Error::kUnavailable;
+  server.status.Clear();
+  EXPECT_EQ(compute_fill_percent(health_), 37.5);
 }
 
 TEST_F(FileSystemSpaceTest, RepairThatFillsTheOtherServersDoesNotRaiseTheLevel) {

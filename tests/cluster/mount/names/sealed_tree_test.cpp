@@ -71,6 +71,18 @@ TEST_F(MountSealedTreeTest, WritableDescriptorFromBeforeTheSealAffectsNoReader) 
   EXPECT_EQ(read_content(a / "top/inner/file"), "content");
 }
 
+using KnownIssueSealedMappingTest = MountSealedTreeTest;
+
+// The daemon learns of a mapping only at its first page fault.
+TEST_F(KnownIssueSealedMappingTest, SealIgnoresAWritableMappingWithoutAPageFault) {
+  const FileDescriptor descriptor = open_file(a / "top/inner/file", O_RDWR);
+  const SharedMapping mapping(descriptor, 1);
+  const bool is_sealed = run_fs_command({"seal", "/top"}).exit_status == 0;
+  const FileDescriptor zeros = open_file("/dev/zero", O_RDONLY);
+  expect_known_issue(is_sealed && get_errno(read(zeros.get(), mapping.get_address(), 1)) == EFAULT,
+                     "a seal succeeds beside a writable mapping, whose first store then faults");
+}
+
 TEST_F(MountSealedTreeTest, WarmStatOnItsOwnMountSendsNoUpcall) {
   ASSERT_EQ(run_fs_command({"seal", "/top"}).exit_status, 0);
   const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
