@@ -504,8 +504,9 @@ TEST_F(TrashTest, SimilarFileOfTheUserIsNotLinked) {
 }
 
 TEST_F(TrashTest, IdleClientRestoresFromNewPartitions) {
-  const std::unique_ptr<Client> idle_client = cluster_.create_client();
-  ASSERT_TRUE(run(idle_client->lookup_path({}, "/lab")));
+  RemoteClient idle_client(cluster_);
+  ASSERT_TRUE(run(idle_client->list_trash({}, {"/"})));
+  idle_client.get_process().pause();
   cluster_.add_server();
   run_for(1min);
   const auto partition = static_cast<std::uint32_t>(cluster_.get_map().partitions_size() - 1);
@@ -513,6 +514,7 @@ TEST_F(TrashTest, IdleClientRestoresFromNewPartitions) {
   client_ = cluster_.create_client();
   ASSERT_EQ(get_partition(create_directory(run_, "new", partition)), GroupId{partition});
   remove_tree(lab_, "run");
+  idle_client.get_process().resume();
   ASSERT_TRUE(run(idle_client->restore_trash({}, {"/"}, {}, nullptr)));
   EXPECT_THAT(list_names(lookup_path("/lab/run").id), ElementsAre("deep", "new"));
 }
@@ -693,15 +695,15 @@ TEST_F(MovedTreeTrashTest, RemovalIsKeptWithoutAListingAndThroughARestart) {
 
 TEST_F(MovedTreeTrashTest, LaterRenameWithinTheProjectKeepsTheRemoval) {
   const ObjectId top = lookup_path("/scratch/top").id;
-  for (int index = 0; index < 2000; ++index) create_directory(top, std::to_string(index), 2);
+  for (int index = 0; index < 4000; ++index) create_directory(top, std::to_string(index), 2);
   const DirectoryEntry last =
       run(client_->read_directory({}, top, 0, kMaxPageEntries)).value().entries.back();
   create_file(last.id, "result", "content");
   move_tree(scratch_);
   remove_tree(last.id, "result");
   ASSERT_NE(run(client_->get_quotas({}, last.id)).value().project_id, project_);
-  ASSERT_TRUE(run(client_->rename({}, top, last.name, top, "done", RenameMode::kReplace)));
-  EXPECT_THAT(list_paths({"/lab"}), ElementsAre("/lab/top/done/result"));
+  ASSERT_TRUE(run(client_->rename({}, top, last.name, lab_, "done", RenameMode::kReplace)));
+  EXPECT_THAT(list_paths({"/lab"}), ElementsAre("/lab/done/result"));
 }
 
 TEST_F(MovedTreeTrashTest, EntryLeavesTheTrashOfTheFormerProject) {
