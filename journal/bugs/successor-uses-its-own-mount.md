@@ -8,6 +8,7 @@
 
 **Fix.** The command refuses a standard descriptor or a mapping on the mount, and a config file or key whose path leads through the mountpoint, also by a symbolic link. That now holds for a new mount too.
 It removes such paths from every variable of its environment, and children start in `/`. The archive's paths follow `/proc/self/exe`. A removed archive still leaves no successor.
-The first version resolved the paths of all variables, and a reviewer (a model) showed that the command then hung if `HOME` was on a blocked mount. Only the loader's paths are resolved now, and the others are compared as text.
+The first version resolved the paths of all variables, and a reviewer (a model) showed that the command then hung if `HOME` was on a blocked mount. The second resolved only the loader's paths, and another reviewer (a model) showed that no successor started if `OPENSSL_CONF` or `TZ` reached the mount through a symbolic link: libcrypto and the C library open those at start.
+Now the variables that the loader and those libraries read are resolved, and the others are compared as text. The command still blocks if one of the former names a path on another blocked mount.
 
-**Test.** `RefusesFilesOnItsOwnMount`, `IgnoresABlockedMountInItsEnvironment`, `SuccessorSearchesNoLibraryOnItsMount`, and `SuccessorsStartFromARenamedArchive`.
+**Test.** `RefusesFilesOnItsOwnMount`, `IgnoresABlockedMountInItsEnvironment`, `SuccessorSearchesNoLibraryOnItsMount`, `SuccessorOpensNoLibrarySettingsOnItsMount`, and `SuccessorsStartFromARenamedArchive`.

@@ -9,6 +9,7 @@
 #include <deque>
 #include <fstream>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -49,6 +50,13 @@ bool leads_through(const fs::path& path, const fs::path& mountpoint) {
     directory = next;
   }
   return false;
+}
+
+// Returns whether the loader, libcrypto or the C library opens the paths in the variable `name`
+// while a successor starts and connects.
+bool is_library_variable(std::string_view name) {
+  return name.starts_with("LD_") || name.starts_with("OPENSSL_") || name == "TZ" ||
+         name == "TZDIR" || name == "HOSTALIASES" || name == "RESOLV_HOST_CONF";
 }
 
 [[noreturn]] void refuse_file(std::string_view file) {
@@ -96,8 +104,8 @@ void remove_environment_paths(const fs::path& mountpoint) {
     }
     std::erase_if(elements, [&](const std::string& element) {
       if (!element.starts_with('/')) return false;
-      // Resolving a path can block on any mount, but the loader has already used these.
-      if (name.starts_with("LD_")) return leads_through(element, mountpoint);
+      // Resolving a path can block on any mount, but the libraries would block on these too.
+      if (is_library_variable(name)) return leads_through(element, mountpoint);
       const fs::path path = fs::path(element).lexically_normal();
       return std::ranges::mismatch(mountpoint, path).in1 == mountpoint.end();
     });

@@ -198,6 +198,24 @@ TEST_F(TakeoverCommandTest, SuccessorSearchesNoLibraryOnItsMount) {
   EXPECT_EQ(read_content(b / "f"), "buffered");
 }
 
+TEST_F(TakeoverCommandTest, SuccessorOpensNoLibrarySettingsOnItsMount) {
+  const fs::path link = cluster->get_scratch_directory() / "home";
+  fs::create_directory_symlink(a, link);
+  write_text_file(a / "settings", "");
+  pid_t daemon = mount_a->get_pid();
+  for (const char* variable : {"OPENSSL_CONF", "TZ"}) {
+    Arguments command = make_tetherfs_command({"mount", "--takeover", "--timeout-seconds", "60",
+                                               "--config", cluster->get_client_config(), a});
+    command.insert(command.begin(),
+                   {"env", fmt::format("{}={}/settings", variable, link.string())});
+    ASSERT_THAT(run_command(command), has_exit_status(0)) << variable;
+    daemon = wait_for_daemon(a, daemon);
+    kill(daemon, SIGKILL);
+    daemon = wait_for_daemon(a, daemon);
+    EXPECT_THAT(list_names(a), testing::ElementsAre("settings")) << variable;
+  }
+}
+
 // The command is that of packaging/archive/launcher.sh.
 TEST_F(TakeoverCommandTest, SuccessorsStartFromARenamedArchive) {
   const fs::path root = cluster->get_scratch_directory() / "release";
