@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/support/command_matchers.h"
 #include "cluster/support/test_cluster.h"
 
@@ -42,14 +43,29 @@ TEST_F(ArgumentTest, DiskPathMustBeUtf8) {
   EXPECT_EQ(read_text_file(config), previous_text);
 }
 
-TEST_F(ArgumentTest, ErrorNamesTheLimitOfGroups) {
-  if (geteuid() != 0) GTEST_SKIP() << "setting groups requires root";
+CommandResult list_root_with_groups(const TestCluster& cluster, int group_count) {
   std::string groups = "3000";
-  for (int group = 3001; group <= 4024; ++group) groups += "," + std::to_string(group);
+  for (int index = 1; index < group_count; ++index) groups += "," + std::to_string(3000 + index);
   Arguments command =
       make_tetherfs_command({"fs", "ls", "/", "--config", cluster.get_client_config()});
   command.insert(command.begin(), {"setpriv", "--groups", groups});
-  EXPECT_THAT(run_command(command), has_failure(1, "has 1025 supplementary groups"));
+  return run_command(command);
+}
+
+TEST_F(ArgumentTest, ErrorNamesTheLimitOfGroups) {
+  if (geteuid() != 0) GTEST_SKIP() << "setting groups requires root";
+  EXPECT_THAT(list_root_with_groups(cluster, 1025),
+              has_failure(1, "has 1025 supplementary groups"));
+}
+
+class KnownIssueGroupLimitTest : public ArgumentTest {};
+
+TEST_F(KnownIssueGroupLimitTest, CommandRefusesAUserWithOver1024Groups) {
+  if (geteuid() != 0) GTEST_SKIP() << "setting groups requires root";
+  ASSERT_THAT(list_root_with_groups(cluster, 1024), has_exit_status(0));
+  expect_known_issue(testing::Value(list_root_with_groups(cluster, 1025),
+                                    has_failure(1, "has 1025 supplementary groups")),
+                     "fs ls refuses 1025 groups");
 }
 
 }  // namespace

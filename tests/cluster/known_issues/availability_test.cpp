@@ -1,0 +1,148 @@
+// Expected failures in which a fault fails or blocks calls that do not depend on it.
+#include <dirent.h>
+#include <sys/mman.h>
+
+#include <future>
+#include <memory>
+#include <vector>
+
+#include <absl/cleanup/cleanup.h>
+#include <gmock/gmock.h>
+
+#include "cluster/known_issues/known_issue.h"
+#include "cluster/mount/support/expired_lock_fixture.h"
+#include "cluster/mount/support/mount_name_fixture.h"
+#include "cluster/support/cluster_access.h"
+#include "cluster/support/command_matchers.h"
+#include "cluster/support/run_as.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class KnownIssueLockFenceTest : public MountExpiredLockTest {};
+
+TEST_F(KnownIssueLockFenceTest, IdleHolderFailsTheChangesOfAnotherUser) {
+  if (geteuid() != 0) GTEST_SKIP() << "another user requires root";
+  const Credentials user{.uid = 1001, .gid = 2001};
+  const auto create_as_user = [&](const char* name) {
+    int error = -1;
+    run_as(user, [&] { error = get_errno(mkdir((a / "home" / name).c_str(), S_IRWXU)); });
+    return error;
+  };
+  fs::create_directory(a / "home");
+  ASSERT_EQ(get_errno(chown((a / "home").c_str(), user.uid, user.gid)), 0);
+  const auto holder = std::async(std::launch::async, [&] {
+    return run_command({"flock", a / "lock", "bash", "-c",
+                        R"(mkdir "$1/locked"; until [ -d "$1/done" ]; do sleep 0.05; done)",
+                        "holder", b});
+  });
+  const absl::Cleanup stop_holder = [&] {
+    fs::create_directory(b / "done");
+    holder.wait();
+  };
+  ASSERT_TRUE(wait_until([&] { return fs::exists(b / "locked"); }));
+  ASSERT_EQ(create_as_user("before"), 0);
+  expire_lock_of_a("lock");
+  expect_known_issue(create_as_user("after") == EIO, "mkdir gives EIO");
+}
+
+class KnownIssueFalseErrorTest : public MountNameTest {
+ protected:
+  KnownIssueFalseErrorTest() : MountNameTest({"--partitions", "1"}) {}
+};
+
+TEST_F(KnownIssueFalseErrorTest, RefusedLogLineFailsALaterCommandThatWritesNothing) {
+  constexpr const char* kScript = R"(
+    log=$1; shift
+    "$@" --bytes 4K >/dev/null || exit 2
+    exec 3>&1 >"$log"
+    sleep 0 || exit 3
+    seq 10000 2>/dev/null && exit 4
+    "$@" --bytes none >/dev/null || exit 5
+    LC_ALL=C sleep 0 2>&3)";
+  Arguments command = make_tetherfs_command(
+      {"quota", "set", "--uid", "0", "--config", cluster->get_admin_config()});
+  command.insert(command.begin(), {"bash", "-c", kScript, "job", a / "log"});
+  const CommandResult result = run_command(command);
+  ASSERT_THAT(result.exit_status, testing::AnyOf(0, 1)) << result;
+  expect_known_issue(result.output == "sleep: write error: Disk quota exceeded\n",
+                     "sleep gets EDQUOT when it closes its standard output");
+}
+
+TEST_F(KnownIssueFalseErrorTest, CrashOfAReaderWithAMappingFailsARenameAboveItsFile) {
+  create_directories({"current"});
+  write_text_file(b / "current/database", "x");
+  const FileDescriptor file = open_file(a / "current/database", O_RDWR);
+  void* address = mmap(nullptr, 1, PROT_READ, MAP_SHARED, file.get(), 0);
+  ASSERT_NE(address, MAP_FAILED);
+  const absl::Cleanup unmap_file = [&] { munmap(address, 1); };
+  ASSERT_EQ(*static_cast<const char*>(address), 'x');
+  mount_a->kill_daemon();
+  expect_known_issue(try_rename(b / "current", b / "previous") == EIO, "rename gives EIO");
+}
+
+// Reads `stream` to its end, and returns 0 or the errno value.
+int read_remaining_entries(DIR* stream) {
+  errno = 0;
+  while (readdir(stream) != nullptr) errno = 0;
+  return errno;
+}
+
+TEST_F(KnownIssueFalseErrorTest, TakeoverFailsAListingWhoseStateTheServersHaveDiscarded) {
+  cluster->stop();
+  set_config_value(*cluster, 1, "cache_mebibytes", "8");
+  cluster->start();
+  const fs::path source = cluster->get_scratch_directory() / "source";
+  fs::create_directory(source);
+  for (int index = 0; index < 5000; ++index) write_text_file(source / std::to_string(index), "");
+  const auto import_source = [&](const char* target) {
+    return run_tetherfs({"fs", "import", "--config", cluster->get_client_config(), source, target});
+  };
+  ASSERT_THAT(import_source("/inputs"), has_exit_status(0));
+  using DirectoryStream = std::unique_ptr<DIR, int (*)(DIR*)>;
+  const DirectoryStream stream(opendir((a / "inputs").c_str()), closedir);
+  const DirectoryStream control_stream(opendir((a / "inputs").c_str()), closedir);
+  for (DIR* reader : {stream.get(), control_stream.get()}) {
+    ASSERT_NE(reader, nullptr);
+    ASSERT_NE(readdir(reader), nullptr);
+  }
+  write_text_file(a / "inputs/new", "");
+  // These changes exceed the history in memory and the 16,384 stored undo records.
+  for (const char* target : {"/1", "/2", "/3", "/4", "/5"})
+    ASSERT_THAT(import_source(target), has_exit_status(0));
+  ASSERT_EQ(read_remaining_entries(control_stream.get()), 0);
+  mount_a->replace_daemon(*cluster);
+  expect_known_issue(read_remaining_entries(stream.get()) == EIO, "readdir gives EIO");
+}
+
+class KnownIssueSealedOutageTest : public KnownIssueFalseErrorTest {
+ protected:
+  KnownIssueSealedOutageTest() { server_count = 3; }
+};
+
+TEST_F(KnownIssueSealedOutageTest, PathThroughTheTopDirectoryWaitsForALeader) {
+  create_directories({"top/inner"});
+  write_text_file(b / "top/inner/file", "content");
+  ASSERT_THAT(run_tetherfs({"fs", "seal", "--config", cluster->get_client_config(), "/top"}),
+              has_exit_status(0));
+  const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
+  const fs::path path = mount.get_path() / "inner/file";
+  const FileDescriptor directory = open_file(path.parent_path(), O_RDONLY);
+  ASSERT_EQ(try_stat(path), 0);
+  cluster->kill_server(1);
+  cluster->kill_server(2);
+  std::future<int> error;
+  // Calls succeed until the cached attributes of the top directory expire.
+  expect_known_issue_in_any_round("stat blocks", [&](const std::string& /*name*/) {
+    error = std::async(std::launch::async, try_stat, path);
+    return error.wait_for(std::chrono::seconds(3)) == std::future_status::timeout;
+  });
+  EXPECT_EQ(try_fstat(directory), 0);
+  cluster->start();
+  EXPECT_EQ(error.get(), 0);
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
