@@ -10,6 +10,7 @@ The WAL index then listed frames that the log lacked.
 the same holds for a file whose name ends in `-journal` or `-wal`. The name comes from the creation, or from one query per descriptor. A name that cannot be read counts as a match.
 
 A later tester (a model) showed the same loss with SQLite's `unix-dotfile` VFS, which takes no file lock. An `O_RDWR` descriptor therefore needs no lock for that match, and also matches by SQLite's header.
+The `open` makes that match. At first the first write did, which then could not be buffered during an outage (`MountMappedStoreTest.BlockedEvictionsDelayNoOtherFile`).
 Its first `write` to an existing file pays for two queries.
 
 The WAL guard does not count the failures of the log. SQLite now sees each of them before it updates the index, so other connections can go on.

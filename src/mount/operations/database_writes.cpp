@@ -30,16 +30,15 @@ Task<bool> is_database_log(const Upcall& upcall, ObjectId file) {
   co_return path ? is_database_log_name(*path) : path.error() != Error::kStale;
 }
 
-Task<bool> has_sqlite_header(const Upcall& upcall, std::uint64_t descriptor) {
-  MountState& state = upcall.get_state();
-  Context context = vfs::FileSystem::get_context(*state.descriptors.find_open_file(descriptor));
+}  // namespace
+
+Task<bool> is_database_file(const Upcall& upcall, Context context, ObjectId file) {
+  if (co_await is_database_log(upcall, file)) co_return true;
   context.timeout = kPathLookupTimeout;
-  const auto content = co_await state.client.read(context, state.descriptors.get_object(descriptor),
-                                                  0, kSqliteHeader.size(), Via::kDescriptor);
+  const auto content =
+      co_await upcall.get_client().read(context, file, 0, kSqliteHeader.size(), Via::kDescriptor);
   co_return content ? content->data == kSqliteHeader : content.error() == Error::kUnavailable;
 }
-
-}  // namespace
 
 Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor,
                                   const vfs::WriteRequest& request) {
@@ -52,9 +51,10 @@ Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor
   if (is_readable && request.offset == 0 && request.data.starts_with(kSqliteHeader))
     is_database = true;
   if (!is_database.has_value()) {
-    bool is_match = co_await is_database_log(upcall, file);
-    if (!is_match && is_readable) is_match = co_await has_sqlite_header(upcall, descriptor);
-    is_database = is_match;
+    const Context context =
+        vfs::FileSystem::get_context(*state.descriptors.find_open_file(descriptor));
+    is_database = co_await (is_readable ? is_database_file(upcall, context, file)
+                                        : is_database_log(upcall, file));
   }
   co_return is_database.value();
 }

@@ -14,6 +14,10 @@ namespace tetherfs::mount {
   return name.ends_with("-journal") || name.ends_with("-wal");
 }
 
+// Returns whether `file` is a SQLite database or a log, or the servers do not tell. An O_RDWR open
+// asks, so that the first write through its descriptor needs no server.
+Task<bool> is_database_file(const Upcall& upcall, Context context, ObjectId file);
+
 // Returns whether `request`, a write through `descriptor`, must be stored before it returns: the
 // mount has a lock on its file, or the file is a SQLite database or a log. SQLite may also lock
 // with a directory, or not at all, and always opens its files with O_RDWR.

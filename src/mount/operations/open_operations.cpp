@@ -61,6 +61,8 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   const ObjectId id = state.nodes.get_object(node);
   const std::uint32_t access_mask = to_access_mask(flags);
   Context context = upcall.get_permitted_context(id, access_mask);
+  std::optional<bool> is_database;
+  if ((flags & O_ACCMODE) == O_RDWR) is_database = co_await is_database_file(upcall, context, id);
   auto object = co_await state.client.check_access(context, id, access_mask);
   if (object.has_error(Error::kAccessDenied)) {
     context = upcall.get_context();
@@ -81,7 +83,9 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   vfs::OpenRequest request{upcall.get_thread(), flags, std::move(context.credentials)};
   const auto descriptor = co_await state.files.open(node, *object, std::move(request));
   if (!descriptor) co_return descriptor.error();
-  co_return add_file_descriptor(upcall, *object, **descriptor);
+  const fuse_file_info reply = add_file_descriptor(upcall, *object, **descriptor);
+  state.descriptors.get_database_log_flag(reply.fh) = is_database;
+  co_return reply;
 }
 
 // For InodeCalls::call_with_descriptor.
