@@ -77,6 +77,8 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
     record_reader(services, *this, request.thread, /*reaches_end=*/!uses_direct_io_);
   services.inodes.update_open_state(inode_);
   if (can_modify_pages_) {
+    // By the first page fill, a lazy unmount may have left no path to the mount.
+    if (services.mappable_descriptor_count++ == 0) services.kernel.set_connection_pinned(true);
     // Pages without a baseline must not be mapped for writing. With direct I/O, mmap(2) drops them.
     if (inode_->mappable_descriptor_count++ == 0 && !services.has_direct_mmap())
       reset_page_version(*inode_);
@@ -105,6 +107,8 @@ OpenFile::~OpenFile() {
   record_program_release(*inode_, open_flags_);
   if (can_modify_pages_ && --inode_->mappable_descriptor_count == 0)
     drop_baselines(services_, *inode_);
+  if (can_modify_pages_ && --services_.mappable_descriptor_count == 0)
+    services_.kernel.set_connection_pinned(false);
   if (is_writable_ && --inode_->writable_descriptor_count == 0) inode_->size.clear_replaced_sizes();
   std::erase_if(inode_->readers, [this](const auto& entry) { return entry.first.second == this; });
   if (--inode_->descriptor_count == 0) {

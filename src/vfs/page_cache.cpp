@@ -83,7 +83,6 @@ void remove_baselines(Services& services, Inode& inode, std::uint64_t generation
   services.baseline_bytes -= inode.baselines.get_byte_count();
   inode.baselines.finish_eviction(generation);
   services.baseline_bytes += inode.baselines.get_byte_count();
-  services.kernel.set_connection_pinned(services.baseline_bytes > 0);
 }
 
 Task<void> evict_baselines(Services& services, InodePointer inode) {
@@ -123,7 +122,6 @@ void record_page_content(Services& services, Inode& inode, std::uint64_t offset,
   inode.baselines.record_read(offset, length, data);
   save_baselines(services, inode, offset, length);
   services.baseline_bytes += inode.baselines.get_byte_count();
-  services.kernel.set_connection_pinned(true);
   limit_baseline_memory(services);
 }
 

@@ -110,7 +110,6 @@ void restore_baselines(Services& services) {
     inode->baselines.restore_page(std::move(record));
     services.baseline_bytes += services.get_page_bytes();
   }
-  services.kernel.set_connection_pinned(services.baseline_bytes > 0);
 }
 
 }  // namespace tetherfs::vfs

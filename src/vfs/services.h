@@ -38,7 +38,8 @@ struct Services {
   runtime::StateStore* store = nullptr;
   std::function<void(NodeId)> commit_inode{};
   InodeTable inodes{loop, kernel};
-  std::size_t baseline_bytes = 0;  // Of all inodes.
+  std::size_t mappable_descriptor_count = 0;  // Of all inodes.
+  std::size_t baseline_bytes = 0;             // Of all inodes.
   bool is_evicting_baselines = false;
   std::uint64_t lock_grant_count = 0;
   runtime::TaskScope background{};  // For what must finish even if its upcall is cancelled.

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <future>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
@@ -133,6 +134,29 @@ TEST_F(MountUnidentifiedWriteTest, OverwriteAtAnEarlierSizeSucceedsAfterAStat) {
   ASSERT_EQ(pwrite(file.get(), "x", 1, 2), 1);
   ASSERT_EQ(get_errno(fsync(file.get())), 0);
   EXPECT_EQ(read_content(a / "f"), "abxd");
+}
+
+using KnownIssueUnidentifiedWriteTest = MountUnidentifiedWriteTest;
+
+TEST_F(KnownIssueUnidentifiedWriteTest, WriteFailsAfterARemoteWriteToADisjointRange) {
+  expect_known_issue_in_any_round(
+      "a blocking write(2) at the old end gives EAGAIN", [&](const std::string& name) {
+        const FileDescriptor second_half = open_file(a / name, O_CREAT | O_WRONLY | O_DSYNC);
+        const FileDescriptor first_half = open_file(b / name, O_WRONLY);
+        EXPECT_EQ(pwrite(second_half.get(), "b", 1, 1), 1);
+        return try_write(first_half, "a") == EAGAIN;
+      });
+}
+
+TEST_F(KnownIssueUnidentifiedWriteTest, LaterRemoteOverwriteDiscardsABufferedWrite) {
+  expect_known_issue_in_any_round(
+      "fsync(2) gives EIO, and the file lacks the buffered bytes", [&](const std::string& name) {
+        const FileDescriptor other_file = open_file(a / name, O_CREAT | O_WRONLY | O_DSYNC);
+        const FileDescriptor file = open_file(b / name, O_WRONLY);
+        EXPECT_EQ(try_write(file, "bbb"), 0);
+        EXPECT_EQ(pwrite(other_file.get(), "a", 1, 1), 1);
+        return get_errno(fsync(file.get())) == EIO && !read_content(a / name).starts_with('b');
+      });
 }
 
 }  // namespace

@@ -40,6 +40,18 @@ class MountWriteBackTest : public MountTest {
     return std::ranges::count(read_content(path), byte);
   }
 
+  // The root of a detached clone has the path "/".
+  [[nodiscard]] bool has_clone_of_mount_a() const {
+    std::error_code error;
+    for (const auto& thread :
+         fs::directory_iterator("/proc/" + std::to_string(mount_a->get_pid()) + "/task")) {
+      for (const char* descriptor : {"3", "4"}) {
+        if (fs::read_symlink(thread.path() / "fd" / descriptor, error) == "/") return true;
+      }
+    }
+    return false;
+  }
+
   void wait_for_exit_of_daemon_a() const {
     const ProcessReference daemon(mount_a->get_pid());
     ASSERT_TRUE(wait_until([&] { return !daemon.is_running(); }));
@@ -73,6 +85,19 @@ TEST_F(MountWriteBackTest, UnmountStoresTheWriteBackOfAnUnmappedFile) {
   ASSERT_EQ(try_rename(b / "f", b / "published"), 0);
   EXPECT_EQ(count_stored_bytes(b / "published"), kLargeFileBytes);
   wait_for_exit_of_daemon_a();
+}
+
+TEST_F(MountWriteBackTest, FileThatIsFirstMappedAfterALazyUnmountCanBePublished) {
+  if (geteuid() != 0) GTEST_SKIP() << "umount2(2) requires root";
+  {
+    const FileDescriptor file = create_sparse_file(a / "f", 1);
+    ASSERT_TRUE(wait_until([&] { return has_clone_of_mount_a(); }));
+    ASSERT_EQ(get_errno(umount2(a.c_str(), MNT_DETACH)), 0);
+    fill_mapping(SharedMapping(file, 1));
+  }
+  wait_for_exit_of_daemon_a();
+  ASSERT_EQ(try_rename(b / "f", b / "published"), 0);
+  EXPECT_EQ(read_content(b / "published"), "x");
 }
 
 TEST_F(MountWriteBackTest, AbortedConnectionMarksAMappedFileAsIncomplete) {
