@@ -18,3 +18,5 @@ The WAL guard does not count the failures of the log. SQLite now sees each of th
 **Cost.** One commit per `write` to such a file, also for programs such as HDF5 that hold a `flock` on their output. Small writes are then as slow as with `O_DSYNC`.
 
 **Tests.** `MountDatabaseCommitTest`.
+
+An earlier tester's script for expired locks expects `EIO` from the former holder's `fsync`, because its buffered write was lost. That write is now stored before it returns, so `fsync` succeeds. The script's other three checks pass.
