@@ -9,7 +9,7 @@
 #ifndef MAX_CALLS
 #define MAX_CALLS 6
 #endif
-/* Leader changes, and timeouts of mounts that are alive. */
+/* Leader changes, lost acknowledgements, and timeouts of mounts that are alive. */
 #ifndef MAX_FAULTS
 #define MAX_FAULTS 2
 #endif
@@ -19,7 +19,7 @@
 
 mtype = { IDLE, WRITING, TRUNCATING };
 /* The round of a truncation, which calls the other mount back. */
-mtype = { UNSENT, SENT, RECEIVED, FINISHED };
+mtype = { UNSENT, SENT, RECEIVED, LOST, FINISHED };
 
 typedef Mount {
   byte fence; /* As the mount believes. With 0, the file is not open. */
@@ -28,7 +28,7 @@ typedef Mount {
   mtype round = UNSENT;
   bool is_call_awaited; /* By the callback that this mount has received. */
   /* Only the properties read these. */
-  bool precedes_truncation; /* The call began before the other mount's running truncation. */
+  bool precedes_truncation; /* The call began before that truncation or its callback's answer. */
   bool is_outdated;         /* That truncation has been applied. */
   bool was_revoked;
   bool is_superseded        /* The content is that of a rerun, which followed the revocation. */
@@ -149,7 +149,9 @@ end:
   :: d_step { mounts[m].fence != 0 && CAN_RELEASE(m) -> fences[m] = 0; mounts[m].fence = 0 }
   :: d_step {
        mounts[m].fence != 0 && mounts[m].call == IDLE && call_count < MAX_CALLS ->
-       begin_call(m, WRITING)
+       begin_call(m, WRITING);
+       mounts[m].precedes_truncation =
+           mounts[OTHER(m)].round == SENT || mounts[OTHER(m)].round == LOST
      }
   :: d_step {
        mounts[m].fence != 0 && mounts[m].call == IDLE && call_count < MAX_CALLS ->
@@ -169,6 +171,17 @@ end:
   :: d_step {
        mounts[OTHER(m)].round == RECEIVED && CAN_ACKNOWLEDGE(m) -> mounts[OTHER(m)].round = FINISHED
      }
+  /* CallbackPoller::poll_partition, if the poll with the acknowledgement is lost. */
+  :: d_step {
+       mounts[OTHER(m)].round == RECEIVED && CAN_ACKNOWLEDGE(m) && fault_count < MAX_FAULTS ->
+       fault_count++;
+       mounts[OTHER(m)].round = LOST
+     }
+#ifdef ACKNOWLEDGEMENT_IS_REPEATED
+  :: d_step { mounts[OTHER(m)].round == LOST -> mounts[OTHER(m)].round = FINISHED }
+#else
+  :: d_step { mounts[OTHER(m)].round == LOST -> mounts[OTHER(m)].round = SENT }
+#endif
   /* apply_revocation */
   :: d_step {
        IS_AWAITING_FENCE(m) && mounts[m].round != UNSENT &&

@@ -97,6 +97,11 @@ Task<void> CallbackPoller::poll_partition(GroupId id, Partition& partition) {
     // A callback that finishes is acknowledged at once, by a poll that replaces this one.
     while (!response && partition.finished_callbacks.size() == finished_count)
       co_await partition.changed.wait();
+    // A repeated acknowledgement could overtake a change that has begun since the callback ended.
+    // If the leader has missed this one, it sends the callback again.
+    for (const auto& [callback_id, callback] : acknowledged) {
+      if (callback.awaits_changes()) partition.finished_callbacks.erase(callback_id);
+    }
     if (!response) continue;
     if (!*response) {
       co_await runtime::sleep_for(session_.get_loop(), kRetryDelay);

@@ -20,6 +20,7 @@ constexpr runtime::Duration kReportCheckInterval = std::chrono::milliseconds(10)
 // A barrier that is not continued for this long begins again. So does one that finds no free entry.
 constexpr Tick kBarrierLifetime = to_ticks(std::chrono::seconds(10));
 constexpr std::size_t kMaxBarrierCount = 65536;
+constexpr Tick kMaxFenceRoundDuration = to_ticks(std::chrono::seconds(2));
 
 bool has_asynchronous_unmap(const WriterTable& writers, const Object& file,
                             const Barrier& barrier) {
@@ -232,8 +233,14 @@ CallbackRounds::Round* WriterMonitor::advance_fence_round(const Object& file,
   if (!has_earlier_fence) return nullptr;
   const CallbackRounds::Key key{.file = file.id, .truncating_session = truncating_session};
   CallbackRounds::Round& round = rounds_.use_round(key, activity_.get_tick());
-  if (round.finished_number > start.round_number) return nullptr;
   if (!round.is_running()) {
+    // An outage may have delayed an acknowledgement, together with a change that began after it was
+    // sent. A second round awaits that change. There is no third, so slow holders cannot starve the
+    // truncation.
+    const bool needs_second_round =
+        round.start_tick - start.tick < kMaxFenceRoundDuration &&
+        activity_.get_tick() - round.start_tick >= kMaxFenceRoundDuration;
+    if (round.finished_number > start.round_number && !needs_second_round) return nullptr;
     hit_probe<"metadata.fence_holder_called_back">();
     rounds_.start_round(key, sessions, activity_.get_tick());
     term_.shard.counters.writer_callbacks += sessions.size();

@@ -141,6 +141,20 @@ TEST_P(FencedChangeTest, CallThatAShortOutageHasBlockedPrecedesTheRerun) {
   EXPECT_EQ(read_file(), "rerun");
 }
 
+TEST_P(FencedChangeTest, CallThatFollowsALostAcknowledgementPrecedesTheRerun) {
+  // The callback still arrives, in the reply to the pending poll.
+  disconnect_mount();
+  scope_.spawn(rerun_job());
+  simulation_.run_for(200ms);
+  scope_.spawn(change_file(GetParam()));
+  simulation_.run_for(6s);
+  reconnect_mount();
+  EXPECT_TRUE(status_);
+  if (GetParam() != "truncate_to_zero") {
+    EXPECT_EQ(read_file(), "rerun");
+  }
+}
+
 TEST_P(FencedChangeTest, CallThatFollowsATruncationSurvivesAnOutage) {
   EXPECT_LT(measure_rerun(), 1s);
   disconnect_mount();
