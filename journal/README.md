@@ -42,7 +42,6 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [A model of the Linux FUSE client in the simulator](kernel-model.md)
 - [The kernel's page cache: padding, whole-page write-back and shared memory](kernel-page-cache.md)
 - [Rules for the kernel's sizes and pages](kernel-rules.md)
-- [Lowering the kernel's size under a lease](size-leases.md)
 - [Large files](large-files.md)
 - [ReadIndex against leader leases](leader-leases.md)
 - [Suspected faults and what became of them](leads.md)
@@ -100,6 +99,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Checking file data and locks in the simulator](simulating-file-data.md)
 - [The deterministic simulator](simulator.md)
 - [What grows with the cluster](sixty-servers.md)
+- [Lowering the kernel's size under a lease](size-leases.md)
 - [A slow server is a failed one](slow-servers.md)
 - [Refilling a server with table files](snapshot-tables.md)
 - [Stalls under load, and a server's return](stalls.md)
