@@ -179,6 +179,27 @@ TEST_F(WriterMarkTest, FailureMarkRefusesOnlyItsSessionUntilThePublication) {
   EXPECT_TRUE(send(make_publication(host)));
 }
 
+using KnownIssueWriterMarkTest = WriterMarkTest;
+
+// A mount of release 0.2.0 names no session in its truncation, and its successor names it in
+// renames.
+TEST_F(KnownIssueWriterMarkTest, FailureMarkSurvivesTheRerunOfAnEarlierRelease) {
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  ASSERT_TRUE(send_update(Update::REPORT_LOSS));
+  proto::Request truncation = make_truncation();
+  Update registration = make_update(Update::REGISTER);
+  registration.set_registration(2);
+  *truncation.mutable_mutation()->mutable_set_attributes()->mutable_writer() = registration;
+  ASSERT_TRUE(send(truncation));
+  registration.set_action(Update::RELEASE);
+  ASSERT_TRUE(send(make_write(registration, "rerun")));
+  ASSERT_TRUE(list_writers().files().empty());
+  proto::WriterHost host = make_host("writer");
+  host.set_publisher_session(kSession);
+  EXPECT_TRUE(send(make_publication(host)).has_error(Error::kWriteLost))
+      << "the known issue is gone: replace this test and its entry";
+}
+
 TEST_F(WriterMarkTest, DelayedReleaseDoesNotEndALaterFence) {
   ASSERT_TRUE(send(make_fence_action(proto::WriterFence::ACQUIRE, /*number=*/2)));
   ASSERT_TRUE(send(make_fence_action(proto::WriterFence::ACQUIRE)));

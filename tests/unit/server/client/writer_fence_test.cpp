@@ -166,6 +166,19 @@ TEST_P(FencedChangeTest, CallThatFollowsATruncationSurvivesAnOutage) {
   EXPECT_NE(read_file(), "rerun");
 }
 
+using KnownIssueWriterFenceTest = WriterFenceTest;
+
+TEST_F(KnownIssueWriterFenceTest, RevokedIdleDescriptorFailsTheRenameOfItsDirectory) {
+  disconnect_mount();
+  run_task(rerun_job());
+  reconnect_mount();
+  descriptor_.reset();
+  simulation_.run_for(10s);
+  EXPECT_TRUE(run_task(mount_->rename({}, kRootId, "job", kRootId, "done", RenameMode::kReplace))
+                  .has_error(Error::kWriteLost))
+      << "the known issue is gone: replace this test and its entry";
+}
+
 TEST_F(WriterFenceTest, FenceOfASilentMountDelaysNoOpenRenameOrSeal) {
   disconnect_mount();
   const runtime::Duration start_time = simulation_.get_time();
