@@ -18,3 +18,26 @@ Each was seen once or only read. Those that became fixes have a file of their ow
 | An earlier release's root-squashed mount gets `EIO` during a `chmod` | Not reproduced in 3,016 reads on a mount of 41a3df7. It stays a known issue, because [the first case](bugs/chmod-fails-squashed-read.md) failed only about one read in a thousand |
 | A paused opener of LMDB loses a commit if `lock.mdb` was empty | With LMDB's system calls, it maps old pages of the data file under its exclusive lock (`KnownIssueLmdbTest`). LMDB itself was not run |
 | A starved caller in another PID namespace restores an old size | Reproduced on a covered mount (`KnownIssueOldSizeTest`). The case after 2 s was not run: it needs a runnable thread that gets no processor for that long, which would starve other tests too |
+
+## Not tried after the fixes of release 0.3.0
+
+Independent testers (models) named these, and had no time for them. The fixes that answered their first finds have had little independent testing.
+
+- `sweep_chunks` deletes confirmed chunks. Try it with trashed and open, unlinked files, and during a second recovery.
+- Two truncations to zero that compete while their mounts reconnect unevenly. A fence's release on a full disk, and fences across a forced recovery.
+- A cut-off replica answers for sealed names without a leader. Try that with a revocation, a removal and a forced recovery.
+- A partition that `add-server` creates has no trash policy or quota until its first usage report.
+- A repeated `fs seal` skips sealed files, so it may accept an outside hard link. Random partial recoveries left a `link_mismatch` and an `unsealed_entry`.
+- A killed restore's late requests may change its rerun's tree. One unreadable file ends a whole restore.
+- After `authority/` is restored from a backup, later keys can be neither listed nor revoked (seen once).
+- `link_node` skips its check of a remotely changed owner for uid 0 without capabilities.
+- `fs import` removes every temporary name of the earlier form, perhaps also that of a running import of 34beb6b2.
+- `/var/tmp` on a device-mapper or NBD disk that the mount backs is not recognized.
+- No mount fix ran with a daemon that is not root, and the autofs map ran with no automounter.
+
+A reviewer (a model) found these replaced tests weaker or narrower:
+
+- `FragmentsRemainUntilEveryReplicaHasLoggedTheirRelease` no longer has its server declared lost. `IdleClientRestoresFromNewPartitions` restores `/` instead of `/lab`.
+- `BlockedCloseOfARunningProcessKeepsWritesAfterAnUnseenTruncation` lets polls through during the truncation.
+- The planted searches of `resizes` try 4,000 seeds instead of 400.
+- No test has a mount that was inherited from 34beb6b2 with an overlay's upper layer, or with ACLs off.

@@ -1,6 +1,6 @@
 # A revoked idle descriptor blocks a directory's rename, and nothing names the file
 
-Found by an independent tester (a model). Open, and without a test.
+Found by an independent tester (a model). Open. `KnownIssueWriterFenceTest` shows it.
 
 **Symptom.** A mount with an idle writable descriptor is cut off for 20 s while another mount truncates the file to zero. The `close` succeeds. A rename of a directory above the file on the first mount then gives `EIO`, and neither its log nor `fs incomplete list` names the file.
 
