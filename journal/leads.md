@@ -41,3 +41,5 @@ A reviewer (a model) found these replaced tests weaker or narrower:
 - `BlockedCloseOfARunningProcessKeepsWritesAfterAnUnseenTruncation` lets polls through during the truncation.
 - The planted searches of `resizes` try 4,000 seeds instead of 400.
 - No test has a mount that was inherited from 34beb6b2 with an overlay's upper layer, or with ACLs off.
+- `QueryThatDoesNotEndTheBurstGrantsNoAttributes` has no replacement, and only the fuzzer sends `WriteRequest.attribute_changes`. The servers keep both for mounts of 34beb6b2.
+- The rename test of `buffered_file_test.cpp` counts only mutations, and `ExclusiveWriterTest` checks sizes but no bytes.
