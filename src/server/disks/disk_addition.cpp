@@ -49,8 +49,9 @@ class AdditionPlan {
       id = read_disk_id(config_, directory);
       keeps_files = id.has_value();
     } catch (const CorruptDiskIdentityError&) {
-      // Only the path then tells whose disk it is. The files of a foreign disk would be deleted.
       if (!is_path_of_retired_disk(directory)) throw;
+      // The server would delete the files of a foreign disk.
+      validate_disk_owner(config_, directory);
     }
     const bool is_listed = std::erase(directories_, directory) > 0;
     if (std::ranges::count(added_directories_, directory) > 0) {

@@ -54,7 +54,29 @@ bool is_present(const fs::path& path) {
   return false;
 }
 
+bool is_space_error(const std::system_error& error) {
+  return error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+}
+
 void run_operation(std::uint64_t /*byte_count*/, DiskOperation operation) { operation(); }
+
+// The name holds all the information, so no corruption of a file's content affects it.
+std::string get_owner_file_name(const ServerConfig& config) {
+  return fmt::format("owner-{}-{}", format_config_id(to_underlying(config.file_system)),
+                     to_underlying(config.server));
+}
+
+void create_owner_file(const ServerConfig& config, runtime::Disk& root) {
+  const std::string name = get_owner_file_name(config);
+  if (root.has_file(name)) return;
+  try {
+    root.open_file(name)->sync();
+    root.sync_directory();
+  } catch (const std::system_error& error) {
+    // A full disk must stay readable. The next attachment repeats the creation.
+    if (!is_space_error(error)) throw;
+  }
+}
 
 // The descriptors and directories of an open disk.
 class DiskDirectory {
@@ -67,6 +89,7 @@ class DiskDirectory {
       if (errno != EWOULDBLOCK) throw_errno("lock", path);
       throw_error(path, "the disk is in use under another path, or by another process");
     }
+    create_owner_file(config, *guarded_root_);
     // After a crash of the process, a chunk's name may not be durable yet.
     if (::syncfs(descriptor_.get()) != 0) throw_errno("sync the file system of", path);
     chunks_ =
@@ -100,7 +123,7 @@ class DiskDirectory {
       file->write_at(0, "\n");
       file->sync();
     } catch (const std::system_error& error) {
-      if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) throw;
+      if (!is_space_error(error)) throw;
     }
   }
 
@@ -150,6 +173,15 @@ std::optional<chunk::DiskId> read_disk_id(const ServerConfig& config, const fs::
                             identity.server(), to_underlying(config.server)));
   }
   return identity.id();
+}
+
+void validate_disk_owner(const ServerConfig& config, const fs::path& directory) {
+  const std::string name = get_owner_file_name(config);
+  if (is_present(directory / name)) return;
+  throw_error(directory,
+              fmt::format("{} is corrupt and there is no file {}, so the disk may hold the chunks "
+                          "of another server or cluster; mount the disk of server {} at this path",
+                          kDiskIdentityFileName, name, to_underlying(config.server)));
 }
 
 chunk::DiskId write_new_disk_id(const ServerConfig& config, const fs::path& directory) {

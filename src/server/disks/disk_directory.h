@@ -25,6 +25,9 @@ class CorruptDiskIdentityError : public SetupError {
 [[nodiscard]] std::optional<chunk::DiskId> read_disk_id(const ServerConfig& config,
                                                         const std::filesystem::path& directory);
 
+// Throws unless the server of `config` has attached `directory`, whose identity file is corrupt.
+void validate_disk_owner(const ServerConfig& config, const std::filesystem::path& directory);
+
 // Durably gives `directory` a new random id, which it returns.
 chunk::DiskId write_new_disk_id(const ServerConfig& config, const std::filesystem::path& directory);
 

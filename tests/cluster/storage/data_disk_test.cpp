@@ -233,6 +233,34 @@ TEST_F(DataDiskTest, DiskWithACorruptIdentityIsAddedAgainWithItsChunks) {
   expect_intact_files();
 }
 
+TEST_F(DataDiskTest, AdditionRefusesAForeignDiskWithACorruptIdentity) {
+  cluster_.emplace();
+  const fs::path own_path = cluster_->get_scratch_directory() / "own";
+  const fs::path foreign_path = cluster_->get_scratch_directory() / "foreign";
+  for (const auto& [server, path] : {std::pair(1, own_path), std::pair(2, foreign_path)}) {
+    fs::create_directory(path);
+    ASSERT_THAT(run_disk_add(*cluster_, server, {"--allow-shared-file-system", path}),
+                has_exit_status(0));
+  }
+  ASSERT_TRUE(write_files(5));
+  cluster_->stop();
+  fs::remove_all(own_path);
+  fs::rename(foreign_path, own_path);
+  write_text_file(own_path / "disk-identity", "corrupt identity");
+  cluster_->start();
+  ASSERT_TRUE(wait_for_problem("run disk fail and then disk add"));
+  const nlohmann::json disks =
+      nlohmann::json::parse(run_disk_command(*cluster_, {"list", "--json"}).output).at("disks");
+  const auto entry = std::ranges::find_if(
+      disks, [&](const nlohmann::json& disk) { return disk["path"] == own_path.string(); });
+  ASSERT_NE(entry, disks.end());
+  ASSERT_THAT(run_disk_command(*cluster_, {"fail", entry->at("id")}), has_exit_status(0));
+
+  EXPECT_THAT(run_disk_add(*cluster_, 1, {"--allow-shared-file-system", own_path}),
+              has_failure(1, "may hold the chunks of another server"));
+  EXPECT_EQ(read_text_file(own_path / "disk-identity"), "corrupt identity");
+}
+
 TEST_F(DataDiskTest, WritesKeepThreeCopiesUntilOneServerIsFull) {
   cluster_.emplace(3, Arguments{"--orphan-grace-seconds=1"});
   const LoopDisk& small_disk = add_disk(1, 64);
