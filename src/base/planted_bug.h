@@ -64,6 +64,8 @@ enum class PlantedBug : std::uint8_t {
   kWriteAfterLoss,
   kLossReportedLate,
   kFailedJobPublishesRerun,
+  kRevokedFencePasses,
+  kNoFenceCallback,
   kOnlyLockedFileFenced,
   kUnlockSkipsOtherFiles,
   kLockExpiresWithoutConflict,

@@ -73,6 +73,8 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"open-skips-barrier", PlantedBug::kOpenSkipsBarrier},
       {"write-after-loss", PlantedBug::kWriteAfterLoss},
       {"loss-reported-late", PlantedBug::kLossReportedLate},
+      {"revoked-fence-passes", PlantedBug::kRevokedFencePasses},
+      {"no-fence-callback", PlantedBug::kNoFenceCallback},
       {"failed-job-publishes-rerun", PlantedBug::kFailedJobPublishesRerun},
       {"no-reply-discard", PlantedBug::kNoReplyDiscard},
       {"lowering-without-size-lease", PlantedBug::kLoweringWithoutSizeLease},
