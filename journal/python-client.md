@@ -31,21 +31,17 @@ A failed `pickle.dump` drops its argument at the same instruction as a successfu
 | `close` while a new exception is handled | Discarded | `sys.exc_info` shows it through any wrapper |
 | The same, outside an `__exit__` that has received the exception | Also raises it again | An `except` clause could continue. In `finally` it changes nothing. Raising in `__exit__` would keep `open_files` from closing its other files |
 | The exception is `GeneratorExit`, `StopIteration` or `SystemExit(0)` | Kept under another name. `close` raises `OSError` | They end successful and failed writers alike: a generator is also closed when its producer fails. The file's own `with` block only warns, since it never published in this case |
-| Dropped | Discarded, with a warning that no filter hides. It fails a transaction | This is the documented rule of the first release. A copy beside the name was read by `table/*` |
+| Dropped | Discarded, with a warning that no filter hides. It fails a transaction, [and its process or task](bugs/fsspec-released-output.md) | A copy beside the name was read by `table/*`, and a file under an unused name would publish a failed writer's output |
 | DuckDB writes gzip, zstd or an export's script | Refused, with an error that names the mount | It never closes those, so they never worked. The query now fails |
 | DuckDB closes a file | Published, whatever `sys.exc_info` says | It closes only after a success, from any of its threads |
 
 DuckDB has no Python frames and passes only a URL and a mode, so it is recognized by its extension module on the native stack. That decides only
 about an error. If it is not recognized, the rule for a dropped file applies, and nothing partial is published.
 
-The exit status 120 for a lost output is gone. It did not reach `multiprocessing` workers. Applied to every dropped file, it would fail programs that
-catch an exception and rely on the documented discard. So Python code that forgets `close` still gets only the warning.
-
 Three kinds of program that worked with the first release now get an error, because each makes the calls of a failed writer: a `close` in an `except`
 clause, a wrapper in a generator that is closed, and a file that is not closed within its transaction, whose wrapper may hold pending bytes.
 
 `pyarrow.fs.copy_files` ignores the error of `close`, and writes blocks of one length. Its files are stored at each write until the lengths differ.
-pyarrow's worker threads do not show their caller, so they all get that. An unclosed compressed stream of pyarrow hides an error of its last writes,
-because its destructor only prints the error of `close`.
+pyarrow's worker threads do not show their caller, so they all get that. An error of their `close` fails the process, like a dropped file.
 
 Only the calling thread's frames are read. Under 16 threads, Python 3.11.2 returned a string as the `f_back` of another thread's frame.

@@ -136,6 +136,13 @@ int tetherfs_commit_publication(struct TetherfsPublication* publication, int fla
 // Removes the file unless it was renamed. Frees `publication` even if that fails.
 int tetherfs_close_publication(struct TetherfsPublication* publication);
 
+#define TETHERFS_UNFINISHED_OUTPUT_STATUS 120
+
+// For bindings whose finalizers cannot report an error. Adds `count`, which may be negative, to a
+// counter of the process. While that is positive, exit(0) ends the process with
+// TETHERFS_UNFINISHED_OUTPUT_STATUS. A forked child starts at 0. Do not unload the library later.
+void tetherfs_add_unfinished_outputs(int count);
+
 #ifdef __cplusplus
 }
 #endif

@@ -8,6 +8,7 @@ import fsspec
 import pytest
 
 import tetherfs
+from tetherfs import unfinished_outputs
 from tetherfs.file_system import TetherFileSystem
 
 # An installed package does this through its entry point.
@@ -59,6 +60,14 @@ def cluster(tmp_path_factory):
         yield cluster
     finally:
         cluster.run_command("cluster", "stop", cluster.directory)
+
+
+@pytest.fixture(autouse=True)
+def forget_dropped_outputs():
+    """Some tests drop outputs, which would change pytest's own exit status."""
+    yield
+    for registration in list(unfinished_outputs._registrations):
+        registration.remove()
 
 
 @pytest.fixture

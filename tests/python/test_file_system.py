@@ -142,24 +142,35 @@ def test_move_to_an_absent_directory(file_system, directory, source, expected_pa
     assert read_tree(file_system, directory) == {expected_path: "run.tmp/file"}
 
 
-def test_repeated_removal_removes_no_other_file(file_system, client, directory):
-    name = "reads[1]"
-    create_files(file_system, directory, [name, "reads1"])
-    file_system.rm(f"{directory}/{name}")
+@pytest.mark.parametrize("name, is_list", [("reads[1]", False), ("reads?", False),
+                                           ("reads?", True), ("reads*", True)])
+@pytest.mark.parametrize("is_move", [False, True])
+def test_repeated_removal_removes_no_other_file(file_system, client, directory, name, is_list,
+                                                is_move):
+    def remove_name():
+        operand = [f"{directory}/in/{name}"] if is_list else f"{directory}/in/{name}"
+        if is_move:
+            file_system.mv(operand, [f"{directory}/out"] if is_list else f"{directory}/out")
+        else:
+            file_system.rm(operand)
+
+    create_files(file_system, f"{directory}/in", [name, "reads1"])
+    remove_name()
     with pytest.raises(FileNotFoundError):
-        file_system.rm(f"{directory}/{name}")
-    assert client.listdir(directory) == ["reads1"]
+        remove_name()
+    assert client.listdir(f"{directory}/in") == ["reads1"]
 
 
-@pytest.mark.parametrize("name", ["reads*", "reads?"])
-def test_removal_refuses_a_name_that_is_also_a_pattern(file_system, client, directory, name):
-    create_files(file_system, directory, [name, "reads1"])
-    with pytest.raises(ValueError, match="also matches"):
-        file_system.rm(f"{directory}/{name}")
-    file_system.rm(f"{directory}/reads1")
-    file_system.rm(f"{directory}/{name}")
+def test_removal_refuses_a_name_that_is_also_a_pattern(file_system, client, directory):
+    create_files(file_system, directory, ["reads*"])
+    with pytest.raises(ValueError, match="also an existing name"):
+        file_system.rm(f"{directory}/reads*")
     create_files(file_system, directory, ["reads1", "reads2"])
-    file_system.rm(f"{directory}/{name}")
+    with pytest.raises(ValueError, match="also an existing name"):
+        file_system.rm(f"{directory}/reads*")
+    file_system.rm([f"{directory}/reads*"])
+    assert sorted(client.listdir(directory)) == ["reads1", "reads2"]
+    file_system.rm(f"{directory}/reads*")
     assert client.listdir(directory) == []
 
 

@@ -10,6 +10,7 @@ import io
 import pickle
 import subprocess
 import sys
+import textwrap
 import warnings
 
 import fsspec
@@ -165,6 +166,13 @@ def test_duckdb_closes_in_a_thread_that_handles_an_exception(file_system, client
     assert read_file(client, old_file) == b"data"
 
 
+def test_duckdb_gets_the_size_of_its_open_file(file_system, old_file, call_from_duckdb):
+    with call_from_duckdb(file_system.open, f"tetherfs://{old_file}", "wb") as file:
+        file.write(b"0123456789")
+        assert call_from_duckdb(file_system.size, f"tetherfs://{old_file}") == 10
+        assert file_system.size(old_file) == 3
+
+
 def test_cleanup_of_duckdb_keeps_the_old_file(file_system, client, directory, old_file,
                                               call_from_duckdb):
     file = call_from_duckdb(file_system.open, f"tetherfs://{old_file}", "wb")
@@ -191,21 +199,109 @@ def full_directory(cluster, client, directory):
     return directory
 
 
-class UnreportedLossError(Exception):
-    """A process has exited with status 0, and its output is absent."""
-
-
-@pytest.mark.xfail(strict=True, raises=UnreportedLossError, reason="a finalizer cannot raise")
-def test_known_issue_unclosed_output_fails_the_process(cluster, client, directory):
-    program = f"""if True:
+def run_program(cluster, directory, body):
+    """`body` can use `file_system`, and `path`, which is that of the fixture old_file."""
+    prologue = f"""
+        import concurrent.futures, contextlib, multiprocessing, sys
         from tetherfs.file_system import TetherFileSystem
-        TetherFileSystem({cluster.config!r}).open("{directory}/file", "wb").write(b"data")
-        print("end")
+        file_system = TetherFileSystem({cluster.config!r})
+        path = "{directory}/file"
+
+        def drop_output(*_):
+            file = file_system.open(path, "wb")
+            file.write(b"data")
+
+        def keep_output_open():
+            sys.file = file_system.open(path, "wb")
+
+        def retry_output():
+            drop_output()
+            file_system.pipe_file(path, b"new")
     """
-    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
-    assert result.stdout == "end\n"
-    if result.returncode == 0 and client.listdir(directory) == []:
+    program = textwrap.dedent(prologue) + textwrap.dedent(body)
+    return subprocess.run([sys.executable, "-c", program], capture_output=True, text=True,
+                          timeout=100)
+
+
+@pytest.mark.parametrize("body, exit_status", [
+    ("drop_output()", 120),
+    ("keep_output_open()", 120),
+    ("drop_output(); sys.exit(0)", 120),
+    ("drop_output(); sys.exit(3)", 3),
+    ("drop_output(); file_system.pipe_file(path + '2', b'')", 120),
+    ("with file_system.open(path, 'wb'): sys.exit(0)", 120),
+    ("file_system.open(path, 'wb').discard()", 0),
+    ("with contextlib.suppress(KeyError), file_system.open(path, 'wb'): raise KeyError", 0)])
+def test_unclosed_output_fails_the_process(cluster, client, directory, old_file, body, exit_status):
+    result = run_program(cluster, directory, body)
+    assert result.returncode == exit_status, result.stderr
+    assert read_file(client, old_file) == b"old"
+
+
+@pytest.mark.parametrize("body", [
+    "retry_output()",
+    "drop_output(); file_system.rm(path)",
+    "import atexit; atexit.register(file_system.open(path, 'wb').close)"])
+def test_output_that_is_finished_later_does_not_fail_the_process(cluster, directory, old_file,
+                                                                 body):
+    result = run_program(cluster, directory, body)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("function, exit_status", [("drop_output", 120), ("keep_output_open", 120),
+                                                   ("retry_output", 0)])
+def test_unclosed_output_fails_only_its_worker_process(cluster, directory, function, exit_status):
+    result = run_program(cluster, directory, f"""
+        with file_system.open(path + "2", "wb"):
+            worker = multiprocessing.get_context("fork").Process(target={function})
+            worker.start()
+            worker.join()
+        print(worker.exitcode)
+    """)
+    assert (result.returncode, result.stdout) == (0, f"{exit_status}\n"), result.stderr
+
+
+@pytest.mark.parametrize("call", ["pool.apply(function)", "executor.submit(function).result()"])
+def test_unclosed_output_fails_its_task_in_a_pool(cluster, directory, call):
+    result = run_program(cluster, directory, f"""
+        context = multiprocessing.get_context("fork")
+        executor = concurrent.futures.ProcessPoolExecutor(1, context)
+        with context.Pool(1) as pool, executor:
+            for function in (drop_output, int, retry_output) * 10:
+                try:
+                    {call}
+                    print("returned")
+                except OSError as error:
+                    print(error.filename == path)
+    """)
+    assert result.stdout.split() == ["True", "returned", "returned"] * 10, result.stderr
+
+
+class UnreportedLossError(Exception):
+    """A task has returned, and its output is absent."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnreportedLossError, reason="a pool ignores exit statuses")
+def test_known_issue_output_that_outlives_its_task_fails_the_pool(cluster, client, directory):
+    result = run_program(cluster, directory, """
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            print("started")
+            pool.apply(keep_output_open)
+    """)
+    assert result.stdout == "started\n"
+    if result.returncode == 0 and "file" not in client.listdir(directory):
         raise UnreportedLossError
+
+
+def test_directory_with_a_dropped_output_is_not_moved(file_system, client, directory, old_file):
+    with pytest.warns(RuntimeWarning, match="not published"):
+        file_system.open(old_file, "wb").write(b"data")
+    for source in (directory, old_file):
+        with pytest.raises(OSError, match="not closed"):
+            file_system.mv(source, f"{directory}-final")
+    file_system.pipe_file(old_file, b"new")
+    file_system.mv(directory, f"{directory}-final")
+    assert read_directory(client, f"{directory}-final") == {"file": b"new"}
 
 
 def make_pyarrow_function(name):
@@ -223,6 +319,30 @@ def test_copy_files_of_pyarrow_gets_the_error_from_write(file_system, client, fu
     with pytest.raises(OSError, match="quota exceeded"):
         file.write(bytes(100_000))
     assert client.listdir(full_directory) == []
+
+
+def test_ignored_error_of_copy_files_fails_the_process(cluster, directory):
+    result = run_program(cluster, directory, """
+        __name__ = "pyarrow.fs"
+        def copy_files():
+            file = file_system.open(path, "wb")
+            file_system.mkdir(path)
+            with contextlib.suppress(OSError):
+                file.close()
+        copy_files()
+    """)
+    assert result.returncode == 120, result.stderr
+
+
+def test_finalizer_of_pyarrow_replaces_no_file(file_system, client, directory, old_file):
+    module = {"__name__": "pyarrow.parquet.core"}
+    exec("class Writer:\n def __del__(self): self.file.close()", module)
+    writer = module["Writer"]()
+    writer.file = make_pyarrow_function("open_output_stream")(file_system, old_file)
+    writer.file.write(b"partial")
+    with pytest.warns(RuntimeWarning, match="not published"):
+        del writer
+    assert read_directory(client, directory) == {"file": b"old"}
 
 
 def test_stream_of_pyarrow_buffers_equal_writes(file_system, directory):

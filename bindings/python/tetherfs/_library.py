@@ -14,6 +14,7 @@ HANDLE_SIZE = 51
 NO_FOLLOW = 1
 NO_REPLACE = 1
 EXCHANGE = 2
+UNFINISHED_OUTPUT_STATUS = 120
 
 
 class NativeAttributes(ctypes.Structure):
@@ -66,12 +67,14 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
     "begin_publication": [c_void_p, c_char_p, c_uint32, c_void_p, c_void_p],
     "commit_publication": [c_void_p, c_int],
     "close_publication": [c_void_p],
+    "add_unfinished_outputs": [c_int],
 }
 _RESULT_TYPES: dict[str, Any] = {
     "get_error_message": c_char_p,
     "close_client": None,
     "close_directory": None,
     "free_string": None,
+    "add_unfinished_outputs": None,
 }
 
 _library = ctypes.CDLL("libtetherfs.so.0")

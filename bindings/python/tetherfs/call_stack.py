@@ -11,12 +11,25 @@ from typing import Iterator
 
 _MAX_NATIVE_FRAME_COUNT = 64
 _libc = ctypes.PyDLL(None)
+_ARROW_DESTRUCTOR_SYMBOL = b"_ZN5arrow2io8internal19CloseFromDestructorEPNS0_13FileInterfaceE"
+_POOL_WORKER_FUNCTIONS = (("multiprocessing.pool", "worker"),
+                          ("concurrent.futures.process", "_process_worker"),
+                          ("joblib.externals.loky.process_executor", "_process_worker"))
 
 
 class _SymbolInfo(ctypes.Structure):
     """Dl_info of dladdr(3)."""
 
-    _fields_ = [("library_path", ctypes.c_char_p), ("other_fields", ctypes.c_void_p * 3)]
+    _fields_ = [("library_path", ctypes.c_char_p), ("library_address", ctypes.c_void_p),
+                ("name", ctypes.c_char_p), ("address", ctypes.c_void_p)]
+
+
+def _iterate_native_symbols() -> Iterator[_SymbolInfo]:
+    addresses = (ctypes.c_void_p * _MAX_NATIVE_FRAME_COUNT)()
+    for address in addresses[:_libc.backtrace(addresses, len(addresses))]:
+        symbol = _SymbolInfo()
+        if _libc.dladdr(ctypes.c_void_p(address), ctypes.byref(symbol)):
+            yield symbol
 
 
 def _iterate_frames(frame: FrameType | None) -> Iterator[FrameType]:
@@ -31,10 +44,29 @@ def _get_package(frame: FrameType) -> str:
 
 def is_called_by_duckdb() -> bool:
     """Returns whether DuckDB's extension module is on the native stack. It has no Python frames."""
-    addresses, symbol = (ctypes.c_void_p * _MAX_NATIVE_FRAME_COUNT)(), _SymbolInfo()
-    return any(_libc.dladdr(ctypes.c_void_p(address), ctypes.byref(symbol))
-               and os.path.basename(symbol.library_path).startswith((b"duckdb.", b"_duckdb."))
-               for address in addresses[:_libc.backtrace(addresses, len(addresses))])
+    return any(os.path.basename(symbol.library_path).startswith((b"duckdb.", b"_duckdb."))
+               for symbol in _iterate_native_symbols())
+
+
+def is_called_by_pyarrow() -> bool:
+    return any(_get_package(frame) == "pyarrow" for frame in _iterate_frames(sys._getframe(1)))
+
+
+def is_called_by_pyarrow_finalizer() -> bool:
+    """Returns whether the caller is a __del__ method of pyarrow, or a destructor of Arrow."""
+    return (any(frame.f_code.co_name == "__del__" and _get_package(frame) == "pyarrow"
+                for frame in _iterate_frames(sys._getframe(1)))
+            or any(symbol.name == _ARROW_DESTRUCTOR_SYMBOL for symbol in _iterate_native_symbols()))
+
+
+def find_pool_worker_frame() -> FrameType | None:
+    """Returns the frame of the loop that runs this thread's tasks, if it belongs to a pool."""
+    for frame in _iterate_frames(sys._getframe(1)):
+        if frame.f_code.co_name == "_bootstrap":
+            break  # The outer frames are those of the process that has forked this one.
+        if (frame.f_globals.get("__name__"), frame.f_code.co_name) in _POOL_WORKER_FUNCTIONS:
+            return frame
+    return None
 
 
 def may_be_called_by_copy_files() -> bool:

@@ -10,6 +10,7 @@ import os
 import posixpath
 import shutil
 import weakref
+from glob import has_magic
 from typing import Any, Callable, Iterator
 
 from fsspec import AbstractFileSystem
@@ -17,16 +18,18 @@ from fsspec.config import apply_config
 from fsspec.core import get_compression
 
 from tetherfs.attributes import Attributes, convert_attributes
-from tetherfs.call_stack import is_called_by_duckdb, may_be_called_by_copy_files
+from tetherfs.call_stack import (is_called_by_duckdb, is_called_by_pyarrow,
+                                 may_be_called_by_copy_files)
 from tetherfs.client import Client, resolve_config_path
 from tetherfs.errors import StaleHandleError
 from tetherfs.fsspec_duckdb import DuckdbOutputFile, check_duckdb_path
 from tetherfs.fsspec_files import (CompressedAppendFile, CompressingFile, InputFile,
-                                   PyarrowOutputFile, ReadWriteOutputFile, TextOutputFile,
-                                   WriteOnlyOutputFile)
+                                   PyarrowOutputFile, PyarrowStreamFile, ReadWriteOutputFile,
+                                   TextOutputFile, WriteOnlyOutputFile)
 from tetherfs.fsspec_moves import check_moves, is_pattern, plan_moves
 from tetherfs.fsspec_output import Output, OutputTransaction
 from tetherfs.raw_file import parse_mode
+from tetherfs.unfinished_outputs import check_no_lost_output, forget_outputs
 
 # The errors which show that a path names nothing. fsspec's own methods assume that of any error,
 # and would report a file as absent during an outage.
@@ -93,6 +96,11 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         attributes = self.client.stat(path, follow_symlinks=False)
         is_link = attributes.is_symlink()
         return _describe_object(path, self.client.stat(path) if is_link else attributes, is_link)
+
+    def size(self, path: str) -> Any:
+        """DuckDB asks for the size of its open file by the path, which is not yet the file's."""
+        file = self._find_open_duckdb_file(path)
+        return self.info(path)["size"] if file is None else file.tell()
 
     def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
         path = self._strip_protocol(path)
@@ -255,7 +263,7 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
             return file
         if compression is None and may_be_called_by_copy_files():
             return PyarrowOutputFile(raw, output)
-        return WriteOnlyOutputFile(raw, output)
+        return (PyarrowStreamFile if is_called_by_pyarrow() else WriteOnlyOutputFile)(raw, output)
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **kwargs: Any) -> None:
         with self.open(path, "xb" if mode == "create" else "wb", **kwargs) as file:
@@ -293,10 +301,14 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         _refuse_depth_limit(maxdepth)
         moves = plan_moves(self, path1, path2)
         check_moves(self, moves)
+        for source, _ in moves:
+            check_no_lost_output(self.client._config, source)
         for source, target in moves:
             self.client.rename(source, target)
+            forget_outputs(self.client._config, target)
 
     def rm_file(self, path: str) -> None:
+        forget_outputs(self.client._config, self._strip_protocol(path))
         self.client.unlink(self._strip_protocol(path))
 
     def rmdir(self, path: str) -> None:
@@ -306,10 +318,11 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         """Removes a symbolic link, and never what it points to."""
         _refuse_depth_limit(maxdepth)
         # After an error, DuckDB removes its open files. Their names still have the earlier files.
-        file = self._duckdb_files.get(self._strip_protocol(path)) if isinstance(path, str) else None
-        if file is not None and not file.closed and is_called_by_duckdb():
+        if (file := self._find_open_duckdb_file(path)) is not None:
             file.discard()
             return
+        for name in self._strip_protocol(path if isinstance(path, list) else [path]):
+            forget_outputs(self.client._config, name)
         for match in self.expand_patterns(path):
             directory, name = posixpath.split(match)
             if name in ("", ".", ".."):
@@ -334,22 +347,32 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
                 self._remove_tree(posixpath.join(path, name))
         self.client._call_function("remove_without_following", path)
 
-    def expand_patterns(self, patterns: Any) -> list[str]:
-        """Returns the operands of `rm` or `mv`. A directory follows its descendants."""
-        paths: set[str] = set()
-        for pattern in self._strip_protocol(patterns if isinstance(patterns, list) else [patterns]):
-            matches = set(self.glob(pattern) if is_pattern(pattern) else [])
-            # "directory/**" matches the directory itself only in some versions of fsspec.
-            matches.discard(pattern.removesuffix("/**") or "/")
-            if self.lexists(pattern):
-                if matches:
-                    raise ValueError(f"path {pattern!r} exists, and as a pattern it also matches "
-                                     f"{min(matches)!r}; use rm_file or client.rename")
-                matches = {pattern}
-            if not matches:
-                raise FileNotFoundError(errno.ENOENT, "no such file or directory", pattern)
-            paths |= matches
-        return sorted(paths, reverse=True)
+    def expand_patterns(self, operand: Any) -> list[str]:
+        """Returns the paths of an `operand` of `rm` or `mv`. A directory follows its descendants.
+
+        Whether it is a pattern never depends on what exists, so a repeated call means the same.
+        """
+        path = self._strip_protocol(operand)
+        if isinstance(path, list) or not is_pattern(path):
+            names = path if isinstance(path, list) else [path]
+            for name in names:
+                if not self.lexists(name):
+                    hint = "; only a single path with * is a pattern" if has_magic(name) else ""
+                    raise FileNotFoundError(errno.ENOENT, f"no such file or directory{hint}", name)
+            return sorted(set(names), reverse=True)
+        if self.lexists(path):
+            raise ValueError(f"path {path!r} is a pattern and also an existing name; pass a list "
+                             "of names")
+        # "directory/**" matches the directory itself only in some versions of fsspec.
+        matches = set(self.glob(path)) - {path.removesuffix("/**") or "/"}
+        if not matches:
+            raise FileNotFoundError(errno.ENOENT, "no such file or directory", path)
+        return sorted(matches, reverse=True)
+
+    def _find_open_duckdb_file(self, path: Any) -> DuckdbOutputFile | None:
+        """Returns None for every caller but DuckDB."""
+        file = self._duckdb_files.get(self._strip_protocol(path)) if isinstance(path, str) else None
+        return file if file is not None and not file.closed and is_called_by_duckdb() else None
 
     def _find_attributes(self, path: str, follow_symlinks: bool = True) -> Attributes | None:
         try:

@@ -9,7 +9,7 @@ from typing import IO, Any, cast
 from fsspec.compression import compr
 
 from tetherfs._library import finalize_after
-from tetherfs.call_stack import is_leaving_with_block
+from tetherfs.call_stack import is_called_by_pyarrow_finalizer, is_leaving_with_block
 from tetherfs.failure_latch import FailureLatch
 from tetherfs.fsspec_output import Output, show_warning
 from tetherfs.raw_file import BUFFER_BYTES, RawFile
@@ -123,7 +123,17 @@ class ReadWriteOutputFile(OutputFile, io.BufferedRandom):  # type: ignore[misc]
     pass
 
 
-class PyarrowOutputFile(WriteOnlyOutputFile):
+class PyarrowStreamFile(WriteOnlyOutputFile):
+    """Takes a `close` by a finalizer of pyarrow for a release: it follows a failure too."""
+
+    def close(self) -> None:
+        if self._output.is_open and is_called_by_pyarrow_finalizer():
+            self._output.release(functools.partial(io.BufferedWriter.close, self))
+        else:
+            super().close()
+
+
+class PyarrowOutputFile(PyarrowStreamFile):
     """Stores each write before it returns, as long as all earlier ones had the same length.
 
     pyarrow.fs.copy_files writes so, and ignores the error of `close`.
@@ -131,6 +141,7 @@ class PyarrowOutputFile(WriteOnlyOutputFile):
 
     def __init__(self, raw: RawFile, output: Output) -> None:
         super().__init__(raw, output)
+        output.may_ignore_close_error = True
         self._write_lengths: set[int] = set()
 
     def write(self, buffer: Any) -> int:

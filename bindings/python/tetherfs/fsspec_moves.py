@@ -8,8 +8,8 @@ Move = tuple[str, str]
 
 
 def is_pattern(path: str) -> bool:
-    """A "[" alone makes no pattern of a path that is removed or moved: file names have it."""
-    return "*" in path or "?" in path
+    """Only "*" makes a pattern of a path that is removed or moved: names have "[" and "?"."""
+    return "*" in path
 
 
 def remove_descendants(paths: list[str]) -> list[str]:
@@ -27,8 +27,14 @@ def plan_moves(file_system: Any, path1: Any, path2: Any) -> list[Move]:
     """Returns the renames of `file_system.mv(path1, path2)`, and creates their directories."""
     if isinstance(path2, list):
         return [move for source, target in list(zip(path1, path2, strict=True))
-                for move in plan_moves(file_system, source, target)]
-    sources, target = file_system.expand_patterns(path1), file_system._strip_protocol(path2)
+                for move in _plan_moves_to_target(file_system, source, target,
+                                                  file_system.expand_patterns([source]))]
+    return _plan_moves_to_target(file_system, path1, path2, file_system.expand_patterns(path1))
+
+
+def _plan_moves_to_target(file_system: Any, path1: Any, path2: Any,
+                          sources: list[str]) -> list[Move]:
+    target = file_system._strip_protocol(path2)
     if sources == [target]:
         return [(target, target)]
     # As with mv(1), "directory/" is a new name for a directory.

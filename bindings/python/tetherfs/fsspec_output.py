@@ -11,6 +11,7 @@ from fsspec.transaction import Transaction
 
 from tetherfs.client import Client
 from tetherfs.publication import Publication
+from tetherfs.unfinished_outputs import OutputRegistration
 
 CloseFunction = Callable[[], None]
 
@@ -32,11 +33,13 @@ class Output:
         self.autocommit = autocommit
         self.is_open = True
         self.has_ended = False  # It was published or discarded.
+        self.may_ignore_close_error = False  # Raising it then does not report the loss.
         self._is_stored = False
         self._client = client
         self._publication = publication
         self._process_id = os.getpid()
         self._opening_error = sys.exc_info()[1]
+        self._registration = OutputRegistration(client._config, path)
 
     def get_new_error(self) -> BaseException | None:
         """Returns the exception that is being handled, unless the file was opened during it."""
@@ -44,10 +47,19 @@ class Output:
         return None if error is self._opening_error else error
 
     def close(self, close_streams: CloseFunction) -> None:
-        if self.is_open:
+        if not self.is_open:
+            return
+        try:
             self._store(close_streams)
             if self.autocommit:
                 self.commit()
+        except BaseException:
+            if self.may_ignore_close_error:
+                self._registration.mark_lost()
+            else:
+                self._registration.remove()
+            raise
+        self._registration.remove()
 
     def abort(self, close_streams: CloseFunction, error: BaseException) -> str | None:
         """Ends the writing after `error`. Returns a message for the user if it keeps the file."""
@@ -56,6 +68,7 @@ class Output:
         # These end a successful writer too, and a program takes none of them for a failure.
         if (isinstance(error, (GeneratorExit, StopIteration))
                 or isinstance(error, SystemExit) and not error.code):
+            self._registration.mark_lost()
             self._store(close_streams)
             return (f"{self.path!r} was closed during {error!r} and may be partial, so it is not "
                     f"published; its content is in {self._keep_unpublished()!r}")
@@ -65,7 +78,8 @@ class Output:
     def release(self, close_streams: CloseFunction) -> None:
         """Discards an open file whose last reference is dropped. Nothing shows it is complete."""
         if self.is_open and self._process_id == os.getpid():
-            self.abandon(close_streams)
+            self._registration.mark_lost()
+            self._remove_file(close_streams)
             show_warning(f"{self.path!r} was not closed, so it is not published")
 
     def check_stored(self) -> None:
@@ -79,17 +93,23 @@ class Output:
         self.check_stored()
         self.has_ended = True
         self._publication.commit()
+        self._registration.remove_with_predecessors()
 
     def discard(self, close_streams: CloseFunction = lambda: None) -> None:
-        self.is_open, self.has_ended = False, True
-        with contextlib.suppress(OSError, ValueError):
-            close_streams()
-        self._publication.discard()
+        self.has_ended = True
+        self._registration.remove()
+        self._remove_file(close_streams)
 
     def abandon(self, close_streams: CloseFunction) -> None:
         """Discards the file after an error of its writer, which a transaction must report too."""
         self.discard(close_streams)
         self.has_ended = False
+
+    def _remove_file(self, close_streams: CloseFunction) -> None:
+        self.is_open = False
+        with contextlib.suppress(OSError, ValueError):
+            close_streams()
+        self._publication.discard()
 
     def _store(self, close_streams: CloseFunction) -> None:
         self.is_open = False

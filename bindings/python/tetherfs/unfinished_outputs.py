@@ -1,0 +1,100 @@
+"""Reports the fsspec outputs that a program neither closes nor discards.
+
+A finalizer can neither raise nor tell a complete file from a partial one. So each output is
+registered from its `open` until its writer learns the result, and fails the process meanwhile.
+"""
+
+import errno
+import itertools
+import multiprocessing
+import os
+import posixpath
+import sys
+from types import FrameType
+from typing import Any, NoReturn
+
+from tetherfs._library import UNFINISHED_OUTPUT_STATUS, call_function
+from tetherfs.call_stack import find_pool_worker_frame
+
+# Finalizers change it at any point of any thread, so each use is a single operation.
+_registrations: dict["OutputRegistration", bool] = {}
+os.register_at_fork(after_in_child=_registrations.clear)
+_sequence_numbers = itertools.count()
+_exit_immediately = os._exit
+
+
+class OutputRegistration:
+    """While it exists, the process exits with UNFINISHED_OUTPUT_STATUS instead of 0."""
+
+    def __init__(self, config: str, path: str) -> None:
+        self.config, self.path = config, posixpath.normpath(path)
+        self.is_lost = False
+        self._sequence_number = next(_sequence_numbers)
+        self._worker_frame = find_pool_worker_frame()
+        self._task_instruction = self._worker_frame and self._worker_frame.f_lasti
+        if multiprocessing.parent_process() is not None:
+            # A forked worker ends through os._exit, which runs no handler.
+            os._exit = _exit_worker
+        _registrations[self] = True
+        call_function("add_unfinished_outputs", 1, path=path)
+
+    def remove(self) -> None:
+        if _registrations.pop(self, False):
+            call_function("add_unfinished_outputs", -1, path=self.path)
+
+    def remove_with_predecessors(self) -> None:
+        """The output is published, so the earlier attempts to write its path are obsolete."""
+        for registration in list(_registrations):
+            if ((registration.config, registration.path) == (self.config, self.path)
+                    and registration._sequence_number <= self._sequence_number):
+                registration.remove()
+
+    def mark_lost(self) -> None:
+        """Also fails the running task of a pool, which ignores the exit status of its workers."""
+        self.is_lost = True
+        frame = self._worker_frame
+        if (frame is not None and frame is find_pool_worker_frame()
+                and frame.f_lasti == self._task_instruction):
+            frame.f_trace, frame.f_trace_opcodes = _check_task_end, True
+            sys.settrace(sys.gettrace() or (lambda *_: None))
+        else:
+            self._worker_frame = None
+
+    def make_error(self) -> OSError:
+        return OSError(errno.EIO, "the output was not closed successfully, so it is not published; "
+                       "write it again, or remove its path with rm", self.path)
+
+
+def _check_task_end(frame: FrameType, event: str, argument: Any) -> None:
+    """The trace function of a worker's loop. Its first event is the task's return or exception."""
+    frame.f_trace, frame.f_trace_opcodes = None, False
+    losses = [registration for registration in list(_registrations)
+              if registration.is_lost and registration._worker_frame is frame]
+    for registration in losses:
+        registration.remove()
+    if losses and event != "exception":
+        raise losses[0].make_error()
+
+
+def _exit_worker(status: int) -> NoReturn:
+    if status == 0 and (paths := [registration.path for registration in list(_registrations)]):
+        print(f"tetherfs: these outputs are not published: {paths}", file=sys.stderr, flush=True)
+        status = UNFINISHED_OUTPUT_STATUS
+    _exit_immediately(status)
+
+
+def check_no_lost_output(config: str, path: str) -> None:
+    """Raises if an output at or below `path` was lost."""
+    prefix = posixpath.normpath(path).rstrip("/") + "/"
+    for registration in list(_registrations):
+        if (registration.is_lost and registration.config == config
+                and f"{registration.path}/".startswith(prefix)):
+            raise registration.make_error()
+
+
+def forget_outputs(config: str, path: str) -> None:
+    """The program has removed or replaced `path`, so it no longer needs its lost outputs."""
+    for registration in list(_registrations):
+        if registration.is_lost and (registration.config, registration.path) == (
+                config, posixpath.normpath(path)):
+            registration.remove()
