@@ -11,7 +11,7 @@ the same holds for a file whose name ends in `-journal` or `-wal`. The name come
 
 A later tester (a model) showed the same loss with SQLite's `unix-dotfile` VFS, which takes no file lock. An `O_RDWR` descriptor therefore needs no lock for that match, and also matches by SQLite's header.
 The `open` makes that match. At first the first write did, which then could not be buffered during an outage (`MountMappedStoreTest.BlockedEvictionsDelayNoOtherFile`).
-Its first `write` to an existing file pays for two queries.
+An `open` of an existing file pays for two queries.
 
 The WAL guard does not count the failures of the log. SQLite now sees each of them before it updates the index, so other connections can go on.
 

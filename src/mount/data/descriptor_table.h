@@ -15,6 +15,13 @@
 
 namespace tetherfs::mount {
 
+// Whether a file belongs to SQLite. Each field is empty until it is known.
+struct DatabaseMatch {
+  std::optional<bool> has_log_name;
+  // Stays empty while the start of the file is unwritten, because any client may write a header.
+  std::optional<bool> has_header;
+};
+
 // The open file descriptions of one mount. Each keeps its object usable after an unlink.
 class DescriptorTable {
  public:
@@ -54,10 +61,9 @@ class DescriptorTable {
   [[nodiscard]] std::optional<bool>& get_root_write_access(std::uint64_t descriptor) {
     return descriptors_.at(descriptor).root_write_access;
   }
-  // Whether the file is a SQLite database, or is named like its log. Empty until that is known.
   // The reference is valid until `descriptor` is removed.
-  [[nodiscard]] std::optional<bool>& get_database_log_flag(std::uint64_t descriptor) {
-    return descriptors_.at(descriptor).is_database_log;
+  [[nodiscard]] DatabaseMatch& get_database_match(std::uint64_t descriptor) {
+    return descriptors_.at(descriptor).database_match;
   }
   // `lock_owner` identifies the descriptor table of a writer. 0 stands for
   // an unknown one, and for one that was killed.
@@ -92,7 +98,7 @@ class DescriptorTable {
     vfs::OpenFile* file = nullptr;
     std::uint32_t mode = 0;
     std::optional<bool> root_write_access;
-    std::optional<bool> is_database_log;
+    DatabaseMatch database_match;
     absl::btree_set<std::uint64_t> writers;
     DirectoryStream stream;
   };

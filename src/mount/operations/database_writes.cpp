@@ -30,14 +30,25 @@ Task<bool> is_database_log(const Upcall& upcall, ObjectId file) {
   co_return path ? is_database_log_name(*path) : path.error() != Error::kStale;
 }
 
-}  // namespace
-
-Task<bool> is_database_file(const Upcall& upcall, Context context, ObjectId file) {
-  if (co_await is_database_log(upcall, file)) co_return true;
+// Returns nothing while the start of `file` is absent or zero.
+Task<std::optional<bool>> query_sqlite_header(const Upcall& upcall, Context context,
+                                              ObjectId file) {
   context.timeout = kPathLookupTimeout;
   const auto content =
       co_await upcall.get_client().read(context, file, 0, kSqliteHeader.size(), Via::kDescriptor);
-  co_return content ? content->data == kSqliteHeader : content.error() == Error::kUnavailable;
+  if (!content) co_return content.error() == Error::kUnavailable;
+  if (content->data.find_first_not_of('\0') == std::string::npos) co_return std::nullopt;
+  co_return content->data == kSqliteHeader;
+}
+
+}  // namespace
+
+Task<DatabaseMatch> query_database_match(const Upcall& upcall, Context context, ObjectId file) {
+  DatabaseMatch match;
+  match.has_log_name = co_await is_database_log(upcall, file);
+  if (!match.has_log_name.value())
+    match.has_header = co_await query_sqlite_header(upcall, std::move(context), file);
+  co_return match;
 }
 
 Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor,
@@ -47,16 +58,17 @@ Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor
   if (state.client.get_recovery().has_locks(file)) co_return true;
   const bool is_readable = (request.flags & O_ACCMODE) == O_RDWR;
   if (!is_readable && !state.client.get_lock_fence().has_locks()) co_return false;
-  std::optional<bool>& is_database = state.descriptors.get_database_log_flag(descriptor);
-  if (is_readable && request.offset == 0 && request.data.starts_with(kSqliteHeader))
-    is_database = true;
-  if (!is_database.has_value()) {
-    const Context context =
-        vfs::FileSystem::get_context(*state.descriptors.find_open_file(descriptor));
-    is_database = co_await (is_readable ? is_database_file(upcall, context, file)
-                                        : is_database_log(upcall, file));
+  DatabaseMatch& match = state.descriptors.get_database_match(descriptor);
+  if (!match.has_log_name.has_value()) match.has_log_name = co_await is_database_log(upcall, file);
+  if (match.has_log_name == true) co_return true;
+  if (!is_readable) co_return false;
+  if (request.offset == 0 && match.has_header != true)
+    match.has_header = request.data.starts_with(kSqliteHeader);
+  if (!match.has_header.has_value()) {
+    match.has_header = co_await query_sqlite_header(
+        upcall, vfs::FileSystem::get_context(*state.descriptors.find_open_file(descriptor)), file);
   }
-  co_return is_database.value();
+  co_return match.has_header == true;
 }
 
 }  // namespace tetherfs::mount

@@ -14,9 +14,9 @@ namespace tetherfs::mount {
   return name.ends_with("-journal") || name.ends_with("-wal");
 }
 
-// Returns whether `file` is a SQLite database or a log, or the servers do not tell. An O_RDWR open
-// asks, so that the first write through its descriptor needs no server.
-Task<bool> is_database_file(const Upcall& upcall, Context context, ObjectId file);
+// A question that the servers do not answer counts as a match. An O_RDWR open asks, so that the
+// first write through its descriptor needs no server.
+Task<DatabaseMatch> query_database_match(const Upcall& upcall, Context context, ObjectId file);
 
 // Returns whether `request`, a write through `descriptor`, must be stored before it returns: the
 // mount has a lock on its file, or the file is a SQLite database or a log. SQLite may also lock

@@ -61,8 +61,9 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   const ObjectId id = state.nodes.get_object(node);
   const std::uint32_t access_mask = to_access_mask(flags);
   Context context = upcall.get_permitted_context(id, access_mask);
-  std::optional<bool> is_database;
-  if ((flags & O_ACCMODE) == O_RDWR) is_database = co_await is_database_file(upcall, context, id);
+  DatabaseMatch database_match;
+  if ((flags & O_ACCMODE) == O_RDWR)
+    database_match = co_await query_database_match(upcall, context, id);
   auto object = co_await state.client.check_access(context, id, access_mask);
   if (object.has_error(Error::kAccessDenied)) {
     context = upcall.get_context();
@@ -84,7 +85,7 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   const auto descriptor = co_await state.files.open(node, *object, std::move(request));
   if (!descriptor) co_return descriptor.error();
   const fuse_file_info reply = add_file_descriptor(upcall, *object, **descriptor);
-  state.descriptors.get_database_log_flag(reply.fh) = is_database;
+  state.descriptors.get_database_match(reply.fh) = database_match;
   co_return reply;
 }
 
@@ -203,7 +204,7 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
       static_cast<off_t>(state.files.create(upcall.get_caller(), entry.ino, *file, *descriptor));
   state.permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
   const fuse_file_info reply = add_file_descriptor(upcall, *file, **descriptor);
-  state.descriptors.get_database_log_flag(reply.fh) = is_database_log_name(name.name);
+  state.descriptors.get_database_match(reply.fh).has_log_name = is_database_log_name(name.name);
   co_return CreateReply{entry, reply};
 }
 

@@ -61,6 +61,28 @@ TEST_F(MountDatabaseCommitTest, SqliteWithoutFileLocksKeepsItsCommitsAtAQuota) {
   check_commits_at_quota("DELETE", "OFF", "unix-dotfile");
 }
 
+TEST_F(MountDatabaseCommitTest, DescriptorsFromBeforeTheHeaderStoreEachWrite) {
+  const FileDescriptor creator = open_file(a / "db", O_CREAT | O_RDWR);
+  const FileDescriptor empty_file = open_file(a / "db", O_RDWR);
+  const FileDescriptor other_file = open_file(b / "db", O_RDWR);
+  // A first transaction that exceeds SQLite's cache writes other pages before the header.
+  ASSERT_EQ(pwrite(other_file.get(), "p", 1, 99), 1);
+  ASSERT_EQ(get_errno(fsync(other_file.get())), 0);
+  const FileDescriptor sparse_file = open_file(a / "db", O_RDWR);
+  std::string content = "SQLite format 3" + std::string(85, 'a');
+  ASSERT_EQ(try_write(other_file, content), 0);
+  std::size_t offset = 50;
+  for (const FileDescriptor* file : {&creator, &empty_file, &sparse_file}) {
+    content.at(++offset) = 'b';
+    ASSERT_EQ(pwrite(file->get(), "b", 1, static_cast<off_t>(offset)), 1);
+    char byte = 0;
+    ASSERT_EQ(pread(other_file.get(), &byte, 1, static_cast<off_t>(offset)), 1);
+    EXPECT_EQ(byte, 'b') << offset;
+  }
+  mount_a->kill_daemon();
+  EXPECT_EQ(read_content(b / "db"), content);
+}
+
 TEST_F(MountDatabaseCommitTest, ReturnedAppendsAndWritesToALockedDatabaseSurviveACrash) {
   write_text_file(a / "db-wal", "");
   const FileDescriptor database = open_file(a / "db", O_RDWR | O_CREAT);
