@@ -35,6 +35,8 @@ enum class PlantedBug : std::uint8_t {
   kTrashIgnoresOwner,
   kTrashHoldIgnored,
   kReplacedFileSkipsTrash,
+  kXattrIgnoresSeal,
+  kKeyScopeIgnored,
   kAclMaskIgnored,
   kAclChangeNotRecalled,
   kDefaultAclIgnored,

@@ -42,6 +42,8 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"trash-ignores-owner", PlantedBug::kTrashIgnoresOwner},
       {"trash-hold-ignored", PlantedBug::kTrashHoldIgnored},
       {"replaced-file-skips-trash", PlantedBug::kReplacedFileSkipsTrash},
+      {"xattr-ignores-seal", PlantedBug::kXattrIgnoresSeal},
+      {"key-scope-ignored", PlantedBug::kKeyScopeIgnored},
       {"acl-mask-ignored", PlantedBug::kAclMaskIgnored},
       {"acl-change-not-recalled", PlantedBug::kAclChangeNotRecalled},
       {"default-acl-ignored", PlantedBug::kDefaultAclIgnored},

@@ -2,6 +2,7 @@
 
 #include "base/acl.h"
 #include "base/limits.h"
+#include "base/planted_bug.h"
 #include "base/xattr_names.h"
 #include "metadata/operations/acls.h"
 #include "metadata/operations/mutations.h"
@@ -56,7 +57,7 @@ MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
   XattrTable& xattrs = mutation.state.xattrs;
   auto object = mutation.execution.read_object(ObjectId{request.object()}, get_via(request));
   if (!object) return object.error();
-  if (object->is_sealed) return Error::kSealed;
+  if (object->is_sealed && !is_planted(PlantedBug::kXattrIgnoresSeal)) return Error::kSealed;
   if (is_acl_name(request.name())) {
     if (const auto status = change_acl(request, mutation.execution, *object); !status)
       return status.error();
