@@ -19,11 +19,6 @@ constexpr std::uint32_t kInitialMode = 0600;
 // Servers accept a mutation for 2 s after it was sent, and for their own latency if overloaded.
 constexpr std::chrono::seconds kMaxLateWriteDelay{5};
 
-std::string describe_version(const Attributes& source) {
-  return fmt::format("{}/{}/{}", to_underlying(source.id), source.size,
-                     source.change_time.time_since_epoch().count());
-}
-
 void rename_to_target(const TargetEntry& target, const std::string& temporary_name) {
   const RenameMode mode = target.existing ? RenameMode::kReplace : RenameMode::kNoReplace;
   require_success(
@@ -37,24 +32,6 @@ bool is_creation_atomic(const SourceEntry& source) {
   return attributes.type != ObjectType::kFile || attributes.size == 0 ||
          (attributes.size <= kMaxInlineBytes &&
           source.list_data_ranges() == std::vector{ByteRange{0, attributes.size}});
-}
-
-bool is_equivalent(ImportState& state, const SourceEntry& source, BlockingClient& client,
-                   const Attributes& target) {
-  const Attributes& expected = source.get_attributes();
-  // Changing the attributes of an object with more names would change those of another entry.
-  if (target.type != expected.type || target.link_count > expected.link_count) return false;
-  if (expected.type == ObjectType::kSymlink) {
-    return require_success("read the target", client.read_symlink(target.id)) ==
-           source.read_link_target();
-  }
-  if (expected.type != ObjectType::kFile) return target.device == expected.device;
-  // The change time reveals a program that has restored the modification time.
-  const bool is_verified = target.size == expected.size &&
-                           target.modification_time == expected.modification_time &&
-                           target.change_time > expected.change_time;
-  return (is_verified && !state.options.should_compare_content) ||
-         has_same_content(state, source, target);
 }
 
 }  // namespace
@@ -101,9 +78,13 @@ ObjectId LeafImporter::import_object(const SourceEntry& source, const TargetEntr
   };
   if (target.existing) {
     if (validate_existing(source, target) && claim_object(source, *target.existing)) {
+      // The names of a verified source are unchanged, since a change would have raised its time.
+      if (!is_verified(source, *target.existing))
+        unverified_objects_.add_object(target.client, *target.existing);
       return finish_object(*target.existing, /*is_new=*/false);
     }
     require_overwrite();
+    unverified_objects_.add_object(target.client, *target.existing);
   }
   const bool is_atomic = is_creation_atomic(source);
   if (is_atomic && !target.existing) {
@@ -129,6 +110,7 @@ void LeafImporter::import_link(const SourceEntry& source, const TargetEntry& tar
   const std::string& name = target.existing ? temporary_name : target.name;
   if (target.existing) {
     if (!validate_existing(source, target)) require_overwrite();
+    unverified_objects_.add_object(target.client, *target.existing);
     remove_temporary_name(target.client, target.directory, name);
   }
   require_success("create the hard link",
@@ -140,16 +122,25 @@ bool LeafImporter::validate_existing(const SourceEntry& source, const TargetEntr
   if (target.existing->type == ObjectType::kDirectory) {
     throw std::runtime_error("the target is a directory and the source is not; remove the target");
   }
-  Attributes existing = *target.existing;
-  existing.change_time = record_change_time(existing);
-  return is_equivalent(state_, source, target.client, existing);
+  const Attributes& existing = *target.existing;
+  const Attributes& expected = source.get_attributes();
+  // Changing the attributes of an object with more names would change those of another entry.
+  if (existing.type != expected.type || existing.link_count > expected.link_count) return false;
+  if (expected.type == ObjectType::kSymlink) {
+    return require_success("read the target", target.client.read_symlink(existing.id)) ==
+           source.read_link_target();
+  }
+  if (expected.type != ObjectType::kFile) return existing.device == expected.device;
+  return (is_verified(source, existing) && !state_.options.should_compare_content) ||
+         has_same_content(state_, source, existing);
 }
 
-Timestamp LeafImporter::record_change_time(const Attributes& object) {
-  const std::scoped_lock lock(mutex_);
-  if (object.link_count > 1) initial_change_times_.try_emplace(object.id, object.change_time);
-  const auto entry = initial_change_times_.find(object.id);
-  return entry == initial_change_times_.end() ? object.change_time : entry->second;
+// The change time reveals a program that has restored the modification time.
+bool LeafImporter::is_verified(const SourceEntry& source, const Attributes& target) {
+  const Attributes& expected = source.get_attributes();
+  return target.size == expected.size && target.modification_time == expected.modification_time &&
+         target.change_time > expected.change_time &&
+         !unverified_objects_.contains_object(target.id);
 }
 
 bool LeafImporter::claim_object(const SourceEntry& source, const Attributes& object) {

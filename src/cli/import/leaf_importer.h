@@ -10,6 +10,7 @@
 
 #include "cli/import/import_state.h"
 #include "cli/import/source_entry.h"
+#include "cli/import/unverified_objects.h"
 
 namespace tetherfs::cli {
 
@@ -29,7 +30,8 @@ struct TargetEntry {
 // been verified, and so marks a file that a later import need not read.
 class LeafImporter {
  public:
-  explicit LeafImporter(ImportState& state) : state_(state) {}
+  LeafImporter(ImportState& state, UnverifiedObjects& unverified_objects)
+      : state_(state), unverified_objects_(unverified_objects) {}
 
   // Returns false if the existing object was kept. Throws std::runtime_error.
   bool import_entry(const SourceEntry& source_directory, const SourceEntry& source,
@@ -49,9 +51,8 @@ class LeafImporter {
                    const std::string& temporary_name, ObjectId object);
   // Returns whether `target.existing` has the content of `source`. Throws if it is a directory.
   bool validate_existing(const SourceEntry& source, const TargetEntry& target);
-  // Returns the change time that `object` had before this import. The import of one of its names
-  // can raise it, which verifies nothing about the others.
-  Timestamp record_change_time(const Attributes& object);
+  // Returns whether the file `target` has not changed since it was compared with `source`.
+  bool is_verified(const SourceEntry& source, const Attributes& target);
   // Makes `object` the copy of `source`. Returns false if it is already that of another inode.
   bool claim_object(const SourceEntry& source, const Attributes& object);
   // Throws unless a different entry may be replaced.
@@ -62,12 +63,11 @@ class LeafImporter {
                                  const std::string& name);
 
   ImportState& state_;
-  std::mutex mutex_;  // Guards the next three members.
+  UnverifiedObjects& unverified_objects_;
+  std::mutex mutex_;  // Guards the next two members.
   absl::btree_map<SourceInode, LinkGroup> link_groups_;
   // Has the kept objects that have several names.
   absl::flat_hash_map<ObjectId, SourceInode> source_of_object_;
-  // Has the existing objects that had several names.
-  absl::flat_hash_map<ObjectId, Timestamp> initial_change_times_;
 };
 
 }  // namespace tetherfs::cli

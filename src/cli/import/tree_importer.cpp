@@ -136,7 +136,9 @@ TreeImporter::TreeImporter(ImportState& state) : state_(state) {
   SourceEntry source(root.get(), ".");
   enter_directory(nullptr, path.substr(0, path.find_last_not_of('/') + 1), std::move(source),
                   resolve_target(state.get_client(0), state.options.target_path));
-  target_root_ = job_stack_.front().directory->target;
+  const Directory& directory = *job_stack_.front().directory;
+  target_root_ = directory.target;
+  unverified_objects_.load_markers(state.get_client(0), directory.source, target_root_);
   while (threads_.size() < state.options.job_count) {
     threads_.emplace_back(
         [this, &client = state.get_client(threads_.size())] { run_jobs(client); });
@@ -241,6 +243,7 @@ void TreeImporter::enter_directory(SharedDirectory parent, std::string path, Sou
   } else if (target.existing->type == ObjectType::kDirectory) {
     object = *target.existing;
   } else if (state_.options.should_overwrite) {
+    unverified_objects_.add_object(target.client, *target.existing);
     object = replace_with_directory(parent->source, target);
     is_new = true;
   } else {
@@ -254,6 +257,8 @@ void TreeImporter::enter_directory(SharedDirectory parent, std::string path, Sou
 }
 
 void TreeImporter::finish_directory(BlockingClient& client, const Directory& directory) {
+  if (!directory.parent && state_.counters.failed_entry_count == 0)
+    unverified_objects_.remove_markers(client);
   if (!directory.is_new && !directory.has_failed_entry) {
     remove_obsolete_temporary_names(client, directory.source, directory.target);
   }

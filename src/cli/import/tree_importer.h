@@ -51,7 +51,8 @@ class TreeImporter {
   [[nodiscard]] bool has_ended() const;
 
   ImportState& state_;
-  LeafImporter leaves_{state_};
+  UnverifiedObjects unverified_objects_;
+  LeafImporter leaves_{state_, unverified_objects_};
   ObjectId target_root_{};
   std::mutex mutex_;  // Guards the next four members.
   std::vector<Job> job_stack_;

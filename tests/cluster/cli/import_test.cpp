@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
+#include <xxhash.h>
 
 #include <array>
 #include <atomic>
@@ -21,7 +22,6 @@
 
 #include "base/escape.h"
 #include "base/limits.h"
-#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/support/cluster_proxy.h"
 #include "cluster/support/command_matchers.h"
@@ -366,25 +366,48 @@ TEST_F(ImportSplitLinkTest, ReplacesTheContentOfEveryName) {
   expect_equal_trees();
 }
 
-using KnownIssueImportTest = ImportSplitLinkTest;
-
-TEST_F(KnownIssueImportTest, SecondNameOfASplitLinkIsReplacedByALaterImport) {
+TEST_F(ImportSplitLinkTest, SecondNameIsReplacedAfterAnImportThatDidNotReachIt) {
   ASSERT_NO_FATAL_FAILURE(import_and_split_link());
   const std::string old_content = describe_content(target / "directory/second");
-  // This import ends before the second name, as an interrupted one can.
+  // A file cannot replace the directory, so this import fails before the second name.
   fs::rename(source / "directory", source.parent_path() / "omitted");
-  ASSERT_THAT(run_import({"--overwrite"}), has_exit_status(0));
+  write_text_file(source / "directory", "");
+  ASSERT_THAT(run_import({"--overwrite"}), has_exit_status(1));
+  ASSERT_EQ(describe_content(target / "first"), describe_content(source / "first"));
+  ASSERT_EQ(describe_content(target / "directory/second"), old_content);
+  fs::remove(source / "directory");
   fs::rename(source.parent_path() / "omitted", source / "directory");
-  ASSERT_THAT(run_import({"--overwrite"}), has_exit_status(0));
-  expect_known_issue(describe_content(target / "directory/second") == old_content,
-                     "the second name keeps its old content");
+  EXPECT_THAT(run_import({"--overwrite"}), has_exit_status(0));
+  expect_equal_trees();
 }
 
-TEST_F(ImportTest, RemovesThePartialFileOfAnEarlierRelease) {
+TEST_F(ImportSplitLinkTest, SecondNameIsReplacedAfterADirectoryHasReplacedTheFirst) {
+  ASSERT_NO_FATAL_FAILURE(import_and_split_link());
+  fs::remove(source / "first");
+  fs::create_directory(source / "first");
+  fs::rename(source / "directory", source.parent_path() / "omitted");
+  write_text_file(source / "directory", "");
+  ASSERT_THAT(run_import({"--overwrite"}), has_exit_status(1));
+  fs::remove(source / "directory");
+  fs::rename(source.parent_path() / "omitted", source / "directory");
+  EXPECT_THAT(run_import({"--overwrite"}), has_exit_status(0));
+  expect_equal_trees();
+}
+
+TEST_F(ImportTest, RemovesAPartialFileOfAnEarlierReleaseOnlyIfItIsOfTheSameSource) {
   write_text_file(source / "file", "complete");
+  const struct stat status = read_status(source / "file");
+  const std::string version = fmt::format("file/{}/8/{}{:09}", status.st_ino, status.st_ctim.tv_sec,
+                                          status.st_ctim.tv_nsec);
+  const XXH128_hash_t hash = XXH3_128bits(version.data(), version.size());
+  const fs::path running_import_file = target / (".tetherfs-import-" + std::string(32, 'a'));
   fs::create_directories(target);
-  write_text_file(target / (".tetherfs-import-" + std::string(32, 'a')), "partial");
+  write_text_file(target / fmt::format(".tetherfs-import-{:016x}{:016x}", hash.high64, hash.low64),
+                  "partial");
+  write_text_file(running_import_file, "partial");
   EXPECT_THAT(run_import(), has_exit_status(0));
+  EXPECT_TRUE(fs::remove(running_import_file));
+  EXPECT_THAT(run_import(), has_exit_status(0));  // Restores the directory's times.
   expect_equal_trees();
 }
 
