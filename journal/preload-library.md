@@ -14,7 +14,7 @@ In `publish` with 64 clients, each kernel holds the output directory's lock for 
 | Who reports errors? | The kernel: the library repeats a refused call as a system call | The daemon, which would have to copy the kernel's order of checks |
 | Directories? | The kernel moves them | They would have the limits of a move by another host |
 
-The daemon cannot tell whether the sender of an `ioctl` has a read-only mount or a Landlock rule. So the mount needs an option too, and it is off by default.
+The daemon cannot tell whether the sender of an `ioctl` has a Landlock rule. So the mount needs an option too, and it is off by default.
 
 ## Gain
 

@@ -12,5 +12,7 @@ The handle of a freed object of a removed sealed tree opened too, because its gr
 stops using them once that is stale. The servers free nothing for 1.75 grace periods, 525 s by default. An object of another sealed tree that was opened there by its handle is not covered.
 
 **Still open.** With `O_PATH`, `open_by_handle_at` sends no upcall if the kernel has the inode, and a mount is not told of a remote deletion. The descriptor is of the right object, shows 0 links or `ESTALE`, and cannot be reopened.
+No cost buys a full fix. The call succeeds exactly while the kernel has the inode, and a daemon that is stopped after a lookup cannot evict it. So the remote `unlink` would have to wait for that daemon without a bound.
+A callback before each `unlink` would cover a healthy daemon. It was not built.
 
 **Tests.** `HandleOfARemovedFileIsStaleAfterAWriteBack`, `HandleOfAFreedFileBecomesStaleOnItsOwnMount`, and the expected failure `HandleOfARemovedFileOpensWithPathFlag`.

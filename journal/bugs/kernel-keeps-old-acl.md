@@ -13,9 +13,11 @@ At first only the direct successor did, so its death left old ACLs cached, as an
 The invalidation also makes the kernel discard the reply to each `GETATTR` in progress. The size rules and the refresh of permissions repeat their `statx` in that case, and the `GETXATTR` waits up to 100 ms
 for such a `statx`, so that a loop of reads cannot starve it.
 
-**Still open.** If an object's owner or group and its ACL both change during one `access` or `chdir`, the kernel can combine two states. It reads the inode's owner after the reply, and another thread's `GETATTR` may
-have replaced that by then. Servers repeat every other check.
+The kernel could also combine two states if an object's owner or group and its ACL both changed during one `access` or `chdir`, since it applies the reply to the owner that its inode has by then. Servers repeat every other check.
+Those calls now get an ACL that is built from one state and names the owner and the group by their ids, with the mask applied. The kernel neither validates nor keeps it.
 
-**Cost.** One more write to the device for each `GETXATTR` of an ACL, which a caller sends for each path component that it does not own.
+**Still open.** A call that `/proc` does not show may be a `getxattr`, so it gets the real ACL.
+
+**Cost.** One more write to the device for each `GETXATTR` of an ACL, which a caller sends for each path component that it does not own. An `access` of a file with an ACL takes up to three more queries.
 
 **Tests.** `MountAclCacheTest`, `tests/upgrade/kernel_cache_takeover.py`.

@@ -11,6 +11,8 @@ each dentry above it, and links that object. A moved ancestor gives `ESTALE`. A 
 
 The reply names the old inode, whose lock the caller holds and whose type the kernel expects. It has no timeout, so the next use of the new name replaces it.
 
-**Still open.** With flags, or without a thread id, the source may be a descriptor, whose replacement must not be linked. Such a call gets `ESTALE` after two replacements.
+With flags the source may be a descriptor, whose replacement must not be linked. The daemon then reads the path from the caller's memory, and requires that it ends in the name that was looked up, which must not be a number.
 
-**Tests.** `LinkSucceedsWhileItsSourceIsReplacedWithOtherFileTypes`, `LinkOfAReplacedNameIsStaleOnlyWithoutAThreadId`.
+**Still open.** A call gets `ESTALE` after two replacements if it has no thread id. One with flags does too if its source is a symbolic link or has only digits, or if its root directory is not the daemon's.
+
+**Tests.** `LinkSucceedsWhileItsSourceIsReplacedWithOtherFileTypes`, `LinkThatFollowsSymlinksSucceedsWhileItsSourceIsReplaced`, `LinkOfAReplacedNameIsStaleOnlyWithoutAThreadId`.

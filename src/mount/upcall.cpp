@@ -179,8 +179,14 @@ Task<void> answer_upcall(Upcall upcall, Task<Reply> handler, CancelOn cancel_on)
 }  // namespace
 
 void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
+  const ObjectId object = state.nodes.get_object(node);
   state.nodes.remove_references(node, count);
   if (!state.nodes.contains(node)) {
+    if (state.operands.may_have_path_descriptor(object) &&
+        std::ranges::none_of(state.nodes.list_nodes(object),
+                             [&](fuse_ino_t other) { return state.nodes.contains(other); })) {
+      state.operands.remove_file(object);
+    }
     state.orphan_opens.remove_node(node);
     state.permissions.remove_node(node);
     state.acls.remove_node(node);

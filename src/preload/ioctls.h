@@ -12,7 +12,7 @@
 // may be of different releases, so a changed layout needs a new number.
 namespace tetherfs::preload {
 
-// Proves that its holder could open the directory through this mount.
+// Proves that its holder could open the directory through a writable mount.
 struct DirectoryToken {
   std::uint64_t directory = 0;
   std::array<unsigned char, 32> signature{};

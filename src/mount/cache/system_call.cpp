@@ -168,6 +168,23 @@ bool SystemCall::is_link_of_name() const {
   return number == SYS_linkat && static_cast<int>(arguments[4]) == 0;
 }
 
+std::optional<std::uintptr_t> SystemCall::find_flagged_link_source() const {
+  return number == SYS_linkat && !is_link_of_name() ? std::optional(arguments[1]) : std::nullopt;
+}
+
+bool SystemCall::may_open_path() const {
+  if (!number || number == SYS_openat2 || number == SYS_open_tree) return true;
+  return (find_open_flags(*number, arguments).value_or(0) & O_PATH) != 0;
+}
+
+bool SystemCall::is_permission_query() const {
+#ifdef SYS_access
+  if (number == SYS_access) return true;
+#endif
+  return number == SYS_faccessat || number == SYS_faccessat2 || number == SYS_chdir ||
+         number == SYS_fchdir || number == SYS_chroot;
+}
+
 bool SystemCall::is_replacing_rename() const {
   return is_rename && (number != SYS_renameat2 || static_cast<int>(arguments[4]) == 0);
 }

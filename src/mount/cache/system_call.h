@@ -21,6 +21,12 @@ struct SystemCall {
   }
   // True only for a link(2) without flags, whose source is a name and not a descriptor.
   [[nodiscard]] bool is_link_of_name() const;
+  // Returns the address of the source's path, for a linkat(2) with flags.
+  [[nodiscard]] std::optional<std::uintptr_t> find_flagged_link_source() const;
+  // False only for a known call that returns no O_PATH descriptor.
+  [[nodiscard]] bool may_open_path() const;
+  // True only for a call whose permission checks no server repeats, and that reads no ACL.
+  [[nodiscard]] bool is_permission_query() const;
   // True only for a rename(2) without flags.
   [[nodiscard]] bool is_replacing_rename() const;
   [[nodiscard]] bool is_chown() const;

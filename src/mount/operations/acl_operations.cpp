@@ -4,7 +4,9 @@
 
 #include <chrono>
 #include <string>
+#include <tuple>
 #include <utility>
+#include <variant>
 
 #include "base/acl.h"
 #include "client/cache/cache_view.h"
@@ -17,6 +19,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kRefreshPollInterval{1};
 constexpr int kMaxRefreshPollCount = 100;
+// Writes and new entries also raise the change time, so it may never stay the same.
+constexpr int kMaxChangeTimeComparisonCount = 8;
 
 // An empty `acl` is none.
 Reply make_acl_reply(MountState& state, fuse_ino_t node, std::string acl, std::size_t max_bytes) {
@@ -95,6 +99,70 @@ Task<Reply> get_access_acl(Upcall upcall, fuse_ino_t node, std::size_t max_bytes
   co_return co_await fetch_access_acl(upcall, node, max_bytes);
 }
 
+// Returns an ACL that gives each user the permissions that `object` with `acl` gives. It names the
+// owner and the group by their ids, so it does not depend on the kernel's inode.
+std::string make_self_contained_acl(const Attributes& object, std::string_view acl) {
+  const std::uint32_t mask = (object.mode & S_IRWXG) >> 3;
+  Acl result{{AclTag::kUser, object.uid, (object.mode & S_IRWXU) >> 6}};
+  // Linux ignores an ACL whose mask is empty.
+  const Acl plain_acl{{AclTag::kOwningGroup, 0, mask}};
+  for (const AclEntry& entry :
+       acl.empty() || mask == 0 ? plain_acl : decode_acl(acl).value_or(Acl())) {
+    if (entry.tag == AclTag::kOwningGroup) {
+      result.push_back({AclTag::kGroup, object.gid, entry.permissions & mask});
+    } else if (entry.tag == AclTag::kUser || entry.tag == AclTag::kGroup) {
+      result.push_back({entry.tag, entry.id, entry.permissions & mask});
+    }
+  }
+  result.push_back({AclTag::kOther, 0, object.mode & S_IRWXO});
+  return encode_acl(result);
+}
+
+// Reads the owner, the mode and the ACL of one state of `node`.
+Task<Result<std::string>> fetch_self_contained_acl(const Upcall& upcall, fuse_ino_t node) {
+  client::ExtendedClient& client = upcall.get_client();
+  const ObjectId id = upcall.get_state().nodes.get_object(node);
+  const Credentials root;
+  if (const auto hit = client::CacheView(client.get_cache(), root).find_permissions(id)) {
+    const auto& directory = *hit->value;
+    co_return make_self_contained_acl(
+        {.mode = directory.mode, .uid = directory.uid, .gid = directory.gid}, directory.access_acl);
+  }
+  const Context context = upcall.get_context_without_groups();
+  auto object = co_await client.get_attributes(context, id, Via::kDescriptor);
+  for (int count = 0; object; ++count) {
+    if (!object->has_access_acl) co_return make_self_contained_acl(*object, "");
+    const auto acl =
+        co_await client.get_xattr(context, id, std::string(kAccessAclName), Via::kDescriptor);
+    if (!acl && acl.error() != Error::kNoAttribute) co_return acl.error();
+    const Attributes earlier = *object;
+    object = co_await client.get_attributes(context, id, Via::kDescriptor);
+    if (acl && object &&
+        std::tie(object->uid, object->gid, object->mode) ==
+            std::tie(earlier.uid, earlier.gid, earlier.mode) &&
+        (object->change_time == earlier.change_time || count >= kMaxChangeTimeComparisonCount)) {
+      co_return make_self_contained_acl(*object, *acl);
+    }
+  }
+  co_return object.error();
+}
+
+// The kernel applies an ACL to the owner and the group that its inode has by then, which can be
+// those of an earlier or a later state. It uses the reply for this one check, and validates
+// nothing.
+Task<Reply> answer_access_acl(Upcall upcall, fuse_ino_t node, std::size_t max_bytes) {
+  MountState& state = upcall.get_state();
+  Reply reply = co_await get_access_acl(upcall, node, max_bytes);
+  if (!std::holds_alternative<XattrReply>(reply) || state.sealed_inodes.is_caching_enabled() ||
+      upcall.get_caller().is_daemon ||
+      !(co_await wait_for_system_call(upcall)).is_permission_query()) {
+    co_return reply;
+  }
+  auto acl = co_await fetch_self_contained_acl(upcall, node);
+  if (!acl) co_return acl.error();
+  co_return XattrReply{std::move(*acl), max_bytes};
+}
+
 // The invalidation would also end the attribute timeout of such a node.
 bool is_cached_as_sealed(MountState& state, fuse_ino_t node) {
   if (!state.sealed_inodes.is_caching_enabled()) return false;
@@ -126,7 +194,7 @@ Task<Reply> prevent_caching(Upcall upcall, fuse_ino_t node, Task<Reply> handler)
 
 void serve_access_acl(fuse_req_t request, fuse_ino_t node, std::size_t max_bytes) {
   const Upcall upcall(request);
-  serve_acl(upcall, node, get_access_acl(upcall, node, max_bytes));
+  serve_acl(upcall, node, answer_access_acl(upcall, node, max_bytes));
 }
 
 void serve_acl(const Upcall& upcall, fuse_ino_t node, Task<Reply> handler) {

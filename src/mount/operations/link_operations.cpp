@@ -1,8 +1,12 @@
 #include <linux/capability.h>
 
+#include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <string>
 #include <utility>
+
+#include <absl/strings/ascii.h>
 
 #include "base/access.h"
 #include "client/recovery/recovery.h"
@@ -28,16 +32,25 @@ bool is_assumed_privileged(const Credentials& caller, const Attributes& object) 
 
 // Applies fs.protected_hardlinks, as proc(5) defines it, to attributes that the kernel has not
 // seen.
-Task<Result<void>> check_link_permission(Client& client, Context context, Attributes object) {
-  if (context.credentials.uid == object.uid || is_assumed_privileged(context.credentials, object) ||
-      !are_hard_links_protected())
+Task<Result<void>> check_link_permission(const Upcall& upcall, Context context, Attributes object) {
+  if (context.credentials.uid == object.uid || !are_hard_links_protected())
+    co_return Result<void>{};
+  const bool is_privilege_assumed = is_assumed_privileged(context.credentials, object);
+  if (is_privilege_assumed && !lacks_capability(upcall.get_thread(), CAP_FOWNER))
     co_return Result<void>{};
   constexpr mode_t kExecutableSetgid = S_ISGID | S_IXGRP;
   if (object.type != ObjectType::kFile || (object.mode & S_ISUID) != 0 ||
       (object.mode & kExecutableSetgid) == kExecutableSetgid) {
     co_return Error::kNotPermitted;
   }
-  const auto access = co_await client.check_access(context, object.id, kAccessRead | kAccessWrite);
+  if (is_privilege_assumed && context.credentials.uid == 0) {
+    const auto is_confirmed =
+        co_await confirm_unchecked_access(upcall, object, kAccessRead | kAccessWrite);
+    if (!is_confirmed) co_return is_confirmed.error();
+    if (!*is_confirmed) co_return Error::kNotPermitted;
+  }
+  const auto access =
+      co_await upcall.get_client().check_access(context, object.id, kAccessRead | kAccessWrite);
   if (access) co_return Result<void>{};
   co_return access.has_error(Error::kAccessDenied) ? Error::kNotPermitted : access.error();
 }
@@ -58,14 +71,14 @@ Task<Result<Attributes>> link_node(const Upcall& upcall, fuse_ino_t node, Object
   MountState& state = upcall.get_state();
   const Context context = upcall.get_context();
   const ObjectId id = state.nodes.get_object(node);
-  if (context.credentials.uid != 0 &&
+  if ((context.credentials.uid != 0 || lacks_capability(upcall.get_thread(), CAP_FOWNER)) &&
       !state.client.get_recovery().has_inherited_result(context.operation_id)) {
     const auto object = co_await state.client.get_attributes(context, id, Via::kDescriptor);
     if (!object) co_return object;
     // The kernel tests these two bits before its GETATTR.
     if ((object->mode & (S_ISUID | S_ISGID)) != 0 ||
         !state.permissions.record_reply(upcall.get_thread(), node, to_stat(*object))) {
-      const auto permitted = co_await check_link_permission(state.client, context, *object);
+      const auto permitted = co_await check_link_permission(upcall, context, *object);
       if (!permitted) co_return permitted.error();
     }
   }
@@ -74,9 +87,11 @@ Task<Result<Attributes>> link_node(const Upcall& upcall, fuse_ino_t node, Object
 
 // Links the object that has replaced `node` at `source`. Fails with Error::kStale if an ancestor
 // has moved, because that object may then never have had the path, or if the caller's permission
-// is uncertain. Each further attempt needs another replacement.
+// is uncertain, or for a symbolic link that the call may follow. Each further attempt needs another
+// replacement.
 Task<Result<void>> link_replacement(const Upcall& upcall, fuse_ino_t node, const NodeEntry& source,
-                                    ObjectId directory, const std::string& name) {
+                                    ObjectId directory, const std::string& name,
+                                    bool may_follow_symlink) {
   MountState& state = upcall.get_state();
   const Context context = upcall.get_context();
   const std::string path = state.nodes.get_directories().get_path(source.parent);
@@ -90,11 +105,12 @@ Task<Result<void>> link_replacement(const Upcall& upcall, fuse_ino_t node, const
     if (!is_current || state.nodes.get_directories().get_path(source.parent) != path)
       co_return Error::kStale;
     if (object->type == ObjectType::kDirectory) co_return Error::kNotPermitted;
+    if (object->type == ObjectType::kSymlink && may_follow_symlink) co_return Error::kStale;
     const auto is_confirmed =
         co_await confirm_link_permission(upcall, context.credentials, *object);
     if (!is_confirmed) co_return is_confirmed.error();
     if (!*is_confirmed) co_return Error::kStale;
-    const auto permitted = co_await check_link_permission(state.client, context, *object);
+    const auto permitted = co_await check_link_permission(upcall, context, *object);
     if (permitted.has_error(Error::kStale)) continue;
     if (!permitted) co_return permitted;
     const auto linked = co_await state.client.create_link(context, object->id, directory, name);
@@ -113,12 +129,27 @@ Task<Result<Attributes>> get_replaced_attributes(const Upcall& upcall, fuse_ino_
 }
 
 Task<Reply> serve_replaced_link(const Upcall& upcall, fuse_ino_t node, const NodeEntry& source,
-                                ObjectId directory, const std::string& name) {
+                                ObjectId directory, const std::string& name,
+                                bool may_follow_symlink) {
   const auto orphan = co_await get_replaced_attributes(upcall, node);
   if (!orphan) co_return orphan.error();
-  const auto status = co_await link_replacement(upcall, node, source, directory, name);
+  const auto status =
+      co_await link_replacement(upcall, node, source, directory, name, may_follow_symlink);
   if (!status) co_return status.error();
   co_return upcall.make_mutation_reply(orphan, node);
+}
+
+// With flags, a link's source can be a descriptor, whose path is empty or ends in its number.
+Task<bool> is_flagged_link_of_name(const Upcall& upcall, SystemCall call, std::string name) {
+  const auto address = call.find_flagged_link_source();
+  if (!address || std::ranges::all_of(name, absl::ascii_isdigit)) co_return false;
+  const SyscallThreadPool::Handle thread = co_await upcall.get_state().syscall_threads.acquire();
+  if (!thread) co_return false;
+  const auto compare_name = [caller = upcall.get_thread(), address, name] {
+    const std::filesystem::path path = read_path_argument(caller, *address).value_or("");
+    return path.filename() == name ? 1 : 0;
+  };
+  co_return co_await thread->run(compare_name) == 1;
 }
 
 // After ESTALE the kernel resolves both paths again, but only once.
@@ -144,8 +175,10 @@ Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std:
   if (!source.has_error(Error::kStale)) co_return source.error();
   if (source_entry) {
     const SystemCall call = co_await wait_for_system_call(upcall);
-    if (call.is_link_of_name())
-      co_return co_await serve_replaced_link(upcall, node, *source_entry, directory, name);
+    const bool has_flags = !call.is_link_of_name();
+    if (!has_flags || co_await is_flagged_link_of_name(upcall, call, source_entry->name))
+      co_return co_await serve_replaced_link(upcall, node, *source_entry, directory, name,
+                                             has_flags);
   }
   state.operands.record_link_refusal(upcall.get_thread(), object);
   co_return Error::kStale;

@@ -257,6 +257,9 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
     upcall.get_call().finish_lookup(/*directory=*/0, cached_node.value_or(0));
     co_return Error::kStale;
   }
+  // Only the preload library renames a file without moving its dentry.
+  const bool may_open_path =
+      !state.preload_key.empty() && (co_await wait_for_system_call(upcall)).may_open_path();
   auto reply = co_await resolve_entry(upcall, entry, is_repeated);
   // Such callers share a CallState, which cannot recognize their repetitions.
   if (upcall.get_thread() == kUnknownThread) dentries.suspect_entry(entry, reply ? reply->ino : 0);
@@ -266,6 +269,7 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   const bool is_invalidated = cached_node && state.nodes.get_object(*cached_node) != object;
   upcall.get_call().finish_lookup(is_directory ? reply->ino : 0, is_invalidated ? *cached_node : 0);
   if (!reply) co_return to_entry_error(reply.error());
+  if (may_open_path && !is_directory) state.operands.record_path_open(object);
   if (upcall.get_thread() != kUnknownThread) {
     state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
   }

@@ -1,6 +1,8 @@
 // The daemon's side of preload/ioctls.h. The kernel learns of these mutations as it does of another
 // client's. Any process can send the ioctls, so their arguments are untrusted.
+#include <linux/capability.h>
 #include <linux/fuse.h>
+#include <sys/syscall.h>
 
 #include <cstdio>
 #include <cstring>
@@ -12,6 +14,9 @@
 #include "base/check.h"
 #include "client/recovery/recovery.h"
 #include "mount/operations/operations.h"
+#include "mount/threads/current_call.h"
+#include "mount/threads/mount_table.h"
+#include "mount/threads/user_namespace.h"
 #include "mount/upcall.h"
 #include "preload/ioctls.h"
 
@@ -63,12 +68,35 @@ bool is_token_valid(const MountState& state, const preload::DirectoryToken& toke
          0;
 }
 
+// Returns false unless the kernel would let the caller do in `directory` what the servers will. It
+// sends an ioctl through a read-only mount too, and the servers take the user id 0 for privileged.
+Task<bool> confirm_write_access(const Upcall& upcall, ObjectId directory) {
+  MountState& state = upcall.get_state();
+  const pid_t thread = upcall.get_thread();
+  const Context context = upcall.get_context_without_groups();
+  if (state.client.get_recovery().has_inherited_result(context.operation_id)) co_return true;
+  if (context.credentials.uid == 0 &&
+      (!has_capability(thread, CAP_DAC_OVERRIDE) || !has_capability(thread, CAP_FOWNER))) {
+    co_return false;
+  }
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  const std::optional<dev_t> device = state.syscall_threads.get_mount_device();
+  if (call.number != SYS_ioctl || !device) co_return false;
+  const auto inspect_descriptor = [=] {
+    const auto descriptor = static_cast<int>(call.arguments[0]);
+    return is_open_on_writable_mount(thread, descriptor, *device, to_underlying(directory)) ? 1 : 0;
+  };
+  co_return co_await state.workers.start(inspect_descriptor) == 1;
+}
+
 Task<Reply> get_token(Upcall upcall, ObjectId directory) {
+  if (!co_await confirm_write_access(upcall, directory)) co_return Error::kNotPermitted;
   co_return make_ioctl_reply(preload::kSuccessResult,
                              encode_struct(make_token(upcall.get_state(), directory)));
 }
 
 Task<Reply> unlink_file(Upcall upcall, client::EntryOperand entry) {
+  if (!co_await confirm_write_access(upcall, entry.directory)) co_return Error::kNotPermitted;
   co_return make_mutation_reply(co_await upcall.get_client().remove_file_entry(
       upcall.get_unprivileged_context(), std::move(entry)));
 }
@@ -82,6 +110,7 @@ Task<Reply> rename_file(Upcall upcall, ObjectId directory, preload::RenameReques
     if (!is_token_valid(upcall.get_state(), request.target)) co_return Error::kAccessDenied;
     target.directory = ObjectId{request.target.directory};
   }
+  if (!co_await confirm_write_access(upcall, directory)) co_return Error::kNotPermitted;
   const Context context = upcall.get_unprivileged_context();
   // A directory is left to the kernel, which then moves its dentry and the mounts below it. So is
   // an open file, whose dentry gives its path in /proc.
@@ -89,7 +118,10 @@ Task<Reply> rename_file(Upcall upcall, ObjectId directory, preload::RenameReques
     const auto entry = co_await client.lookup_entry(context, directory, source.name);
     if (!entry) co_return entry.error();
     if (entry->type == ObjectType::kDirectory) co_return Error::kIsDirectory;
-    if (upcall.get_state().descriptors.is_open(entry->id)) co_return Error::kUnsupported;
+    if (upcall.get_state().descriptors.is_open(entry->id) ||
+        upcall.get_state().operands.may_have_path_descriptor(entry->id)) {
+      co_return Error::kUnsupported;
+    }
   }
   const RenameMode mode = request.flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
   co_return make_mutation_reply(

@@ -1,6 +1,8 @@
 #include "mount/threads/mount_table.h"
 
+#include <fcntl.h>
 #include <linux/major.h>
+#include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
@@ -17,6 +19,7 @@
 #include <fmt/core.h>
 
 #include "mount/root_binding.h"
+#include "runtime/file_descriptor.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -24,6 +27,7 @@ namespace {
 struct MountRecord {
   int parent_id = 0;
   bool has_device = false;
+  bool is_writable = false;  // Both the mount and its file system are.
   std::string device_number;
   std::string type;
   std::string root;
@@ -35,14 +39,18 @@ std::map<int, MountRecord> read_mount_table(dev_t device, const std::filesystem:
   const std::string device_number = fmt::format("{}:{}", major(device), minor(device));
   std::map<int, MountRecord> mounts;
   std::ifstream table(process / "mountinfo");
-  for (std::string line, number, root, mountpoint; std::getline(table, line);) {
+  for (std::string line, number, root, mountpoint, options; std::getline(table, line);) {
     int id = 0;
     MountRecord mount;
-    if (std::istringstream(line) >> id >> mount.parent_id >> number >> root >> mountpoint &&
+    if (std::istringstream(line) >> id >> mount.parent_id >> number >> root >> mountpoint >>
+            options &&
         absl::CUnescape(root, &mount.root) && absl::CUnescape(mountpoint, &mount.mountpoint)) {
       mount.has_device = number == device_number;
       mount.device_number = number;
       std::istringstream(line.substr(line.find(" - ") + 2)) >> mount.type;
+      // The options of the file system are the last field.
+      mount.is_writable =
+          options.starts_with("rw") && line.substr(line.rfind(' ') + 1).starts_with("rw");
       if (mount.root.starts_with(kBoundRootPath)) mount.root.erase(0, kBoundRootPath.size());
       if (mount.root.empty()) mount.root = "/";
       mounts.emplace(id, std::move(mount));
@@ -163,6 +171,23 @@ bool has_mount_below(dev_t device, const std::string& directory) {
   return std::ranges::any_of(list_namespace_processes(), [&](const auto& process) {
     return shows_mount_below(process, device, directory);
   });
+}
+
+// The copy keeps the inode and the mount's id together, even if the thread replaces its descriptor.
+bool is_open_on_writable_mount(pid_t thread, int descriptor, dev_t device,
+                               std::uint64_t inode_number) {
+  const std::filesystem::path process = fmt::format("/proc/{}", thread);
+  const runtime::FileDescriptor copy(
+      open((process / "fd" / std::to_string(descriptor)).c_str(), O_PATH | O_CLOEXEC));
+  struct statx status{};
+  if (statx(copy.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO | STATX_MNT_ID,
+            &status) != 0 ||
+      (status.stx_mask & STATX_MNT_ID) == 0 || status.stx_ino != inode_number) {
+    return false;
+  }
+  const std::map<int, MountRecord> mounts = read_mount_table(device, process);
+  const auto mount = mounts.find(static_cast<int>(status.stx_mnt_id));
+  return mount != mounts.end() && mount->second.has_device && mount->second.is_writable;
 }
 
 }  // namespace tetherfs::mount

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <filesystem>
 #include <set>
 #include <string>
@@ -27,5 +28,10 @@ namespace tetherfs::mount {
 // Returns whether anything is mounted on or below `directory`, a path from the root of `device`.
 // Reads the mount table of one process in each mount namespace.
 [[nodiscard]] bool has_mount_below(dev_t device, const std::string& directory);
+
+// Returns whether `descriptor` of `thread` is known to refer to the inode `inode_number` of
+// `device` through a mount that is not read-only. Sends no upcall.
+[[nodiscard]] bool is_open_on_writable_mount(pid_t thread, int descriptor, dev_t device,
+                                             std::uint64_t inode_number);
 
 }  // namespace tetherfs::mount

@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "mount/node_table.h"
 #include "mount/threads/thread_map.h"
 #include "tetherfs/result.h"
@@ -50,6 +52,14 @@ class OperandTracker {
   // Call before that upcall is answered with ESTALE.
   void record_link_refusal(pid_t thread, ObjectId object);
 
+  // An open(2) with O_PATH sends only a LOOKUP, and its close(2) nothing. Call the second once the
+  // kernel has forgotten every node of `file`.
+  void record_path_open(ObjectId file) { path_opened_files_.insert(file); }
+  void remove_file(ObjectId file) { path_opened_files_.erase(file); }
+  [[nodiscard]] bool may_have_path_descriptor(ObjectId file) const {
+    return path_opened_files_.contains(file);
+  }
+
   [[nodiscard]] bool has_refusal(pid_t thread);
   // Call when `thread` is known to be in another system call.
   void finish_call(pid_t thread) { threads_[thread] = {}; }
@@ -73,6 +83,7 @@ class OperandTracker {
   };
 
   ThreadMap<Thread> threads_;
+  absl::flat_hash_set<ObjectId> path_opened_files_;
 };
 
 }  // namespace tetherfs::mount

@@ -41,6 +41,16 @@ std::vector<IdRange> list_outer_ranges(const std::vector<IdMapping>& mappings) {
   return ranges;
 }
 
+// Returns whether `thread` has `capability` in its own user namespace, if that is known.
+std::optional<bool> read_capability(pid_t thread, unsigned capability) {
+  static const bool can_read_threads = has_own_proc_file_system();
+  if (!can_read_threads || thread == kUnknownThread) return std::nullopt;
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = thread};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  if (syscall(SYS_capget, &header, capabilities.data()) != 0) return std::nullopt;
+  return (capabilities.at(CAP_TO_INDEX(capability)).effective & CAP_TO_MASK(capability)) != 0;
+}
+
 }  // namespace
 
 UserNamespace read_privileged_namespace(pid_t thread, const Credentials& caller) {
@@ -61,13 +71,12 @@ UserNamespace read_privileged_namespace(pid_t thread, const Credentials& caller)
 }
 
 bool has_capability(pid_t thread, unsigned capability) {
-  static const bool can_read_threads = has_own_proc_file_system();
-  if (!can_read_threads || thread == kUnknownThread) return false;
-  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = thread};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
-  return syscall(SYS_capget, &header, capabilities.data()) == 0 &&
-         (capabilities.at(CAP_TO_INDEX(capability)).effective & CAP_TO_MASK(capability)) != 0 &&
+  return read_capability(thread, capability) == true &&
          read_id_map(fmt::format("/proc/{}/uid_map", thread)) == read_id_map("/proc/self/uid_map");
+}
+
+bool lacks_capability(pid_t thread, unsigned capability) {
+  return read_capability(thread, capability) == false;
 }
 
 }  // namespace tetherfs::mount

@@ -16,5 +16,7 @@ namespace tetherfs::mount {
 
 // Returns whether `thread` is known to have `capability`, such as CAP_FOWNER, for every object.
 [[nodiscard]] bool has_capability(pid_t thread, unsigned capability);
+// Returns whether `thread` is known to have `capability` for no object.
+[[nodiscard]] bool lacks_capability(pid_t thread, unsigned capability);
 
 }  // namespace tetherfs::mount

@@ -63,10 +63,7 @@ TEST_F(MountCallStateTest, LinkSucceedsWhileItsSourceIsReplacedWithOtherFileType
   }
 }
 
-using KnownIssueLinkTest = MountCallStateTest;
-
-// With that flag the source may be a descriptor, whose replacement must not be linked.
-TEST_F(KnownIssueLinkTest, LinkThatFollowsSymlinksIsStaleAfterTwoReplacements) {
+TEST_F(MountCallStateTest, LinkThatFollowsSymlinksSucceedsWhileItsSourceIsReplaced) {
   write_text_file(b / "source", "");
   const auto client = create_client(*cluster);
   const auto replace_source = [&](const char* name) {
@@ -75,11 +72,8 @@ TEST_F(KnownIssueLinkTest, LinkThatFollowsSymlinksIsStaleAfterTwoReplacements) {
   };
   const std::jthread first_writer = start_loop([&] { replace_source("first"); });
   const std::jthread second_writer = start_loop([&] { replace_source("second"); });
-  expect_known_issue_in_any_round("linkat gives ESTALE", [&](const std::string& name) {
-    const int error = try_link(a / "source", a / name, AT_SYMLINK_FOLLOW);
-    EXPECT_TRUE(error == 0 || error == ESTALE) << error;
-    return error == ESTALE;
-  });
+  for (int round = 0; round < 100; ++round)
+    ASSERT_EQ(try_link(a / "source", a / std::to_string(round), AT_SYMLINK_FOLLOW), 0) << round;
 }
 
 using KnownIssueExchangeTest = MountCallStateTest;

@@ -18,6 +18,7 @@
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/support/build_paths.h"
+#include "cluster/support/run_as.h"
 #include "preload/ioctls.h"
 
 namespace tetherfs::cluster_test {
@@ -92,14 +93,27 @@ TEST_F(MountPreloadTest, DescriptorHasThePathAfterItsRename) {
   }
 }
 
-using KnownIssuePreloadTest = MountPreloadTest;
-
-TEST_F(KnownIssuePreloadTest, PathDescriptorHasThePathAfterItsRename) {
+TEST_F(MountPreloadTest, PathDescriptorHasThePathAfterItsRename) {
   const FileDescriptor file = open_file(a / "file", O_PATH);
   ASSERT_EQ(rename_with_library(a / "file", a / "output/file"), 0);
-  const fs::path path = fs::read_symlink("/proc/self/fd/" + std::to_string(file.get()));
-  expect_known_issue(path == a / "file" || path == a / "file (deleted)",
-                     "an O_PATH descriptor keeps the name from before a preloaded rename");
+  EXPECT_EQ(fs::read_symlink("/proc/self/fd/" + std::to_string(file.get())), a / "output/file");
+}
+
+using KnownIssuePreloadTest = MountPreloadTest;
+
+TEST_F(KnownIssuePreloadTest, PathDescriptorWithoutALookupHasThePathAfterItsRename) {
+  const auto get_link = [](const FileDescriptor& file) {
+    return fs::path("/proc/self/fd") / std::to_string(file.get());
+  };
+  const FileDescriptor file = open_file(get_link(open_file(a / "file", O_RDONLY)), O_PATH);
+  // The RELEASE of the first descriptor is asynchronous, and the kernel renames an open file.
+  fs::path name = a / "file";
+  expect_known_issue_in_any_round(
+      "an O_PATH descriptor keeps the name from before a rename", [&](const std::string& new_name) {
+        EXPECT_EQ(rename_with_library(name, a / new_name), 0);
+        const std::string old_name = std::exchange(name, a / new_name);
+        return fs::read_symlink(get_link(file)).string().starts_with(old_name);
+      });
 }
 
 TEST_F(MountPreloadTest, RenameFromOrToAClosedDescriptorChangesNothing) {
@@ -163,6 +177,43 @@ TEST_F(MountPreloadTest, LibraryRespectsBindMounts) {
   EXPECT_EQ(rename_with_library(a / "file", bound / "new"), EXDEV);
   ASSERT_EQ(::mount(nullptr, bound.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr), 0);
   EXPECT_EQ(unlink_with_library(bound / "file"), EROFS);
+}
+
+TEST_F(MountPreloadTest, IoctlsChangeNothingThroughAReadOnlyMount) {
+  if (geteuid() != 0) GTEST_SKIP() << "requires root";
+  const fs::path bound = a.parent_path() / "bound";
+  fs::create_directory(bound);
+  ASSERT_EQ(get_errno(::mount(a.c_str(), bound.c_str(), nullptr, MS_BIND, nullptr)), 0);
+  const absl::Cleanup unmount = [&] { umount2(bound.c_str(), MNT_DETACH); };
+  const FileDescriptor directory = open_file(bound, O_RDONLY);
+  preload::DirectoryToken token;
+  preload::EntryName name{"file"};
+  preload::RenameRequest request{.source_name = name, .target_name = {"new"}};
+  // The second remount makes the whole file system read-only, and leaves the bind mount writable.
+  for (const bool is_bind_read_only : {true, false}) {
+    const unsigned long bind_flags = MS_REMOUNT | MS_BIND | (is_bind_read_only ? MS_RDONLY : 0);
+    ASSERT_EQ(::mount(nullptr, bound.c_str(), nullptr, bind_flags, nullptr), 0);
+    if (!is_bind_read_only) {
+      ASSERT_EQ(get_errno(::mount(nullptr, a.c_str(), nullptr, MS_REMOUNT | MS_RDONLY, nullptr)),
+                0);
+    }
+    EXPECT_EQ(get_errno(ioctl(directory.get(), preload::kGetTokenIoctl, &token)), EPERM);
+    EXPECT_EQ(get_errno(ioctl(directory.get(), preload::kRenameIoctl, &request)), EPERM);
+    EXPECT_EQ(get_errno(ioctl(directory.get(), preload::kUnlinkIoctl, &name)), EPERM);
+  }
+  EXPECT_THAT(list_names(b), ElementsAre("file", "output"));
+}
+
+TEST_F(MountPreloadTest, RootWithoutCapabilitiesRemovesNoForeignFileOfAStickyDirectory) {
+  if (geteuid() != 0) GTEST_SKIP() << "requires root";
+  for (const fs::path& path : {b, b / "file"}) ASSERT_EQ(chown(path.c_str(), 1001, 1001), 0);
+  ASSERT_EQ(chmod(b.c_str(), 01777), 0);
+  run_as({}, [&] {
+    drop_capabilities();
+    EXPECT_EQ(rename_with_library(a / "file", a / "new"), EPERM);
+    EXPECT_EQ(unlink_with_library(a / "file"), EPERM);
+  });
+  EXPECT_THAT(list_names(b), ElementsAre("file", "output"));
 }
 
 TEST_F(MountPreloadTest, IoctlsNeedTheOptionAndAValidToken) {

@@ -133,6 +133,22 @@ TEST_F(MountCredentialTest, PreviousOwnerCannotLinkAProtectedFileThroughADescrip
   run_as(kUser, [&] { EXPECT_EQ(try_link(file, a / "link"), EPERM); });
 }
 
+TEST_F(MountCredentialTest, RootWithoutCapabilitiesCannotLinkAFileThatItOwnedBefore) {
+  if (read_text_file("/proc/sys/fs/protected_hardlinks") != "1\n")
+    GTEST_SKIP() << "fs.protected_hardlinks is off";
+  for (const mode_t mode : {0644, 04666, 0666}) {
+    const std::string name = std::to_string(mode);
+    write_text_file(a / name, "");
+    const FileDescriptor file = open_file(a / name, O_PATH);
+    ASSERT_EQ(get_errno(chown((b / name).c_str(), kUser.uid, kUser.gid)), 0);
+    ASSERT_EQ(get_errno(chmod((b / name).c_str(), mode)), 0);
+    run_as({}, [&] {
+      drop_capabilities();
+      EXPECT_EQ(try_link(file, a / (name + "-link")), mode == 0666 ? 0 : EPERM) << mode;
+    });
+  }
+}
+
 // The kernel forgets the inode with the old mode while the lookup of the new name is held.
 TEST_F(MountCredentialTest, RenameAndChmodOfADirectoryCauseNoLockTimeout) {
   create_directories({"parent/old"});
