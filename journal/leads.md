@@ -30,8 +30,6 @@ Independent testers (models) named these, and had no time for them. The fixes th
 - A repeated `fs seal` skips sealed files, so it may accept an outside hard link. Random partial recoveries left a `link_mismatch` and an `unsealed_entry`.
 - A killed restore's late requests may change its rerun's tree. One unreadable file ends a whole restore.
 - After `authority/` is restored from a backup, later keys can be neither listed nor revoked (seen once).
-- `link_node` skips its check of a remotely changed owner for uid 0 without capabilities.
-- `fs import` removes every temporary name of the earlier form, perhaps also that of a running import of 34beb6b2.
 - `/var/tmp` on a device-mapper or NBD disk that the mount backs is not recognized.
 - No mount fix ran with a daemon that is not root, and the autofs map ran with no automounter.
 
