@@ -73,6 +73,13 @@ Task<Result<proto::ReadReply>> ContentReader::read_page(const Call& call, Object
   return read_extents(session_, call, file, offset, length, Via::kDescriptor);
 }
 
+Task<Result<bool>> ContentReader::is_page_current(const Call& call, const proto::ReadReply& page) {
+  const Attributes expected = protocol::decode(page.attributes());
+  const auto file = co_await get_attributes(session_, call, expected.id, Via::kDescriptor);
+  if (!file) co_return file.error();
+  co_return file->content_version == expected.content_version && file->size == expected.size;
+}
+
 Task<Result<ContentReader::RangeContent>> ContentReader::read_from_page(
     const Call& call, const proto::ReadReply& first_page, std::uint64_t offset,
     std::uint64_t length, Via via, proto::ReadRequest conditions) {

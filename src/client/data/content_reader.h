@@ -35,6 +35,9 @@ class ContentReader {
   Task<Result<proto::ReadReply>> read_page(const Call& call, ObjectId file, std::uint64_t offset,
                                            std::uint64_t length);
 
+  // Returns whether the open file is unchanged since read_page returned `page`.
+  Task<Result<bool>> is_page_current(const Call& call, const proto::ReadReply& page);
+
   // Reads a range of the version of the file that `first_page` describes, which must start at or
   // before `offset`. If that version is no longer readable, starts again with a later one, to which
   // `via` and the fields of `conditions` apply.

@@ -33,9 +33,13 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
   if (segment_epoch_ != cache_epoch) segments_.clear();
   std::shared_ptr<CachedPage> page = page_;
   // A read that passes the end of the file asks for the size again.
-  if (!page || page->cache_epoch != cache_epoch || offset < page->begin_offset ||
-      offset >= page->reply.content().end_offset() ||
-      offset + length > page->reply.attributes().size()) {
+  Result<bool> is_usable = page && page->cache_epoch == cache_epoch &&
+                           offset >= page->begin_offset &&
+                           offset < page->reply.content().end_offset() &&
+                           offset + length <= page->reply.attributes().size();
+  if (*is_usable) is_usable = co_await content_.is_page_current(call, page->reply);
+  if (!is_usable) co_return is_usable.error();
+  if (!*is_usable) {
     if (record_page_request(cache_epoch)) {
       const auto all_extents =
           co_await content_.read_page(call, file_, /*offset=*/0, kMaxFileBytes);
@@ -78,7 +82,10 @@ Task<Result<std::string>> FileReader::read_while_writing(const Call& call, std::
     segments_.clear();
   std::shared_ptr<const Segment> segment = segments_[segment_offset];
   // A read that passes the end of the file asks for the size again.
-  if (!segment || offset + length > segment->file_size) {
+  Result<bool> is_usable = segment && offset + length <= segment->file_size;
+  if (*is_usable) is_usable = co_await content_.is_page_current(call, segment->reply);
+  if (!is_usable) co_return is_usable.error();
+  if (!*is_usable) {
     auto reply = co_await content_.read_page(call, file_, segment_offset, kSegmentBytes);
     if (!reply) co_return reply.error();
     const std::uint64_t file_size = std::max(reply->attributes().size(), buffered_end_offset);

@@ -18,7 +18,8 @@ class FileReader {
  public:
   FileReader(ContentReader& content, ObjectId file) : content_(content), file_(file) {}
 
-  // Extents that were read under another `cache_epoch` are not used.
+  // Extents that were read under another `cache_epoch` are not used. Others are used once the
+  // file's attributes, which need a grant or a request, have confirmed them.
   Task<Result<std::string>> read(const Call& call, std::uint64_t offset, std::uint32_t length,
                                  std::uint64_t cache_epoch);
 

@@ -34,6 +34,34 @@ TEST_F(MountUncachedReadTest, OpenDescriptorSeesEachRemoteOverwrite) {
   }
 }
 
+TEST_F(MountUncachedReadTest, ReadAheadDoesNotOutliveARemoteOverwrite) {
+  constexpr std::size_t kBlockBytes = 64 << 10;
+  write_text_file(b / "large", std::string(64 * kBlockBytes, 'x'));
+  const FileDescriptor reader = open_file(a / "large", O_RDONLY);
+  const FileDescriptor writer = open_file(b / "large", O_WRONLY | O_DSYNC);
+  std::string block(kBlockBytes, '.');
+  for (off_t offset = 0; offset < static_cast<off_t>(16 * kBlockBytes); offset += kBlockBytes) {
+    const bool is_overwritten = offset % (4 * kBlockBytes) == 3 * kBlockBytes;
+    if (is_overwritten) ASSERT_EQ(pwrite(writer.get(), "y", 1, offset), 1);
+    ASSERT_EQ(pread(reader.get(), block.data(), kBlockBytes, offset), kBlockBytes);
+    EXPECT_EQ(block.front(), is_overwritten ? 'y' : 'x') << offset;
+  }
+}
+
+TEST_F(MountUncachedReadTest, ReadBesideBufferedWritesSeesARemoteOverwrite) {
+  write_text_file(b / "large", std::string(1 << 20, 'x'));
+  const FileDescriptor file = open_file(a / "large", O_RDWR);
+  const FileDescriptor writer = open_file(b / "large", O_WRONLY | O_DSYNC);
+  for (const char expected : std::string_view("01234")) {
+    ASSERT_EQ(pwrite(file.get(), "z", 1, 500'000), 1);
+    char byte = 0;
+    ASSERT_EQ(pread(file.get(), &byte, 1, 100), 1);
+    ASSERT_EQ(pwrite(writer.get(), &expected, 1, 100), 1);
+    ASSERT_EQ(pread(file.get(), &byte, 1, 100), 1);
+    EXPECT_EQ(byte, expected);
+  }
+}
+
 TEST_F(MountUncachedReadTest, ReadsGetNeitherZerosNorErrorsDuringAppendsAndRemoteTruncations) {
   const FileDescriptor reader = open_file(a / "f", O_RDONLY);
   const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
