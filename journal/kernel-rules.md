@@ -33,7 +33,7 @@ and the pages that the reply would destroy are not filled. Their `READ`s wait, a
 | K6 | If a page has padding, an extending `WRITE` runs K2 before its reply | `fuse_write_update_attr` | `writes` |
 | K7 | `LINK` and `SETATTR` run K2 themselves. A truncation aborts an eviction that it blocks, and its reply installs the size | `fuse_set_nowrite` | `attributes`, `truncation` |
 | K8 | An unidentified truncation to a size that the inode may have had changes no byte | `fuse_direct_IO` | `truncation` |
-| K9 | An unidentified write at such a size may be `RWF_APPEND`, so the file must have that size | `fuse_write_flags` | `write_storage` |
+| K9 | An unidentified write at such a size may be `RWF_APPEND`, so it is stored at once, and only where both meanings agree | `fuse_write_flags` | `write_storage`, `size_watching` |
 | K10 | A `CREATE` that finds an inode which the kernel has gives `ESTALE`, unless `/proc` shows its caller | `fuse_create_open` | `file_system` |
 | K11 | A write through the page cache evicts each of its pages that may have been refilled or zeroed since the kernel copied the bytes. From its `GETXATTR` on, it excludes a lowering and a `READ` of the last page | `fuse_fill_write_pages` | `cached_writes` |
 | K12 | While a descriptor reads through the page cache, `i_size` is lowered only under a [size lease](size-leases.md) | `fuse_cache_read_iter` | `resize`, `truncation` |
@@ -48,14 +48,12 @@ These were decided from the source, without measurements, unless a test is named
 | Hold the inode's lock during the whole resize | Not needed, because a `SETATTR` that overtakes the resize performs it |
 | After 5 ms, answer a `GETATTR` without a resize | `lseek` holds the inode's lock and returns `i_size`, so it would give an old size. The inexact resize gives the right one |
 | K8 as "refuse the truncation after a failed `WRITE`" | A write that fails on its buffer sends no `WRITE` (`WriteOfAnUnreadableBufferKeepsARemoteAppend`), and a program's own rollback would fail |
-| K9 by storing each ambiguous write before it returns | Every sequential write from another PID namespace is ambiguous. [Synchronous writes](bugs/syncfs-stores-nothing.md) of 4 KiB were 70 times slower. It is used only for io_uring |
+| K9 by storing each ambiguous write before it returns | Every sequential write from another PID namespace is ambiguous. [Synchronous writes](bugs/syncfs-stores-nothing.md) of 4 KiB were 70 times slower. It was used only for io_uring, until [buffered ones were lost](bugs/unidentified-write-at-the-end.md) |
 | K9 by accepting a write into a hole | Built first, so that writers of disjoint ranges never failed. An `RWF_APPEND` then silently landed in another client's hole, or left one after a truncation. The two `WRITE`s are equal |
 | `ESTALE` from `open` for an unreachable inode | The retry finds the same inode, so the file could never be opened. Its direct reads are right anyway |
 | `FUSE_HANDLE_KILLPRIV_V2` | The kernel would stop reading `security.capability` before each cached write, but no rule needs that |
 
-K9 compares each such write with the file's size, and refuses it with `EAGAIN`. The commit of a buffered one requires the expected size, or else a hole within the file,
-which another client has then added after the write. A conflict loses the buffer, which `close` reports and which blocks publication. The cost is that an unidentified
-writer gets `EAGAIN` once if another client extends the file beyond its range.
+K9 first buffered such writes, and refused each at a changed size. [Its bug report](bugs/unidentified-write-at-the-end.md) has the present design.
 
 K8 has one real truncation: `ftruncate(fd, 0)` of an empty file must clear a crashed writer's mark. The servers apply it only if the file is still empty.
 

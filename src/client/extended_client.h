@@ -8,6 +8,7 @@
 #include "client/extended_file.h"
 #include "client/locks/lock_fence.h"
 #include "client/size_lease.h"
+#include "client/size_watch.h"
 #include "protocol/features.h"
 #include "runtime/tls/key_identity.h"
 #include "tetherfs/client.h"
@@ -68,6 +69,9 @@ class ExtendedClient : public Client {
   // Makes the next truncation of `file` acquire the result atomically. The client does not learn
   // its duration, so SizeLease::is_valid is false.
   [[nodiscard]] virtual SizeLeasePointer prepare_truncation_lease(ObjectId file) = 0;
+  // Requires Feature::kSizeWatches. `refresh` is not called after the result is destroyed.
+  [[nodiscard]] virtual std::unique_ptr<SizeWatch> watch_size(ObjectId file,
+                                                              SizeWatch::Refresh refresh) = 0;
 
   // Each grant of a lock waits for a Task of `listener`, unless that is empty.
   virtual void set_lock_listener(std::function<Task<void>()> listener) = 0;

@@ -49,15 +49,6 @@ class ExtendedFile : public File {
   virtual Task<Result<void>> write_synchronously(Context context, std::uint64_t offset,
                                                  std::string data) = 0;
 
-  // File::write for bytes that must replace none of another client. If the range is neither a hole
-  // nor beyond the end at the commit, the buffered writes are lost with Error::kWriteLost.
-  // With `is_synchronous`, it is otherwise like write_synchronously.
-  virtual Task<Result<void>> write_into_hole(Context context, std::uint64_t offset,
-                                             std::string data, bool is_synchronous) = 0;
-  // Returns whether a write_into_hole of this File ends at `offset`, as the last buffered byte
-  // does, and its commit has not begun.
-  [[nodiscard]] virtual bool continues_hole_write(std::uint64_t offset) const = 0;
-
   // An unbuffered write at the offset `size`. Fails with Error::kWouldBlock unless the file has
   // that size.
   virtual Task<Result<void>> write_at_end(Context context, std::uint64_t size,

@@ -305,6 +305,10 @@ class ClusterClient final : public ExtendedClient {
   [[nodiscard]] SizeLeasePointer prepare_truncation_lease(ObjectId file) override {
     return session_.get_size_leases().prepare_truncation_lease(file);
   }
+  [[nodiscard]] std::unique_ptr<SizeWatch> watch_size(ObjectId file,
+                                                      SizeWatch::Refresh refresh) override {
+    return session_.get_size_watches().add_watch(file, std::move(refresh));
+  }
   [[nodiscard]] std::unique_ptr<ExtendedFile> open_descriptor(const Attributes& file,
                                                               DescriptorOptions options) override {
     return client::open_descriptor(session_, files_, content_, file, std::move(options));

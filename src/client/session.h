@@ -12,6 +12,7 @@
 #include "client/cache/pending_misses.h"
 #include "client/cache/prefetch_policy.h"
 #include "client/cache/size_lease_client.h"
+#include "client/cache/size_watch_client.h"
 #include "client/config.h"
 #include "client/data/transfer_window.h"
 #include "client/extended_client.h"
@@ -138,6 +139,7 @@ class Session {
                                                    proto::Mutation mutation);
 
   [[nodiscard]] SizeLeaseClient& get_size_leases() { return size_leases_; }
+  [[nodiscard]] SizeWatchClient& get_size_watches() { return size_watches_; }
   [[nodiscard]] LockLeases& get_lock_leases() { return lock_leases_; }
   [[nodiscard]] LockFence& get_lock_fence() { return fence_; }
 
@@ -191,6 +193,7 @@ class Session {
   std::size_t listing_byte_count_ = 0;
   bool is_fetching_map_ = false;
   SizeLeaseClient size_leases_{*this};
+  SizeWatchClient size_watches_{*this};
 };
 
 }  // namespace tetherfs::client

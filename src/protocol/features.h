@@ -34,6 +34,7 @@ enum class Feature : std::uint32_t {
   kUserNamespaces = 5,          // Credentials.user_namespace.
   kUnbufferedAppends = 6,       // WriterUpdate.ACQUIRE has no effect.
   kWriterFences = 6,            // Every change of a descriptor names its session's fence.
+  kSizeWatches = 6,             // WatchSizesRequest.
   kRandomProjectIds = 6,        // ChangeProjectsRequest.new_project_id.
   kRepairExemptions = 6,        // See repairs.h.
   kTrashVerification = 6,       // UnverifiedRemoval, and the version and the tick of a TrashRecord.

@@ -29,6 +29,7 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kRenewLease:
     case Request::kUpdateLease:
     case Request::kUpdateSizeLease:
+    case Request::kWatchSizes:
     case Request::kPollWriterCallbacks:
     case Request::kFlushWriters:
     case Request::kGetSpace:
@@ -83,6 +84,7 @@ bool is_permitted_read_only(const Request& request) {
     case Request::kAdmitChunk:
     case Request::kWriteChunk:
     case Request::kRetainChunk:
+    case Request::kWatchSizes:
       return false;
     default:
       return true;

@@ -51,7 +51,8 @@ bool is_lock_wait(const proto::Request& request) {
 // those of any number of clients, and a writer's poll is active most of the time. So only the
 // limits of the shard apply to them, and they take none of the connection's max_active_requests.
 bool is_heartbeat(const proto::Request& request) {
-  return request.has_renew_lease() || request.has_poll_writer_callbacks();
+  return request.has_renew_lease() || request.has_poll_writer_callbacks() ||
+         request.has_watch_sizes();
 }
 
 bool is_bulk_request(const proto::Request& request) {

@@ -19,6 +19,7 @@
 #include "vfs/running_programs.h"
 #include "vfs/saved_inodes.h"
 #include "vfs/size_poller.h"
+#include "vfs/size_watching.h"
 #include "vfs/truncation.h"
 #include "vfs/writes.h"
 
@@ -150,6 +151,13 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
   }
   if (!is_planted(PlantedBug::kOpenKeepsOldPages))
     co_await refresh_pages(services, inode, file.content_version);
+  if (is_writable && (request.flags & O_APPEND) == 0 &&
+      !services.kernel.can_observe(request.thread)) {
+    start_size_watch(services, inode);
+    std::ignore = co_await confirm_size_watch(services, inode);
+    // The reply to a CREATE must not overtake a resize of the watch.
+    if (inode->is_forgotten) co_await inode->size_mutex.lock();
+  }
   descriptor->finish_open();
   parts_->size_poller.start_polling();
   OpenFile* const pointer = descriptor.get();
@@ -285,6 +293,7 @@ OpenFile* FileSystem::restore_descriptor(const proto::SavedDescriptor& saved) {
   const std::optional<std::uint64_t> program_version = inode->program_version;
   auto descriptor = std::make_unique<OpenFile>(parts_->services, inode, file, request);
   inode->program_version = program_version;
+  if (inode->had_size_watch && descriptor->is_writable()) start_size_watch(parts_->services, inode);
   OpenFile* const pointer = descriptor.get();
   parts_->descriptors.emplace(pointer, std::move(descriptor));
   parts_->size_poller.start_polling();

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <utility>
 
+#include "client/size_watch.h"
 #include "runtime/fifo_mutex.h"
 #include "runtime/threads/notifier.h"
 #include "vfs/kernel_size.h"
@@ -96,6 +97,11 @@ struct Inode {
   bool is_lowering = false;
   bool is_synchronizing_in_background = false;
 
+  // size_watching
+  std::unique_ptr<client::SizeWatch> size_watch;
+  bool had_size_watch = false;            // In a predecessor.
+  bool is_changed_through_alias = false;  // Since the start of the watch, which does not report it.
+
   // attributes
   bool is_truncating = false;  // The kernel then writes no page back and accepts no GETATTR reply.
   bool has_capability_read = false;  // Since the last SETATTR, WRITE or FALLOCATE.
@@ -122,6 +128,7 @@ struct Inode {
   PageRange unbuffered_write_pages;  // Of a WRITE that has arrived, and has not reached the client.
 
   // writes
+  bool is_writing = false;  // A WRITE whose caller holds the inode's lock is unanswered.
   bool is_writing_through_pages = false;
   bool is_appending_beyond_end = false;    // No cached read(2) of the last page may start.
   std::uint64_t awaited_reader_count = 0;  // `reader_count` at the last such append.

@@ -66,6 +66,8 @@ class Kernel {
 
   // FUSE_NOTIFY_INVAL_INODE with offset -1. Takes effect before it returns.
   virtual void discard_replies(NodeId node) = 0;
+  // discard_replies, which also returns whether the kernel has the inode.
+  virtual bool has_inode(NodeId node) = 0;
   // FUSE_NOTIFY_INVAL_INODE: invalidate_inode_pages2_range. Waits for each page's lock, writes the
   // page back if it is modified, and removes it from the cache even if it is referenced. A `length`
   // of 0 extends to the end.

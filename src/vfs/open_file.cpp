@@ -109,7 +109,10 @@ OpenFile::~OpenFile() {
     drop_baselines(services_, *inode_);
   if (can_modify_pages_ && --services_.mappable_descriptor_count == 0)
     services_.kernel.set_connection_pinned(false);
-  if (is_writable_ && --inode_->writable_descriptor_count == 0) inode_->size.clear_replaced_sizes();
+  if (is_writable_ && --inode_->writable_descriptor_count == 0) {
+    inode_->size.clear_replaced_sizes();
+    inode_->size_watch.reset();
+  }
   std::erase_if(inode_->readers, [this](const auto& entry) { return entry.first.second == this; });
   if (--inode_->descriptor_count == 0) {
     inode_->readers.clear();

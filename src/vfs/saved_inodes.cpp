@@ -79,6 +79,7 @@ void encode_inode(const Inode& inode, proto::SavedInode& saved) {
   saved.set_has_grown(inode.has_grown);
   saved.set_has_capability_read(inode.has_capability_read);
   saved.set_is_size_refreshed(inode.is_size_refreshed);
+  saved.set_has_size_watch(inode.size_watch != nullptr);
   if (inode.program_version) saved.set_program_version(*inode.program_version);
 }
 
@@ -93,6 +94,7 @@ void restore_inode(Inode& inode, const proto::SavedInode& saved, runtime::Monoto
   inode.has_grown = saved.has_grown();
   inode.has_capability_read = saved.has_capability_read();
   inode.is_size_refreshed = saved.is_size_refreshed();
+  inode.had_size_watch = saved.has_size_watch();
   inode.is_read = true;
   inode.padding_detach_time = inode.capability_read_time = now;
   if (saved.has_program_version()) inode.program_version = saved.program_version();

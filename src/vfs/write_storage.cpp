@@ -7,6 +7,7 @@
 #include "base/planted_bug.h"
 #include "client/recovery/recovery.h"
 #include "vfs/resize.h"
+#include "vfs/size_watching.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -39,35 +40,41 @@ Task<Result<void>> refuse_write(Services& services, OpenFile& descriptor, std::u
   co_return status ? Error::kWouldBlock : status.error();
 }
 
+// Returns whether an append of `request` can be ordered before the changes that have extended the
+// file to `file_size`. It then has the same effect as a write at its offset.
+Task<Result<bool>> can_precede_extension(Services& services, Context context, OpenFile& descriptor,
+                                         const WriteRequest& request, std::uint64_t file_size) {
+  const std::uint64_t end_offset = request.offset + request.data.size();
+  if (file_size < end_offset) co_return false;
+  const auto data_offset =
+      co_await descriptor.get_file().seek(std::move(context), request.offset, SeekTarget::kData);
+  if (!data_offset) co_return data_offset.error();
+  if (data_offset->value_or(end_offset) < end_offset) co_return false;
+  co_return co_await confirm_size_watch(services, descriptor.get_inode());
+}
+
 Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& descriptor,
                                 WriteRequest request) {
+  start_size_watch(services, descriptor.get_inode());
   const auto committed = co_await descriptor.get_file().commit_writes(context);
   if (!committed) co_return committed;
   for (int attempt = 0; attempt < kMaxConditionalWriteAttempts; ++attempt) {
     const auto file = co_await services.query_attributes(descriptor.get_inode()->file);
     if (!file) co_return file.error();
-    if (file->size != request.offset)
-      co_return co_await refuse_write(services, descriptor, file->size, request);
+    if (file->size != request.offset) {
+      const auto can_precede =
+          co_await can_precede_extension(services, context, descriptor, request, file->size);
+      if (!can_precede) co_return can_precede.error();
+      if (!*can_precede) co_return co_await refuse_write(services, descriptor, file->size, request);
+      co_return co_await descriptor.get_file().write_synchronously(
+          std::move(context), request.offset, std::move(request.data));
+    }
     const auto written =
         co_await descriptor.get_file().write_at_end(context, request.offset, request.data);
     if (written) co_return {};
     if (!written.has_error(Error::kWouldBlock)) co_return written.error();
   }
   co_return Error::kWouldBlock;
-}
-
-// Every sequential write of such a caller is ambiguous, so it cannot wait for a commit. The commit
-// checks for the changes that follow this query, so one query covers the writes of a block.
-Task<Result<void>> buffer_at_end(Services& services, Context context, OpenFile& descriptor,
-                                 WriteRequest request) {
-  if (!descriptor.get_file().continues_hole_write(request.offset)) {
-    const auto file = co_await services.query_attributes(descriptor.get_inode()->file);
-    if (!file) co_return file.error();
-    if (file->size != request.offset)
-      co_return co_await refuse_write(services, descriptor, file->size, request);
-  }
-  co_return co_await descriptor.get_file().write_into_hole(
-      std::move(context), request.offset, std::move(request.data), is_synchronous(request));
 }
 
 }  // namespace
@@ -82,9 +89,7 @@ Task<WritePosition> find_write_position(Services& services, const OpenFile& desc
   if ((flags.value_or(request.flags) & O_APPEND) != 0) co_return WritePosition::kEnd;
   if (flags || !is_at_end || is_planted(PlantedBug::kAmbiguousWriteOverwrites))
     co_return WritePosition::kOffset;
-  if (!descriptor.uses_direct_io()) co_return WritePosition::kAmbiguous;
-  const CallType call = co_await services.kernel.identify_call(request.thread);
-  co_return call == CallType::kAsyncIo ? WritePosition::kAmbiguousAsync : WritePosition::kAmbiguous;
+  co_return WritePosition::kAmbiguous;
 }
 
 std::uint64_t skip_written_bytes(Services& services, std::uint64_t operation_id,
@@ -104,10 +109,8 @@ Task<Result<void>> store_write(Services& services, Context context, OpenFile& de
     position = WritePosition::kOffset;
   if (position == WritePosition::kEnd)
     return descriptor.get_file().append(std::move(context), std::move(request.data));
-  if (position == WritePosition::kAmbiguousAsync)
-    return store_at_end(services, std::move(context), descriptor, std::move(request));
   if (position == WritePosition::kAmbiguous)
-    return buffer_at_end(services, std::move(context), descriptor, std::move(request));
+    return store_at_end(services, std::move(context), descriptor, std::move(request));
   return store_at_offset(std::move(context), descriptor, std::move(request));
 }
 

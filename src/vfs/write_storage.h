@@ -13,9 +13,9 @@ namespace tetherfs::vfs {
 enum class WritePosition : std::uint8_t {
   kOffset,
   kEnd,
-  // Either of those, which are equivalent unless another client has changed the size.
-  kAmbiguousAsync,  // A request of AIO or io_uring.
-  kAmbiguous,       // A call that the daemon cannot identify.
+  // Either of those, for a call whose flags the daemon cannot read. They are equivalent unless
+  // another client has changed the size.
+  kAmbiguous,
 };
 
 // `request` must outlive the Task.
@@ -26,9 +26,8 @@ Task<WritePosition> find_write_position(Services& services, const OpenFile& desc
 std::uint64_t skip_written_bytes(Services& services, std::uint64_t operation_id,
                                  WriteRequest& request);
 
-// An ambiguous write fails with Error::kWouldBlock unless its offset is the size of the file. Its
-// repetition then has the right effect in either case. If another client writes to its range or
-// truncates the file while it is buffered, it is lost, which the next call reports.
+// An ambiguous write is stored before it returns. It fails with Error::kWouldBlock unless an append
+// and a write at its offset have the same effect, which its repetition then has.
 Task<Result<void>> store_write(Services& services, Context context, OpenFile& descriptor,
                                WriteRequest request, WritePosition position);
 

@@ -200,10 +200,11 @@ Task<Result<void>> serve_write(Services& services, Context context, OpenFile& de
   inode->size.confirm_descriptor(descriptor, PendingReply::Type::kCreate);
   record_return(*inode, thread);
   inode->has_capability_read = false;
+  inode->is_writing = true;
   inode->is_writing_through_pages = request.fills_pages;
   if (request.fills_pages) descriptor.start_cached_write(offset, request.data.size());
   const absl::Cleanup finish_write = [&] {
-    inode->is_writing_through_pages = false;
+    inode->is_writing = inode->is_writing_through_pages = false;
     descriptor.finish_cached_write();
   };
   // The pages may then have bytes that the file lacks, or the reverse.

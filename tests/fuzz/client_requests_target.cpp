@@ -172,9 +172,12 @@ class RequestDriver {
   void fill_writer_request(proto::Request& request) {
     const ObjectId file{consume_element(input_, values_["file"])};
     request.set_group(to_underlying(get_partition(file)));
-    const int choice = input_.ConsumeIntegralInRange(0, 5);
+    const int choice = input_.ConsumeIntegralInRange(0, 6);
     if (choice == 0) {
       fill_message(input_, values_, *request.mutable_poll_writer_callbacks());
+    } else if (choice == 6) {
+      fill_message(input_, values_, *request.mutable_watch_sizes());
+      request.mutable_watch_sizes()->add_files(to_underlying(file));
     } else if (choice == 1) {
       fill_message(input_, values_, *request.mutable_flush_writers());
       request.mutable_flush_writers()->set_file(to_underlying(file));

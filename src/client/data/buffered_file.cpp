@@ -211,18 +211,6 @@ class BufferedFile final : public ExtendedFile {
 
   void record_lost_pages() override { writer_.record_lost_pages(); }
 
-  Task<Result<void>> write_into_hole(Context context, std::uint64_t offset, std::string data,
-                                     bool is_synchronous) override {
-    const auto status = co_await buffer(context, offset, std::move(data), /*baseline=*/{},
-                                        is_synchronous, /*requires_hole=*/true);
-    if (!status || !is_synchronous) co_return status;
-    co_return co_await commit_synchronous_write(start_call(context));
-  }
-
-  [[nodiscard]] bool continues_hole_write(std::uint64_t offset) const override {
-    return writer_.get_buffer().continues_open_hole(descriptor_.id, offset);
-  }
-
   Task<Result<void>> commit_writes(Context context) override {
     const bool may_have_bytes = has_written_ || external_caches_.needs_registration();
     if (!may_have_bytes) context.timeout = kUnwrittenCloseTimeout;
@@ -313,8 +301,7 @@ class BufferedFile final : public ExtendedFile {
   }
 
   Task<Result<void>> buffer(Context context, std::uint64_t offset, std::string data,
-                            std::string baseline, bool is_synchronous = false,
-                            bool requires_hole = false) {
+                            std::string baseline, bool is_synchronous = false) {
     if (!is_valid_range(offset, data.size())) co_return Error::kFileTooLarge;
     if (data.empty()) co_return get_status();
     const Call call = start_call(context);
@@ -326,7 +313,6 @@ class BufferedFile final : public ExtendedFile {
       status = co_await writer_.write_back(call, descriptor_, offset, data, baseline);
     } else {
       if (!follows_other_writers_) status = co_await follow_other_writers(call);
-      descriptor.requires_hole = requires_hole;
       if (status) status = co_await writer_.write(call, descriptor, offset, data, baseline);
     }
     // The commit may clear these bits, and a stat after the write must show that.

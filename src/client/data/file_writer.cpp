@@ -175,8 +175,7 @@ Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descrip
       .lease = is_write_back ? leases.get_lease(file_) : leases.get_write_lease(file_),
       .sequence =
           is_write_back ? session_.get_lock_fence().get_write_back_sequence() : call.sequence,
-      .is_synchronous = descriptor.is_synchronous,
-      .requires_hole = descriptor.requires_hole};
+      .is_synchronous = descriptor.is_synchronous};
   const LockLeases::Pin lease_pin = leases.pin_lease(file_);
   if (source.lease == kExpiredLease && !is_planted(PlantedBug::kNoLockFence))
     co_return Error::kLockLost;

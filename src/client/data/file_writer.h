@@ -21,7 +21,6 @@ struct Descriptor {
   std::uint64_t id = 0;
   std::uint64_t error_count_at_open = 0;  // As in DescriptorErrors.
   bool is_synchronous = false;            // As in WriteSource.
-  bool requires_hole = false;             // As in WriteSource.
   // The kernel has chosen it for the write-back of pages, which any descriptor may have modified.
   bool shares_pages = false;
 };

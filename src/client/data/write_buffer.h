@@ -12,6 +12,7 @@
 #include "client/data/dirty_ranges.h"
 #include "client/data/write_services.h"
 #include "client/notifier.h"
+#include "runtime/fifo_mutex.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::proto {
@@ -28,7 +29,9 @@ struct WriteSource {
   std::uint64_t sequence = 0;  // As in Call.
   // Its caller waits for the commit, and so has not been told of success.
   bool is_synchronous = false;
-  bool requires_hole = false;  // See ExtendedFile::write_into_hole.
+  // Only for a write that a predecessor of release 0.2.0 has buffered. It is lost unless its range
+  // is a hole or beyond the end at the commit.
+  bool requires_hole = false;
 };
 
 // The uncommitted writes of one client to one file. It is used only on the client's event loop.
@@ -55,11 +58,6 @@ class WriteBuffer {
   [[nodiscard]] bool has_overlap(std::uint64_t offset, std::uint64_t length) const;
   // Returns whether every buffered byte is from File::write of `descriptor`.
   [[nodiscard]] bool has_only_writes_of(std::uint64_t descriptor) const;
-  // Implements ExtendedFile::continues_hole_write.
-  [[nodiscard]] bool continues_open_hole(std::uint64_t descriptor, std::uint64_t offset) const {
-    return open_source_.descriptor == descriptor && !open_hole_.is_empty() &&
-           open_hole_.end == offset && end_offset_ == offset;
-  }
   // Returns the buffered bytes within a range, oldest first.
   [[nodiscard]] std::vector<Piece> copy_range(std::uint64_t offset, std::uint64_t length) const;
   // Changes committed attributes to what they will be after the buffered writes.
@@ -154,6 +152,7 @@ class WriteBuffer {
   std::size_t byte_count_ = 0;
   std::uint64_t end_offset_ = 0;
   Timestamp last_write_time_;
+  runtime::FifoMutex upload_mutex_{session_.get_loop()};
   runtime::TaskScope uploads_;
 };
 

@@ -244,6 +244,8 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
                          *response.mutable_renew_lease());
     case proto::Request::kUpdateSizeLease:
       return handle_size_lease(request, response);
+    case proto::Request::kWatchSizes:
+      return handle_size_watch(request, response);
     case proto::Request::kPollWriterCallbacks:
       return store_reply(writer_monitor_.handle_poll(request.poll_writer_callbacks()),
                          *response.mutable_poll_writer_callbacks());
@@ -330,6 +332,10 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
                                      term_.inline_backlog_bytes <
                                          term_.shard.options.max_inline_backlog_bytes);
   *response.mutable_mutation() = std::move(*record->mutable_reply());
+  if (status && term_.size_watches.has_watchers()) {
+    coordinator.reset();  // Releases its claims.
+    co_await term_.size_watches.notify_watchers(request);
+  }
   co_return status;
 }
 
@@ -436,6 +442,15 @@ Task<Result<void>> Leader::handle_size_lease(const proto::Request& request,
   response.set_size_lease_microseconds(
       encode_lease_duration(loop.get_monotonic_time() + SizeLeases::kDuration, arrival_time));
   co_return {};
+}
+
+Task<Result<void>> Leader::handle_size_watch(const proto::Request& request,
+                                             proto::Response& response) {
+  if (!request.watch_sizes().waits()) {
+    if (const auto status = co_await term_.wait_for_read_barrier(); !status) co_return status;
+  }
+  co_return co_await store_reply(term_.size_watches.handle_poll(request),
+                                 *response.mutable_watch_sizes());
 }
 
 Task<Result<void>> Leader::handle_get_load(proto::Response& response) {

@@ -60,6 +60,7 @@ class Leader {
   Task<Result<void>> handle_fence_chunks(const proto::FenceChunksRequest& request,
                                          proto::Response& response);
   Task<Result<void>> handle_size_lease(const proto::Request& request, proto::Response& response);
+  Task<Result<void>> handle_size_watch(const proto::Request& request, proto::Response& response);
   Task<Result<void>> handle_get_load(proto::Response& response);
 
   LeaderTerm term_;

@@ -12,6 +12,7 @@
 #include "metadata/leader/transactions/resolution_queue.h"
 #include "metadata/leases/lease_issuer.h"
 #include "metadata/leases/size_leases.h"
+#include "metadata/leases/size_watches.h"
 #include "metadata/state/partition_state.h"
 #include "protocol/features.h"
 #include "rpc/wire_clock.h"
@@ -30,6 +31,7 @@ class LeaderTerm {
         wait_queue(shard, state.intents, pending_commits),
         resolution_queue(shard, replica, term, pending_commits, wait_queue),
         leases(shard, replica, state, pending_commits, term),
+        size_watches(shard.loop, state, term),
         replica_(replica),
         term_(term) {}
 
@@ -94,6 +96,7 @@ class LeaderTerm {
     resolution_queue.close();
     leases.stop();
     size_leases.stop();
+    size_watches.stop();
     background_tasks_.cancel_all();
   }
 
@@ -104,6 +107,7 @@ class LeaderTerm {
   ResolutionQueue resolution_queue;
   LeaseIssuer leases;
   SizeLeases size_leases{shard.loop, state};
+  SizeWatches size_watches;
   ExpiringProposals expiring_proposals{shard.loop};
   IdentifierSkipPolicy skip_policy;
   // By file of which a read has started again: until when its replaced chunks are not deleted.

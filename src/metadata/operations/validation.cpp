@@ -42,6 +42,7 @@ class Validator {
       check_local(request.update_size_lease().file());
       require(request.size_lease().number() != 0);
     }
+    check_batch(request.watch_sizes().files(), kMaxOpenReportBatch);
     if (request.has_prepare()) check_local(request.prepare().step().object());
     if (request.has_flush_writers()) {
       check_local(request.flush_writers().file());

@@ -96,8 +96,10 @@ void FuseKernel::record_retrieved_data(fuse_req_t request, const void* cookie,
   fuse_reply_none(request);
 }
 
-void FuseKernel::discard_replies(vfs::NodeId node) {
-  fuse_lowlevel_notify_inval_inode(&session_, node, /*off=*/-1, /*len=*/0);
+void FuseKernel::discard_replies(vfs::NodeId node) { has_inode(node); }
+
+bool FuseKernel::has_inode(vfs::NodeId node) {
+  return fuse_lowlevel_notify_inval_inode(&session_, node, /*off=*/-1, /*len=*/0) == 0;
 }
 
 // Fails only if the kernel has no such inode, and therefore no pages.

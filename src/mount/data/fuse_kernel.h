@@ -41,6 +41,7 @@ class FuseKernel final : public vfs::Kernel {
   [[nodiscard]] vfs::KernelFeatures get_features() const override { return features_; }
 
   void discard_replies(vfs::NodeId node) override;
+  bool has_inode(vfs::NodeId node) override;
   Task<void> evict_pages(vfs::NodeId node, std::uint64_t offset, std::uint64_t length) override;
   Task<void> raise_size(vfs::NodeId node, std::uint64_t size) override;
 

@@ -32,7 +32,8 @@ constexpr runtime::Duration kMaxUnmonitoredLatency = std::chrono::seconds(10);
 // Other clients wait for these, or a lease depends on them.
 bool is_urgent(const proto::Request& request) {
   return request.has_update_lease() || request.has_renew_lease() ||
-         request.has_poll_writer_callbacks() || request.update_size_lease().is_release();
+         request.has_poll_writer_callbacks() || request.has_watch_sizes() ||
+         request.update_size_lease().is_release();
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <sys/uio.h>
-
 #include <string>
 #include <vector>
 
@@ -9,6 +7,7 @@
 
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/shared_mapping.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -16,10 +15,7 @@ namespace {
 using testing::ElementsAre;
 using testing::EndsWith;
 
-class MountIoErrorLogTest : public MountTest {
- protected:
-  MountIoErrorLogTest() { pid_namespace = PidNamespace::kOwn; }
-};
+using MountIoErrorLogTest = MountTest;
 
 std::vector<std::string> list_io_errors(TestMount& mount) {
   std::vector<std::string> lines = absl::StrSplit(mount.stop_daemon(), '\n');
@@ -27,31 +23,34 @@ std::vector<std::string> list_io_errors(TestMount& mount) {
   return lines;
 }
 
-// A remote append makes a buffered write at the end of the file fail. See docs/mount-limits.md.
+// A writable open revokes a stopped mount, which loses its mapped store.
 TEST_F(MountIoErrorLogTest, EachErrorHasOneLineWithTheFileAndTheReason) {
   std::filesystem::create_directory(a / "d");
   {
-    const FileDescriptor appender = open_file(a / "d/new\nline", O_CREAT | O_WRONLY | O_APPEND);
-    const FileDescriptor file = open_file(b / "d/new\nline", O_WRONLY);
-    // The buffer is stored after a second, which may precede the append.
-    ASSERT_TRUE(wait_until([&] {
-      EXPECT_GE(lseek(file.get(), 0, SEEK_END), 0);
-      EXPECT_EQ(try_write(file, "b"), 0);
-      EXPECT_EQ(try_write(appender, "a"), 0);
-      return get_errno(fsync(file.get())) == EIO;
-    }));
+    write_text_file(a / "d/new\nline", "a");
+    const FileDescriptor file = open_file(b / "d/new\nline", O_RDWR);
+    const SharedMapping mapping(file, 1);
+    mapping.store("b");
+    kill(mount_b->get_pid(), SIGSTOP);
+    EXPECT_EQ(try_open(a / "d/new\nline", O_WRONLY), 0);
+    kill(mount_b->get_pid(), SIGCONT);
+    ASSERT_EQ(get_errno(fsync(file.get())), EIO);
   }
   ASSERT_EQ(try_rename(a / "d/new\nline", a / "renamed"), EIO);
   ASSERT_EQ(get_errno(link((a / "d/new\nline").c_str(), (a / "linked").c_str())), EIO);
   ASSERT_EQ(try_stat(a / "absent"), ENOENT);
 
-  const auto is_line = [](std::string_view operation, const std::filesystem::path& mountpoint) {
-    return EndsWith(
-        fmt::format(R"( {} of "{}/d/new\nline" fails with EIO: a write to the file was lost)",
-                    operation, mountpoint.string()));
+  const auto are_lines = [](std::string_view first, std::string_view second,
+                            const std::filesystem::path& mountpoint, std::string_view reason) {
+    const std::string suffix =
+        fmt::format(R"( of "{}/d/new\nline" fails with EIO: {})", mountpoint.string(), reason);
+    return ElementsAre(EndsWith(fmt::format(" {}{}", first, suffix)),
+                       EndsWith(fmt::format(" {}{}", second, suffix)));
   };
-  EXPECT_THAT(list_io_errors(*mount_a), ElementsAre(is_line("rename", a), is_line("link", a)));
-  EXPECT_THAT(list_io_errors(*mount_b), ElementsAre(is_line("fsync", b), is_line("close", b)));
+  EXPECT_THAT(list_io_errors(*mount_a),
+              are_lines("rename", "link", a, "a write to the file was lost"));
+  EXPECT_THAT(list_io_errors(*mount_b),
+              are_lines("fsync", "close", b, "this client's registration as a writer was revoked"));
 }
 
 }  // namespace

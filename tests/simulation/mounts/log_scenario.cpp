@@ -51,7 +51,6 @@ Task<void> LogScenario::append_records(Application application) {
   Random& random = get_random();
   kernel::WriteOptions options{.has_append_flag = has_append_flag_ && random.generate_bool(0.6),
                                .is_asynchronous = random.generate_bool(0.3)};
-  if (options.has_append_flag && !application.is_identified()) may_lose_writes_ = true;
   const int flags = (options.has_append_flag ? 0 : O_APPEND) |
                     (options.is_asynchronous ? O_DIRECT : 0) | O_WRONLY | O_CREAT;
   const auto file = co_await application.open_file(get_name(), flags);
@@ -69,16 +68,12 @@ Task<void> LogScenario::append_records(Application application) {
       count_refusal("flagged_append");
       continue;
     }
-    if (is_expected_loss(status)) {
-      written_records.clear();
-      continue;
-    }
     if (check_status(application, options.has_append_flag ? "flagged_append" : "append", status))
       written_records.push_back(std::move(data));
     co_await application.sleep_for(generate_pause());
   }
   const auto status = co_await application.close_file(**file);
-  if (is_expected_loss(status) || !check_status(application, "close", status)) co_return;
+  if (!check_status(application, "close", status)) co_return;
   for (const std::string& data : written_records) records_.at(data).is_stored = true;
 }
 
@@ -126,7 +121,7 @@ Task<void> LogScenario::truncate_file(Application application) {
   --running_truncation_count_;
   last_truncation_at_ = record_event();
   const auto status = co_await application.close_file(**file);
-  if (!is_expected_loss(status)) check_status(application, "close", status);
+  check_status(application, "close", status);
 }
 
 std::uint64_t LogScenario::count_stored_bytes() const {
@@ -138,13 +133,6 @@ std::uint64_t LogScenario::count_stored_bytes() const {
 bool LogScenario::is_in_file(const Record& record) const {
   return record.is_stored && running_truncation_count_ == 0 &&
          record.started_at > last_truncation_at_;
-}
-
-// Rule K9 fails a buffered append of an unidentified call rather than overwrite another host's.
-bool LogScenario::is_expected_loss(const Result<void>& status) {
-  if (!may_lose_writes_ || !status.has_error(Error::kWriteLost)) return false;
-  count_refusal("buffered_flagged_append");
-  return true;
 }
 
 void LogScenario::check_records(const Application& application, std::string_view content) {

@@ -35,12 +35,10 @@ class LogScenario final : public Scenario {
   // Returns whether `record` is stored, and no truncation can have followed it.
   [[nodiscard]] bool is_in_file(const Record& record) const;
   [[nodiscard]] std::uint64_t count_stored_bytes() const;
-  [[nodiscard]] bool is_expected_loss(const Result<void>& status);
   void check_records(const Application& application, std::string_view content);
 
   const bool has_truncations_;
   const bool has_append_flag_;
-  bool may_lose_writes_ = false;  // An unidentified RWF_APPEND has been made.
   std::optional<std::uint64_t> zero_offset_;
   int remaining_record_count_;
   int remaining_read_count_ = 400;

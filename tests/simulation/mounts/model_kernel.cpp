@@ -171,6 +171,11 @@ void ModelKernel::discard_replies(vfs::NodeId node) {
     inode->attribute_version = connection_.advance_attribute_version();
 }
 
+bool ModelKernel::has_inode(vfs::NodeId node) {
+  discard_replies(node);
+  return directory_.find_inode(node) != nullptr;
+}
+
 Task<void> ModelKernel::evict_pages(vfs::NodeId node, std::uint64_t offset, std::uint64_t length) {
   spdlog::debug("{} evicts {}+{} of node {:x}", connection_.get_host_name(), offset, length, node);
   co_await start_daemon_thread(

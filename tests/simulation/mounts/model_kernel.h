@@ -31,6 +31,7 @@ class ModelKernel final : public vfs::Kernel {
 
   [[nodiscard]] vfs::KernelFeatures get_features() const override;
   void discard_replies(vfs::NodeId node) override;
+  bool has_inode(vfs::NodeId node) override;
   Task<void> evict_pages(vfs::NodeId node, std::uint64_t offset, std::uint64_t length) override;
   Task<void> raise_size(vfs::NodeId node, std::uint64_t size) override;
   Task<vfs::PagePresence> try_evict_page(vfs::NodeId node, std::uint64_t offset) override;

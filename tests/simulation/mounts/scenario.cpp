@@ -44,8 +44,6 @@ void Scenario::record_call(const Application& application, std::string_view call
     spdlog::debug("{}: {} returns", application.format_name(), call_name);
     return;
   }
-  if (*error == Error::kWriteLost && may_refuse_buffered_write_ && !are_faults_active())
-    return count_refusal("buffered_write");
   ++environment_.counters[fmt::format("mount.error.{}", get_message(*error))];
   const std::string message = fmt::format("{}, {}: {} fails: {}", name_, application.format_name(),
                                           call_name, get_message(*error));

@@ -72,9 +72,6 @@ class Scenario {
     count_refusal(call_name);
     return false;
   }
-  // Rule K9 fails an unidentified write at the kernel's size rather than overwrite another host's
-  // bytes. If it was buffered, later calls give Error::kWriteLost.
-  void record_unidentified_write() { may_refuse_buffered_write_ = true; }
   void record_truncation() { is_truncated_ = true; }
   // For an error that the scenario expects, and that has no effect.
   void count_refusal(std::string_view call_name);
@@ -88,7 +85,6 @@ class Scenario {
 
   Environment& environment_;
   const std::string name_;
-  bool may_refuse_buffered_write_ = false;
   bool is_truncated_ = false;
   std::optional<std::string> first_violation_;
   EventIndex first_violation_at_ = kNever;

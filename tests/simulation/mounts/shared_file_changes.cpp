@@ -130,16 +130,16 @@ Task<void> SharedFileScenario::run_change(Descriptor& descriptor, std::string_vi
   change.descriptor_id = descriptor.id;
   change.started_at = record_event();
   spdlog::debug("change: {}", change.description);
-  if (storage == Storage::kBuffered && !change.is_store && !descriptor.application.is_identified())
-    record_unidentified_write();
   // A truncation to zero clears the error of a lost write, so a later close does not report it.
   if (change.content.empty() && are_faults_active())
     history_.record_possible_loss(change.host_index);
   history_.add_change(std::move(change));
   const auto status = co_await call;
   read_count_ = 0;
-  // Rules K8 and K9 refuse a truncation or a write of an unidentified call that is ambiguous.
-  if (status.has_error(Error::kWouldBlock) && !descriptor.application.is_identified()) {
+  // Rule K8 refuses an ambiguous truncation of an unidentified call. K9 refuses such a write only
+  // after a fault, because the changes of this scenario do not overlap.
+  if (status.has_error(Error::kWouldBlock) && !descriptor.application.is_identified() &&
+      (call_name == "truncate" || are_faults_active())) {
     count_refusal(call_name);
     history_.remove_last_change();
     is_change_running_ = false;

@@ -52,7 +52,7 @@ TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
                   "mutation", "query", "resolve_paths", "report_open", "renew_lease", "get_space",
                   "admit_chunk", "write_chunk", "retain_chunk", "read_chunk", "get_cluster_map",
                   "get_shard_status", "update_lease", "report_open_batch", "poll_writer_callbacks",
-                  "flush_writers", "update_size_lease", "get_project", "get_usage"));
+                  "flush_writers", "update_size_lease", "watch_sizes", "get_project", "get_usage"));
   EXPECT_THAT(list_requests(kClient, kSquashedClient),
               UnorderedElementsAre("scan", "lookup_chunks", "read_fragment", "list_writers",
                                    "get_activity"));

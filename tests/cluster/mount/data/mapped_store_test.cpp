@@ -225,7 +225,9 @@ TEST_F(MountMappedStoreTest, BlockedPageFaultDelaysNoFileThatItsThreadHasLinked)
            std::string::npos;
   }));
   std::atomic<bool> is_written = false;
-  const std::jthread writer([&] { is_written = try_write(file, "x") == 0; });
+  // An unidentified write at the end itself would wait for the servers.
+  const std::jthread writer(
+      [&] { is_written = pwrite(file.get(), "x", 1, getpagesize() + 1) == 1; });
   EXPECT_TRUE(wait_until([&] { return is_written.load(); }, std::chrono::seconds(30)));
   for (const int server : {1, 2, 3}) cluster->resume_server(server);
 }

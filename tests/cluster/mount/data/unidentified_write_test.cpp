@@ -61,28 +61,39 @@ TEST_F(MountUnidentifiedWriteTest, FailedAppendKeepsAConcurrentAppendToAnEmptyFi
   EXPECT_EQ(read_content(a / "f"), "a");
 }
 
-TEST_F(MountUnidentifiedWriteTest, AppendFlagIsRefusedOnceAfterARemoteAppend) {
+TEST_F(MountUnidentifiedWriteTest, AppendFlagFollowsARemoteAppend) {
   write_text_file(a / "f", "a");
   const FileDescriptor file = open_file(b / "f", O_WRONLY);
   ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
-  // A size poll may precede the write.
-  if (const int error = append_with_flag(file, "c"); error != 0) {
-    EXPECT_EQ(error, EAGAIN);
-    EXPECT_EQ(append_with_flag(file, "c"), 0);
-  }
+  EXPECT_EQ(append_with_flag(file, "c"), 0);
   EXPECT_EQ(get_errno(fsync(file.get())), 0);
   EXPECT_EQ(read_content(a / "f"), "abc");
 }
 
-TEST_F(MountUnidentifiedWriteTest, BufferedAppendFailsInsteadOfReplacingALaterRemoteAppend) {
+TEST_F(MountUnidentifiedWriteTest, AppendFlagPrecedesALaterRemoteAppend) {
   const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
   const FileDescriptor file = open_file(b / "f", O_WRONLY);
   ASSERT_EQ(append_with_flag(file, "b"), 0);
   ASSERT_EQ(try_write(appender, "a"), 0);
-  // The buffer is stored after a second, which may precede the remote append.
-  const int error = get_errno(fsync(file.get()));
-  EXPECT_EQ(read_content(a / "f"), error == 0 ? "ba" : "a");
-  EXPECT_TRUE(error == 0 || error == EIO) << error;
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(read_content(a / "f"), "ba");
+}
+
+TEST_F(MountUnidentifiedWriteTest, LaterRemoteOverwriteKeepsTheRestOfAWrite) {
+  const FileDescriptor other_file = open_file(a / "f", O_CREAT | O_WRONLY | O_DSYNC);
+  const FileDescriptor file = open_file(b / "f", O_WRONLY);
+  ASSERT_EQ(try_write(file, "bbb"), 0);
+  ASSERT_EQ(pwrite(other_file.get(), "a", 1, 1), 1);
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(read_content(a / "f"), "bab");
+}
+
+TEST_F(MountUnidentifiedWriteTest, WriteAtTheOldEndOverwritesAnEarlierRemoteWrite) {
+  const FileDescriptor file = open_file(b / "f", O_CREAT | O_WRONLY);
+  ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY), "aaa"), 0);
+  EXPECT_EQ(try_write(file, "b"), 0);
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(read_content(a / "f"), "baa");
 }
 
 TEST_F(MountUnidentifiedWriteTest, AppendFlagFindsTheEndAfterARemoteResize) {
@@ -90,25 +101,49 @@ TEST_F(MountUnidentifiedWriteTest, AppendFlagFindsTheEndAfterARemoteResize) {
     write_text_file(a / "f", "aaa");
     const FileDescriptor file = open_file(b / "f", O_WRONLY);
     std::filesystem::resize_file(a / "f", size);
-    int error = append_with_flag(file, "b");
-    if (error == EAGAIN) error = append_with_flag(file, "b");
-    ASSERT_EQ(error, 0);
+    ASSERT_EQ(append_with_flag(file, "b"), 0);
     ASSERT_EQ(get_errno(fsync(file.get())), 0);
     EXPECT_EQ(read_content(a / "f"), std::string("aaa\0\0", size) + "b");
   }
 }
 
-TEST_F(MountUnidentifiedWriteTest, WritersOfDisjointRangesSucceedByTheSecondAttempt) {
+TEST_F(MountUnidentifiedWriteTest, WritersOfDisjointRangesSucceed) {
   const FileDescriptor second_half = open_file(a / "f", O_CREAT | O_WRONLY);
   const FileDescriptor first_half = open_file(b / "f", O_WRONLY);
   ASSERT_EQ(try_write(first_half, "a"), 0);
   ASSERT_EQ(pwrite(second_half.get(), "cd", 2, 2), 2);
   ASSERT_EQ(get_errno(fsync(second_half.get())), 0);
-  int error = try_write(first_half, "b");
-  if (error == EAGAIN) error = try_write(first_half, "b");
-  ASSERT_EQ(error, 0);
+  ASSERT_EQ(try_write(first_half, "b"), 0);
   ASSERT_EQ(get_errno(fsync(first_half.get())), 0);
   EXPECT_EQ(read_content(a / "f"), "abcd");
+}
+
+TEST_F(MountUnidentifiedWriteTest, ConcurrentWritersOfDisjointRangesSucceed) {
+  for (int round = 0; round < 30; ++round) {
+    const std::string name = std::to_string(round);
+    const std::array files{open_file(a / name, O_CREAT | O_WRONLY | O_DSYNC),
+                           open_file(b / name, O_WRONLY | O_DSYNC)};
+    run_concurrently(2, [&](int index) {
+      for (off_t offset = index; offset < 8; offset += 2)
+        EXPECT_EQ(get_errno(pwrite(files.at(index).get(), index == 0 ? "a" : "b", 1, offset)), 0);
+    });
+    ASSERT_EQ(read_content(a / name), "abababab");
+  }
+}
+
+TEST_F(MountUnidentifiedWriteTest, AppendFlagAvoidsTheHoleOfAnExtensionThatTheMountHasMissed) {
+  write_text_file(a / "f", "a");
+  const FileDescriptor file = open_file(b / "f", O_WRONLY);
+  proxy->discard_frames([](const ClusterProxy::Frame& frame) {
+    const proto::Request& request = frame.envelope.request();
+    return request.has_watch_sizes() || request.query().has_get_attributes();
+  });
+  std::filesystem::resize_file(a / "f", 3);
+  proxy->heal();
+  int error = append_with_flag(file, "b");
+  if (error == EAGAIN) error = append_with_flag(file, "b");
+  ASSERT_EQ(error, 0);
+  EXPECT_EQ(read_content(a / "f"), std::string("a\0\0b", 4));
 }
 
 TEST_F(MountUnidentifiedWriteTest, TruncationToTheKnownSizeRemovesABufferedRemoteWrite) {
@@ -138,24 +173,19 @@ TEST_F(MountUnidentifiedWriteTest, OverwriteAtAnEarlierSizeSucceedsAfterAStat) {
 
 using KnownIssueUnidentifiedWriteTest = MountUnidentifiedWriteTest;
 
-TEST_F(KnownIssueUnidentifiedWriteTest, WriteFailsAfterARemoteWriteToADisjointRange) {
+TEST_F(KnownIssueUnidentifiedWriteTest, OneOfTwoConcurrentWritesAtTheEndFails) {
   expect_known_issue_in_any_round(
-      "a blocking write(2) at the old end gives EAGAIN", [&](const std::string& name) {
-        const FileDescriptor second_half = open_file(a / name, O_CREAT | O_WRONLY | O_DSYNC);
-        const FileDescriptor first_half = open_file(b / name, O_WRONLY);
-        EXPECT_EQ(pwrite(second_half.get(), "b", 1, 1), 1);
-        return try_write(first_half, "a") == EAGAIN;
-      });
-}
-
-TEST_F(KnownIssueUnidentifiedWriteTest, LaterRemoteOverwriteDiscardsABufferedWrite) {
-  expect_known_issue_in_any_round(
-      "fsync(2) gives EIO, and the file lacks the buffered bytes", [&](const std::string& name) {
-        const FileDescriptor other_file = open_file(a / name, O_CREAT | O_WRONLY | O_DSYNC);
-        const FileDescriptor file = open_file(b / name, O_WRONLY);
-        EXPECT_EQ(try_write(file, "bbb"), 0);
-        EXPECT_EQ(pwrite(other_file.get(), "a", 1, 1), 1);
-        return get_errno(fsync(file.get())) == EIO && !read_content(a / name).starts_with('b');
+      "a blocking write(2) at the end gives EAGAIN", [&](const std::string& name) {
+        const std::array files{open_file(a / name, O_CREAT | O_WRONLY),
+                               open_file(b / name, O_WRONLY)};
+        // Each caller has read the size before either write is stored.
+        proxy->delay_frames([](const ClusterProxy::Frame& frame) {
+          return std::chrono::milliseconds(frame.envelope.request().has_mutation() ? 300 : 0);
+        });
+        std::array<int, 2> errors{};
+        run_concurrently(2, [&](int index) { errors.at(index) = try_write(files.at(index), "x"); });
+        proxy->heal();
+        return std::ranges::count(errors, EAGAIN) == 1;
       });
 }
 
