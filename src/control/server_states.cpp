@@ -61,9 +61,13 @@ std::vector<bool> find_irreplaceable_servers(const proto::ClusterMap& map,
   for (const proto::GroupPlacement* group : protocol::list_groups(map)) {
     for (const std::uint32_t server : group->servers()) {
       if (has_replaceable_replica[server]) continue;
-      has_replaceable_replica[server] =
-          observation.get_group(group->group()).has_leader() &&
-          topology.has_spare_server(exclude_server(group->servers(), server));
+      // A stalled server is usable, but cannot replace itself.
+      const ServerList others = exclude_server(group->servers(), server);
+      const auto is_replacement = [&](std::uint32_t candidate) {
+        return candidate != server && topology.can_join(candidate, others);
+      };
+      has_replaceable_replica[server] = observation.get_group(group->group()).has_leader() &&
+                                        std::ranges::any_of(map.ring(), is_replacement);
       is_irreplaceable[server] = !has_replaceable_replica[server];
     }
   }

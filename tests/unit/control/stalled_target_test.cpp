@@ -37,6 +37,15 @@ TEST(StalledTargetTest, IsReplacedDuringARepair) {
   }
 }
 
+TEST(StalledTargetTest, IsNotItsOwnReplacement) {
+  ModelCluster cluster(3);
+  cluster.run_until_steady();
+  cluster.stalled_servers = {2};
+  cluster.run_round();
+  cluster.run_round(std::chrono::hours(1));
+  EXPECT_EQ(cluster.get_state(2), proto::ServerInfo::ACTIVE);
+}
+
 TEST(StalledTargetTest, KeepsItsMovesIfNoOtherServerCanTakeThem) {
   ModelCluster cluster(4);
   cluster.stop_server(1);
