@@ -202,7 +202,11 @@ std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
   if (!decoded.ParseFromArray(command.data(), static_cast<int>(command.size()))) decoded.Clear();
   if (decoded.has_change_projects()) {
     proto::ChangeProjectsReply reply = apply_project_change(decoded.change_projects(), projects_);
-    replica_.get_store().put(kProjectRow, kProjectColumn, projects_.SerializeAsString());
+    store_projects();
+    if (map_ && copy_eviction_percent_to_map()) {
+      map_->set_version(map_->version() + 1);
+      store_map();
+    }
     return reply;
   }
   Result<proto::ClusterMap> next_map = compute_next_map(decoded, map_);
@@ -213,16 +217,40 @@ std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
     return Result<void>(Error::kInvalidArgument);
   }
   map_ = std::move(*next_map);
-  replica_.get_store().put(kMapRow, kMapColumn, map_->SerializeAsString());
-  if (decoded.has_recovered_map() && !projects_.projects().empty() &&
-      protocol::is_feature_active(*map_, protocol::Feature::kRecoveredRetentions)) {
-    for (proto::Project& project : *projects_.mutable_projects())
-      project.set_may_have_lost_retention(true);
-    projects_.set_version(projects_.version() + 1);
-    replica_.get_store().put(kProjectRow, kProjectColumn, projects_.SerializeAsString());
-  }
-  on_map_changed_(*map_);
+  if (decoded.has_recovered_map()) recover_projects();
+  // The command may have activated the feature.
+  if (decoded.has_update_map()) copy_eviction_percent_to_map();
+  store_map();
   return Result<void>();
+}
+
+void ControlGroup::recover_projects() {
+  if (!protocol::is_feature_active(get_map(), protocol::Feature::kRecoveredRetentions)) return;
+  const std::uint32_t percent = get_map().trash_eviction_percent();
+  if (projects_.projects().empty() && percent == 0) return;
+  for (proto::Project& project : *projects_.mutable_projects())
+    project.set_may_have_lost_retention(true);
+  if (percent != 0) projects_.set_trash_eviction_percent(percent);
+  projects_.set_version(projects_.version() + 1);
+  store_projects();
+}
+
+bool ControlGroup::copy_eviction_percent_to_map() {
+  if (!map_ || !protocol::is_feature_active(*map_, protocol::Feature::kRecoveredRetentions) ||
+      map_->trash_eviction_percent() == projects_.trash_eviction_percent()) {
+    return false;
+  }
+  map_->set_trash_eviction_percent(projects_.trash_eviction_percent());
+  return true;
+}
+
+void ControlGroup::store_projects() {
+  replica_.get_store().put(kProjectRow, kProjectColumn, projects_.SerializeAsString());
+}
+
+void ControlGroup::store_map() {
+  replica_.get_store().put(kMapRow, kMapColumn, get_map().SerializeAsString());
+  on_map_changed_(get_map());
 }
 
 }  // namespace tetherfs::control

@@ -55,6 +55,12 @@ class ControlGroup final : public replication::StateMachine {
   Task<Result<void>> handle_project_request(const proto::Request& request,
                                             proto::Response& response);
   Task<Result<std::any>> propose(proto::ControlCommand command);
+  // For a recovered map, which may be newer than the ProjectTable.
+  void recover_projects();
+  // Returns whether the map has changed.
+  bool copy_eviction_percent_to_map();
+  void store_projects();
+  void store_map();
 
   const ShardContext& shard_;
   replication::Replica& replica_;

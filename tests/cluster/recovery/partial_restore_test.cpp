@@ -8,10 +8,12 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "cli/admin_connection.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
+#include "rpc/routing/router.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -80,6 +82,23 @@ TEST_F(PartialRestoreTest, IntactPartitionKeepsARetentionThatTheControlGroupHasL
   EXPECT_FALSE(get_value(client->list_trash({"/"})).entries.empty());
   cluster_.expect_subcommand_success({"project", "set", "all", "--trash-days=0"});
   EXPECT_TRUE(wait_until([&] { return get_value(client->list_trash({"/"})).entries.empty(); }));
+}
+
+TEST_F(PartialRestoreTest, RecoveredControlGroupKeepsALaterTrashPurgePercent) {
+  cluster_.expect_success({"configure", "--trash-purge-percent=50"});
+  back_up_cluster();
+  cluster_.expect_success({"configure", "--trash-purge-percent=100"});
+  ASSERT_NO_FATAL_FAILURE(restore_backup());
+
+  proto::Request request;
+  request.mutable_get_usage()->set_omits_counters(true);
+  request.set_group(to_underlying(kControlGroup));
+  cli::AdminConnection connection(client::load_client_config(cluster_.get_admin_config()));
+  rpc::Router router(connection.loop, connection.pool,
+                     std::make_shared<const proto::ClusterMap>(read_stored_map(cluster_, 1)));
+  const proto::Response response = get_value(connection.run_task(
+      router.call(request, connection.loop.get_monotonic_time() + kDefaultTimeout)));
+  EXPECT_EQ(response.usage().table().trash_eviction_percent(), 100);
 }
 
 TEST_F(PartialRestoreTest, ChunksOfLostFilesAreFreedOnceTheRecoveryIsFinal) {
