@@ -12,6 +12,7 @@ Below feature version 6 the real removal comes first, so an interruption between
 
 A second tester showed another route: the directory's partition has the replacement, and loses only a later move of the new file, so the entry is really stale. The old file now gets its name back
 only if the new file's partition was recovered no earlier than the directory's, and the new file is absent or older than the replacement. It stays deleted if that partition was never recovered, and otherwise moves to `lost+found`.
-If both partitions were recovered and the new file was already freed, the two cases look the same, and the old file returns.
+If both partitions were recovered and the new file was absent, the two cases still looked the same, and the old file returned. The repair now asks the new file's partition whether its log has issued that id.
+If so, the file was freed in that log, which therefore has each of its renames.
 
-**Tests.** `ConcurrentTreeRepairTest.FileThatAClientHasReplacedDoesNotReturn` and `TreeRepairTest.ReplacedFileStaysDeletedIfOnlyALaterMoveIsLost`.
+**Tests.** `ConcurrentTreeRepairTest.FileThatAClientHasReplacedDoesNotReturn`, `TreeRepairTest.ReplacedFileStaysDeletedIfOnlyALaterMoveIsLost` and `FreedReplacementTest`.

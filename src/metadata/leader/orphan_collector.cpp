@@ -95,8 +95,11 @@ Task<std::set<GroupId>> OrphanCollector::find_suspect_partitions(
 
 Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
   if (!co_await verify_removals(term_, max_index)) co_return false;
-  while (true) {
-    const auto items = term_.state.orphans.list(last_collected_, max_index, kMaxOrphansPerCommand);
+  // An item with has_other_links keeps its index while it is retained, so a later call lists it
+  // again.
+  bool has_retained_item = false;
+  for (OrphanQueue::Item last_item = last_collected_;;) {
+    const auto items = term_.state.orphans.list(last_item, max_index, kMaxOrphansPerCommand);
     if (items.empty()) co_return true;
     const std::set<GroupId> suspect_partitions = co_await find_suspect_partitions(items);
     bool are_cached = true;
@@ -108,21 +111,27 @@ Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
     proto::PartitionCommand command;
     std::uint64_t freed_count = 0;
     for (const OrphanQueue::Item& item : items) {
+      const bool is_suspect = item.replacement != ObjectId{} &&
+                              suspect_partitions.contains(get_partition(item.replacement));
+      if (item.has_other_links && is_suspect) {
+        has_retained_item = true;
+        continue;
+      }
       auto& orphan = *command.mutable_collect_orphans()->add_orphans();
       orphan.set_queue_index(item.index);
       orphan.set_object(to_underlying(item.object));
+      if (item.has_other_links) continue;
       orphan.set_is_open(tree_purger_.start_purge(item.object) ||
-                         open_objects_.is_protected(orphan.object()) ||
-                         (item.replacement != ObjectId{} &&
-                          suspect_partitions.contains(get_partition(item.replacement))));
+                         open_objects_.is_protected(orphan.object()) || is_suspect);
       if (orphan.is_open()) {
         orphan.set_is_in_use(open_objects_.is_in_use(orphan.object()));
       } else {
         ++freed_count;
       }
     }
-    if (!co_await term_.propose(command)) co_return false;
-    last_collected_ = items.back();
+    if (command.has_collect_orphans() && !co_await term_.propose(command)) co_return false;
+    last_item = items.back();
+    if (!has_retained_item) last_collected_ = last_item;
     term_.shard.counters.orphans_collected += freed_count;
   }
 }

@@ -60,9 +60,8 @@ MutationResult apply_relink_orphan(const proto::RelinkOrphanRequest& request,
   PartitionState& state = mutation.state;
   auto object = mutation.execution.read_object(ObjectId{request.object()}, Via::kDescriptor);
   if (!object) return object.has_error(Error::kStale) ? Error::kWouldBlock : object.error();
-  const auto item = state.orphans.take_replaced(object->id, request.min_queue_index());
-  if (!item) return Error::kWouldBlock;
-  object->set_only_link(item->link);
+  if (!state.orphans.restore_replaced_link(*object, request.min_queue_index()))
+    return Error::kWouldBlock;
   state.objects.mark_metadata_changed(*object, mutation.point.time);
   state.objects.put(*object);
   return {};

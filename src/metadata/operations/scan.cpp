@@ -4,6 +4,7 @@
 #include "metadata/operations/acls.h"
 #include "metadata/operations/queries.h"
 #include "metadata/projects/retag_steps.h"
+#include "metadata/state/serial_ranges.h"
 #include "metadata/trash/trash_check.h"
 #include "protocol/conversions.h"
 
@@ -166,8 +167,7 @@ void scan_replaced_orphans(std::string_view cursor, const PartitionState& state,
     auto& orphan = *page.add_replaced_orphans();
     protocol::encode(*object, *orphan.mutable_attributes());
     orphan.set_queue_index(item.index);
-    orphan.mutable_replacement()->set_object(to_underlying(item.replacement));
-    encode(item.link, *orphan.mutable_replacement()->mutable_link());
+    item.encode_replacement(*orphan.mutable_replacement());
   }
   if (items.size() == max_item_count) {
     page.set_next_cursor(make_column({items.back().index, to_underlying(items.back().object)}));
@@ -179,6 +179,11 @@ void scan_replaced_orphans(std::string_view cursor, const PartitionState& state,
 void scan_partition(const proto::ScanRequest& request, const PartitionState& state,
                     std::size_t max_cell_count, proto::ScanReply& page,
                     const ObjectSet* selected_objects) {
+  if (const ObjectId id{request.checked_object()}; id != ObjectId{}) {
+    return page.set_is_object_issued(
+        state.is_local(id) &&
+        is_serial_used(state.store, *state.header, to_underlying(id) & kMaxSerial));
+  }
   if (request.lists_replaced_orphans())
     return scan_replaced_orphans(request.cursor(), state, max_cell_count, page);
   // A cursor is the row number and the column of the next cell.

@@ -139,6 +139,18 @@ void add_link(PartitionState& state, const Step::AddLink& addition, Object& obje
 }
 
 // Call after the link is removed.
+void queue_removal(PartitionState& state, const Step::RemoveLink& removal, ApplyPoint point,
+                   const Object& object) {
+  OrphanQueue::Item item{point.index, object.id, removal.replacement, removal.link};
+  if (removal.replacement != ObjectId{} &&
+      state.header.has_feature(protocol::Feature::kRepairExemptions)) {
+    item.replacement_time = protocol::encode_time(point.time);
+    item.has_other_links = !object.is_orphan();
+  }
+  if (object.is_orphan() || item.has_other_links) state.orphans.push(item);
+}
+
+// Call after the link is removed.
 void add_to_trash(PartitionState& state, const Step::RemoveLink& removal, ApplyPoint point,
                   Object& object) {
   proto::TrashRecord record;
@@ -201,8 +213,7 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
     if (object->link_version != previous_link_version) {
       on_first_link_replaced(state, *object, point.index);
     }
-    if (object->is_orphan())
-      state.orphans.push({point.index, object->id, removal.replacement, removal.link});
+    queue_removal(state, removal, point, *object);
   }
   if (step.is_publication() || object->is_orphan()) state.writers.clear_failure_marks(*object);
   object->is_published |= step.is_publication() && object->type == ObjectType::kFile &&

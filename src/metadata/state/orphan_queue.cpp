@@ -12,6 +12,8 @@ OrphanQueue::Item decode_item(std::string_view column, std::string_view value) {
   const auto record = parse_record<proto::Replacement>(value);
   item.replacement = ObjectId{record.object()};
   item.link = decode(record.link());
+  item.replacement_time = record.time();
+  item.has_other_links = record.has_other_links();
   return item;
 }
 
@@ -31,12 +33,18 @@ bool move_to_trash(ObjectTable& objects, ObjectId id) {
 
 }  // namespace
 
+void OrphanQueue::Item::encode_replacement(proto::Replacement& record) const {
+  record.set_object(to_underlying(replacement));
+  encode(link, *record.mutable_link());
+  record.set_time(replacement_time);
+  record.set_has_other_links(has_other_links);
+}
+
 void OrphanQueue::push(const Item& item) {
   const NumericColumn column(item.index, to_underlying(item.object));
   if (item.replacement == ObjectId{}) return store_.put(kOrphanRow, column, {});
   proto::Replacement record;
-  record.set_object(to_underlying(item.replacement));
-  encode(item.link, *record.mutable_link());
+  item.encode_replacement(record);
   put_record(store_, kOrphanRow, column, record);
 }
 
@@ -53,7 +61,7 @@ bool OrphanQueue::is_consistent(const Object& object) const {
   return object.is_orphan() && store_.get(kOrphanRow, column);
 }
 
-std::optional<OrphanQueue::Item> OrphanQueue::take_replaced(ObjectId object, LogIndex min_index) {
+std::optional<OrphanQueue::Item> OrphanQueue::find_item(ObjectId object, LogIndex min_index) const {
   std::optional<Item> item;
   store_.scan_row(kOrphanRow, NumericColumn(min_index, to_underlying(object)),
                   [&](std::string_view column, std::string_view value) {
@@ -61,9 +69,30 @@ std::optional<OrphanQueue::Item> OrphanQueue::take_replaced(ObjectId object, Log
                       item = decode_item(column, value);
                     return !item;
                   });
-  if (!item || item->replacement == ObjectId{}) return std::nullopt;
-  store_.erase(kOrphanRow, NumericColumn(item->index, to_underlying(object)));
   return item;
+}
+
+void OrphanQueue::erase_item(const Item& item) {
+  store_.erase(kOrphanRow, NumericColumn(item.index, to_underlying(item.object)));
+}
+
+bool OrphanQueue::restore_replaced_link(Object& file, LogIndex min_index) {
+  const std::optional<Item> replaced = find_item(file.id, min_index);
+  if (!replaced || replaced->replacement == ObjectId{}) return false;
+  if (replaced->has_other_links && file.is_sealed) return false;
+  if (!file.is_orphan()) {
+    erase_item(*replaced);
+    objects_.add_link(file, replaced->link);
+    return true;
+  }
+  // The item that would free `file` follows those of its earlier replacements.
+  std::optional<Item> last = replaced;
+  while (last && last->has_other_links) last = find_item(file.id, last->index + 1);
+  if (!last) return false;
+  if (last->index != replaced->index) erase_item(*last);
+  erase_item(*replaced);
+  file.set_only_link(replaced->link);
+  return true;
 }
 
 std::vector<OrphanQueue::Item> OrphanQueue::list(const Item& after, LogIndex max_index,
@@ -86,7 +115,10 @@ void OrphanQueue::collect(const proto::CollectOrphansCommand& command, const Int
     const auto value = store_.get(kOrphanRow, column);
     if (!value) continue;
     Item item = decode_item(column, *value);
+    // Two such items of one file would collide at a new index.
+    if (item.has_other_links && orphan.is_open()) continue;
     store_.erase(kOrphanRow, column);
+    if (item.has_other_links) continue;
     auto object = objects_.find(item.object);
     const bool is_linkable = object && object->is_linkable_orphan();
     const bool has_pending_link =

@@ -10,15 +10,20 @@
 
 namespace tetherfs::metadata {
 
-// Objects without a name, in the order of the log index at which they were queued.
+// Objects without a name, in the order of the log index at which they were queued. An item with
+// has_other_links only records a replacement, and its collection frees nothing.
 class OrphanQueue {
  public:
   struct Item {
     LogIndex index = 0;
     ObjectId object{};
-    // As in proto::Replacement. `link` is stored only if `replacement` is set.
+    // As in proto::Replacement. The others are stored only if `replacement` is set.
     ObjectId replacement{};
     Link link{};
+    std::int64_t replacement_time = 0;
+    bool has_other_links = false;
+
+    void encode_replacement(proto::Replacement& record) const;
   };
 
   OrphanQueue(storage::RowStore& store, const Header& header, ObjectTable& objects,
@@ -37,8 +42,9 @@ class OrphanQueue {
   [[nodiscard]] std::vector<Item> list(const Item& after, LogIndex max_index,
                                        std::size_t max_count) const;
 
-  // Removes and returns the item of `object`, whose index is at least `min_index`.
-  std::optional<Item> take_replaced(ObjectId object, LogIndex min_index);
+  // Removes the first item of `file` from `min_index` on, and gives `file` the link of its
+  // replacement. Returns false if there is none. The caller stores `file`.
+  [[nodiscard]] bool restore_replaced_link(Object& file, LogIndex min_index);
 
   // Frees the orphans of `command` and requeues the open ones at `index`. A linkable file with an
   // intent is requeued too, because the entry of its link may already be committed.
@@ -46,6 +52,8 @@ class OrphanQueue {
                LogIndex index);
 
  private:
+  [[nodiscard]] std::optional<Item> find_item(ObjectId object, LogIndex min_index) const;
+  void erase_item(const Item& item);
   void set_in_use(ObjectId id, bool is_in_use);
 
   storage::RowStore& store_;

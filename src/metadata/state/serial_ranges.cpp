@@ -32,6 +32,12 @@ SerialRange find_unused_range(storage::RowStore& store, std::uint64_t serial) {
 
 }  // namespace
 
+bool is_serial_used(storage::RowStore& store, const proto::PartitionHeader& header,
+                    std::uint64_t serial) {
+  return (serial >= header.range_first_serial() && serial <= header.last_serial()) ||
+         find_unused_range(store, serial).first != serial;
+}
+
 // The first range starts at serial 0, which is therefore never issued.
 void start_serial_range(storage::RowStore& store, proto::PartitionHeader& header,
                         std::uint64_t first_serial) {

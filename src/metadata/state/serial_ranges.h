@@ -15,6 +15,10 @@ namespace tetherfs::metadata {
   return header.range_seed() == 0 ? kMaxSerial : header.range_last_serial();
 }
 
+// Returns whether the log of `store` has issued or skipped `serial`.
+[[nodiscard]] bool is_serial_used(storage::RowStore& store, const proto::PartitionHeader& header,
+                                  std::uint64_t serial);
+
 // Ends the range of `header`, and starts one at the first unused serial from `first_serial` on, in
 // cyclic order. The new range is empty if every serial is used.
 void start_serial_range(storage::RowStore& store, proto::PartitionHeader& header,

@@ -98,6 +98,14 @@ Task<std::optional<proto::GetProjectReply>> ClusterReader::get_project(ObjectId 
   co_return response->project();
 }
 
+Task<bool> ClusterReader::is_object_issued(ObjectId object) {
+  proto::Request request;
+  request.mutable_scan()->set_lists_replaced_orphans(true);
+  request.mutable_scan()->set_checked_object(to_underlying(object));
+  const auto response = co_await send_read(object, std::move(request));
+  co_return response && response->scan().is_object_issued();
+}
+
 Task<proto::ExtentPage> ClusterReader::read_extents(ObjectId file, std::uint64_t offset,
                                                     std::uint64_t length) {
   proto::Query query;

@@ -58,6 +58,9 @@ class ClusterReader {
   Task<std::optional<DirectoryEntry>> lookup_entry(ObjectId directory, std::string name);
   Task<std::optional<DirectoryLink>> get_parent(ObjectId directory);
   Task<std::optional<proto::GetProjectReply>> get_project(ObjectId object);
+  // False if the log of its partition lacks the creation of `object`, or the leader has an earlier
+  // release.
+  Task<bool> is_object_issued(ObjectId object);
   Task<proto::ExtentPage> read_extents(ObjectId file, std::uint64_t offset, std::uint64_t length);
 
   // A reply has one record per chunk. A group that does not exist lists no chunk.

@@ -38,8 +38,14 @@ bool is_last_holder(const ReplacedOrphan& orphan, ObjectId stale_target) {
          stale_target == ObjectId{orphan.attributes().id()};
 }
 
+// Before Feature::kReplacedLinks, only the orphan's last change shows the time.
+std::int64_t get_replacement_time(const ReplacedOrphan& orphan) {
+  const std::int64_t time = orphan.replacement().time();
+  return time != 0 ? time : orphan.attributes().change_time();
+}
+
 std::pair<bool, std::int64_t> get_rank(const ReplacedOrphan& orphan, ObjectId stale_target) {
-  return {is_last_holder(orphan, stale_target), orphan.attributes().change_time()};
+  return {is_last_holder(orphan, stale_target), get_replacement_time(orphan)};
 }
 
 proto::Mutation make_entry_removal(const ObjectName& name) {
@@ -182,8 +188,9 @@ class TreeRepairer {
     const ObjectId directory{orphan.replacement().link().directory()};
     if (get_recovery_term(replacement) < get_recovery_term(directory)) co_return false;
     const std::optional<Attributes> attributes = co_await reader_.get_attributes(replacement);
-    co_return !attributes ||
-        protocol::encode_time(attributes->change_time) < orphan.attributes().change_time();
+    // A log that has both the creation and the end of a file has each of its renames.
+    if (!attributes) co_return !co_await reader_.is_object_issued(replacement);
+    co_return protocol::encode_time(attributes->change_time) < get_replacement_time(orphan);
   }
 
   // A client that moves an object during the scans makes its entry a suspect. Before feature
@@ -207,6 +214,7 @@ class TreeRepairer {
     bool gets_name = is_last_holder(orphan, stale_target);
     if (gets_name && stale_target != link.object)
       gets_name = co_await is_replacement_lost(orphan, stale_target);
+    if (!gets_name && orphan.replacement().has_other_links()) co_return;
     proto::Mutation mutation;
     mutation.mutable_relink_orphan()->set_object(to_underlying(link.object));
     mutation.mutable_relink_orphan()->set_min_queue_index(orphan.queue_index());

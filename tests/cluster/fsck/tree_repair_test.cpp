@@ -343,15 +343,69 @@ TEST_F(KnownIssueTreeRepairTest, UndoneRenameLeavesNoEntryIfTheReplacedFileWasFr
   expect_known_issue(!has_entry(intact_, "output"), "the name has neither version of the file");
 }
 
-TEST_F(KnownIssueTreeRepairTest, UndoneRenameLeavesNoEntryIfTheReplacedFileHasAnotherLink) {
+TEST_F(TreeRepairTest, UndoneRenameReturnsAReplacedFileThatHasAnotherLink) {
   const ObjectId old_version = create_file(intact_, "output");
   get_value(client_->create_link(old_version, intact_, "archive"));
   create_file(restored_, "temporary");
   cluster_.back_up_running_server(restored_server_);
   get_value(client_->rename(restored_, "temporary", intact_, "output"));
+  EXPECT_THAT(restore_partition(), testing::HasSubstr("Undid the replacement of /intact/output\n"));
+  for (const char* name : {"output", "archive"})
+    EXPECT_EQ(get_value(client_->lookup(intact_, name)).id, old_version) << name;
+}
+
+TEST_F(TreeRepairTest, UndoneRenamesReturnEveryNameOfAFileWhoseLastLinkWasRemoved) {
+  const ObjectId old_version = create_file(intact_, "archive");
+  for (const char* name : {"first", "second"}) {
+    get_value(client_->create_link(old_version, intact_, name));
+    create_file(restored_, name);
+  }
+  cluster_.back_up_running_server(restored_server_);
+  for (const char* name : {"first", "second"})
+    get_value(client_->rename(restored_, name, intact_, name));
+  get_value(client_->unlink(intact_, "archive"));
   restore_partition();
-  expect_path(old_version, "/intact/archive");
-  expect_known_issue(!has_entry(intact_, "output"), "the name has neither version of the file");
+  for (const char* name : {"first", "second"})
+    EXPECT_EQ(get_value(client_->lookup(intact_, name)).id, old_version) << name;
+  EXPECT_FALSE(has_entry(intact_, "archive"));
+}
+
+TEST_F(TreeRepairTest, UndoneRenameReturnsTheReplacedFileIfTheCreationIsLostToo) {
+  const ObjectId old_version = create_file(intact_, "output");
+  cluster_.back_up_running_server(restored_server_);
+  create_file(restored_, "temporary");
+  get_value(client_->rename(restored_, "temporary", intact_, "output"));
+  restore_partition();
+  expect_path(old_version, "/intact/output");
+}
+
+class FreedReplacementTest : public TreeRepairTest {
+ protected:
+  FreedReplacementTest() : TreeRepairTest(/*orphan_grace_seconds=*/"1") {}
+};
+
+// Both partitions return to backups. That of the directory lacks only the removal of the new file.
+TEST_F(FreedReplacementTest, ReplacedFileDoesNotGetItsName) {
+  const int intact_server = find_leader(cluster_, 0);
+  const ObjectId old_version = create_file(restored_, "output");
+  const ObjectId new_version = create_file(intact_, "temporary");
+  {
+    const auto reader = client_->open_file(get_value(client_->get_attributes(old_version)));
+    get_value(client_->rename(intact_, "temporary", restored_, "output"));
+    cluster_.back_up_running_server(restored_server_);
+  }
+  get_value(client_->unlink(restored_, "output"));
+  ASSERT_TRUE(wait_until([&] {
+    return client_->get_attributes(new_version, Via::kDescriptor).has_error(Error::kStale);
+  }));
+  cluster_.back_up_running_server(intact_server);
+  cluster_.stop();
+  cluster_.restore_data({intact_server, restored_server_});
+  cluster_.start_servers({intact_server, restored_server_});
+  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+  cluster_.expect_success({"fsck"});
+  EXPECT_FALSE(has_entry(restored_, "output"));
+  expect_path(old_version, "/lost\\+found-[0-9]+/1-output");
 }
 
 TEST_F(TreeRepairTest, ReplacedFileWhoseNameWasReusedMovesToLostAndFound) {
