@@ -8,7 +8,8 @@
 
 **Fix.** It readmits every removed server that runs on a restored disk. Each leaves again once its replicas and fragments have moved.
 
-**Open.** A second independent tester (a model) started the removed servers only after the command. The map has no trace of a removed server, so the command does not wait for them.
-Readmitting them in a later run did not bring the stripes back, and why is not traced. The backup stays intact, so the restore can be repeated.
+A second independent tester (a model) started the removed servers only after the command, which had exited with 0. A later run did not help: such a server ends its recovery as soon as the control group answers, and no longer counted as restored.
 
-**Tests.** `RemovedFragmentsTest.RestoreReadsThem` and `KnownIssueRemovedFragmentsTest`.
+The command now ends by asking the chunk groups' leaders which removed servers have listed fragments. It readmits those that run. For the others it waits until their fragments are rebuilt, and fails if they cannot be, unless `--lost-server` names them.
+
+**Tests.** `RemovedFragmentsTest`.

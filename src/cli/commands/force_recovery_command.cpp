@@ -14,6 +14,7 @@
 #include "cli/commands.h"
 #include "cli/membership.h"
 #include "cli/options.h"
+#include "cli/readmission.h"
 #include "cli/tree_repair.h"
 #include "control/forced_recovery.h"
 #include "control/membership_change.h"
@@ -50,9 +51,9 @@ struct Arguments : MembershipArguments {
 void validate_lost_servers(const ClusterHealth& health, const Arguments& arguments) {
   for (const std::uint32_t id : arguments.lost_servers) {
     const ServerHealth* server = health.find_server(ServerId{id});
-    if (server == nullptr)
+    if (server == nullptr && !protocol::is_server_removed(*health.map, ServerId{id}))
       throw SetupError(fmt::format("--lost-server: there is no server {}", id));
-    if (!server->error) {
+    if (server != nullptr && !server->error) {
       throw SetupError(fmt::format("--lost-server: server {} is running; omit it or stop it", id));
     }
   }
@@ -322,21 +323,6 @@ std::vector<proto::ServerInfo> list_removed_survivors(
   return survivors;
 }
 
-// The other servers drop the messages of a removed one. It leaves again once its replicas and
-// fragments have moved.
-void readmit_survivors(const client::ClientConfig& config, const ClusterHealth& health,
-                       const std::vector<ForcedRecovery>& recoveries, double timeout_seconds) {
-  for (const proto::ServerInfo& server : list_removed_survivors(health, recoveries)) {
-    proto::MembershipRequest request;
-    *request.mutable_readmit_server() = server;
-    const proto::ClusterMap map = change_membership(
-        config, request, fmt::format("readmit server {}", server.id()), timeout_seconds);
-    wait_for_cluster(config, timeout_seconds, [&](const ClusterHealth& current) {
-      return describe_map_distribution(current, map.version());
-    });
-  }
-}
-
 // Returns the health of the recovered cluster.
 ClusterHealth recover_groups(const client::ClientConfig& config, const Arguments& arguments,
                              ClusterHealth health, std::vector<ForcedRecovery> recoveries) {
@@ -345,7 +331,7 @@ ClusterHealth recover_groups(const client::ClientConfig& config, const Arguments
       control::make_child_map(health, std::uniform_int_distribution<std::uint64_t>()(device));
   std::vector<ForcedRecovery> started =
       start_history(config, health, recoveries, first_map, arguments.timeout_seconds);
-  readmit_survivors(config, health, recoveries, arguments.timeout_seconds);
+  readmit_servers(config, list_removed_survivors(health, recoveries), arguments.timeout_seconds);
   health = wait_until_plannable(config, arguments.timeout_seconds);
   // Without that server, the new plan would lose more than the confirmed one.
   for (const ForcedRecovery& recovery : recoveries) {
@@ -392,6 +378,8 @@ int force_recovery(const Arguments& arguments) {
   // An interrupted run may have recovered every group, and left the repair.
   if (needs_recovery) health = recover_groups(config, arguments, std::move(health), recoveries);
   repair_tree(config, health.map, arguments.timeout_seconds, arguments.is_json ? stderr : stdout);
+  if (health.map->has_coding())
+    recover_removed_fragments(config, arguments.lost_servers, arguments.timeout_seconds);
   if (arguments.is_json || !needs_recovery) return kExitSuccess;
   fmt::print("\nRecovered {} groups. The new history is {}. Run fsck.\n", recoveries.size(),
              get_history_name(*health.map, health.map->history()));

@@ -141,13 +141,18 @@ TEST_F(RemovedFragmentsTest, RestoreReadsThem) {
   files_.expect_intact();
 }
 
-using KnownIssueRemovedFragmentsTest = RemovedFragmentsTest;
+TEST_F(RemovedFragmentsTest, RecoveryFailsUntilTheirServersStart) {
+  ASSERT_THAT(run_admin_command(cluster_, {"force-recovery", "--accept-data-loss"}),
+              has_failure(1, "cannot rebuild the fragments of the removed server 3 and server 4"));
+  cluster_.expect_success({"force-recovery", "--accept-data-loss", "--lost-server=3",
+                           "--lost-server=4", "--lost-server=5"});
 
-TEST_F(KnownIssueRemovedFragmentsTest, RestoreDoesNotWaitForTheirServers) {
-  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
-  expect_known_issue(
-      wait_until([&] { return get_status(cluster_)["coding"]["lost_stripe_count"] > 0; }),
-      "the recovery succeeds, and stripes are lost");
+  cluster_.start_servers({3, 4, 5});
+  // Such a server no longer reports that its disk is restored.
+  ASSERT_TRUE(
+      wait_until([&] { return cluster_.read_log(3).find("recovered: ") != std::string::npos; }));
+  ASSERT_NO_FATAL_FAILURE(recover_cluster(cluster_));
+  files_.expect_intact();
 }
 
 // Only server 1 has a backup, and all its replicas have moved away since.
