@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "chunk/retention.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::chunk {
@@ -20,8 +21,10 @@ Task<void> fence_in_partition(ShardContext& shard, const proto::Request& request
       co_await shard.caller.call(request, shard.loop.get_monotonic_time() + kFenceTimeout);
   const auto& items = request.fence_chunks().items();
   if (!response || response->fence_chunks().is_referenced_size() != items.size()) co_return;
+  const Term retention_term = get_retention_term(shard.cluster_map, GroupId{request.group()});
   for (int index = 0; index < items.size(); ++index) {
     const bool is_referenced = response->fence_chunks().is_referenced(index);
+    if (!is_referenced && items[index].chunk().term() < retention_term) continue;
     *(is_referenced ? command.add_confirmed_chunks() : command.add_deleted_chunks()) =
         items[index].chunk();
   }

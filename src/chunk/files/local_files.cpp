@@ -10,6 +10,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "chunk/retention.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::chunk {
@@ -36,6 +37,7 @@ std::vector<ChunkKey> find_duplicates(const std::vector<ChunkKey>& sorted_keys) 
 
 LocalFiles::LocalFiles(ShardContext& shard, GroupId group, const Catalog& catalog)
     : shard_(shard),
+      group_(group),
       catalog_(catalog),
       directory_(shard, group),
       fetcher_(shard, group, catalog, directory_) {}
@@ -125,8 +127,8 @@ Task<bool> LocalFiles::verify_chunk(const proto::ReadChunkRequest& range) {
 
 proto::OfferChunksReply::State LocalFiles::get_offer_state(ChunkKey key) const {
   if (fetcher_.is_lost(key)) return proto::OfferChunksReply::LOST;
-  const bool is_pending =
-      is_reconciling() || fetcher_.is_missing(key) || key >= catalog_.get_watermark();
+  const bool is_pending = is_reconciling() || fetcher_.is_missing(key) ||
+                          key >= catalog_.get_watermark() || is_retained(key);
   return is_pending ? proto::OfferChunksReply::PENDING : proto::OfferChunksReply::NOT_NEEDED;
 }
 
@@ -149,6 +151,7 @@ void LocalFiles::repair_defect(ChunkKey key, Defect defect) {
 void LocalFiles::start_reconciliation() {
   reconciliation_.cancel_all();
   duplicate_removal_.cancel_all();
+  max_retained_term_.reset();
   const std::uint64_t generation = shard_.disks.get_generation();
   if (std::exchange(generation_, generation) != generation) {
     // The fetcher looks for the file before it fetches the chunk.
@@ -159,7 +162,9 @@ void LocalFiles::start_reconciliation() {
 }
 
 void LocalFiles::follow_disks() {
-  if (generation_ != shard_.disks.get_generation()) start_reconciliation();
+  const bool has_retention_ended =
+      max_retained_term_ && *max_retained_term_ >= get_retention_term(shard_.cluster_map, group_);
+  if (generation_ != shard_.disks.get_generation() || has_retention_ended) start_reconciliation();
 }
 
 // Chunks that arrive after the listing may be taken for absent. The fetcher checks again.
@@ -202,7 +207,7 @@ void LocalFiles::reconcile_file(ChunkKey key) {
     fetcher_.remove_if_absent(key);
   } else if (key < catalog_.get_watermark()) {
     hit_probe<"chunk.unlisted_file_removed_by_reconciliation">();
-    queue_removal(key);
+    remove_unless_retained(key);
   } else {
     undecided_files_.try_emplace(key, Defect::kNone);
   }
@@ -213,7 +218,7 @@ Task<void> LocalFiles::remove_duplicates(std::vector<ChunkKey> keys) {
     const Result<runtime::Duration> delay = co_await directory_.consolidate_files(key);
     if (delay.has_error(Error::kCorrupt)) record_defect(key, Defect::kCorrupt);
     // A deletion has removed only one of the files.
-    if (!catalog_.is_replicated(key) && key < catalog_.get_watermark()) queue_removal(key);
+    if (!catalog_.is_replicated(key) && key < catalog_.get_watermark()) remove_unless_retained(key);
     if (delay) co_await runtime::sleep_for(shard_.loop, *delay);
   }
 }
@@ -224,10 +229,19 @@ void LocalFiles::remove_abandoned_files() {
   for (auto file = undecided_files_.begin(); file != end; ++file) {
     if (!catalog_.is_replicated(file->first)) {
       hit_probe<"chunk.abandoned_file_removed">();
-      queue_removal(file->first);
+      remove_unless_retained(file->first);
     }
   }
   undecided_files_.erase(undecided_files_.begin(), end);
+}
+
+bool LocalFiles::is_retained(ChunkKey key) const {
+  return key.term < get_retention_term(shard_.cluster_map, group_) && !catalog_.is_listed(key);
+}
+
+void LocalFiles::remove_unless_retained(ChunkKey key) {
+  if (!is_retained(key)) return queue_removal(key);
+  max_retained_term_ = std::max(key.term, max_retained_term_.value_or(0));
 }
 
 void LocalFiles::queue_removal(ChunkKey key) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include <absl/container/btree_map.h>
@@ -18,8 +19,9 @@ namespace tetherfs::chunk {
 // The chunk files of one replica, which it keeps equal to its catalog.
 //
 // A file usually arrives before the entry that lists it, and is undecided until then. It is removed
-// once the watermark passes it unlisted. A replicated chunk without an intact file is fetched, and
-// the file of a chunk that has moved into a stripe is removed.
+// once the watermark passes it unlisted, unless chunk/retention.h applies. A replicated chunk
+// without an intact file is fetched, and the file of a chunk that has moved into a stripe is
+// removed.
 class LocalFiles {
  public:
   // `shard` and `catalog` must outlive this object.
@@ -27,7 +29,8 @@ class LocalFiles {
 
   // Starts a paced comparison of all files with the catalog. Call after each Catalog::load.
   void start_reconciliation();
-  // Does so if the generation of the disks has changed since the last comparison began.
+  // Does so if the generation of the disks has changed since the last comparison began, or if a
+  // retention has ended.
   void follow_disks();
   // Call after each Catalog::apply.
   void follow_changes(const Catalog::Changes& changes);
@@ -73,13 +76,18 @@ class LocalFiles {
   void reconcile_file(ChunkKey key);
   Task<void> remove_duplicates(std::vector<ChunkKey> keys);
   void remove_abandoned_files();
+  [[nodiscard]] bool is_retained(ChunkKey key) const;
+  void remove_unless_retained(ChunkKey key);
   void queue_removal(ChunkKey key);
   Task<void> remove_queued_files();
 
   ShardContext& shard_;
+  GroupId group_;
   const Catalog& catalog_;
   ChunkDirectory directory_;
   std::uint64_t generation_ = 0;  // Of the disks when the last reconciliation began.
+  // Of the files that were retained since then.
+  std::optional<Term> max_retained_term_;
   absl::btree_map<ChunkKey, Defect> undecided_files_;
   // Those written during a reconciliation, whose listing may lack them or have an earlier file.
   absl::btree_set<ChunkKey> recent_keys_;
