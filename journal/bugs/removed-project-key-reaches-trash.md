@@ -8,6 +8,8 @@
 
 **Fix.** A leader removes from each request's scope the projects that the control group no longer lists in its replies to usage reports. A project that is missing from the last reply may be new,
 so such a request is retried until a later report has been answered: about a second, once per project and leader. A new leader serves a key's requests for the trash only after its first reply.
-Until then a removed project's key still reaches open orphans, because refusing would make every project key depend on the control group.
+At first it served those for open orphans meanwhile, so the key reached them again after each change of the leader. They now wait too.
 
-**Test.** `KeyOfARemovedProjectReachesNeitherTrashNorOrphans`.
+**Cost.** After a change of the leader, every project key's unlinked and unnamed files are unavailable until the control group has answered.
+
+**Tests.** `KeyOfARemovedProjectReachesNeitherTrashNorOrphans` and `KnownProjectsTest`.

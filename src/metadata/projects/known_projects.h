@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "metadata/state/partition_state.h"
 #include "protocol/rpc.pb.h"
 #include "tetherfs/result.h"
 
@@ -15,6 +16,8 @@ namespace tetherfs::metadata {
 // to them.
 class KnownProjects {
  public:
+  explicit KnownProjects(const PartitionState& state) : state_(state) {}
+
   // Call before each report is sent, and after its reply. `projects` is empty if the table of the
   // control group has not changed.
   void start_report() { ++started_report_count_; }
@@ -25,6 +28,7 @@ class KnownProjects {
   Result<std::optional<proto::Request>> limit_key_scope(const proto::Request& request);
 
  private:
+  const PartitionState& state_;
   std::optional<std::set<std::uint64_t>> projects_;  // Empty before the first reply.
   // The value of `started_report_count_` at the first request for each project that is not listed.
   std::map<std::uint64_t, std::uint64_t> missing_projects_;

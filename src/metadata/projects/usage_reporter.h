@@ -46,7 +46,7 @@ class UsageReporter {
   Retagger& retagger_;
   TrashCollector& trash_collector_;
   Session session_;
-  KnownProjects known_projects_;
+  KnownProjects known_projects_{term_.state};
   std::optional<Usage> file_system_usage_;
 };
 
