@@ -62,6 +62,7 @@ class KeyCommands {
     return {config_.authority_directory, config_.file_system};
   }
   void limit_to_projects(runtime::Principal& principal) const;
+  [[noreturn]] void revoke_unknown_key(KeyId id, const std::string& message) const;
   void retire_authority(KeyId id) const;
 
   const KeyArguments& arguments_;
@@ -147,16 +148,25 @@ void KeyCommands::revoke_key() {
   const std::optional<KeyId> id = runtime::parse_key_id(arguments_.key_id);
   const std::vector<Certificate> keys = open_authority().list_certificates();
   const auto key = std::ranges::find(keys, id.value_or(KeyId{}), &Certificate::get_id);
-  if (key == keys.end()) {
-    throw SetupError(fmt::format("{} has issued no key with id \"{}\"; see `tetherfs key list`",
-                                 config_.authority_directory.string(), arguments_.key_id));
-  }
-  if (key->get_id() == runtime::load_key_file(config_.key_file).certificate.get_id()) {
+  const std::string unknown_key_message =
+      fmt::format("{} has issued no key with id \"{}\"; see `tetherfs key list`",
+                  config_.authority_directory.string(), arguments_.key_id);
+  if (id.value_or(KeyId{}) == KeyId{}) throw SetupError(unknown_key_message);
+  if (id == runtime::load_key_file(config_.key_file).certificate.get_id()) {
     throw SetupError(fmt::format("{} holds key {}, which this command uses; rotate it first",
                                  config_.key_file.string(), arguments_.key_id));
   }
+  // A restored directory lacks the later keys. The command still fails, as the id may be mistyped.
+  if (key == keys.end()) revoke_unknown_key(id.value_or(KeyId{}), unknown_key_message);
   if (get_role(*key) == Role::kAuthority) return retire_authority(key->get_id());
   cluster_.revoke_keys(open_authority(), {key->get_id()});
+}
+
+void KeyCommands::revoke_unknown_key(KeyId id, const std::string& message) const {
+  const Certificate own_key = runtime::load_key_file(config_.key_file).certificate;
+  if (id == own_key.get_issuer_id()) throw SetupError(message);
+  cluster_.revoke_keys(open_authority(), {id});
+  throw SetupError(message + ". The id is revoked all the same, in case its record is lost");
 }
 
 void KeyCommands::retire_authority(KeyId id) const {

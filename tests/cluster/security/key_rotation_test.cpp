@@ -211,6 +211,21 @@ TEST(KeyRevocationTest, ServerThatWasDownLearnsTheRevocationAndKeepsIt) {
   EXPECT_THAT(get_root_handle(config, 3), has_failure(1, "has been revoked"));
 }
 
+TEST(KeyRevocationTest, KeyThatARestoredAuthorityLacksIsRevoked) {
+  const TestCluster cluster;
+  const fs::path authority_path = cluster.get_directory() / "authority";
+  const fs::path backup_path = cluster.get_scratch_directory() / "backup";
+  fs::copy(authority_path, backup_path);
+  const fs::path key = issue_key(cluster, "guest.key");
+  fs::remove_all(authority_path);
+  fs::rename(backup_path, authority_path);
+
+  EXPECT_THAT(run_key_command(cluster, {"revoke", get_key_id(key)}),
+              has_failure(1, "The id is revoked all the same"));
+  EXPECT_THAT(get_root_handle(write_config_for_key(cluster, key), 1),
+              has_failure(1, "has been revoked"));
+}
+
 // The parameter is whether one server is down.
 class RevokedClientTest : public testing::TestWithParam<bool> {};
 
