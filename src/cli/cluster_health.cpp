@@ -221,6 +221,14 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
     if (server.status.is_disk_stalled()) {
       problems.push_back(fmt::format("a disk operation of server {} is stalled", server.info.id()));
     }
+    if (const auto count = std::ranges::count_if(server.status.replicas(),
+                                                 &proto::ReplicaStatus::lacks_snapshot_space);
+        count > 0 && !health.is_fully_replicated()) {
+      problems.push_back(fmt::format(
+          "the data directory of server {} lacks the space for the snapshots of {} groups, which "
+          "cannot catch up; free space there",
+          server.info.id(), count));
+    }
     const bool has_data_disks = !server.info.disks().empty();
     if (protocol::lacks_writable_disk(server.get_chunk_space())) {
       problems.push_back(

@@ -227,6 +227,7 @@ proto::ReplicaStatus GroupReplica::get_status() const {
   status.set_stored_bytes(store_.get_cell_bytes());
   status.set_is_recovering(node_.is_recovering());
   status.set_has_diverged(node_.has_diverged());
+  status.set_lacks_snapshot_space(snapshot_receiver_.lacks_space());
   // No member answers a retained replica, so its comparison says nothing about the group.
   status.set_is_comparing_logs(node_.is_comparing_logs() && !placement_.is_retained);
   for (const ServerId member : node_.list_awaited_members()) {

@@ -35,6 +35,7 @@ class SnapshotReceiver {
   [[nodiscard]] bool needs_tick() const { return transfer_.has_value(); }
   // Stops for good, at any step. The replica is about to be erased.
   void cancel();
+  [[nodiscard]] bool lacks_space() const { return lacks_space_; }
   // True during step 2.
   [[nodiscard]] bool is_installing() const { return is_installing_; }
 

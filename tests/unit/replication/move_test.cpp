@@ -290,9 +290,11 @@ TEST_F(MoveTest, SnapshotWaitsUntilItFitsAndEndsIfItsSpaceIsTaken) {
   start_move(kServer4, kServer3);
   run_for(5s);
   EXPECT_EQ(cluster->sum_counter(&Counters::snapshots_sent), 0);
+  EXPECT_TRUE(cluster->get_replica(kServer4).get_status().lacks_snapshot_space());
 
   set_free_bytes(2 * stored_bytes);
   ASSERT_TRUE(cluster->wait_until([&] { return cluster->has_cells(kServer4); }));
+  EXPECT_FALSE(cluster->get_replica(kServer4).get_status().lacks_snapshot_space());
   set_free_bytes(0);
   run_for(5s);
   EXPECT_FALSE(cluster->has_cells(kServer4));
