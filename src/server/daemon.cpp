@@ -44,6 +44,7 @@
 #include "server/disks/disk_attacher.h"
 #include "server/metrics/server_metrics.h"
 #include "server/recovery/quarantine.h"
+#include "server/recovery/version_record.h"
 #include "server/server.h"
 #include "server/space/disk_reserve.h"
 
@@ -304,12 +305,17 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
   const runtime::PinnedDirectory pinned_store(directory.get_store_path());
   const std::unique_ptr<storage::KeyValueStore> store =
       storage::open_rocksdb_store(pinned_store.get_path(), store_options);
+  VersionRecord version_record(config);
   Threads threads(config, descriptors);
   ServerRuntime runtime = threads.make_runtime(*disk, *store, reserve);
   runtime.old_disk_evidence = directory.get_old_disk_evidence();
   runtime.min_log_position = directory.read_min_log_position();
-  runtime.on_log_position_durable =
-      std::bind_front(&DataDirectory::record_log_position, &directory);
+  runtime.recorded_version = version_record.read_version();
+  runtime.on_disk_current = std::bind_front(&VersionRecord::start_recording, &version_record);
+  runtime.on_log_position_durable = [&](std::uint64_t position) {
+    directory.record_log_position(position);
+    version_record.record_position(position);
+  };
   runtime.backup = directory.get_backup();
   runtime.restart_server = [&config] { restart_process(config); };
   runtime.is_store_verifiable = true;

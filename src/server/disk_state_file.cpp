@@ -1,6 +1,7 @@
 #include "server/disk_state_file.h"
 
 #include <chrono>
+#include <string_view>
 #include <utility>
 
 #include <fmt/format.h>
@@ -15,6 +16,13 @@ namespace {
 
 // For the log positions of peers. A commit of the log waits behind each write.
 constexpr runtime::Duration kWriteInterval = std::chrono::seconds(5);
+
+std::string describe_rollback(std::string_view source, const proto::DiskVersion& seen,
+                              const proto::DiskVersion& own) {
+  return fmt::format("{} has seen boot {} at log position {}, but boot {} began at {}", source,
+                     seen.boot_count(), seen.log_position(), own.boot_count(),
+                     own.boot_log_position());
+}
 
 }  // namespace
 
@@ -42,10 +50,19 @@ void DiskStateFile::begin_boot(const storage::WriteAheadLog& log) {
                          log.get_durable_position(), runtime_.min_log_position));
   }
   replication::begin_boot(state_, runtime_.shards.front().loop.generate_random(), log);
+  if (const auto& recorded = runtime_.recorded_version;
+      recorded && replication::is_rolled_back(state_.version(), *recorded)) {
+    mark_old(describe_rollback("the version record", *recorded, state_.version()),
+             recorded->epoch());
+  }
   write_state();
   boot_state_ = state_;
   is_old_ = state_.is_old();
-  if (is_old_) spdlog::warn("recovering: each replica votes only after comparing logs");
+  if (is_old_) {
+    spdlog::warn("recovering: each replica votes only after comparing logs");
+  } else {
+    report_current_disk();
+  }
   schedule_periodic_write();
 }
 
@@ -54,6 +71,7 @@ void DiskStateFile::record_shard_recovered() {
     if (++recovered_shard_count_ < runtime_.shards.size() || is_restarting_) return;
     state_.set_is_old(false);
     write_state();
+    report_current_disk();
     is_old_ = false;
     spdlog::info("recovered: every replica has caught up");
   });
@@ -117,11 +135,9 @@ void DiskStateFile::record_peer_version(ServerId peer, const proto::DiskVersion&
 void DiskStateFile::handle_rollback(ServerId peer, const proto::DiskVersion& seen) {
   if (is_restarting_.exchange(true)) return;
   runtime_.log_executor.post([this, peer, seen] {
-    const proto::DiskVersion& own = state_.version();
-    mark_old(fmt::format("server {} has seen boot {} at log position {}, but boot {} began at {}",
-                         to_underlying(peer), seen.boot_count(), seen.log_position(),
-                         own.boot_count(), own.boot_log_position()),
-             seen.epoch());
+    mark_old(
+        describe_rollback(fmt::format("server {}", to_underlying(peer)), seen, state_.version()),
+        seen.epoch());
     runtime_.restart_server();
   });
 }
@@ -130,6 +146,12 @@ void DiskStateFile::mark_old(const std::string& evidence, std::uint64_t min_epoc
   spdlog::warn("the disk may lack acknowledged data: {}", evidence);
   replication::mark_disk_old(state_, runtime_.shards.front().loop.get_wall_time(), min_epoch);
   write_state();
+}
+
+void DiskStateFile::report_current_disk() const {
+  proto::DiskVersion version = boot_state_.version();
+  version.set_log_position(log_->get_durable_position());
+  runtime_.on_disk_current(version);
 }
 
 void DiskStateFile::schedule_write() {

@@ -59,6 +59,7 @@ class DiskStateFile final : public replication::DiskStateOwner {
 
  private:
   void mark_old(const std::string& evidence, std::uint64_t min_epoch = 0);
+  void report_current_disk() const;
   void schedule_write();
   void schedule_periodic_write();
   void write_state();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -67,6 +68,10 @@ struct ServerRuntime {
   // A log that ends before this position is such evidence too.
   std::uint64_t min_log_position = 0;
   std::function<void(std::uint64_t)> on_log_position_durable;  // See storage::WriteAheadLog.
+  // The newest version of `disk` that is known outside it. An earlier one is such evidence too.
+  std::optional<proto::DiskVersion> recorded_version;
+  // Called once per boot, as soon as the disk is not old.
+  std::function<void(const proto::DiskVersion&)> on_disk_current = [](const proto::DiskVersion&) {};
   // What the server had stored outside `disk` before this start. It may be empty.
   proto::ServerBackup backup;
   // Called on `log_executor` after a peer has reported a rollback, and after discard_storage. Ends

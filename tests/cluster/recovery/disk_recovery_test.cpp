@@ -263,6 +263,8 @@ TEST_F(DiskRecoveryTest, PeersReportAnOlderBootCount) {
       [&] {
         cluster_.kill_server(kServer);
         write_text_file(state_path, old_state);
+        // As in the snapshot of a whole machine, no local file shows the later boot.
+        fs::remove(cluster_.get_server_directory(kServer) / "server.version");
       },
       "has seen boot 2");
 }

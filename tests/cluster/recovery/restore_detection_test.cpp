@@ -1,11 +1,13 @@
 // A server notices each restore of its files without any peer, and nothing else counts as one.
 #include <chrono>
+#include <filesystem>
 #include <string>
 #include <thread>
 
 #include <gmock/gmock.h>
 
 #include "cluster/recovery/restore_fixture.h"
+#include "cluster/storage/loop_disk.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
 
@@ -84,6 +86,42 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(ShellCase{"Mode", "chmod g+r $2/wal-*"},
                     ShellCase{"LateRename",
                               "for log in $2/wal-0*; do mv $log $2/new; mv $2/new $log; done"}));
+
+// The snapshot is from the last moments of server 2, and server 3 has seen nothing later.
+TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
+  if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
+  const TemporaryDirectory scratch;
+  LoopDisk disk(scratch.get_path() / "disk", 1024);
+  const std::string snapshot_path = scratch.get_path() / "snapshot";
+  RestorableCluster cluster(3, {"--partitions", "1"});
+  cluster.stop();
+  ASSERT_THAT(run_command({"cp", "-a", cluster.get_data_path(2) / ".", disk.get_path()}),
+              has_exit_status(0));
+  std::filesystem::remove_all(cluster.get_data_path(2));
+  std::filesystem::create_directory_symlink(disk.get_path(), cluster.get_data_path(2));
+  cluster.start();
+  cluster.wait_until_settled();
+
+  cluster.kill_server(3);
+  const auto client = create_client(cluster);
+  get_value(client->create_file(kRootId, "before"));
+  cluster.pause_server(2);
+  disk.set_frozen(true);
+  EXPECT_THAT(run_command({"cp", disk.get_image_path(), snapshot_path}), has_exit_status(0));
+  disk.set_frozen(false);
+  cluster.resume_server(2);
+  get_value(client->create_file(kRootId, "after"));
+  for (const int server : {2, 1}) cluster.kill_server(server);
+
+  ASSERT_TRUE(
+      wait_until([&] { return run_command({"umount", disk.get_path()}).exit_status == 0; }));
+  std::filesystem::rename(snapshot_path, disk.get_image_path());
+  disk.mount();
+  cluster.start_servers({2, 3});
+  ASSERT_THAT(cluster.read_log(2), HasSubstr("the version record has seen"));
+  cluster.start();
+  EXPECT_EQ(describe_result(create_client(cluster)->lookup(kRootId, "after")), "success");
+}
 
 }  // namespace
 }  // namespace tetherfs::cluster_test

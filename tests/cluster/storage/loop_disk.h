@@ -21,6 +21,7 @@ class LoopDisk {
   ~LoopDisk();
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] const std::filesystem::path& get_image_path() const { return image_; }
   [[nodiscard]] std::size_t count_chunk_files() const;
 
   void mount() const;
