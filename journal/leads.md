@@ -11,7 +11,7 @@ Each was seen once or only read. Those that became fixes have a file of their ow
 | Calls pinned to one server time out without a fault | Not reproduced: `bench identity-reuse` had no timeout in 269,027 pinned calls, in 60 s at a load average of about 90. The cause of the [earlier timeouts](bugs/summary-scale.md) is unknown |
 | A pause that is hidden from both clocks gives a stale read | Reproduced in virtual time (`KnownIssueLeaseTest.PauseThatIsHiddenFromBothClocksGivesAStaleRead`). No fix keeps leases: a host without messages and with stopped clocks is in the same state as one for which no time has passed. So either each read asks a server, as with `--leases off`, or a change waits for ever for a silent client |
 | A cut-off server accepts a revoked key | Reproduced (`KnownIssueServerTest.IsolatedServerAcceptsARevokedKey`). Without a message it cannot know of the revocation, so it would have to refuse every key, and with them `status` and `force-recovery`. It learns from any server that it reaches. While it reaches none, it serves only its map, its status and chunks |
-| A server's request to abort an attempt that its home partition has committed stops that partition's replicas | True by reading. No release sends one, and a replica that continued would apply half of an operation |
+| A server's request to abort an attempt that its home partition has committed stops that partition's replicas | No longer, by reading: e35b3c22 removed the assertion. No release sends such a request |
 | A mutation that returned `kOutcomeUnknown` applies after a later read | True: a leader answers reads under its lease while an entry awaits its followers. That is linearizable, but the manual advised reading before calling again. It now advises calls without a timeout |
 | A process that is blocked in its exit loses its buffers when another process's lock expires | No. The entry predates [write origins](bugs/fence-decided-at-commit.md), which identify a writer when its write is accepted (`ExpiryKeepsTheWritesOfAnotherProcessThatIsBlockedInItsExit`) |
 | An earlier release publishes a file with unstored writes | Reproduced with a mount of 41a3df7, as the writer and as the publisher. The suite runs no earlier release, so `KnownIssuePublicationTest` sends only its form of the rename |
@@ -29,7 +29,6 @@ Independent testers (models) named these, and had no time for them. The fixes th
 - A partition that `add-server` creates has no trash policy or quota until its first usage report.
 - A repeated `fs seal` skips sealed files, so it may accept an outside hard link. Random partial recoveries left a `link_mismatch` and an `unsealed_entry`.
 - A killed restore's late requests may change its rerun's tree. One unreadable file ends a whole restore.
-- After `authority/` is restored from a backup, later keys can be neither listed nor revoked (seen once).
 - `/var/tmp` on a device-mapper or NBD disk that the mount backs is not recognized.
 - No mount fix ran with a daemon that is not root, and the autofs map ran with no automounter.
 

@@ -20,7 +20,11 @@ knows it is reachable.
 | --- | --- |
 | Wait for every server after a restart | The cluster stays down whenever one machine does not return from a power loss |
 | Ask a witness outside the servers | It is one more voter, and the argument repeats when it is unreachable |
+| Wait for a server that stayed up, or for the operator | In run A nobody stayed up, so every power loss that one machine does not survive needs a command |
+| Start unaided only after a short outage, and delay `force-recovery` for as long | Run A may last as long as B. The rule would also rest on wall clocks |
 | Fence the lost servers | This is the operator's step: delete their data |
+
+None of these trades speed. Each gives up the promise that a majority serves, or needs a party that run B does not have.
 
 Any contact ends run B: a server with the new map stops them, and a client that knows it ignores them.
 `KnownIssueForcedRecoveryTest` shows the case, and `ClientThatKnowsTheRecoveryIgnoresThem` its boundary.
@@ -37,6 +41,23 @@ A host holds a lease, and is about to answer a read from its cache.
 The host's memory, clocks and messages are equal. An answer without a round trip is the purpose of the lease, so it answers in A, and in B
 that answer is stale. To be right in B it must ask a majority for every read, which is `configure --leases off`. The other side could
 instead wait for the holder without a timeout, and then one crashed client would block changes permanently. `KnownIssueLeaseTest` shows the case.
+
+## A rollback of a whole machine
+
+Servers 1, 2 and 3 hold a group. Server 3 stops. Server 2 is then snapshotted, with every disk. In both runs, 2 and 3 later start while 1 is down, and a new client calls them.
+
+| Run | After the snapshot |
+| --- | --- |
+| A | Servers 1 and 2 lose power |
+| B | Servers 1 and 2 acknowledge a change, and lose power. Server 2 returns to the snapshot |
+
+Servers 2 and 3 have the same disks and messages, and the outage can be equally long. In A they are an intact majority and must serve, so in B they serve without the change. Writing to every replica before the
+acknowledgement would avoid that, but server 3 is down, and a majority must accept changes. Run B has two faults among three servers. [A record on another disk](bugs/block-level-rollback-undetected.md) covers the rollbacks that spare any part of the machine.
+
+## A lost catalog
+
+A stripe with 4 parity fragments survives the loss of four servers, but its catalog has three replicas by default. Rebuilding the catalog from headers in the fragments would restore no file, however slowly it ran:
+the extents that name the chunks are in a partition, which has as many replicas on as few servers. The promise for both is a minority of their replicas. With one replica left, `force-recovery` finds every stripe, and `configure --replicas` raises the count.
 
 ## Restored memory
 
@@ -56,6 +77,9 @@ Hardware randomness at each creation is outside that model, and would turn the c
 have room for it. Uniformly random 48-bit serials repeat without any rollback, about 18 times in a partition's first 100 million objects, unless the
 partition stores every id that it has ever issued. A wider id is possible, but the present one is the inode number and the operand of every request and of every released
 handle, and those would stay unprotected. `KnownIssueIdentifierSkipTest` shows the case.
+
+A random step before each serial keeps the width. With steps of up to 2^16, a lost id still returns with a probability of 1 in 32,768, and a partition that creates 1,000 objects per second uses up its serials in 100 days.
+A hypervisor's generation id is an input outside the model, but only some provide it, and a checkpoint of the process has none. Neither was built.
 
 ## A replaced file that was freed
 
