@@ -52,6 +52,8 @@ black-box: test-packages
 	cmake --build build/release -j $(JOBS) --target tetherfs_black_box
 	build/release/tetherfs_black_box --duration-seconds $(DURATION) $(OPTIONS)
 	$(if $(OPTIONS),,build/release/tetherfs_black_box --duration-seconds $(DURATION) --promises lock)
+	$(if $(OPTIONS),,build/release/tetherfs_black_box --duration-seconds $(DURATION) --all-features \
+	  || test $$? = 77)
 
 # The tests that need no real cluster.
 check: test-packages

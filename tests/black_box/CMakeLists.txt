@@ -27,8 +27,21 @@ function(add_planted_scenario_test bug scenario promise faults)
                      --servers 3 ${ARGN})
 endfunction()
 
+# The same with --all-features.
+function(add_planted_feature_test bug scenario promise faults)
+  add_black_box_test(${scenario}_detects_${bug} planted --planted-bug ${bug} --promises ${scenario}
+                     --expect-violation ${promise} --faults ${faults} --duration-seconds 180
+                     --all-features --orphan-grace-seconds 1)
+endfunction()
+
 add_black_box_test(short_run cluster --duration-seconds 30)
 add_black_box_test(mount_locks cluster --workload mount --promises lock --duration-seconds 30)
+# No fault here expires a lock, which would fail the publications of its mount.
+add_black_box_test(locks_beside_publications cluster --promises lock,publish --servers 3
+                   --faults take-over-mount,kill --lock-lease-seconds 120 --duration-seconds 15)
+add_black_box_test(all_features cluster --all-features --duration-seconds 60)
+add_black_box_test(disk_replacement cluster --all-features --workload mount --duration-seconds 20
+                   --faults fail-disk,remove-disk,take-over-mount)
 add_black_box_test(cut_link cluster --faults cut-link,cut-link-one-way --duration-seconds 12)
 add_black_box_test(takeover cluster --workload mount --faults take-over-mount,kill --servers 3
                    --duration-seconds 12)
@@ -69,6 +82,12 @@ if(TETHERFS_PLANTED_BUGS)
   add_planted_scenario_test(no-recall truncate file-data none)
   add_planted_scenario_test(no-lease-wait cache linearizability kill,isolate)
   add_planted_scenario_test(lease-counted-from-reply cache linearizability delay-host-inbound)
+  add_planted_scenario_test(no-recall acl linearizability none)
+  add_planted_feature_test(replaced-file-skips-trash trash projects none)
+  add_planted_feature_test(trashed-object-is-freed trash projects none)
+  add_planted_feature_test(write-ignores-quota quota projects none)
+  add_planted_feature_test(key-scope-ignored key-scope projects none)
+  add_planted_feature_test(xattr-ignores-seal seal linearizability none)
   foreach(scenario deep-path namespace)
     add_planted_scenario_test(kernel-caches-directories ${scenario} linearizability none)
   endforeach()

@@ -1,5 +1,7 @@
 #include "black_box/admin_client.h"
 
+#include <fmt/ranges.h>
+
 namespace tetherfs::black_box {
 namespace {
 
@@ -14,6 +16,21 @@ CommandResult AdminClient::run_command(cluster_test::Arguments arguments) const 
   arguments.insert(arguments.begin(), binary_);
   arguments.insert(arguments.end(), {"--config", config_path_});
   return cluster_test::run_command(arguments);
+}
+
+void AdminClient::repeat_until_success(cluster_test::Arguments arguments) const {
+  arguments.emplace_back("--timeout-seconds=10");
+  CommandResult result;
+  const bool has_succeeded = cluster_test::wait_until(
+      [&] {
+        result = run_command(arguments);
+        return result.exit_status == 0;
+      },
+      std::chrono::seconds(70));
+  if (!has_succeeded) {
+    throw ViolationError("availability",
+                         fmt::format("{}: {}", fmt::join(arguments, " "), result.error_output));
+  }
 }
 
 nlohmann::json AdminClient::get_status() const {

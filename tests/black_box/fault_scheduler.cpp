@@ -90,6 +90,7 @@ std::vector<const FaultKind*> FaultScheduler::draw_kinds() {
 void FaultScheduler::refill_queue() {
   for (const FaultKind& kind : get_fault_kinds()) {
     if (kind.resource == Resource::kMount && testbed_.mounts.empty()) continue;
+    if (kind.needs_data_disks && !testbed_.options.has_all_features) continue;
     if (std::ranges::count(testbed_.options.fault_kinds, kind.name) > 0) queue_.push_back(&kind);
   }
   std::ranges::shuffle(queue_, random_);

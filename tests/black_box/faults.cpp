@@ -9,6 +9,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "black_box/disk_faults.h"
 #include "black_box/progress_check.h"
 
 namespace tetherfs::black_box {
@@ -94,15 +95,7 @@ void drain_server(Fault& fault) {
     start_server(fault, fault.get_target());
   }
   sleep_for(fault.duration);
-  // One attempt waits at most 10 s for the control group, and another fault may last longer.
-  cluster_test::CommandResult result;
-  const bool is_undrained = cluster_test::wait_until(
-      [&] {
-        result = admin.run_command({"undrain", server, "--timeout-seconds=10"});
-        return result.exit_status == 0;
-      },
-      70s);
-  if (!is_undrained) throw ViolationError("availability", "undrain: " + result.error_output);
+  admin.repeat_until_success({"undrain", server});
 }
 
 void skew_clock(Fault& fault, std::chrono::seconds magnitude) {
@@ -312,6 +305,10 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"empty-disk-and-stale-peer", Resource::kAllServers, restart_on_empty_disk_beside_stale_peer,
      /*loses_data=*/true},
     {"old-disk", Resource::kServer, restart_on_old_disk, /*loses_data=*/true},
+    {"fail-disk", Resource::kServer, fail_and_replace_disk, /*loses_data=*/true,
+     /*needs_data_disks=*/true},
+    {"remove-disk", Resource::kServer, remove_and_replace_disk, /*loses_data=*/false,
+     /*needs_data_disks=*/true},
     {"drain", Resource::kServer, drain_server},
     {"small-clock-skew", Resource::kClock, inject_small_clock_skew},
     {kLargeClockSkewKind, Resource::kClock, inject_large_clock_skew},

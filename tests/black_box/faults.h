@@ -64,6 +64,7 @@ struct FaultKind {
   void (*inject)(Fault& fault);
   // The cluster must then have recovered from the previous such fault.
   bool loses_data = false;
+  bool needs_data_disks = false;
 };
 
 [[nodiscard]] std::span<const FaultKind> get_fault_kinds();

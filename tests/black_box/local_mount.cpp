@@ -16,10 +16,7 @@ namespace fs = std::filesystem;
 
 LocalMount::Daemon::Daemon(const LocalMount& owner, const fs::path& path)
     : mountpoint(path),
-      process(cluster_test::redirect_output(
-          {owner.binary_, "mount", "--foreground", "--timeout-seconds=80", "--config",
-           owner.client_config_, path},
-          owner.log_path_)),
+      process(owner.make_command({path})),
       watchdog(cluster_test::start_watchdog(process.get_pid(), path, owner.watchdog_timeout_)) {}
 
 LocalMount::Daemon::~Daemon() {
@@ -35,8 +32,16 @@ LocalMount::LocalMount(const Options& options, const cluster_test::TestCluster& 
       client_config_(std::move(client_config)),
       link_path_(fs::canonical(cluster.get_scratch_directory()) / fmt::format("mount-{}", index)),
       log_path_(options.output_directory / fmt::format("mount-{}.log", index)),
-      watchdog_timeout_(options.get_timeout() + std::chrono::minutes(1)) {
+      watchdog_timeout_(options.get_timeout() + std::chrono::minutes(1)),
+      allows_preload_(options.has_all_features) {
   start_daemon();
+}
+
+cluster_test::Arguments LocalMount::make_command(cluster_test::Arguments arguments) const {
+  arguments.insert(arguments.begin(), {binary_, "mount", "--foreground", "--timeout-seconds=80",
+                                       "--config", client_config_});
+  if (allows_preload_) arguments.emplace_back("--allow-preload");
+  return cluster_test::redirect_output(arguments, log_path_);
 }
 
 void LocalMount::start_daemon() {
@@ -69,10 +74,7 @@ void LocalMount::restart_daemon() {
 void LocalMount::replace_daemon() {
   require_running();
   Daemon& daemon = daemons_.back();
-  daemon.replacements.emplace_back(cluster_test::redirect_output(
-      {binary_, "mount", "--takeover", "--foreground", "--timeout-seconds=80", "--config",
-       client_config_, daemon.mountpoint},
-      log_path_));
+  daemon.replacements.emplace_back(make_command({"--takeover", daemon.mountpoint}));
   daemon.current_pid = cluster_test::wait_for_daemon(daemon.mountpoint, daemon.current_pid);
   daemon.replacements.remove_if([](const cluster_test::Process& process) {
     return !cluster_test::is_process_running(process.get_pid());

@@ -48,11 +48,14 @@ class LocalMount {
     std::list<cluster_test::Process> replacements;
   };
 
+  [[nodiscard]] cluster_test::Arguments make_command(cluster_test::Arguments arguments) const;
+
   std::filesystem::path binary_;
   std::filesystem::path client_config_;
   std::filesystem::path link_path_;
   std::filesystem::path log_path_;
   std::chrono::seconds watchdog_timeout_;
+  bool allows_preload_;
   int generation_ = 0;
   // The last is current. Its predecessor stays mounted for the calls that have just read the link.
   std::list<Daemon> daemons_;

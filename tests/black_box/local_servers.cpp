@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "black_box/admin_client.h"
+#include "black_box/features.h"
 #include "cluster/support/build_paths.h"
 #include "cluster/support/cluster_access.h"
 
@@ -35,11 +36,19 @@ Arguments make_format_options(const Options& options) {
           fmt::format("--lost-server-seconds={}", LocalServers::kLostServerTimeout.count())};
 }
 
+// Returns `cluster`. The proxy stops it, and loads its client key.
+cluster_test::TestCluster& configure_cluster(cluster_test::TestCluster& cluster,
+                                             const Options& options) {
+  if (options.has_all_features) enable_features(cluster);
+  return cluster;
+}
+
 }  // namespace
 
 LocalServers::LocalServers(const Options& options)
     : output_directory_(options.output_directory),
       cluster_(options.server_count, make_format_options(options)),
+      proxy_(configure_cluster(cluster_, options)),
       processes_(options.server_count + 1) {
   for (int server = 1; server <= options.server_count; ++server) {
     // A short log makes a returning server need snapshots.

@@ -69,7 +69,7 @@ class LocalServers {
 
   std::filesystem::path output_directory_;
   cluster_test::TestCluster cluster_;
-  cluster_test::ClusterProxy proxy_{cluster_};
+  cluster_test::ClusterProxy proxy_;
   std::deque<std::optional<cluster_test::Process>> processes_;  // By server id.
   std::mutex links_mutex_;
   std::multiset<Link> blocked_links_;

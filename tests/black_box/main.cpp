@@ -14,7 +14,9 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "base/limits.h"
 #include "black_box/faults.h"
+#include "black_box/features.h"
 #include "black_box/mount/mapped_store.h"
 #include "black_box/options.h"
 #include "black_box/test_run.h"
@@ -60,6 +62,8 @@ void add_local_cluster_options(CLI::App& group, Options& options) {
   group.add_option("--replicas", options.replica_count)->check(CLI::IsMember({3, 5}));
   group.add_option("--partitions", options.partition_count)->check(CLI::PositiveNumber);
   group.add_option("--mounts", options.mount_count)->check(CLI::Range(2, 20));
+  group.add_flag("--all-features", options.has_all_features,
+                 "Data disks, erasure coding, a trash, a quota, a project key and preloading");
   group.add_option("--mount-binary", options.mount_binary, "The binary of the mount daemons")
       ->check(CLI::ExistingFile);
   group
@@ -100,10 +104,11 @@ void select_workloads(Options& options) {
   if (options.promises.empty()) return;
   std::set<std::string> selected_workloads;
   for (const std::string& name : options.promises) {
-    auto workloads =
-        options.workloads | std::views::filter([&](const std::string& workload) {
-          return workload == "library" ? has_library_checker(name) : has_mount_checker(name);
-        });
+    auto workloads = options.workloads | std::views::filter([&](const std::string& workload) {
+                       return workload == "library"
+                                  ? has_library_checker(name)
+                                  : has_mount_checker(name, options.has_all_features);
+                     });
     if (workloads.empty()) {
       throw std::runtime_error("--promises: no selected workload has the checker " + name);
     }
@@ -113,8 +118,9 @@ void select_workloads(Options& options) {
 }
 
 int run_test(Options& options) {
-  if (geteuid() != 0 && std::ranges::any_of(options.promises, is_privileged_scenario)) {
-    fmt::print(stderr, "--promises names a scenario that needs root.\n");
+  if (geteuid() != 0 &&
+      (options.has_all_features || std::ranges::any_of(options.promises, is_privileged_scenario))) {
+    fmt::print(stderr, "--all-features, or a scenario in --promises, needs root.\n");
     return kExitSkipped;
   }
   select_workloads(options);
@@ -129,6 +135,14 @@ int run_test(Options& options) {
   }
   if (options.replica_count > options.server_count) {
     throw std::runtime_error("--replicas must not exceed --servers");
+  }
+  if (options.has_all_features) {
+    if (options.server_count < kMinCodedServerCount) {
+      throw std::runtime_error(
+          fmt::format("--all-features needs --servers {} or more", kMinCodedServerCount));
+    }
+    // The trash keeps the numbers of removed objects.
+    options.object_number_bits = kDefaultObjectNumberBits;
   }
   // Each connection of a client takes three descriptors, with those of the proxy.
   runtime::raise_descriptor_limit();

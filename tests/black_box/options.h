@@ -30,6 +30,7 @@ struct Options {
   int replica_count = 3;
   int partition_count = 8;
   int mount_count = 3;
+  bool has_all_features = false;
   std::filesystem::path mount_binary = cluster_test::kTetherfsBinary;
   std::vector<std::string> fault_kinds;
   int fault_seconds = 0;  // 0 draws each duration at random.

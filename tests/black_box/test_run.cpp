@@ -86,6 +86,7 @@ void TestRun::test_target(const Target& target) {
                         .orphan_grace = std::chrono::seconds(options_.orphan_grace_seconds),
                         .lock_lease = std::chrono::seconds(options_.lock_lease_seconds),
                         .hot_path_client_count = options_.hot_path_client_count,
+                        .has_all_features = options_.has_all_features,
                         .promises = options_.promises});
   }
   const bool has_recovered = run_step([&] {

@@ -73,6 +73,7 @@ struct WorkloadContext {
   std::chrono::seconds orphan_grace{300};
   std::chrono::seconds lock_lease{15};
   std::size_t hot_path_client_count = 0;
+  bool has_all_features = false;  // Those of features.h, and mounts for the preload library.
   // Runs only the checkers of these promises, such as "atomic-rename". Empty runs all but
   // "hot-path" and "truncate".
   std::vector<std::string> promises;
@@ -90,7 +91,7 @@ struct WorkloadReport {
 
 // Return whether `name` in WorkloadContext::promises selects a checker of that workload.
 [[nodiscard]] bool has_library_checker(const std::string& name);
-[[nodiscard]] bool has_mount_checker(const std::string& name);
+[[nodiscard]] bool has_mount_checker(const std::string& name, bool has_all_features);
 // Returns whether `name` is a scenario of the mount workload that runs only as root.
 [[nodiscard]] bool is_privileged_scenario(const std::string& name);
 

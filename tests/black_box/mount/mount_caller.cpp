@@ -1,6 +1,7 @@
 #include "black_box/mount/mount_caller.h"
 
 #include <dirent.h>
+#include <dlfcn.h>
 #include <linux/magic.h>
 #include <sched.h>
 #include <sys/file.h>
@@ -19,8 +20,10 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "base/ids.h"
 #include "black_box/mount/promises.h"
+#include "cluster/support/build_paths.h"
 #include "verify/history_format.h"
 
 namespace tetherfs::black_box::mount {
@@ -66,6 +69,14 @@ void append_entries(std::string_view buffer, std::vector<DirectoryEntry>& entrie
     }
     buffer.remove_prefix(entry->d_reclen);
   }
+}
+
+decltype(&renameat) load_preloaded_renameat() {
+  const auto path = std::filesystem::path(cluster_test::kTetherfsBinary)
+                        .replace_filename("libtetherfs_preload.so");
+  void* library = dlopen(path.c_str(), RTLD_NOW);
+  check(library != nullptr, "cannot load libtetherfs_preload.so");
+  return reinterpret_cast<decltype(&renameat)>(dlsym(library, "renameat"));
 }
 
 }  // namespace
@@ -174,7 +185,7 @@ CallResult<OpenObject> MountCaller::make_open_call(const CallDescription& descri
 }
 
 CallResult<OpenObject> MountCaller::open(const Entry& entry, int flags, AllowedErrors allowed) {
-  const bool is_create = (flags & O_CREAT) != 0;
+  const bool is_create = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
   auto object = make_open_call(
       {is_create ? "create" : "open", {entry.get_path()}, is_create, false, is_create}, allowed,
       [&] {
@@ -246,6 +257,22 @@ int MountCaller::rename(const Entry& source, const Entry& target, unsigned flags
   return make_call(describe_mutation(name, source, target), allowed, [&] {
     return renameat2(source.directory.descriptor.get(), source.name.c_str(),
                      target.directory.descriptor.get(), target.name.c_str(), flags);
+  });
+}
+
+void MountCaller::link_descriptor(const OpenObject& file, const Entry& target) {
+  const std::string path = fmt::format("/proc/thread-self/fd/{}", file.descriptor.get());
+  make_call({"link of a descriptor", {target.get_path()}, true}, {}, [&] {
+    return linkat(AT_FDCWD, path.c_str(), target.directory.descriptor.get(), target.name.c_str(),
+                  AT_SYMLINK_FOLLOW);
+  });
+}
+
+void MountCaller::rename_with_preload_library(const Entry& source, const Entry& target) {
+  static const auto preloaded_renameat = load_preloaded_renameat();
+  make_call(describe_mutation("preloaded rename", source, target), {}, [&] {
+    return preloaded_renameat(source.directory.descriptor.get(), source.name.c_str(),
+                              target.directory.descriptor.get(), target.name.c_str());
   });
 }
 

@@ -105,6 +105,8 @@ class MountCaller {
   int link(const Entry& source, const Entry& target, AllowedErrors allowed = {});
   int rename(const Entry& source, const Entry& target, unsigned flags = 0,
              AllowedErrors allowed = {});
+  void link_descriptor(const OpenObject& file, const Entry& target);
+  void rename_with_preload_library(const Entry& source, const Entry& target);
   void chmod(const Entry& entry, mode_t mode);
   void chown(const Entry& entry, uid_t owner);
   // Returns the entries without "." and "..". `buffer_bytes` limits each getdents64(2).

@@ -32,9 +32,17 @@ struct Scenario {
   bool needs_root = false;
   // Above 1 for a scenario that mostly waits. It then has four times as many if it runs alone.
   int runner_count = 1;
+  bool needs_features = false;
 };
 
+constexpr Scenario require_features(Scenario scenario) {
+  scenario.needs_root = true;
+  scenario.needs_features = true;
+  return scenario;
+}
+
 constexpr auto kScenarios = std::to_array<Scenario>({
+    {"acl", promises::kLinearizability, make_acl_round, 4, 4s, /*needs_root=*/true},
     {"cache", promises::kLinearizability, make_cache_round, 4, 1ms, /*needs_root=*/true, 4},
     {"deep-path", promises::kLinearizability, make_deep_path_round},
     {"directory-handle", promises::kHandleIdentity, make_directory_handle_round, 4, 1s,
@@ -43,6 +51,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"exactly-once", promises::kExactlyOnce, make_exactly_once_round},
     {"follow", promises::kFileData, make_follow_round, 4, 3s},
     {"handle", promises::kHandleIdentity, make_handle_round},
+    require_features({"key-scope", promises::kProjects, make_key_scope_round, 0, 1s}),
     {"listing", promises::kAtomicRename, make_listing_round},
     {"lock", promises::kLocks, make_lock_round},
     {"lock-release", promises::kLocks, make_lock_release_round, 0, 2s},
@@ -53,9 +62,13 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"owner", promises::kLinearizability, make_owner_round, 4, 4s, /*needs_root=*/true},
     {"preserve", promises::kFileData, make_preserve_round, 4, 3s},
     {"publish", promises::kPublication, make_publish_round},
+    // Kept rounds would use up the quota.
+    require_features({"quota", promises::kProjects, make_quota_round, 0, 5s}),
     {"removal", promises::kLinearizability, make_removal_round, 4, 1s},
     {"rename-race", promises::kAtomicRename, make_race_round},
+    require_features({"seal", promises::kLinearizability, make_seal_round, 4, 1s}),
     {"snapshot", promises::kSnapshotListing, make_snapshot_round, 0},
+    require_features({"trash", promises::kProjects, make_trash_round, 4, 1s, true, 2}),
     {"truncate", promises::kFileData, make_truncate_round, 4, 3s},
     {"working-directory", promises::kLinearizability, make_working_directory_round, 4, 2s},
 });
@@ -72,10 +85,12 @@ bool is_selected(const Scenario& scenario, const std::vector<std::string>& selec
   return selection.empty() || is_named(promises::kDurability);
 }
 
-std::vector<Scenario> select_scenarios(const std::vector<std::string>& selection) {
+std::vector<Scenario> select_scenarios(const std::vector<std::string>& selection,
+                                       bool has_all_features) {
   std::vector<Scenario> scenarios;
-  std::ranges::copy_if(kScenarios, std::back_inserter(scenarios),
-                       [&](const Scenario& scenario) { return is_selected(scenario, selection); });
+  std::ranges::copy_if(kScenarios, std::back_inserter(scenarios), [&](const Scenario& scenario) {
+    return (has_all_features || !scenario.needs_features) && is_selected(scenario, selection);
+  });
   return scenarios;
 }
 
@@ -196,7 +211,8 @@ WorkloadReport run_workload(const WorkloadContext& context, asio::thread_pool& l
   check(unshare(CLONE_FS) == 0, "unshare failed");
   umask(022);
   WorkloadState state(context, launcher);
-  const std::vector<Scenario> scenarios = select_scenarios(context.promises);
+  const std::vector<Scenario> scenarios =
+      select_scenarios(context.promises, context.has_all_features);
   run_until_aborted([&] { run_scenarios(state, scenarios); });
   return state.get_report();
 }
@@ -206,7 +222,9 @@ WorkloadReport run_workload(const WorkloadContext& context, asio::thread_pool& l
 
 namespace tetherfs::black_box {
 
-bool has_mount_checker(const std::string& name) { return !mount::select_scenarios({name}).empty(); }
+bool has_mount_checker(const std::string& name, bool has_all_features) {
+  return !mount::select_scenarios({name}, has_all_features).empty();
+}
 
 bool is_privileged_scenario(const std::string& name) {
   return std::ranges::any_of(mount::kScenarios, [&](const mount::Scenario& scenario) {

@@ -14,6 +14,7 @@ inline constexpr std::string_view kHandleIdentity = "handle-identity";
 inline constexpr std::string_view kLinearizability = "linearizability";
 inline constexpr std::string_view kLocks = "locks";
 inline constexpr std::string_view kOpenOrphans = "open-orphans";
+inline constexpr std::string_view kProjects = "projects";
 inline constexpr std::string_view kPublication = "publication";
 inline constexpr std::string_view kSnapshotListing = "snapshot-listing";
 

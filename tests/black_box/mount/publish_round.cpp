@@ -1,5 +1,6 @@
 // One mount writes temporary files and renames each over the same name, sometimes before closing
-// it. Readers on all mounts must always find that name, and read one whole, current version.
+// it. Some begin as O_TMPFILE files, and the preload library makes some of the renames.
+// Readers on all mounts must always find that name, and read one whole, current version.
 // Some read it through a hard link, which only two replacements during the call may refuse.
 
 #include <algorithm>
@@ -89,12 +90,7 @@ class PublishRound final : public Round {
   [[nodiscard]] std::string make_content(int version) const {
     Random random(content_seed_ + version);
     const std::size_t size = draw_size(random);
-    std::string content = fmt::format("{} ", version);
-    while (content.size() < size) {
-      const std::uint64_t word = random.draw_seed();
-      content.append(reinterpret_cast<const char*>(&word), sizeof word);
-    }
-    return content;
+    return fmt::format("{} {}", version, random.draw_bytes(size));
   }
 
   void publish_versions(const Worker& worker) {
@@ -103,14 +99,22 @@ class PublishRound final : public Round {
                                     caller.open_directory(staging_directory_)};
     for (int version = 1; version < kVersionCount; ++version) {
       const Entry temporary{directories[worker.random.draw_below(2)], "temporary"};
-      OpenObject file = *caller.open(temporary, O_WRONLY | O_CREAT | O_EXCL);
+      const bool is_unnamed = worker.random.draw_one_in(4);
+      OpenObject file = is_unnamed ? *caller.open({temporary.directory, "."}, O_WRONLY | O_TMPFILE)
+                                   : *caller.open(temporary, O_WRONLY | O_CREAT | O_EXCL);
       const std::string content = make_content(version);
       const std::size_t split = 1 + worker.random.draw_below(content.size() - 1);
       caller.write(file, std::string_view(content).substr(0, split), 0);
       caller.write(file, std::string_view(content).substr(split), static_cast<off_t>(split));
+      if (is_unnamed) caller.link_descriptor(file, temporary);
       if (worker.random.draw_one_in(2)) caller.close(std::exchange(file, {}));
       bounds_.begin_write();
-      caller.rename(temporary, {directories[0], "output"});
+      const Entry output{directories[0], "output"};
+      if (get_context().has_all_features && worker.random.draw_one_in(2)) {
+        caller.rename_with_preload_library(temporary, output);
+      } else {
+        caller.rename(temporary, output);
+      }
       bounds_.raise_minimum(version);
       worker.random.sleep_up_to(40ms);
     }

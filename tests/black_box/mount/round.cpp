@@ -42,6 +42,16 @@ int parse_leading_number(std::string_view text) {
   return number;
 }
 
+std::string Random::draw_bytes(std::size_t size) {
+  std::string bytes;
+  while (bytes.size() < size) {
+    const std::uint64_t word = engine_();
+    bytes.append(reinterpret_cast<const char*>(&word), sizeof word);
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
 void Random::sleep_up_to(std::chrono::microseconds limit) {
   std::this_thread::sleep_for(std::chrono::microseconds(draw_below(limit.count())));
 }

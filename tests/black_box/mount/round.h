@@ -22,6 +22,7 @@ class Random {
   std::uint64_t draw_seed() { return engine_(); }
   std::size_t draw_below(std::size_t limit) { return engine_() % limit; }
   bool draw_one_in(std::size_t count) { return draw_below(count) == 0; }
+  std::string draw_bytes(std::size_t size);
   // Sleeps bound the workload's CPU use, and vary the interleaving.
   void sleep_up_to(std::chrono::microseconds limit);
 
@@ -61,7 +62,7 @@ class Round {
   // Checks the stored state against the recorded calls. Called repeatedly, on any mount.
   virtual void audit(MountCaller& caller) = 0;
   // Removes nothing more once the workload is stopped.
-  void remove_files(MountCaller& caller);
+  virtual void remove_files(MountCaller& caller);
 
   // Returns the promise that is broken if an audit fails after an earlier one has passed.
   [[nodiscard]] virtual std::string_view get_lasting_promise() const {
@@ -124,6 +125,7 @@ class Round {
 };
 
 // Each is described in its source file.
+std::unique_ptr<Round> make_acl_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_cache_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_deep_path_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_directory_handle_round(const RoundParameters& parameters);
@@ -131,6 +133,7 @@ std::unique_ptr<Round> make_directory_tree_round(const RoundParameters& paramete
 std::unique_ptr<Round> make_exactly_once_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_follow_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_handle_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_key_scope_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_listing_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_lock_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_lock_release_round(const RoundParameters& parameters);
@@ -140,9 +143,12 @@ std::unique_ptr<Round> make_orphan_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_owner_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_preserve_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_publish_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_quota_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_race_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_removal_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_seal_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_snapshot_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_trash_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_truncate_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_working_directory_round(const RoundParameters& parameters);
 

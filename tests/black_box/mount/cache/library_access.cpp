@@ -1,31 +1,21 @@
-#include <thread>
-#include <tuple>
-#include <utility>
-
-#include <fmt/format.h>
-
 #include "base/limits.h"
 #include "black_box/mount/cache/path_access.h"
+#include "black_box/mount/library_caller.h"
 
 namespace tetherfs::black_box::mount {
 namespace {
-
-using namespace std::chrono_literals;
-
-constexpr uid_t kRootUser = 0;
 
 struct ResolvedEntry {
   ObjectId directory{};
   std::string name;
 };
 
-class LibraryAccess final : public PathAccess {
+class LibraryAccess final : public PathAccess, private LibraryCaller {
  public:
-  LibraryAccess(CallLog& log, std::size_t host_index) : log_(log), host_index_(host_index) {}
+  using LibraryCaller::LibraryCaller;
 
   CallResult<Attributes> get_attributes(const Path& path, uid_t user) override {
-    return run_read("lookup_path", path, user, &Client::lookup_path,
-                    fmt::format("/{}/{}", get_context().directory_name, path));
+    return run_read("lookup_path", path, user, &Client::lookup_path, get_absolute_path(path));
   }
 
   CallResult<std::string> read_file(const Path& path, uid_t user) override {
@@ -99,62 +89,9 @@ class LibraryAccess final : public PathAccess {
   }
 
  private:
-  template <typename Value, typename... Parameters>
-  using Operation = Task<Result<Value>> (Client::*)(Context, Parameters...);
-
-  [[nodiscard]] const WorkloadContext& get_context() const {
-    return log_.get_state().get_context();
-  }
-
-  ObjectId resolve_object(const Path& path) {
-    const CallResult<Attributes> attributes = get_attributes(path, kRootUser);
-    if (!attributes) log_.report_violation("the library did not find " + path, path);
-    return attributes->id;
-  }
-
   ResolvedEntry resolve_entry(const Path& path) {
     const std::size_t separator = path.rfind('/');
     return {resolve_object(path.substr(0, separator)), path.substr(separator + 1)};
-  }
-
-  template <typename Value, typename... Parameters>
-  Result<Value> run_call(CallDescription description, uid_t user,
-                         Operation<Value, Parameters...> operation, const auto&... arguments) {
-    log_.get_state().throw_if_aborted();
-    description.name.insert(0, "library ");
-    const std::size_t index = log_.record_invocation(host_index_, std::move(description));
-    const auto start_operation = [&](Client& client) {
-      return (client.*operation)({{.uid = user}, /*timeout=*/std::nullopt}, arguments...);
-    };
-    Result<Value> result = log_.get_state().get_client(host_index_).submit(start_operation).get();
-    log_.record_return(index, std::string(result ? "ok" : get_message(result.error())),
-                       result.has_error(Error::kOutcomeUnknown));
-    return result;
-  }
-
-  template <typename Value, typename... Parameters>
-  CallResult<Value> run_read(const char* name, const Path& path, uid_t user,
-                             Operation<Value, Parameters...> operation, const auto&... arguments) {
-    return run_call({name, {path}}, user, operation, arguments...).map_error(to_errno);
-  }
-
-  void run_mutation(const char* name, const Path& path, uid_t user, auto operation,
-                    const auto&... arguments) {
-    const PendingCalls::Scope pending_call(get_context().pending_calls,
-                                           fmt::format("{}({})", name, path));
-    while (true) {
-      const WallTime start = get_wall_time();
-      const auto result = run_call({name, {path}, true}, user, operation, arguments...);
-      if (result) return;
-      if (result.error() == Error::kOutcomeUnknown &&
-          get_context().faults.may_have_expired_session(start)) {
-        throw OutcomeUnknown();
-      }
-      if (result.error() != Error::kNoSpace || !get_context().has_few_object_numbers()) {
-        log_.report_violation(fmt::format("{}({}) failed", name, path), path);
-      }
-      std::this_thread::sleep_for(100ms);
-    }
   }
 
   void change_entry(const char* name, const Path& path, auto operation, const auto&... arguments) {
@@ -162,8 +99,6 @@ class LibraryAccess final : public PathAccess {
     run_mutation(name, path, kRootUser, operation, entry.directory, entry.name, arguments...);
   }
 
-  CallLog& log_;
-  std::size_t host_index_;
   bool uses_handle_ = false;  // Alternates between the two calls that read a file.
 };
 
