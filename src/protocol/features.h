@@ -41,6 +41,8 @@ enum class Feature : std::uint32_t {
   kRecoveredRetentions = 6,     // Project.may_have_lost_retention.
   kChunkSweeps = 6,             // ChunkCommand.swept_recovery_term.
   kUnnamedFileTransfer = 6,     // The first link of an unnamed file may change its project.
+  kReplacedLinks = 6,           // Replacement.time and Replacement.has_other_links.
+  kUnregisteredWriterRefusal = 6,  // Clients from before kRegisteredWriters can only read.
 };
 
 // ClusterMap.feature_version from the format until the control group has chosen one.
@@ -59,6 +61,11 @@ inline constexpr std::uint32_t kMaxFeatureVersion = 6;
 // kMinFeatureVersion. The control leader then raises the version.
 [[nodiscard]] inline bool is_feature_version_pending(const proto::ClusterMap& map) {
   return map.feature_version() < kMinFeatureVersion;
+}
+
+[[nodiscard]] inline bool refuses_unregistered_writers(const proto::ClusterMap& map) {
+  return is_feature_active(map, Feature::kUnregisteredWriterRefusal) &&
+         !map.accepts_unregistered_writers();
 }
 
 // Returns whether leaders may rely on leases, their own and those of clients.

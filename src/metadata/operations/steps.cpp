@@ -143,7 +143,7 @@ void queue_removal(PartitionState& state, const Step::RemoveLink& removal, Apply
                    const Object& object) {
   OrphanQueue::Item item{point.index, object.id, removal.replacement, removal.link};
   if (removal.replacement != ObjectId{} &&
-      state.header.has_feature(protocol::Feature::kRepairExemptions)) {
+      state.header.has_feature(protocol::Feature::kReplacedLinks)) {
     item.replacement_time = protocol::encode_time(point.time);
     item.has_other_links = !object.is_orphan();
   }
