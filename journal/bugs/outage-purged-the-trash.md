@@ -11,6 +11,10 @@ A step also needs a report of every partition, waits while the level falls, and 
 The first fix still dropped the capacity of a failed disk and of a lost server. A reviewer (a model) showed that their repair then filled the other disks, which purged the trash of a half-full cluster.
 Both now count as empty until the operator removes them, and during a fault or a move the plain sum over all disks must be over the limit too.
 
+A later tester (a model) purged the trash with three more faults: a corrupt store that had moved to `damaged-1`, the second copies of a disk that was mounted again, and a returning server whose moves a drain postponed.
+Listing the signs of a temporary distribution had missed the last one, so the level no longer depends on the distribution wherever data can move. Quarantined files count as free, and a server with surplus files of unknown size prevents the measurement.
+The first step also waits while the level falls.
+
 The cost is that a full cluster can give `ENOSPC` during such a fault, although it has trash.
 
 Tests: `FileSystemSpaceTest`, `TrashEvictionTest`, `TrashTest.HoldSuspendsThePurgeForSpace`, `StripeFaultTest.NothingIsRepackedWhileNoFragmentCanBeDeleted`.

@@ -203,6 +203,7 @@ void ChunkGroup::fill_status(proto::ReplicaStatus& status) const {
   status.set_missing_chunk_digest(files_.get_missing_digest());
   status.set_lost_chunk_count(files_.get_lost_count());
   status.set_is_reconciling_chunks(files_.is_reconciling());
+  status.set_has_duplicate_chunks(files_.has_duplicates());
   proto::ScrubStatus& scrub = *status.mutable_scrub();
   scrub.set_is_verifying_chunks(scrubber_.is_pass_running());
   scrub.set_verified_chunk_count(scrubber_.get_pass_counts().verified_count);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -13,16 +14,26 @@
 namespace tetherfs::control {
 namespace {
 
-// Returns how many bytes of files fit into `domains`, once as many as possible are converted.
-std::uint64_t compute_file_bytes(protocol::DomainBytes domains, const proto::ClusterMap& map) {
+struct Capacity {
+  std::uint64_t file_bytes = 0;
+  std::uint64_t disk_bytes = 0;  // What their replicas and fragments take.
+};
+
+struct DomainSpace {
+  protocol::DomainBytes total_bytes;
+  protocol::DomainBytes available_bytes;
+};
+
+// Returns what fits into `domains`, once as many files as possible are converted.
+Capacity compute_capacity(protocol::DomainBytes domains, const proto::ClusterMap& map) {
   const proto::ErasureCode& code = map.coding().code();
-  std::uint64_t coded_bytes = 0;
+  Capacity coded;
   if (map.coding().is_conversion_enabled() && protocol::is_code_valid(code)) {
     const std::uint32_t fragment_count = protocol::get_fragment_count(code);
     const std::uint64_t length =
         protocol::compute_usable_bytes(domains, fragment_count, code.parity_count()) /
         fragment_count;
-    coded_bytes = length * code.data_count();
+    coded = {.file_bytes = length * code.data_count(), .disk_bytes = length * fragment_count};
     for (auto& [domain, servers] : domains) {
       std::uint64_t domain_bytes = length * code.parity_count();
       for (std::uint64_t& byte_count : servers) {
@@ -34,10 +45,53 @@ std::uint64_t compute_file_bytes(protocol::DomainBytes domains, const proto::Clu
   }
   const auto replica_count = static_cast<std::uint32_t>(std::max<std::size_t>(
       std::min<std::size_t>(control::get_group_size(map), domains.size()), 1));
-  return coded_bytes + protocol::compute_usable_bytes(domains, replica_count, 1) / replica_count;
+  const std::uint64_t replica_bytes = protocol::compute_usable_bytes(domains, replica_count, 1);
+  return {.file_bytes = coded.file_bytes + replica_bytes / replica_count,
+          .disk_bytes = coded.disk_bytes + replica_bytes};
+}
+
+DomainSpace group_by_domain(const proto::ClusterMap& map,
+                            absl::FunctionRef<proto::Space(ServerId)> get_space) {
+  std::map<std::uint64_t, std::uint64_t> server_counts_by_volume;
+  for (const proto::ServerInfo& server : map.servers()) {
+    ++server_counts_by_volume[get_space(ServerId{server.id()}).volume_id()];
+  }
+  DomainSpace domains;
+  for (const proto::ServerInfo& server : map.servers()) {
+    const proto::Space space = get_space(ServerId{server.id()});
+    if (space.total_bytes() == 0 || protocol::lacks_writable_disk(space)) continue;
+    const protocol::FailureDomain domain = protocol::get_failure_domain(map, server.id());
+    const std::uint64_t server_count = server_counts_by_volume[space.volume_id()];
+    domains.total_bytes[domain].push_back(space.total_bytes() / server_count);
+    domains.available_bytes[domain].push_back(space.available_bytes() / server_count);
+  }
+  return domains;
+}
+
+std::uint64_t sum_bytes(const protocol::DomainBytes& domains) {
+  std::uint64_t byte_count = 0;
+  for (const auto& [domain, servers] : domains)
+    byte_count = std::accumulate(servers.begin(), servers.end(), byte_count);
+  return byte_count;
+}
+
+// Returns the share that would be available once the data is spread in the best way.
+double compute_balanced_available_share(const DomainSpace& domains, const proto::ClusterMap& map) {
+  const std::uint64_t used_bytes =
+      sum_bytes(domains.total_bytes) - sum_bytes(domains.available_bytes);
+  return 1 - static_cast<double>(used_bytes) /
+                 static_cast<double>(compute_capacity(domains.total_bytes, map).disk_bytes);
 }
 
 enum class SpaceKind : std::uint8_t { kChunks, kMetadata };
+
+// A recovery or a returning disk leaves files of unknown size, which the server removes by itself.
+bool has_temporary_files(const proto::ShardStatus& status) {
+  return status.is_recovering() ||
+         std::ranges::any_of(status.replicas(), [](const proto::ReplicaStatus& replica) {
+           return replica.is_reconciling_chunks() || replica.has_duplicate_chunks();
+         });
+}
 
 // Counts a data disk that is absent or has failed as empty, until the operator removes it or its
 // server. Its repair fills the others, but only until it is replaced. Returns nothing if the size
@@ -48,8 +102,16 @@ std::optional<proto::Space> estimate_space(const ServerHealth& server, SpaceKind
     return proto::Space();
   if (server.error && (kind == SpaceKind::kMetadata || server.info.disks().empty()))
     return std::nullopt;
-  if (kind == SpaceKind::kMetadata) return server.status.disk_space();
-  proto::Space space = server.get_chunk_space();
+  if (has_temporary_files(server.status)) return std::nullopt;
+  proto::Space space =
+      kind == SpaceKind::kMetadata ? server.status.disk_space() : server.get_chunk_space();
+  if (space.volume_id() == server.status.disk_space().volume_id() &&
+      !protocol::lacks_writable_disk(space)) {
+    space.set_available_bytes(
+        std::min(space.total_bytes(),
+                 space.available_bytes() + server.status.disk_space().quarantined_bytes()));
+  }
+  if (kind == SpaceKind::kMetadata) return space;
   if (server.error || protocol::lacks_writable_disk(space)) {
     space.Clear();
     space.set_volume_id(server.info.id());
@@ -106,11 +168,19 @@ double compute_fill_percent(const ClusterHealth& health, SpaceKind kind,
     if (!space) return 0;
     spaces[ServerId{server.info.id()}] = std::move(*space);
   }
-  const proto::Space sum =
-      sum_file_system_space(*health.map, [&](ServerId id) { return spaces[id]; });
+  const auto get_space = [&](ServerId id) { return spaces[id]; };
+  const proto::Space sum = sum_file_system_space(*health.map, get_space);
   if (sum.total_bytes() == 0) return 0;
   double available_share = static_cast<double>(sum.available_bytes() + reclaimable_bytes) /
                            static_cast<double>(sum.total_bytes());
+  // The fullest domains decide only if each must hold a replica of everything. Otherwise their
+  // excess can move, although a drain or a fault may postpone that.
+  if (const DomainSpace domains = group_by_domain(*health.map, get_space);
+      health.map->coding().has_code() ||
+      std::cmp_greater(domains.total_bytes.size(), get_group_size(*health.map))) {
+    available_share =
+        std::max(available_share, compute_balanced_available_share(domains, *health.map));
+  }
   if (is_distribution_temporary(health)) {
     // The fullest domain does not decide, because its excess may move away again.
     double total_bytes = 0;
@@ -128,23 +198,10 @@ double compute_fill_percent(const ClusterHealth& health, SpaceKind kind,
 
 proto::Space sum_file_system_space(const proto::ClusterMap& map,
                                    absl::FunctionRef<proto::Space(ServerId)> get_space) {
-  std::map<std::uint64_t, std::uint64_t> server_counts_by_volume;
-  for (const proto::ServerInfo& server : map.servers()) {
-    ++server_counts_by_volume[get_space(ServerId{server.id()}).volume_id()];
-  }
-  protocol::DomainBytes total_bytes;
-  protocol::DomainBytes available_bytes;
-  for (const proto::ServerInfo& server : map.servers()) {
-    const proto::Space space = get_space(ServerId{server.id()});
-    if (space.total_bytes() == 0 || protocol::lacks_writable_disk(space)) continue;
-    const protocol::FailureDomain domain = protocol::get_failure_domain(map, server.id());
-    const std::uint64_t server_count = server_counts_by_volume[space.volume_id()];
-    total_bytes[domain].push_back(space.total_bytes() / server_count);
-    available_bytes[domain].push_back(space.available_bytes() / server_count);
-  }
+  const DomainSpace domains = group_by_domain(map, get_space);
   proto::Space sum;
-  sum.set_total_bytes(compute_file_bytes(total_bytes, map));
-  sum.set_available_bytes(compute_file_bytes(available_bytes, map));
+  sum.set_total_bytes(compute_capacity(domains.total_bytes, map).file_bytes);
+  sum.set_available_bytes(compute_capacity(domains.available_bytes, map).file_bytes);
   return sum;
 }
 

@@ -63,6 +63,7 @@ class LocalFiles {
   [[nodiscard]] bool is_reconciling() const {
     return reconciliation_.get_task_count() > 0 || generation_ != shard_.disks.get_generation();
   }
+  [[nodiscard]] bool has_duplicates() const { return duplicate_removal_.get_task_count() > 0; }
   // True if every listed chunk is known to have a durable file, or to be lost.
   [[nodiscard]] bool holds_all_chunks() const {
     return !is_reconciling() && get_missing_count() == get_lost_count() &&

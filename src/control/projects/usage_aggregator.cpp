@@ -43,6 +43,8 @@ void UsageAggregator::update_eviction_time(double fill_percent, Timestamp wall_t
     // A new leader thus has the reports of all partitions before its first step.
     next_eviction_step_time_ = now + kEvictionInterval;
   }
+  // The first step also needs a level that has not fallen since it passed the limit.
+  if (last_fill_percent_ == 0 && fill_percent > max_percent) last_fill_percent_ = fill_percent;
   if (now < next_eviction_step_time_) return;
   next_eviction_step_time_ = now + kEvictionInterval;
   // The deletions of an earlier step may take longer than an interval.

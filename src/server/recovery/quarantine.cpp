@@ -1,5 +1,7 @@
 #include "server/recovery/quarantine.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <memory>
 #include <string>
@@ -24,6 +26,7 @@ namespace fs = std::filesystem;
 constexpr const char* kPendingDirectoryName = "damaged-pending";
 constexpr const char* kFirstDirectoryName = "damaged-1";
 constexpr const char* kSecondDirectoryName = "damaged-2";
+constexpr const char* kSegmentDirectoryName = "damaged-segments";
 
 // An unreadable header is corruption, which the start of the log reports.
 bool is_log_interrupted(runtime::Disk& disk, const std::string& name,
@@ -104,6 +107,19 @@ void remove_quarantined_storage(const fs::path& data_directory) {
   }
 }
 
+std::uint64_t measure_quarantined_bytes(const fs::path& data_directory) {
+  std::uint64_t byte_count = 0;
+  for (const char* name : {kFirstDirectoryName, kSecondDirectoryName, kSegmentDirectoryName}) {
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(data_directory / name, error);
+         entry != fs::recursive_directory_iterator(); entry.increment(error)) {
+      struct stat status{};
+      if (lstat(entry->path().c_str(), &status) == 0) byte_count += status.st_blocks * S_BLKSIZE;
+    }
+  }
+  return byte_count;
+}
+
 void quarantine_leftover_segments(const fs::path& data_directory,
                                   std::span<const std::string> log_names,
                                   std::uint64_t witnessed_position) {
@@ -121,7 +137,7 @@ void quarantine_leftover_segments(const fs::path& data_directory,
         "away to recover from the other servers",
         data_directory.string(), ranges[1].front(), ranges[0].back()));
   }
-  const fs::path target_path = data_directory / "damaged-segments";
+  const fs::path target_path = data_directory / kSegmentDirectoryName;
   const std::unique_ptr<runtime::Disk> target = runtime::open_posix_disk(target_path);
   for (const std::string& name : log_names) {
     if (std::ranges::binary_search(*kept_range, name)) continue;

@@ -21,6 +21,10 @@ void quarantine_storage(const std::filesystem::path& data_directory, bool is_rec
 // Deletes "damaged-1" and "damaged-2". A failure is only logged.
 void remove_quarantined_storage(const std::filesystem::path& data_directory);
 
+// Returns the allocated bytes of what the functions of this file have moved away. An unreadable
+// file counts as empty.
+[[nodiscard]] std::uint64_t measure_quarantined_bytes(const std::filesystem::path& data_directory);
+
 // A copy over existing files leaves their log segments, which may be older or newer than the copy.
 // Keeps the contiguous segments of `log_names`, in ascending order, that contain
 // `witnessed_position`, and moves the others to "damaged-segments". Throws SetupError if the log

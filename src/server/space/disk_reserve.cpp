@@ -20,6 +20,7 @@
 #include "base/limits.h"
 #include "chunk/disks/repair_reserve.h"
 #include "runtime/file_descriptor.h"
+#include "server/recovery/quarantine.h"
 #include "server/space/guarded_disk.h"
 
 namespace tetherfs::server {
@@ -201,6 +202,7 @@ void DiskReserve::refresh() {
   lacks_inodes_ = !inodes.has_space(1);
   available_bytes_ = usage->get_available_bytes();
   used_bytes_ = usage->used_bytes;
+  quarantined_bytes_ = measure_quarantined_bytes(directory_);
   store_free_bytes_ = measure_space_for_store();
   is_reclaiming_ =
       available_bytes_ <= kMaxChunkBytes + chunk::get_builtin_repair_reserve(bytes.total) +
@@ -245,6 +247,7 @@ proto::Space DiskReserve::get_space() const {
   space.set_is_full(is_full_);
   space.set_lacks_inodes(lacks_inodes_);
   space.set_used_bytes(used_bytes_);
+  space.set_quarantined_bytes(quarantined_bytes_);
   return space;
 }
 

@@ -70,6 +70,7 @@ class DiskReserve {
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::uint64_t> available_bytes_ = 0;
   std::atomic<std::uint64_t> used_bytes_ = 0;
+  std::atomic<std::uint64_t> quarantined_bytes_ = 0;
   std::atomic<std::uint64_t> store_free_bytes_ = UINT64_MAX;
   std::atomic<bool> lacks_inodes_ = false;
   std::atomic<bool> is_full_ = false;

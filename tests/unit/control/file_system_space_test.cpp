@@ -101,8 +101,44 @@ TEST_F(FileSystemSpaceTest, RepairThatFillsTheOtherServersDoesNotRaiseTheLevel) 
   get_chunk_space(3).set_available_bytes(kDiskBytes);
   map_->add_chunk_groups()->mutable_move();
   EXPECT_EQ(compute_fill_percent(health_), 75);
+  // A drain postpones the moves.
   map_->clear_chunk_groups();
+  EXPECT_NEAR(compute_fill_percent(health_), 75, 0.01);
+  get_chunk_space(3).set_available_bytes(0);
   EXPECT_EQ(compute_fill_percent(health_), 100);
+}
+
+TEST_F(FileSystemSpaceTest, SpaceThatNoDistributionCanUseIsNotAvailable) {
+  add_servers(4, /*has_data_disks=*/true);
+  for (const int index : {0, 1, 2}) get_chunk_space(index).set_available_bytes(0);
+  // It can hold one replica of each file, which is half of what the others hold.
+  get_chunk_space(3).set_total_bytes(10 * kDiskBytes);
+  get_chunk_space(3).set_available_bytes(10 * kDiskBytes - kDiskBytes / 2 * 3);
+  EXPECT_NEAR(compute_fill_percent(health_), 100, 0.01);
+}
+
+TEST_F(FileSystemSpaceTest, QuarantinedStoreCountsAsAvailable) {
+  add_servers(3);
+  proto::Space& space = *health_.servers[0].status.mutable_disk_space();
+  space.set_available_bytes(0);
+  get_chunk_space(0).set_available_bytes(0);
+  space.set_quarantined_bytes(kDiskBytes / 2);
+  EXPECT_EQ(compute_fill_percent(health_), 50);
+}
+
+TEST_F(FileSystemSpaceTest, FilesThatAServerHasYetToRemovePreventAMeasurement) {
+  add_servers(3, /*has_data_disks=*/true);
+  proto::ShardStatus& status = health_.servers[0].status;
+  proto::ReplicaStatus& replica = *status.add_replicas();
+  EXPECT_EQ(compute_fill_percent(health_), 25);
+  replica.set_is_reconciling_chunks(true);
+  EXPECT_EQ(compute_fill_percent(health_), 0);
+  replica.Clear();
+  replica.set_has_duplicate_chunks(true);
+  EXPECT_EQ(compute_fill_percent(health_), 0);
+  replica.Clear();
+  status.set_is_recovering(true);
+  EXPECT_EQ(compute_fill_percent(health_), 0);
 }
 
 TEST_F(FileSystemSpaceTest, GarbageCountsAsAvailableAndAnAbsentVoterPreventsAMeasurement) {

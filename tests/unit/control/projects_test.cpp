@@ -174,6 +174,11 @@ TEST_F(TrashEvictionTest, NoStepWhileAPartitionIsSilent) {
   for (int count = 0; count < 5; ++count) EXPECT_EQ(run_interval(95, 20h, 1), 0h);
 }
 
+TEST_F(TrashEvictionTest, NoFirstStepWhileTheLevelFalls) {
+  run_interval(50, 20h);
+  for (const double percent : {95, 94, 93, 92, 91}) EXPECT_EQ(run_interval(percent, 20h), 0h);
+}
+
 TEST_F(TrashEvictionTest, NoStepWhileTheLastOneStillFreesSpace) {
   for (int count = 0; count < 2; ++count) run_interval(99, 20h);
   ASSERT_EQ(run_interval(99, 20h), 30h);
