@@ -226,12 +226,18 @@ TEST_F(MountKilledCallerTest, SecondOutputOfAFailedProcessDoesNotOverwriteARerun
   for (const char* name : {"first", "second"}) EXPECT_EQ(read_content(b / name), "rerun!");
 }
 
+// A truncation to zero waits for the poll of the mount, which holds a fence. Any other needs none.
 TEST_F(MountKilledCallerTest, BlockedCloseOfARunningProcessKeepsWritesAfterAnUnseenTruncation) {
   write_text_file(a / "log", "old");
   FileDescriptor file = open_file(a / "log", O_WRONLY);
-  is_commit_blocked = false;  // Without its polls, the truncation would revoke the mount's fence.
-  std::filesystem::resize_file(b / "log", 0);
+  auto truncation =
+      std::async(std::launch::async, [&] { std::filesystem::resize_file(b / "log", 0); });
+  EXPECT_EQ(truncation.wait_for(std::chrono::seconds(4)), std::future_status::timeout);
+  is_commit_blocked = false;
+  truncation.get();
   is_commit_blocked = true;
+  std::filesystem::resize_file(b / "log", 2);
+  std::filesystem::resize_file(b / "log", 1);
   EXPECT_EQ(try_write(file, "killed"), 0);
   auto error = std::async(std::launch::async, [&] { return get_errno(close(file.release())); });
   EXPECT_EQ(error.wait_for(std::chrono::seconds(4)), std::future_status::timeout);

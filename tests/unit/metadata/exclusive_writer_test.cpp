@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "unit/metadata/lease_fixture.h"
 #include "unit/metadata/writer_fixture.h"
 
 namespace tetherfs::metadata {
@@ -31,6 +32,21 @@ class ExclusiveWriterTest : public WriterTest {
     request.mutable_query()->mutable_get_attributes()->add_objects(to_underlying(file_));
     return request;
   }
+
+  proto::Request make_read() {
+    proto::Request request = make_query(file_);
+    request.mutable_query()->mutable_read()->set_object(to_underlying(file_));
+    request.mutable_query()->mutable_read()->set_length(100);
+    return request;
+  }
+
+  // The file must have only inline extents, and no hole.
+  static std::string get_content(const Reply& reply) {
+    std::string content;
+    for (const proto::Extent& extent : reply.value().query().read().content().extents())
+      content += extent.data();
+    return content;
+  }
 };
 
 TEST_F(ExclusiveWriterTest, NoneIsGrantedFromFeatureVersion6) {
@@ -46,11 +62,8 @@ TEST_F(ExclusiveWriterTest, AnotherRegistrationPreventsABurst) {
 TEST_F(ExclusiveWriterTest, QuerySeesTheBufferedAppends) {
   proto::Request lookup = make_lookup(a_, "source");
   lookup.mutable_query()->mutable_lookup()->set_detail(proto::LookupRequest::ATTRIBUTES);
-  proto::Request read = make_query(file_);
-  read.mutable_query()->mutable_read()->set_object(to_underlying(file_));
-  read.mutable_query()->mutable_read()->set_length(100);
   std::uint64_t size = 0;
-  for (const proto::Request& request : {make_attribute_query(), lookup, read}) {
+  for (const proto::Request& request : {make_attribute_query(), lookup, make_read()}) {
     ASSERT_TRUE(acquire_exclusivity());
     const Call& query = start(request);
     ASSERT_TRUE(is_waiting(query));
@@ -60,11 +73,57 @@ TEST_F(ExclusiveWriterTest, QuerySeesTheBufferedAppends) {
   }
 }
 
+TEST_F(ExclusiveWriterTest, ReadReturnsTheBufferedAppends) {
+  ASSERT_TRUE(acquire_exclusivity());
+  ASSERT_TRUE(send_update(Update::KEEP, "first"));
+  const Call& read = start(make_read());
+  ASSERT_TRUE(is_waiting(read));
+  ASSERT_TRUE(send_update(Update::RELEASE, "second"));
+  EXPECT_EQ(get_content(wait_for(read)), "firstsecond");
+}
+
+// A mount of feature version 5 sends a chmod with its buffered bytes.
+TEST_F(ExclusiveWriterTest, CommitAppliesItsAttributeChangesWithItsBytesOrNeither) {
+  const auto send_commit = [this](std::uint32_t mode, const std::string& data) {
+    proto::Request request = make_write(make_update(Update::RELEASE), data);
+    *request.mutable_mutation()->mutable_write()->mutable_attribute_changes() =
+        make_chmod(file_, mode).mutation().set_attributes();
+    return send(request);
+  };
+  ASSERT_TRUE(acquire_exclusivity());
+  cluster_map_.set_feature_version(6);
+  EXPECT_EQ(send_commit(0640, "data").value().mutation().attributes().mode(), 0640);
+  EXPECT_TRUE(send_commit(0600, "late").has_error(Error::kWriterRevoked));
+  EXPECT_EQ(get_attributes(file_).value().mode, 0640);
+  EXPECT_EQ(get_content(send(make_read())), "data");
+}
+
 TEST_F(ExclusiveWriterTest, ListingOmitsTheAttributes) {
   ASSERT_TRUE(acquire_exclusivity());
   proto::Request listing = make_listing(a_);
   listing.mutable_query()->mutable_read_directory()->set_with_attributes(true);
   EXPECT_FALSE(send(listing).value().query().read_directory().entries(0).has_attributes());
+}
+
+// The holder appends without a commit, which would recall the grant.
+TEST_F(ExclusiveWriterTest, QueryThatDoesNotEndTheBurstGrantsNoAttributes) {
+  std::uint64_t client = 0;
+  const auto has_attribute_grant = [&] {
+    proto::Request request = make_query(file_);
+    request.mutable_query()->mutable_get_xattr()->set_object(to_underlying(file_));
+    LeaseHolder holder{.id = ++client};
+    proto::LeaseRequest& lease = holder.add_lease_request(get_partition(file_), request);
+    lease.set_renews_lease(true);
+    lease.set_accepts_grants(true);
+    holder.apply_update(send(request).value().lease(), {});
+    return holder.has_grant({file_, LeaseItem::kAttributes});
+  };
+  ASSERT_TRUE(acquire_exclusivity());
+  run_for(2s);
+  EXPECT_FALSE(has_attribute_grant());
+  ASSERT_TRUE(send_update(Update::RELEASE, "data"));
+  run_for(2s);
+  EXPECT_TRUE(has_attribute_grant());
 }
 
 TEST_F(ExclusiveWriterTest, ExclusivitySurvivesAFailoverAndEndsWithoutTheRegistration) {
@@ -97,6 +156,7 @@ TEST_F(ExclusiveWriterTest, AppendRevokesASilentHolder) {
   ASSERT_TRUE(send(make_append()));
   EXPECT_TRUE(send_update(Update::RELEASE, "data").has_error(Error::kWriterRevoked));
   EXPECT_EQ(get_attributes(file_).value().size, 5);
+  EXPECT_EQ(get_content(send(make_read())), "other");
   EXPECT_TRUE(send(make_publication()).has_error(Error::kFileAbandoned));
 }
 
@@ -107,6 +167,7 @@ TEST_F(ExclusiveWriterTest, AppendFollowsTheBufferedAppends) {
   ASSERT_TRUE(is_waiting(append));
   ASSERT_TRUE(send_update(Update::RELEASE, "data"));
   EXPECT_EQ(wait_for(append).value().mutation().attributes().size(), 9);
+  EXPECT_EQ(get_content(send(make_read())), "dataother");
 }
 
 TEST_F(ExclusiveWriterTest, QueryDoesNotRevokeAStalledExclusiveWriter) {

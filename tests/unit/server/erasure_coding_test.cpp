@@ -175,6 +175,27 @@ TEST_F(ErasureCodingTest, RepackingFreesTheSpaceOfDeletedFiles) {
   expect_contents();
 }
 
+// The rebuild of that server's fragment may add a file.
+TEST_F(ErasureCodingTest, FragmentsRemainWhileAReplicaIsDownBeyondTheLostServerTimeout) {
+  const auto list_paths = [this] {
+    std::vector<std::string> paths;
+    for (const FragmentFile& file : list_files())
+      paths.push_back(fmt::format("{}/{}", file.server, file.path));
+    return paths;
+  };
+  write_files(1);
+  cluster_.stop_server(5);
+  const std::vector<std::string> paths = list_paths();
+  ASSERT_GE(paths.size(), 3);
+  ASSERT_TRUE(simulation_.run_task(client_->unlink({}, kRootId, "0")));
+  simulation_.run_for(3min);
+  EXPECT_EQ(sum_status([](const auto& status) { return status.totals().stripe_count(); }), 0);
+  EXPECT_THAT(list_paths(), testing::IsSupersetOf(paths));
+  cluster_.restart_server(5);
+  simulation_.run_for(10s);
+  EXPECT_EQ(list_files().size(), 0);
+}
+
 TEST_F(ErasureCodingTest, FragmentsRemainUntilEveryReplicaHasLoggedTheirRelease) {
   write_files(1);
   cluster_.stop_server(5);

@@ -464,9 +464,7 @@ TEST_F(MountSingleProcessorTest, TwoReadersGetNoZerosAfterRemoteTruncations) {
   std::atomic<bool> has_zeros = false;
   const auto read_tail = [&] {
     std::string data(100'000, '.');
-    // An append after a remote truncation may wait for the page of this call. See docs/posix.md.
-    const ssize_t byte_count = pread(file.get(), data.data(), data.size(), kMinSize - 1);
-    ASSERT_TRUE(byte_count > 0 || (byte_count < 0 && errno == EIO)) << byte_count;
+    ASSERT_GT(pread(file.get(), data.data(), data.size(), kMinSize - 1), 0) << errno;
     if (data.find('\0') != std::string::npos) has_zeros = true;
   };
   const std::array readers{start_loop(read_tail), start_loop(read_tail)};

@@ -177,7 +177,7 @@ TEST_F(SlowUplinkTest, WriteThatOutlastsSeveralGracePeriodsSendsEachChunkOnce) {
 
 TEST_F(SlowUplinkTest, UploadFinishesAlthoughEveryPathKeepsStalling) {
   uplink_.stall_duration = 2s;
-  expect_large_write_succeeds(/*timeout=*/150s);
+  expect_large_write_succeeds(/*timeout=*/120s);
 }
 
 }  // namespace
