@@ -25,9 +25,23 @@ A client cannot tell those two cases apart, because it does not know when the tr
 - Only a truncation to zero revokes a fence. If a writable `open` did, a short outage would end every job that appends to a shared log.
 - A revoked fence fails its descriptors for good, also if no change was waiting. The job may have computed through the outage, and would then write into the published file.
 - The callback waits for the holder's running changes. Otherwise a change that an outage of 5 s has blocked would land in the rerun, which the timer had prevented.
-- Two truncations to zero would wait for each other. Each holder therefore waits for its own for half the time that it has already run, and at most 7 s. Each truncating session has its own round.
+- Two truncations to zero would wait for each other. Each holder therefore waits for its own for an eighth of the time that it has already run, and at most 1.75 s. It was half until slow rounds were repeated, which then took 39 s. Each truncating session has its own round.
 - The revocation ends the registration in the same entry, so buffered writes need not name the fence.
-- The library has no fences. A process that exits without a release would delay the next truncation by 12 s, and a `File` has no `open` to wait in. It keeps the timer, which now counts from the start of the call.
+- The library first had no fences, because a process that exits without a release delays the next truncation by 12 s. It [now has them](bugs/library-file-had-no-fence.md), and a close waits for the release.
+
+## The last acknowledgement
+
+A change that begins after its client has acknowledged the callback can follow the truncation. Whatever the protocol, the holder's last message before the truncation can be delayed, and a change
+can begin behind it. The holder cannot tell that change from one that begins just after the truncation, which must succeed. So the leader can only bound the time between its last callback and the truncation.
+
+| Option | Result |
+| --- | --- |
+| One more round if the first took 2 s | The first version. A shorter outage, or one in the second round, left a window of seconds |
+| Refuse each change that begins between an acknowledgement and the end of the round | A logger beside `copytruncate` gets `EIO` without a fault |
+| Drop such a change and report success | A third client can see the truncation before the change begins |
+| Repeat the round and the barrier until both take under 0.1 s, and double that limit each time | Chosen. An outage only adds a round, and a holder whose changes take d needs log2(d / 0.1 s) rounds |
+
+The recall of leases and the commit follow the last round, and add to the window.
 
 ## Failure marks
 

@@ -1,6 +1,6 @@
-/* Writer fences: two mounts open one file for writing, change it, and may each truncate it to zero
- * and publish it. Comments name the functions that each step stands for. README.md has the bounds
- * and the weakened variants.
+/* Writer fences: two mounts or library clients open one file for writing, change it, and may each
+ * truncate it to zero and publish it. Comments name the functions that each step stands for.
+ * README.md has the bounds and the weakened variants.
  *
  * A change that has begun may stay in its mount for any time, and across a new open. Its mutation
  * is one step, because stored replies make it apply once. writers.pml covers buffered bytes. */
@@ -9,7 +9,7 @@
 #ifndef MAX_CALLS
 #define MAX_CALLS 6
 #endif
-/* Leader changes, lost acknowledgements, and timeouts of mounts that are alive. */
+/* Leader changes, lost or delayed acknowledgements, and timeouts of mounts that are alive. */
 #ifndef MAX_FAULTS
 #define MAX_FAULTS 2
 #endif
@@ -19,7 +19,7 @@
 
 mtype = { IDLE, WRITING, TRUNCATING };
 /* The round of a truncation, which calls the other mount back. */
-mtype = { UNSENT, SENT, RECEIVED, LOST, FINISHED };
+mtype = { UNSENT, SENT, RECEIVED, LOST, DELAYED, FINISHED };
 
 typedef Mount {
   byte fence; /* As the mount believes. With 0, the file is not open. */
@@ -31,7 +31,8 @@ typedef Mount {
   bool precedes_truncation; /* The call began before that truncation or its callback's answer. */
   bool is_outdated;         /* That truncation has been applied. */
   bool was_revoked;
-  bool is_superseded        /* The content is that of a rerun, which followed the revocation. */
+  bool is_overwritten;      /* The other mount has truncated the file during this one's fence. */
+  bool is_superseded        /* It is revoked, and the content is that of a rerun. */
 };
 
 Mount mounts[MOUNT_COUNT];
@@ -39,6 +40,7 @@ Mount mounts[MOUNT_COUNT];
 /* The log. */
 byte fences[MOUNT_COUNT];
 byte last_number;
+bool is_truncated_since_fence[MOUNT_COUNT];
 bool has_failure_mark[MOUNT_COUNT];
 bool is_truncated_since_mark[MOUNT_COUNT];
 
@@ -98,14 +100,34 @@ inline end_call(m) {
 inline truncate_file(m) {
   mounts[OTHER(m)].is_outdated = mounts[OTHER(m)].is_outdated || mounts[OTHER(m)].precedes_truncation;
   mounts[OTHER(m)].is_superseded = mounts[OTHER(m)].was_revoked;
+  mounts[OTHER(m)].is_overwritten = fences[OTHER(m)] != 0;
   mounts[m].was_revoked = false;
+  mounts[m].is_overwritten = false;
   mounts[m].is_superseded = false;
+  is_truncated_since_fence[OTHER(m)] = fences[OTHER(m)] != 0;
+  is_truncated_since_fence[m] = false;
   has_failure_mark[m] = false;
   is_truncated_since_mark[m] = false;
 #ifdef TRUNCATION_CLEARS_FAILURE_MARKS
   has_failure_mark[OTHER(m)] = false;
 #endif
   is_truncated_since_mark[OTHER(m)] = has_failure_mark[OTHER(m)]
+}
+
+/* put_revocation_mark, for the fence or the registration of `m`. */
+inline mark_revocation(m) {
+  has_failure_mark[m] = true;
+#ifndef MARK_IGNORES_EARLIER_TRUNCATION
+  is_truncated_since_mark[m] = is_truncated_since_mark[m] || is_truncated_since_fence[m];
+#endif
+  mounts[m].was_revoked = true;
+  mounts[m].is_superseded = mounts[m].is_superseded || mounts[m].is_overwritten
+}
+
+inline erase_fence(m) {
+  fences[m] = 0;
+  is_truncated_since_fence[m] = false;
+  mounts[m].is_overwritten = false
 }
 
 /* check_writer_fence, and the mutation. */
@@ -129,6 +151,10 @@ inline publish_file(m) {
      has_failure_mark[0] = false;
      has_failure_mark[1] = false;
      is_truncated_since_mark[OTHER(m)] = false;
+     is_truncated_since_fence[0] = false;
+     is_truncated_since_fence[1] = false;
+     mounts[0].is_overwritten = false;
+     mounts[1].is_overwritten = false;
      mounts[0].was_revoked = false;
      mounts[1].was_revoked = false;
      mounts[OTHER(m)].is_superseded = false
@@ -146,12 +172,13 @@ end:
        fences[m] = last_number;
        mounts[m].fence = last_number
      }
-  :: d_step { mounts[m].fence != 0 && CAN_RELEASE(m) -> fences[m] = 0; mounts[m].fence = 0 }
+  :: d_step { mounts[m].fence != 0 && CAN_RELEASE(m) -> erase_fence(m); mounts[m].fence = 0 }
   :: d_step {
        mounts[m].fence != 0 && mounts[m].call == IDLE && call_count < MAX_CALLS ->
        begin_call(m, WRITING);
        mounts[m].precedes_truncation =
-           mounts[OTHER(m)].round == SENT || mounts[OTHER(m)].round == LOST
+           mounts[OTHER(m)].round == SENT || mounts[OTHER(m)].round == LOST ||
+           mounts[OTHER(m)].round == DELAYED
      }
   :: d_step {
        mounts[m].fence != 0 && mounts[m].call == IDLE && call_count < MAX_CALLS ->
@@ -177,6 +204,17 @@ end:
        fault_count++;
        mounts[OTHER(m)].round = LOST
      }
+  /* WriterMonitor::flush_before_truncation, if the acknowledgement arrives after its time limit. */
+  :: d_step {
+       mounts[OTHER(m)].round == RECEIVED && CAN_ACKNOWLEDGE(m) && fault_count < MAX_FAULTS ->
+       fault_count++;
+       mounts[OTHER(m)].round = DELAYED
+     }
+#ifdef DELAYED_ACKNOWLEDGEMENT_COUNTS
+  :: d_step { mounts[OTHER(m)].round == DELAYED -> mounts[OTHER(m)].round = FINISHED }
+#else
+  :: d_step { mounts[OTHER(m)].round == DELAYED -> mounts[OTHER(m)].round = SENT }
+#endif
 #ifdef ACKNOWLEDGEMENT_IS_REPEATED
   :: d_step { mounts[OTHER(m)].round == LOST -> mounts[OTHER(m)].round = FINISHED }
 #else
@@ -187,10 +225,11 @@ end:
        IS_AWAITING_FENCE(m) && mounts[m].round != UNSENT &&
        fault_count + TIMEOUT_COST <= MAX_FAULTS ->
        fault_count = fault_count + TIMEOUT_COST;
-       fences[OTHER(m)] = 0;
-       has_failure_mark[OTHER(m)] = true;
-       mounts[OTHER(m)].was_revoked = true
+       mark_revocation(OTHER(m));
+       erase_fence(OTHER(m))
      }
+  /* apply_revocation for a writable open, which ends only the registration. */
+  :: d_step { fences[m] != 0 && fault_count < MAX_FAULTS -> fault_count++; mark_revocation(m) }
   od
 }
 

@@ -116,9 +116,9 @@ class Client {
   virtual Task<Result<void>> unlink(Context context, ObjectId directory, std::string name) = 0;
   virtual Task<Result<void>> remove_directory(Context context, ObjectId directory,
                                               std::string name) = 0;
-  // First flushes this client's buffered writes to every file that it moves, also below a
-  // directory. If one of those files has lost a write, it returns that error and changes nothing,
-  // until the file is removed or this client truncates it to zero.
+  // First stores every client's buffered writes to each file that it moves, also below a
+  // directory. If one of those files may be incomplete, it fails and changes nothing, until the
+  // file is removed, truncated to zero or accepted (docs/writers.md).
   virtual Task<Result<void>> rename(Context context, ObjectId source_directory,
                                     std::string source_name, ObjectId target_directory,
                                     std::string target_name, RenameMode mode) = 0;
@@ -180,8 +180,9 @@ class Client {
   // Erases what list_trash returns, for ever. Returns the number of entries.
   virtual Task<Result<std::uint64_t>> purge_trash(Context context, TrashSelection selection) = 0;
 
-  // Extended attributes. A name outside "user." gives Error::kUnsupported without a request,
-  // except those of tetherfs/acl.h. Permissions are checked with either Via.
+  // Extended attributes. A name outside "user." and "trusted." gives Error::kUnsupported without a
+  // request, except those of tetherfs/acl.h. Only root may use "trusted.". Permissions are checked
+  // with either Via.
 
   virtual Task<Result<std::string>> get_xattr(Context context, ObjectId object, std::string name,
                                               Via via) = 0;
@@ -192,9 +193,10 @@ class Client {
   virtual Task<Result<void>> remove_xattr(Context context, ObjectId object, std::string name,
                                           Via via) = 0;
 
-  // Advisory locks. They survive any server failure, and expire if the client cannot renew its
-  // lease. Reads, writes, renames and links of the file and requests for its locks then fail with
-  // Error::kLockLost until every owner in this client has unlocked what it held.
+  // Advisory locks. They survive any server failure. If the client cannot renew its lease, they
+  // expire once another client needs them (docs/locks.md). Every mutation of this client, reads of
+  // the file and requests for its locks then fail with Error::kLockLost until every owner in this
+  // client has unlocked what it held.
 
   // Gives `range` its mode as F_SETLK does, or fails with Error::kWouldBlock. Stores the file's
   // buffered writes before it weakens a lock, and drops its cached bytes once it has taken one.
@@ -226,8 +228,8 @@ class Client {
 
   // The cache
 
-  // Returns all grants and stops caching. Call it before destroying the Client, or another client's
-  // next change may wait for the end of a lease. It takes at most 500 ms.
+  // Returns all grants and fences, and stops caching. Call it before destroying the Client, or
+  // another client's next change may wait for their timeouts. It takes at most 500 ms.
   virtual Task<void> close_cache() = 0;
   [[nodiscard]] virtual ClientCounters get_counters() const = 0;
 

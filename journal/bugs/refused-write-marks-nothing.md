@@ -5,6 +5,10 @@
 **Cause.** The conditional write at the end of a file bypassed the `File`, and so recorded no loss. `EACCES` did not count as one, and the servers would have refused its report.
 
 **Fix.** That write goes through the `File`, like an append. On a mount, `EACCES` and an unknown outcome count as losses, and a session with a fence may always report. It costs nothing.
-So does the first `write` that fails after a revocation which had lost nothing, unless the mount has registered again. One that fails under an expired lock still leaves no mark.
+So does the first `write` that fails after a revocation which had lost nothing, unless the mount has registered again. 
+A tester found the same after the revocation of a fence, if the truncation that had caused it was then cancelled. That failed `write` is now reported too (`CancelledTruncationTest`).
 
-**Tests.** `WriteBackThroughADescriptorWithAnOldErrorIsStored`, `RefusedSessionCanReleaseAndReport`, `FailedWriteOfARevokedMountThatHadLostNothingBlocksPublication`.
+A `write` that an expired lock refuses is reported too, but its descriptor works again after the unlock. The next holder of the lock may have begun a rerun, so the report names the truncation that the client last saw in a reply.
+The cost: a file that any process of the mount tries to write under an expired lock needs `accept` or a rerun before its rename.
+
+**Tests.** `WriteBackThroughADescriptorWithAnOldErrorIsStored`, `RefusedSessionCanReleaseAndReport`, `FailedWriteOfARevokedMountThatHadLostNothingBlocksPublication`, `WriteThatAnExpiredLockRefusesBlocksPublication`, `WriteThatAnExpiredLockRefusesDoesNotBlockALaterRerun`.

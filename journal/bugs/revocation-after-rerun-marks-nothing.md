@@ -1,9 +1,12 @@
-# A job that is revoked after its rerun's truncation can publish that output
+# A job that was revoked after its rerun's truncation could publish that output
 
-**Found by** the simulator: `--workload writers --seed 61000031`, one of 150 fresh seeds. **Open.**
+**Found by** the simulator: `--workload writers --seed 61000031`, one of 150 fresh seeds.
 
-**Symptom.** A library job with a writable cache is connected while a rerun truncates its file, and is cut off and revoked later. Its flush fails, and its `link` then succeeds.
+**Symptom.** A library job with a writable cache was connected while a rerun truncated its file, and was cut off and revoked later. Its flush failed, and its `link` then succeeded.
 
-**Cause, by reading.** A failure mark holds the file's truncation version at the revocation, and refuses its session only once that version changes. Here the rerun's truncation came first.
+**Cause.** A failure mark held the file's truncation version at the revocation, and refused its session only once that version changed. Here the rerun's truncation came first.
 
-**To try.** Store the truncation version with the registration, and copy it to the mark.
+**Fix.** A fence stores the version at its acquisition, or at its holder's own truncation. A revocation copies that to the mark, unless the file has been published since.
+The cost: the mount of a logger that is revoked after a `copytruncate` renames no directory above that log until it is accepted or renamed elsewhere.
+
+**Tests.** `JobThatIsRevokedAfterTheTruncationDoesNotPublishTheRerun`, and the model's variant `MARK_IGNORES_EARLIER_TRUNCATION`.

@@ -22,6 +22,12 @@ Status check_flags(int flags, int creation_flags) {
   return {};
 }
 
+Task<Result<Attributes>> prepare_writable_open(Connection& connection, const Attributes& file,
+                                               bool is_created) {
+  return dynamic_cast<client::ExtendedClient&>(connection.get_client())
+      .prepare_writable_open(connection.get_context(), file, {.is_created = is_created});
+}
+
 // Checks the permissions of an existing file, and applies O_TRUNC. With Via::kHandle, a file
 // without a name is stale.
 Task<Status> open_existing(Connection& connection, ObjectId object, int flags, Via via,
@@ -37,16 +43,16 @@ Task<Status> open_existing(Connection& connection, ObjectId object, int flags, V
   if (attributes->type != ObjectType::kFile) co_return Failure(EINVAL, "not a regular file");
   if (access_mode != O_RDONLY) {
     // The size, the reads and the truncation must follow the unstored writes of other clients.
-    attributes = co_await dynamic_cast<client::ExtendedClient&>(client).wait_for_writers(
-        connection.get_context(), *attributes);
+    attributes = co_await prepare_writable_open(connection, *attributes, /*is_created=*/false);
     if (!attributes) co_return attributes.error();
   }
+  std::shared_ptr<OpenFile> state = open_content(connection, *attributes, flags);
   if ((flags & O_TRUNC) != 0) {
-    attributes =
-        co_await client.set_attributes(connection.get_context(), object, {.size = 0}, Via::kHandle);
+    attributes = co_await client.set_attributes(connection.get_context(), object, {.size = 0},
+                                                Via::kDescriptor);
     if (!attributes) co_return attributes.error();
   }
-  file.state = open_content(connection, *attributes, flags);
+  file.state = std::move(state);
   co_return {};
 }
 
@@ -69,6 +75,11 @@ Task<Status> open_path(Connection& connection, const char* path, int flags, std:
          .umask = connection.get_umask()});
     if (!creation) co_return creation.error();
     if (creation->created) {
+      if ((flags & O_ACCMODE) != O_RDONLY) {
+        const auto prepared =
+            co_await prepare_writable_open(connection, creation->attributes, /*is_created=*/true);
+        if (!prepared) co_return prepared.error();
+      }
       file.state = open_content(connection, creation->attributes, flags);
       co_return {};
     }
@@ -90,6 +101,8 @@ Task<Status> close_file(Connection& connection, TetherfsFile& file) {
   if (file.state->is_writable()) {
     result = co_await file.state->content->flush_while_progressing(connection.get_context());
   }
+  // A publication releases the fence of its file.
+  if (file.state.use_count() == 1) co_await file.state->content->release_fence();
   file.state.reset();
   // The client keeps trying to store the buffered writes.
   if (result.has_error(Error::kUnavailable)) co_return Error::kOutcomeUnknown;
@@ -112,7 +125,10 @@ int tetherfs_open_file(TetherfsClient* client, const char* path, int flags, std:
 int tetherfs_open_handle(TetherfsClient* client, const char* handle, int flags,
                          TetherfsFile** file) {
   auto result = std::make_unique<TetherfsFile>(client->connection);
-  const int error_number = client->connection->run_operation(open_handle, handle, flags, *result);
+  int error_number = client->connection->run_operation(open_handle, handle, flags, *result);
+  // A writable open that has waited long asks for another lookup, which a handle does not need.
+  if (error_number == ESTALE && (flags & O_ACCMODE) != O_RDONLY)
+    error_number = client->connection->run_operation(open_handle, handle, flags, *result);
   if (error_number == 0) *file = result.release();
   return error_number;
 }

@@ -28,9 +28,11 @@ struct OpenFile {
 [[nodiscard]] inline std::shared_ptr<OpenFile> open_content(Connection& connection,
                                                             const Attributes& file, int flags) {
   File& content = *connection.get_client().open_file(file, std::nullopt).release();
-  return std::make_shared<OpenFile>(
+  auto result = std::make_shared<OpenFile>(
       file.id, flags,
       std::unique_ptr<client::ExtendedFile>(&dynamic_cast<client::ExtendedFile&>(content)));
+  if (result->is_writable()) result->content->keep_fence(connection.get_context().credentials);
+  return result;
 }
 
 }  // namespace tetherfs::c_api

@@ -65,6 +65,7 @@ Task<Status> close_publication(Connection& connection, TetherfsPublication& publ
     result = co_await connection.get_client().unlink(
         connection.get_context(), publication.target.directory, publication.temporary_name);
   }
+  if (publication.file.use_count() == 1) co_await publication.file->content->release_fence();
   publication.file.reset();
   // A rename with an unknown outcome may have been applied.
   co_return result.has_error(Error::kNotFound) ? Status() : to_status(result);

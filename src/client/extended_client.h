@@ -27,6 +27,12 @@ struct EntryOperand {
   std::optional<ObjectId> required_object{};
 };
 
+struct WritableOpen {
+  bool is_created = false;  // By this open.
+  // When the lookup of the file's name began, if that precedes the call.
+  std::optional<runtime::MonotonicTime> start_time{};
+};
+
 // Adds the operations that only the mount needs. They are not part of the public API.
 class ExtendedClient : public Client {
  public:
@@ -49,10 +55,14 @@ class ExtendedClient : public Client {
 
   // Await this in a writable open, with attributes that were read during it, and call
   // open_descriptor before the event loop continues. Acquires the file's fence, and runs
-  // wait_for_writers unless the open has created it. Fails with Error::kStale if a rerun has
-  // published the file during a long wait.
+  // wait_for_writers unless the open has created it. Fails with Error::kStale if a rerun may have
+  // published the file during a long wait. The caller must then look its name up again.
   virtual Task<Result<Attributes>> prepare_writable_open(Context context, Attributes file,
-                                                         bool is_created) = 0;
+                                                         WritableOpen open) = 0;
+  // The same for a truncation without a descriptor, and without wait_for_writers. Call
+  // set_attributes before the event loop continues.
+  virtual Task<Result<void>> prepare_truncation(Context context, ObjectId file,
+                                                runtime::MonotonicTime start_time) = 0;
   // For an unmount. Otherwise the next truncation of each open file waits for a timeout.
   virtual Task<Result<void>> release_fences(Context context) = 0;
   // Returns the attributes after each other client has stored its earlier writes, or has been

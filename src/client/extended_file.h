@@ -64,6 +64,13 @@ class ExtendedFile : public File {
   // Call if the kernel may have discarded modified pages. The next drain marks the file.
   virtual void record_lost_pages() = 0;
 
+  // For a library File that is opened for writing. Call it after
+  // ExtendedClient::prepare_writable_open, before the event loop continues.
+  virtual void keep_fence(const Credentials& credentials) = 0;
+  // Await this just before the destruction of a library File, because its process may exit at once.
+  // The next truncation of the file would then wait for a timeout. It takes at most 500 ms.
+  virtual Task<void> release_fence() = 0;
+
   // Await this before ftruncate(2). Fails with Error::kWriterRevoked if the client's registration
   // was revoked while this File was open, because the file may then hold the output of a rerun.
   virtual Task<Result<void>> prepare_truncation(Context context) = 0;

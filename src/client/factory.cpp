@@ -1,6 +1,8 @@
 #include "client/factory.h"
 
+#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "client/data/buffered_file.h"
 #include "client/data/content_reader.h"
@@ -18,6 +20,7 @@
 #include "client/recovery/recovery.h"
 #include "client/session.h"
 #include "client/trash/trash_operations.h"
+#include "runtime/when_all.h"
 
 namespace tetherfs::client {
 namespace {
@@ -284,8 +287,12 @@ class ClusterClient final : public ExtendedClient {
   [[nodiscard]] MetadataCache& get_cache() override { return session_.get_cache(); }
   Task<void> drain_buffers() override { return files_.drain_buffers(); }
   Task<Result<Attributes>> prepare_writable_open(Context context, Attributes file,
-                                                 bool is_created) override {
-    return files_.prepare_writable_open(start_call(context), file, is_created);
+                                                 WritableOpen open) override {
+    return files_.prepare_writable_open(start_call(context), file, open);
+  }
+  Task<Result<void>> prepare_truncation(Context context, ObjectId file,
+                                        runtime::MonotonicTime start_time) override {
+    return files_.prepare_truncation(start_call(context), file, start_time);
   }
   Task<Result<void>> release_fences(Context context) override {
     return files_.release_fences(start_call(context));
@@ -333,7 +340,13 @@ class ClusterClient final : public ExtendedClient {
   [[nodiscard]] LockFence& get_lock_fence() override { return session_.get_lock_fence(); }
 
   [[nodiscard]] Recovery& get_recovery() override { return recovery_; }
-  Task<void> close_cache() override { return session_.close_cache(); }
+  Task<void> close_cache() override {
+    // The successor of a mount keeps its fences.
+    std::vector<Task<void>> tasks;
+    tasks.push_back(session_.close_cache());
+    if (!files_.is_mount()) tasks.push_back(release_library_fences());
+    co_await runtime::when_all(session_.get_loop(), std::move(tasks));
+  }
   [[nodiscard]] ClientCounters get_counters() const override { return session_.get_counters(); }
 
   void retain(ObjectId object) override { open_reporter_.retain(object); }
@@ -353,6 +366,10 @@ class ClusterClient final : public ExtendedClient {
 
  private:
   Call start_call(Context& context) const { return session_.start_call(std::move(context)); }
+
+  Task<void> release_library_fences() {
+    std::ignore = co_await release_fences({.timeout = kFenceReleaseTimeout});
+  }
 
   Task<Result<Attributes>> merge_attributes(Task<Result<Attributes>> query) {
     const std::uint64_t sequence = files_.get_sequence();

@@ -1,6 +1,7 @@
 #include "verify/history_checker.h"
 
 #include <algorithm>
+#include <chrono>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -121,6 +122,51 @@ bool may_be_fenced(const History& history, const Operation& operation,
   });
 }
 
+// The 3 s of the client and the 2 s of the leader, less the drift of their clocks.
+constexpr std::chrono::milliseconds kMinBlockedChangeDuration{2800};
+constexpr std::chrono::milliseconds kMinRevokingTruncationDuration{1800};
+
+bool is_revoked_change(const Operation& operation) {
+  return operation.result.has_error(Error::kWriterRevoked) &&
+         (std::holds_alternative<calls::Append>(operation.call) ||
+          std::holds_alternative<calls::PunchHole>(operation.call) ||
+          std::holds_alternative<calls::Extend>(operation.call));
+}
+
+// True if `other` is another client's truncation to zero that has waited for the client of
+// `change`, or has run while an outage blocked `change`.
+bool may_revoke_change(const Operation& other, const Operation& change,
+                       const CheckOptions& options) {
+  const auto* truncation = std::get_if<calls::SetAttributes>(&other.call);
+  if (truncation == nullptr || truncation->changes.size != 0 || other.client == change.client ||
+      other.invoked_at > change.returned_at) {
+    return false;
+  }
+  const EventIndex last_event = std::min(other.returned_at, change.returned_at);
+  return options.get_elapsed_time(other.invoked_at, last_event) >= kMinRevokingTruncationDuration ||
+         (change.invoked_at < other.returned_at &&
+          options.get_elapsed_time(change.invoked_at, change.returned_at) >=
+              kMinBlockedChangeDuration);
+}
+
+// A revocation fails each File that its client has open for the object, and changes nothing.
+bool may_be_revoked(const History& history, const Operation& operation,
+                    const CheckOptions& options) {
+  if (!options.get_elapsed_time || !is_revoked_change(operation)) return false;
+  const auto has_same_object = [&](const Operation& other) {
+    return get_argument_ids(other.call) == get_argument_ids(operation.call);
+  };
+  return std::ranges::any_of(history, [&](const Operation& change) {
+    return is_revoked_change(change) && change.client == operation.client &&
+           change.invoked_at < operation.returned_at && has_same_object(change) &&
+           std::ranges::any_of(
+               history,
+               [&](const Operation& other) {
+                 return may_revoke_change(other, change, options) && has_same_object(other);
+               });
+  });
+}
+
 // Drops the operations that neither changed nor observed anything.
 History select_significant_operations(const History& history, const CheckOptions& options) {
   const std::vector<const Operation*> possible_grants =
@@ -133,6 +179,7 @@ History select_significant_operations(const History& history, const CheckOptions
     if (is_unknown ? !is_mutation(operation.call) : is_unavailable) continue;
     if (may_be_blocked_by_expired_attempt(history, operation, possible_grants)) continue;
     if (may_be_fenced(history, operation, possible_grants, options)) continue;
+    if (may_be_revoked(history, operation, options)) continue;
     selected.push_back(operation);
     if (is_unknown) selected.back().result = Error::kOutcomeUnknown;
   }

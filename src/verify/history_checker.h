@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -19,6 +20,9 @@ struct CheckOptions {
   // If set, a lock expires only once this is true for the invocation of its request and the return
   // of the call that shows the expiry.
   std::function<bool(EventIndex first, EventIndex last)> has_lease_elapsed{};
+  // Returns the time between two events. If set, a change through a File may give
+  // Error::kWriterRevoked where the truncation of a rerun has revoked it.
+  std::function<std::chrono::nanoseconds(EventIndex first, EventIndex last)> get_elapsed_time{};
   // Bounds the time and memory of the search. A step evaluates one operation in one state.
   std::uint64_t max_step_count = 20'000'000;
 };

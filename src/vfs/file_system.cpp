@@ -128,9 +128,10 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
   const bool is_writable = (request.flags & O_ACCMODE) != O_RDONLY;
   if (is_writable || (file.has_writers && !request.is_created)) {
     const Context context{.credentials = request.credentials, .timeout = std::nullopt};
-    const auto current = co_await (
-        is_writable ? services.client.prepare_writable_open(context, file, request.is_created)
-                    : services.client.wait_for_unmapped_pages(context, file.id));
+    const auto current =
+        co_await (is_writable ? services.client.prepare_writable_open(
+                                    context, file, {request.is_created, request.start_time})
+                              : services.client.wait_for_unmapped_pages(context, file.id));
     if (!current) co_return current.error();
     file = *current;
   }

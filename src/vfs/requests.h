@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "runtime/event_loop.h"
 #include "tetherfs/types.h"
 #include "vfs/kernel.h"
 
@@ -30,6 +31,7 @@ struct OpenRequest {
   Credentials credentials;  // They must have permitted `flags`.
   bool is_created = false;  // By this upcall.
   std::optional<RestoredOpen> restored{};
+  std::optional<runtime::MonotonicTime> start_time{};  // As in client::WritableOpen.
 };
 
 struct ReadRequest {

@@ -83,7 +83,7 @@ if(TETHERFS_PLANTED_BUGS)
               failed-job-publishes-rerun no-directory-barrier no-local-writer-barrier
               no-remote-writer-barrier no-open-barrier no-truncation-barrier
               earlier-callback-ends-barrier revoked-writer-commits no-abandoned-mark
-              loss-report-ignored late-loss-blocks-rerun)
+              loss-report-ignored late-loss-blocks-rerun revoked-fence-passes no-fence-callback)
     add_simulation_test(writers_detect_${bug} tetherfs_simulator --workload writers
                         --planted-bug ${bug} --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.writers_detect_${bug} PROPERTIES LABELS planted)

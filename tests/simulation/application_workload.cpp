@@ -42,7 +42,10 @@ bool ApplicationWorkload::check_status(Session session, std::string_view call_na
 }
 
 bool ApplicationWorkload::is_permitted_expiry(Error error, const ContactProbe& probe) const {
-  if (error == Error::kLockLost) return probe.get_max_gap() >= configuration_.get_lock_lease();
+  // The client's clock measures the gap, and a server's clock the lease.
+  const double drift = configuration_.max_clock_drift;
+  if (error == Error::kLockLost)
+    return probe.get_max_gap() * (1 + drift) >= configuration_.get_lock_lease() * (1 - drift);
   if (error == Error::kWriterRevoked) return probe.get_max_gap() >= kMinRevocationSilence;
   if (error == Error::kStale) return probe.get_max_gap() >= configuration_.get_orphan_grace();
   return error == Error::kOutcomeUnknown &&

@@ -95,15 +95,18 @@ std::optional<SeedFailure> run_phases(Testbed& testbed, std::optional<ProjectWor
 std::optional<SeedFailure> check_history(const verify::History& history, const Trace& trace,
                                          Testbed& testbed) {
   const Configuration& configuration = testbed.configuration;
+  const auto get_elapsed_time = [&](verify::EventIndex first, verify::EventIndex last) {
+    return trace.get_event_time(last) - trace.get_event_time(first);
+  };
   const auto has_lease_elapsed = [&](verify::EventIndex first, verify::EventIndex last) {
-    return trace.get_event_time(last) - trace.get_event_time(first) >=
-           configuration.get_lock_lease();
+    return get_elapsed_time(first, last) >= configuration.get_lock_lease();
   };
   const verify::CheckResult result = verify::check_history(
       history, {.allow_no_space = configuration.cluster_map.parameters().object_number_bits() <
                                   kDefaultObjectNumberBits,
                 .allow_lock_expiry = true,
-                .has_lease_elapsed = has_lease_elapsed});
+                .has_lease_elapsed = has_lease_elapsed,
+                .get_elapsed_time = get_elapsed_time});
   testbed.counters["check.history_steps"] += result.step_count;
   if (result.verdict == verify::Verdict::kLinearizable) return std::nullopt;
   const bool is_violation = result.verdict == verify::Verdict::kViolation;

@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "client/extended_file.h"
+
 namespace tetherfs {
 namespace {
 
@@ -11,6 +13,7 @@ Task<std::unique_ptr<File>> open_file(Client& client, const Attributes& file) {
 
 Task<void> close_file(Client& client, Context context, ObjectId id, std::unique_ptr<File>& file) {
   std::ignore = co_await client.drain_writes(std::move(context), id);
+  co_await dynamic_cast<client::ExtendedFile&>(*file).release_fence();
   file.reset();
 }
 

@@ -40,10 +40,12 @@ class BufferedFile final : public ExtendedFile {
         has_private_cache_(cache && cache->cache.is_writable && !cache->is_page_cache),
         follows_other_writers_(std::exchange(state_->is_new, false) || is_writable),
         is_writer_(is_writable || has_private_cache_) {
-    if (is_writable_descriptor_) {
-      ++state_->writable_descriptor_count;
-      state_->fence.add_user();
-    }
+    if (is_writable_descriptor_) ++state_->writable_descriptor_count;
+    // The library has no mode, so the first File of a created file counts as its writer.
+    const bool is_page_cache = cache && cache->is_page_cache;
+    has_fence_ = is_writable_descriptor_ ||
+                 (follows_other_writers_ && !is_page_cache && state_->fence.is_held());
+    set_fence_user(has_fence_);
     if (!cache) return;
     cache_position_ = external_caches_.add_cache(std::move(*cache));
     writer_.handle_cache_change();
@@ -55,7 +57,7 @@ class BufferedFile final : public ExtendedFile {
     if (is_writable_descriptor_) --state_->writable_descriptor_count;
     if (is_writer_ && state_->writable_descriptor_count == 0) writer_.request_release();
     if (is_writer_) writer_.handle_cache_change();
-    if (is_writable_descriptor_) state_->fence.remove_user();
+    set_fence_user(false);
     session_.get_cache().get_release_policy().record_use(id_);
   }
 
@@ -65,8 +67,9 @@ class BufferedFile final : public ExtendedFile {
     const Call call = start_call(context);
     if (has_private_cache_ && !is_revoked()) {
       writer_.record_credentials(call.credentials);
-      auto status = co_await follow_other_writers(call);
-      if (status) status = co_await writer_.prepare_fill(call.deadline);
+      auto status = co_await acquire_fence(call);
+      if (status) status = co_await follow_other_writers(call);
+      if (status && !is_revoked()) status = co_await writer_.prepare_fill(call.deadline);
       if (!status) co_return status.error();
     }
     auto data = co_await files_.get_lock_leases().run_fenced(id_, call.deadline,
@@ -97,6 +100,7 @@ class BufferedFile final : public ExtendedFile {
 
   Task<Result<void>> append(Context context, std::string data) override {
     const Call call = start_call(context);
+    if (const auto status = co_await acquire_fence(call); !status) co_return status;
     const WriterFence::Change running_change(state_->fence);
     const Mutation mutation = [&](RerunGuard guard) {
       WriteTarget target = get_write_target(guard);
@@ -113,6 +117,7 @@ class BufferedFile final : public ExtendedFile {
 
   Task<Result<void>> write_at_end(Context context, std::uint64_t size, std::string data) override {
     const Call call = start_call(context);
+    if (const auto status = co_await acquire_fence(call); !status) co_return status;
     const WriterFence::Change running_change(state_->fence);
     const Mutation mutation = [&](RerunGuard guard) {
       WriteTarget target = get_write_target(guard);
@@ -220,8 +225,23 @@ class BufferedFile final : public ExtendedFile {
     co_return status&& may_have_bytes ? drained : status;
   }
 
+  void keep_fence(const Credentials& credentials) override {
+    state_->fence.enable(credentials);
+    set_fence_user(true);
+    has_fence_ = state_->fence.is_held();
+  }
+
+  Task<void> release_fence() override {
+    if (!is_fence_user_) co_return;
+    set_fence_user(false);
+    has_fence_ = false;
+    std::ignore = co_await state_->fence.wait_for_release(session_.get_loop().get_monotonic_time() +
+                                                          kFenceReleaseTimeout);
+  }
+
   Task<Result<void>> prepare_truncation(Context context) override {
     const Call call = start_call(context);
+    if (const auto status = co_await acquire_fence(call); !status) co_return status;
     const WriterFence::Change running_change(state_->fence);
     co_return co_await prepare_mutation(call);
   }
@@ -284,9 +304,33 @@ class BufferedFile final : public ExtendedFile {
     return state_->cache.get_extent_epoch() + files_.get_revalidation_count();
   }
 
-  // Client::open_file sends no request, so the barrier of the open precedes the first change.
+  void set_fence_user(bool is_user) {
+    if (std::exchange(is_fence_user_, is_user) == is_user) return;
+    if (is_user) {
+      state_->fence.add_user();
+      if (!files_.is_mount() && session_.is_feature_active(protocol::Feature::kWriterFences))
+        files_.get_recent_outputs().add_file(state_->cache.get_attributes());
+    } else {
+      state_->fence.remove_user();
+    }
+  }
+
+  // Client::open_file sends no request, so this and the next function precede the first change.
+  Task<Result<void>> acquire_fence(const Call& call) {
+    if (has_fence_ || is_revoked()) co_return {};
+    const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
+    if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
+      co_return loaded;
+    if (!session_.is_feature_active(protocol::Feature::kWriterFences)) co_return {};
+    state_->fence.enable(call.credentials);
+    set_fence_user(true);
+    const auto status = co_await writer_.acquire_fence(call, start_time);
+    if (status) has_fence_ = true;
+    co_return status;
+  }
+
   Task<Result<void>> follow_other_writers(const Call& call) {
-    if (follows_other_writers_) co_return {};
+    if (follows_other_writers_ || is_revoked()) co_return {};
     if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
       co_return loaded;
     if (session_.is_feature_active(protocol::Feature::kRegisteredWriters)) {
@@ -312,7 +356,12 @@ class BufferedFile final : public ExtendedFile {
     if (has_private_cache_ && (!baseline.empty() || external_caches_.is_storing())) {
       status = co_await writer_.write_back(call, descriptor_, offset, data, baseline);
     } else {
-      if (!follows_other_writers_) status = co_await follow_other_writers(call);
+      if (!has_fence_) status = co_await acquire_fence(call);
+      std::optional<WriterFence::Change> first_change;
+      if (status && !follows_other_writers_) {
+        first_change.emplace(state_->fence);
+        status = co_await follow_other_writers(call);
+      }
       if (status) status = co_await writer_.write(call, descriptor, offset, data, baseline);
     }
     // The commit may clear these bits, and a stat after the write must show that.
@@ -349,6 +398,7 @@ class BufferedFile final : public ExtendedFile {
   }
 
   Task<Result<void>> mutate(const Call& call, const Mutation& mutation) {
+    if (const auto status = co_await acquire_fence(call); !status) co_return status;
     const WriterFence::Change running_change(state_->fence);
     if (const auto status = co_await prepare_mutation(call); !status) co_return status;
     const auto attributes = co_await files_.mutate(
@@ -370,6 +420,8 @@ class BufferedFile final : public ExtendedFile {
   bool follows_other_writers_;
   bool is_writer_;
   bool has_written_ = false;
+  bool has_fence_ = false;  // It needs no acquisition, which the servers may also have refused.
+  bool is_fence_user_ = false;
   std::optional<std::uint64_t> append_end_offset_;
   std::optional<ExternalCaches::Position> cache_position_;
   FileReader reader_{content_, id_};
@@ -392,6 +444,7 @@ std::unique_ptr<ExtendedFile> open_descriptor(Session& session, FileTable& files
   ExternalCaches::Entry entry{.cache = std::move(options.cache),
                               .is_page_cache = true,
                               .on_change = std::move(options.on_change)};
+  files.mark_as_mount();
   const auto state = files.open(file);
   if (options.is_writable) {
     state->writer.record_credentials(options.credentials);

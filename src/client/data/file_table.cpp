@@ -27,6 +27,7 @@ using DrainTasks = std::vector<Task<Result<void>>>;
 constexpr std::size_t kMaxUnusedRegistrationCount = 2;
 // A faster open is ordered against a rename as on a local file system.
 constexpr std::chrono::seconds kMaxOpenDuration{3};
+constexpr std::size_t kMaxStaleOpenCount = 65536;
 
 Task<void> run_fence(std::shared_ptr<FileState> state) { co_await state->fence.run(); }
 
@@ -175,37 +176,80 @@ Task<Result<void>> FileTable::prepare_publication(const Call& call, ObjectId fil
     auto status = co_await store_writes(state, Action::kWriteBack, call.deadline, Release::kAlways);
     if (status) status = co_await state->writer.wait_until_confirmed(call.deadline);
     if (!status) co_return status;
+    // The revoked job still runs. A publication has ended its failure mark if this is a second
+    // rerun.
+    if (state->writer.get_errors().is_revoked(/*count_at_open=*/0))
+      co_return co_await lost_writes_.check_record(call, file);
   }
   co_return co_await lost_writes_.check_publication(call, file);
 }
 
 Task<Result<Attributes>> FileTable::prepare_writable_open(Call call, Attributes file,
-                                                          bool is_created) {
-  is_mount_ = true;
-  const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
+                                                          WritableOpen options) {
+  const runtime::MonotonicTime start_time =
+      options.start_time.value_or(session_.get_loop().get_monotonic_time());
   if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
   Result<Attributes> current = file;
-  if (!is_created) current = co_await wait_for_writers(call, file);
+  if (!options.is_created) current = co_await wait_for_writers(call, file);
   if (!current || !session_.is_feature_active(protocol::Feature::kWriterFences)) co_return current;
-  const auto state = open(*current);
-  if (const auto status = co_await acquire_fence(call, state); !status) co_return status.error();
-  // No fence has covered the wait, and the name may no longer be that of this file.
-  const FileChange& reply = state->fence.get_last_reply();
-  if (reply.is_published && reply.truncation_time > file.change_time &&
-      session_.get_loop().get_monotonic_time() - start_time >= kMaxOpenDuration) {
-    co_return Error::kStale;
-  }
+  if (const auto status = co_await acquire_open_fence(call, open(*current), start_time); !status)
+    co_return status.error();
   co_return current;
 }
 
-Task<Result<void>> FileTable::release_fences(Call call) const {
+Task<Result<void>> FileTable::prepare_truncation(Call call, ObjectId file,
+                                                 runtime::MonotonicTime start_time) {
+  mark_as_mount();
+  if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
+    co_return loaded;
+  // A predecessor has sent the truncation.
+  if (!session_.is_feature_active(protocol::Feature::kWriterFences) ||
+      session_.get_operations().has_inherited_result(call.operation_id))
+    co_return {};
+  auto state = find(file);
+  // That may be the fence of an open with O_TRUNC, whose revocation must refuse the truncation.
+  if (state && state->fence.is_held()) co_return {};
+  if (!state) {
+    // The truncation itself reports an error.
+    const auto attributes = co_await get_attributes(session_, call, file, Via::kDescriptor);
+    if (!attributes || attributes->type != ObjectType::kFile) co_return {};
+    state = open(*attributes);
+  }
+  co_return co_await acquire_open_fence(call, state, start_time);
+}
+
+// No fence has covered the wait, so a rerun may have truncated the file, and renamed it or a
+// directory above it. No attributes are known to precede the wait, except those of a failed open.
+Task<Result<void>> FileTable::acquire_open_fence(const Call& call, std::shared_ptr<FileState> state,
+                                                 runtime::MonotonicTime start_time) {
+  if (const auto status = co_await acquire_fence(call, state); !status) co_return status;
+  const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
+  const Timestamp truncation_time = state->fence.get_last_reply().truncation_time;
+  if (now - start_time < kMaxOpenDuration || truncation_time == Timestamp()) co_return {};
+  if (stale_opens_.size() == kMaxStaleOpenCount) stale_opens_.clear();
+  StaleOpen& earlier_open = stale_opens_[state->cache.get_attributes().id];
+  if (earlier_open.truncation_time != truncation_time) earlier_open = {truncation_time, now};
+  if (earlier_open.reply_time <= start_time) co_return {};
+  co_return Error::kStale;
+}
+
+Task<Result<void>> FileTable::release_fences(const Call& call) const {
+  return run_on_fences(&WriterFence::shut_down, call.deadline);
+}
+
+Task<Result<void>> FileTable::detect_revocations(runtime::MonotonicTime deadline) const {
+  return run_on_fences(&WriterFence::detect_revocation, deadline);
+}
+
+Task<Result<void>> FileTable::run_on_fences(FenceAction action,
+                                            runtime::MonotonicTime deadline) const {
   // The tasks refer to these states.
   std::map<ObjectId, std::shared_ptr<FileState>> states;
   for (const auto& [file, state] : states_) states.emplace(file, state.lock());
   DrainTasks tasks;
   tasks.reserve(states.size());
-  for (const auto& [file, state] : states) tasks.push_back(state->fence.shut_down(call.deadline));
+  for (const auto& [file, state] : states) tasks.push_back((state->fence.*action)(deadline));
   co_return co_await wait_for_all(session_.get_loop(), std::move(tasks));
 }
 
@@ -277,7 +321,7 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
     if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
       co_return loaded.error();
     if (should_register_early(call)) update = poller_.make_registration();
-    if (update && is_mount_)
+    if (update)
       update->set_includes_fence(session_.is_feature_active(protocol::Feature::kWriterFences));
   }
   const CallbackPoller::Confirmation confirmation = poller_.start_confirmation();
@@ -318,9 +362,12 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
         call, object, changes, via,
         {.lease = lease, .max_truncation_time = guard.max_truncation_time, .fence = guard.fence});
   };
-  const auto state = via == Via::kDescriptor ? find(object) : nullptr;
-  if (!state) co_return co_await mutate(call, object, truncation({}));
-  const WriterFence::Change change(state->fence, /*truncates_to_zero=*/changes.size == 0);
+  const auto state = find(object);
+  if (!state || (via != Via::kDescriptor && !(is_mount() && state->fence.is_held())))
+    co_return co_await mutate(call, object, truncation({}));
+  state->fence.add_user();
+  const absl::Cleanup finish_use = [&state] { state->fence.remove_user(); };
+  const WriterFence::Change change(state->fence, /*may_await_truncation=*/changes.size == 0);
   if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
   if (!session_.is_feature_active(protocol::Feature::kRegisteredWriters))
@@ -340,7 +387,7 @@ Task<Result<Attributes>> FileTable::truncate_empty_file(Call call, ObjectId file
       };
   const auto state = find(file);
   if (!state) co_return co_await mutate(call, file, truncation({}));
-  const WriterFence::Change change(state->fence, /*truncates_to_zero=*/true);
+  const WriterFence::Change change(state->fence, /*may_await_truncation=*/true);
   co_return co_await mutate(call, file, state->writer.commit_fenced(change, truncation));
 }
 

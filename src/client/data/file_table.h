@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -10,10 +11,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/data/file_writer.h"
+#include "client/data/recent_outputs.h"
+#include "client/extended_client.h"
 #include "client/open_reporter.h"
 #include "client/operations/mutations.h"
 
 namespace tetherfs::client {
+
+// How long the close of a library File or Client waits for the release of a fence.
+inline constexpr std::chrono::milliseconds kFenceReleaseTimeout{500};
 
 // What the Files of one client share for one object. It exists while the object is open, or its
 // writer or its fence is running.
@@ -56,14 +62,17 @@ class FileTable {
   [[nodiscard]] LockLeases& get_lock_leases() { return session_.get_lock_leases(); }
   [[nodiscard]] LostWrites& get_lost_writes() { return lost_writes_; }
   [[nodiscard]] const LostWrites& get_lost_writes() const { return lost_writes_; }
+  [[nodiscard]] RecentOutputs& get_recent_outputs() { return recent_outputs_; }
   [[nodiscard]] InputTracker& get_inputs() { return inputs_; }
   [[nodiscard]] CallbackPoller& get_poller() { return poller_; }
   // For Recovery, after the inherited mutations have their results. Does not commit `store`. The
   // caller must call FileWriter::resume for each result.
   [[nodiscard]] std::vector<std::shared_ptr<FileState>> attach_store(runtime::StateStore& store);
 
+  void mark_as_mount() { is_mount_ = true; }
+  [[nodiscard]] bool is_mount() const { return is_mount_ || services_.store != nullptr; }
   // Returns whether this is no mount, and has opened a File.
-  [[nodiscard]] bool is_library_job() const { return !is_mount_ && descriptor_count_ > 0; }
+  [[nodiscard]] bool is_library_job() const { return !is_mount() && descriptor_count_ > 0; }
 
   // Attributes
 
@@ -108,9 +117,14 @@ class FileTable {
   // LostWrites::check_publication does.
   Task<Result<void>> prepare_publication(const Call& call, ObjectId file);
   // Implements ExtendedClient::prepare_writable_open.
-  Task<Result<Attributes>> prepare_writable_open(Call call, Attributes file, bool is_created);
+  Task<Result<Attributes>> prepare_writable_open(Call call, Attributes file, WritableOpen open);
+  // Implements ExtendedClient::prepare_truncation.
+  Task<Result<void>> prepare_truncation(Call call, ObjectId file,
+                                        runtime::MonotonicTime start_time);
   // Implements ExtendedClient::release_fences.
-  Task<Result<void>> release_fences(Call call) const;
+  Task<Result<void>> release_fences(const Call& call) const;
+  // Makes LostWrites know of each fence that was revoked unnoticed. Fails only at the deadline.
+  Task<Result<void>> detect_revocations(runtime::MonotonicTime deadline) const;
   // Implements ExtendedClient::wait_for_writers.
   Task<Result<Attributes>> wait_for_writers(Call call, Attributes file);
   // Implements ExtendedClient::wait_for_unmapped_pages.
@@ -132,6 +146,17 @@ class FileTable {
   Task<Result<Attributes>> truncate_empty_file(Call call, ObjectId file);
 
  private:
+  // What an open has seen that has failed with Error::kStale.
+  struct StaleOpen {
+    Timestamp truncation_time;
+    runtime::MonotonicTime reply_time;
+  };
+
+  Task<Result<void>> acquire_open_fence(const Call& call, std::shared_ptr<FileState> state,
+                                        runtime::MonotonicTime start_time);
+  // Runs `action` on all fences concurrently.
+  using FenceAction = Task<Result<void>> (WriterFence::*)(runtime::MonotonicTime);
+  Task<Result<void>> run_on_fences(FenceAction action, runtime::MonotonicTime deadline) const;
   Task<void> run_writer(std::shared_ptr<FileState> state);
   Task<void> drain_input(ObjectId file, runtime::MonotonicTime deadline) const;
   Task<void> handle_callback(proto::WriterCallback callback) const;
@@ -149,10 +174,12 @@ class FileTable {
   // Those whose FileWriter::run is in progress. No other file has unstored bytes that may be
   // stored.
   absl::btree_map<ObjectId, std::weak_ptr<FileState>> running_files_;
-  bool is_mount_ = false;  // It has prepared a writable open, so its creations carry a fence.
+  absl::flat_hash_map<ObjectId, StaleOpen> stale_opens_;
+  bool is_mount_ = false;  // It has opened a descriptor.
   std::uint64_t descriptor_count_ = 0;
   std::uint64_t revalidation_count_ = 0;
   CommitHistory history_;
+  RecentOutputs recent_outputs_;
   InputTracker inputs_;
   std::function<Task<void>()> lock_listener_;
   CallbackPoller poller_;

@@ -31,19 +31,19 @@ Task<Result<void>> FileWriter::write(const Call& call, Descriptor descriptor, st
 }
 
 Task<void> FileWriter::handle_failed_write(const Call& call, Descriptor descriptor, Error error) {
-  // Without a fence, the servers would refuse the report for the same reason as the write, and an
-  // unknown outcome is the timeout of a library's caller.
-  const bool is_loss =
-      error == Error::kNoSpace || error == Error::kQuotaExceeded ||
-      error == Error::kTooManyWriters ||
-      (fence_.is_held() && (error == Error::kAccessDenied || error == Error::kOutcomeUnknown));
+  // Without a fence, the servers would refuse the report for the same reason as the write. With a
+  // deadline, an unknown outcome is the timeout of a library's caller, which may repeat the write.
+  const bool is_unknown = error == Error::kOutcomeUnknown && call.deadline == runtime::kNoDeadline;
+  const bool is_loss = error == Error::kNoSpace || error == Error::kQuotaExceeded ||
+                       error == Error::kTooManyWriters ||
+                       (fence_.is_held() && (error == Error::kAccessDenied || is_unknown));
   if (is_loss && errors_.get_status(descriptor.error_count_at_open)) record_loss(error, {});
   // Unlike record_loss, this must not revoke the descriptors that were opened since.
-  if (error == Error::kWriterRevoked && std::exchange(is_revoked_without_loss_, false)) {
-    unreported_loss_ = error;
-    services_.lost_writes.record_loss(file_, error, {});
-    wake();
-  }
+  if (error == Error::kWriterRevoked && std::exchange(is_revoked_without_loss_, false))
+    record_refused_write(error);
+  // The File can write again after the unlock.
+  if (error == Error::kLockLost && errors_.get_status(descriptor.error_count_at_open))
+    record_refused_write(error);
   if (!errors_.get_status(descriptor.error_count_at_open))
     services_.lost_writes.record_failed_write(file_);
   while (unreported_loss_ && !update_error_) {
@@ -288,8 +288,20 @@ Task<Result<FileChange>> FileWriter::commit_fenced(const WriterFence::Change& ch
   if (!change.is_fenced()) co_return co_await mutation({});
   const proto::WriterFence fence = services_.poller.make_fence(change.get_fence_number());
   const auto result = co_await mutation({.fence = &fence});
+  if (result) unbuffered_truncation_time_ = result->truncation_time;
   if (result.has_error(Error::kWriterRevoked)) fence_.record_revocation(fence.number());
   co_return result;
+}
+
+Task<Result<void>> FileWriter::acquire_fence(const Call& call, runtime::MonotonicTime start_time) {
+  const bool was_held = fence_.is_held();
+  const Timestamp change_time = std::max(cache_.get_attributes().change_time, own_truncation_time_);
+  if (const auto status = co_await fence_.acquire(call); !status) co_return status;
+  if (!was_held && fence_.is_held() && fence_.get_last_reply().truncation_time > change_time &&
+      loop_.get_monotonic_time() - start_time >= kMinOutageDuration) {
+    revoke_descriptors(change_time, /*is_local=*/true);
+  }
+  co_return {};
 }
 
 Task<Result<FileChange>> FileWriter::commit_unbuffered(const Call& call,

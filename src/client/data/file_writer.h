@@ -81,6 +81,9 @@ class FileWriter {
   // has truncated the file to zero. `mutation` must have no other cause of Error::kWouldBlock.
   Task<Result<FileChange>> commit_unbuffered(const Call& call, const WriterFence::Change& change,
                                              UnbufferedMutation mutation);
+  // For the first change of a library File, which must be a user of the fence. No fence has covered
+  // this wait, so it revokes the open Files in the same case as commit_unbuffered.
+  Task<Result<void>> acquire_fence(const Call& call, runtime::MonotonicTime start_time);
   void handle_fence_revocation();
   // Call before bytes enter an external cache.
   Task<Result<void>> prepare_fill(runtime::MonotonicTime deadline);
@@ -194,6 +197,10 @@ class FileWriter {
   // Returns whether the servers keep a failure mark.
   Task<Result<bool>> send_report();
   void record_loss(Error error, std::span<const WriteBlock::Range> ranges);
+  // Returns the latest FileChange::truncation_time of this client's opens and changes.
+  [[nodiscard]] Timestamp get_seen_truncation_time() const;
+  // Unlike record_loss, this fails no later call. The next drain reports it.
+  void record_refused_write(Error error);
   // A truncation to zero after `change_time` is the start of a rerun. `is_local` means that no
   // server has revoked anything.
   void revoke_descriptors(Timestamp change_time, bool is_local = false);
@@ -230,10 +237,11 @@ class FileWriter {
   runtime::MonotonicTime release_time_;
   std::size_t reregistration_count_ = 0;  // The consecutive ones before `release_time_`.
   Timestamp own_truncation_time_;
+  Timestamp unbuffered_truncation_time_;  // FileChange::truncation_time of the last such change.
 
   DescriptorErrors errors_;
   std::optional<Error> unreported_loss_;
-  // The latest registration was revoked without a loss, so the first write that fails is one.
+  // The registration or the fence was revoked without a loss, so the first write that fails is one.
   bool is_revoked_without_loss_ = false;
   // The servers have refused the last update of the registration. It is repeated at `retry_time_`.
   std::optional<Error> update_error_;

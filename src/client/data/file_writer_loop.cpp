@@ -149,7 +149,10 @@ Task<Result<FileChange>> FileWriter::send_update(Update::Action action,
   const std::uint64_t fence_number =
       action == Update::REGISTER && fence_.is_held() ? fence_.get_number() : 0;
   std::optional<proto::WriterFence> fence;
-  if (fence_number != 0) fence = services_.poller.make_fence(fence_number);
+  // A report that names a fence, here none in particular, leaves a failure mark.
+  const bool requests_failure_mark =
+      action == Update::REPORT_LOSS && session_.is_feature_active(protocol::Feature::kWriterFences);
+  if (fence_number != 0 || requests_failure_mark) fence = services_.poller.make_fence(fence_number);
   const auto result =
       co_await send_writer_update(session_, get_credentials(), file_, update, std::move(fence));
   // A RELEASE succeeds after a revocation too. Without a fence, only a truncation shows that one.
@@ -246,9 +249,15 @@ Task<Result<bool>> FileWriter::send_report() {
     if (!status) co_return status.error();
     co_return false;
   }
-  // Only the bytes of a revoked writer may be older than a truncation that it has not seen.
-  if (has_unordered_bytes_ ||
-      (registration_.is_absent() && unreported_loss_ != Error::kWriterRevoked)) {
+  const bool requests_failure_mark = session_.is_feature_active(protocol::Feature::kWriterFences);
+  // The next holder of an expired lock may have begun a rerun, which the refusal must not mark.
+  const bool has_lost_lock =
+      registration_.is_absent() && unreported_loss_ == Error::kLockLost && fence_.get_number() != 0;
+  if (has_lost_lock && !has_unordered_bytes_) {
+    registration_.set_truncation_time(get_seen_truncation_time());
+  } else if (has_unordered_bytes_ ||
+             (registration_.is_absent() && unreported_loss_ != Error::kWriterRevoked)) {
+    // Only the bytes of a revoked writer may be older than a truncation that it has not seen.
     const Call call{.credentials = get_credentials()};
     const auto state = co_await read_writer_state(session_, services_.poller, call, file_);
     if (!state) co_return state.error();
@@ -256,7 +265,7 @@ Task<Result<bool>> FileWriter::send_report() {
   }
   const auto result = co_await send_update(Update::REPORT_LOSS);
   if (!result) co_return result.error();
-  co_return result->has_failure_marks;
+  co_return requests_failure_mark && result->has_failure_marks;
 }
 
 void FileWriter::record_loss(Error error, std::span<const WriteBlock::Range> ranges) {
@@ -277,15 +286,28 @@ void FileWriter::record_loss(Error error, std::span<const WriteBlock::Range> ran
   wake();
 }
 
+void FileWriter::record_refused_write(Error error) {
+  unreported_loss_ = error;
+  services_.lost_writes.record_loss(file_, error, {});
+  wake();
+}
+
+Timestamp FileWriter::get_seen_truncation_time() const {
+  return std::max({registration_.get_truncation_time(), unbuffered_truncation_time_,
+                   fence_.get_last_reply().truncation_time});
+}
+
+// The truncation that has revoked the fence may never be applied, so a failed write is a loss.
 void FileWriter::handle_fence_revocation() {
+  registration_.set_truncation_time(get_seen_truncation_time());
+  is_revoked_without_loss_ = !unreported_loss_;
   revoke_descriptors(registration_.get_truncation_time());
   wake();
 }
 
 void FileWriter::revoke_descriptors(Timestamp change_time, bool is_local) {
-  services_.lost_writes.record_revocation(
-      file_, change_time,
-      !is_local && session_.is_feature_active(protocol::Feature::kWriterFences));
+  services_.lost_writes.record_revocation(file_, change_time,
+                                          !is_local && fence_.get_number() != 0);
   hit_probe<"client.writer_revoked">();
   errors_.record_error(Error::kWriterRevoked);
   const bool has_writable_bytes = external_caches_.needs_registration();

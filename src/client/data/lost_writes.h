@@ -57,8 +57,10 @@ class LostWrites {
 
   // Fails with the error of the loss if the servers would not stop a wrong publication of `file`.
   Task<Result<void>> check_publication(const Call& call, ObjectId file);
-  // The same for each file that may be below `directory`. Before Feature::kRegisteredWriters, this
-  // fails if any file with a loss still has a name.
+  // As check_publication, whether or not the servers have a failure mark.
+  Task<Result<void>> check_record(const Call& call, ObjectId file);
+  // As check_publication, for each file that may be below `directory`. Before
+  // Feature::kRegisteredWriters, this fails if any file with a loss still has a name.
   Task<Result<void>> check_directory_publication(const Call& call, ObjectId directory);
   // Call when the servers have refused the rename of `directory` with Error::kWriteLost. Logs the
   // file whose failure mark may be the cause, and returns the error of its loss or that error.
@@ -80,8 +82,6 @@ class LostWrites {
   enum class Rerun : std::uint8_t { kNone, kTruncated, kPublished };
 
   void set_failure_mark(ObjectId file, bool has_failure_mark);
-  // As check_publication, whether or not the servers have a failure mark.
-  Task<Result<void>> check_record(const Call& call, ObjectId file);
   [[nodiscard]] bool is_enforced_by_servers(const Record& record) const;
   // Returns null if `file` has no record. The result may be changed until the caller suspends.
   [[nodiscard]] Record* find_record_to_change(ObjectId file);

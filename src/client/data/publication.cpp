@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <chrono>
 #include <functional>
+#include <tuple>
 #include <vector>
 
+#include "client/data/output_fences.h"
 #include "client/operations/lookups.h"
 #include "client/operations/mutations.h"
 #include "client/operations/queries.h"
@@ -15,6 +17,7 @@ namespace {
 
 constexpr std::chrono::seconds kReportTimeout{10};
 constexpr std::chrono::milliseconds kReportPollInterval{20};
+constexpr std::chrono::seconds kRevocationCheckTimeout{1};
 // A source that keeps changing must not starve its rename.
 constexpr int kMaxConditionalRenameCount = 2;
 
@@ -60,7 +63,7 @@ Task<Result<std::vector<DirectoryEntry>>> find_objects(Session& session, const C
 // caller that is alive repeats it.
 Task<Result<void>> rename_current_source(Session& session, FileTable& files, const Call& call,
                                          const EntryOperand& source, const EntryOperand& target,
-                                         RenameMode mode) {
+                                         RenameMode mode, OutputFences& fences) {
   const std::uint64_t publisher_session = files.get_poller().get_marked_session();
   for (int count = 0;
        files.is_library_job() && !target.required_object && count < kMaxConditionalRenameCount;
@@ -71,6 +74,10 @@ Task<Result<void>> rename_current_source(Session& session, FileTable& files, con
                                 .expected_source = object ? object->id : ObjectId{}};
     if (object && object->type == ObjectType::kFile)
       conditions.source_change_time = object->change_time;
+    if (object && object->type == ObjectType::kDirectory) {
+      if (const auto status = co_await fences.acquire_for_directory(call, object->id); !status)
+        co_return status;
+    }
     const auto status = co_await rename(session, call, source, target, mode, conditions);
     if (!status.has_error(Error::kWouldBlock)) co_return status;
   }
@@ -99,10 +106,16 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
       if (!status) co_return status;
     }
   }
+  OutputFences fences(session, files);
   const auto status = co_await publish<void>(session, call, [&] {
-    return rename_current_source(session, files, call, source, target, mode);
+    return rename_current_source(session, files, call, source, target, mode, fences);
   });
-  if (!status.has_error(Error::kWriteLost) || lost_writes.is_empty()) co_return status;
+  co_await fences.release_all();
+  if (!status.has_error(Error::kWriteLost)) co_return status;
+  // The cause may be the failure mark of an idle writer.
+  std::ignore = co_await files.detect_revocations(
+      std::min(call.deadline, session.get_loop().get_monotonic_time() + kRevocationCheckTimeout));
+  if (lost_writes.is_empty()) co_return status;
   Error error = status.error();
   if (const auto objects = co_await find_moved_objects()) {
     for (const DirectoryEntry& object : *objects) {
@@ -122,10 +135,14 @@ Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Cal
     if (const auto status = co_await files.prepare_publication(call, object); !status)
       co_return status.error();
   }
+  OutputFences fences(session, files);
+  if (const auto status = co_await fences.acquire_for_file(call, object); !status)
+    co_return status.error();
   const auto linked = co_await publish<Attributes>(session, call, [&] {
     return create_link(session, call, object, entry.directory, entry.name,
                        files.get_poller().get_marked_session());
   });
+  co_await fences.release_all();
   if (!linked) co_return files.get_lost_writes().explain_error(object, linked.error());
   co_return linked;
 }

@@ -4,6 +4,8 @@
 #include <chrono>
 #include <tuple>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "client/data/writer_requests.h"
 
@@ -12,14 +14,18 @@ namespace {
 
 using Fence = proto::WriterFence;
 
-// Half of the longest outage that revokes nobody.
-constexpr std::chrono::seconds kMaxTruncationWait{7};
+// A callback waits for a truncation for this fraction of its age. The leader repeats a slow round
+// about four times.
+constexpr int kTruncationWaitDivisor = 8;
+// The longest outage that revokes nobody.
+constexpr std::chrono::seconds kMaxTruncationAge{14};
 
 }  // namespace
 
-WriterFence::Change::Change(WriterFence& fence, bool truncates_to_zero)
-    : fence_(fence), truncates_to_zero_(truncates_to_zero) {
+WriterFence::Change::Change(WriterFence& fence, bool may_await_truncation)
+    : fence_(fence), may_await_truncation_(may_await_truncation) {
   fence_.running_changes_.emplace(index_, this);
+  if (may_await_truncation) fence_.changed_.notify_all();
   if (fence_.is_enabled_ && fence_.state_ == State::kAbsent && fence_.user_count_ > 0 &&
       fence_.services_.session.is_feature_active(protocol::Feature::kWriterFences)) {
     fence_.is_requested_ = true;
@@ -43,8 +49,12 @@ Task<void> WriterFence::run() {
     co_await runtime::sleep_for(loop_, {});
     if (is_requested_ || !needs_release()) continue;
     set_state(State::kUnknown);
-    if (!(co_await send_action(Fence::RELEASE)).has_error(Error::kOutcomeUnknown))
-      set_state(State::kAbsent);
+    const auto reply = co_await send_action(Fence::RELEASE);
+    if (!reply.has_error(Error::kOutcomeUnknown)) set_state(State::kAbsent);
+    if (reply.has_error(Error::kWriterRevoked)) {
+      services_.lost_writes.record_revocation(file_, last_reply_.truncation_time,
+                                              /*has_failure_mark=*/true);
+    }
   }
   is_running_ = false;
   changed_.notify_all();
@@ -88,31 +98,43 @@ void WriterFence::record_revocation(std::uint64_t number) {
 }
 
 // Two truncations to zero each wait for the other's callback. The older one waits longer here, and
-// so takes effect first.
+// so takes effect first. Any other change may wait for the registration that a truncation carries,
+// so it has the same limit.
 Task<void> WriterFence::wait_for_changes() {
   const runtime::MonotonicTime callback_time = loop_.get_monotonic_time();
   const std::uint64_t last_index = change_count_;
-  for (auto entry = running_changes_.begin();
-       entry != running_changes_.end() && entry->first <= last_index;) {
-    const auto [index, change] = *entry;
+  while (!running_changes_.empty() && running_changes_.begin()->first <= last_index) {
     runtime::MonotonicTime deadline = runtime::kNoDeadline;
-    if (change->truncates_to_zero_) {
-      deadline = callback_time + std::min<runtime::Duration>(
-                                     (callback_time - change->start_time_) / 2, kMaxTruncationWait);
+    for (const auto& [index, change] : running_changes_) {
+      if (!change->may_await_truncation_) continue;
+      const runtime::Duration age = callback_time - change->start_time_;
+      deadline = callback_time +
+                 std::min<runtime::Duration>(age, kMaxTruncationAge) / kTruncationWaitDivisor;
+      break;
     }
     hit_probe<"client.callback_awaits_change">();
-    const bool has_timed_out = !co_await changed_.wait(deadline);
-    entry = running_changes_.lower_bound(has_timed_out ? index + 1 : index);
+    if (!co_await changed_.wait(deadline)) co_return;
   }
 }
 
-Task<Result<void>> WriterFence::shut_down(runtime::MonotonicTime deadline) {
-  is_shut_down_ = true;
-  wake();
+Task<Result<void>> WriterFence::detect_revocation(runtime::MonotonicTime deadline) {
+  const Call call{.credentials = credentials_, .deadline = deadline};
+  if (is_held()) co_return co_await acquire(call);
+  co_return co_await wait_for_release(deadline);
+}
+
+Task<Result<void>> WriterFence::wait_for_release(runtime::MonotonicTime deadline) {
   while (is_running_) {
     if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
   }
   co_return {};
+}
+
+Task<Result<void>> WriterFence::shut_down(runtime::MonotonicTime deadline) {
+  is_shut_down_ = true;
+  const absl::Cleanup permit_fences = [this] { is_shut_down_ = false; };
+  wake();
+  co_return co_await wait_for_release(deadline);
 }
 
 void WriterFence::wake() {
@@ -128,7 +150,7 @@ bool WriterFence::is_confirmed() const {
 
 bool WriterFence::needs_release() const {
   if (state_ == State::kUnknown) return true;
-  return is_held() && (user_count_ == 0 || is_shut_down_);
+  return is_held() && (user_count_ == 0 || (is_shut_down_ && running_changes_.empty()));
 }
 
 Task<Result<FileChange>> WriterFence::send_action(Fence::Action action) {

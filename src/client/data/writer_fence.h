@@ -14,13 +14,13 @@ class SavedFile;
 
 namespace tetherfs::client {
 
-// The fence that a mount holds on one file, from a writable open until the last descriptor is
-// released and its writes are stored. It keeps a change that waits in the mount from altering the
-// output of a rerun. specs/fences.pml is its model.
+// The fence that a client holds on one file, from a writable open until the last writer is closed
+// and its writes are stored. It keeps a change that waits in the client from altering the output of
+// a rerun. specs/fences.pml is its model.
 //
-//   1. Each change names the fence that the mount had when the change began.
-//   2. Another client's truncation to zero calls the mount back, which finishes those changes.
-//   3. If the mount does not answer, the leader revokes the fence, and refuses those changes.
+//   1. Each change names the fence that the client had when the change began.
+//   2. Another client's truncation to zero calls the client back, which finishes those changes.
+//   3. If the client does not answer, the leader revokes the fence, and refuses those changes.
 //
 // It is used only on the client's event loop.
 class WriterFence {
@@ -28,7 +28,9 @@ class WriterFence {
   // Exists while one call changes the file. It must not outlive the WriterFence.
   class Change {
    public:
-    explicit Change(WriterFence& fence, bool truncates_to_zero = false);
+    // With `may_await_truncation`, the call may wait for the client that causes a callback, as a
+    // truncation to zero does. The callback then waits for it only for a limited time.
+    explicit Change(WriterFence& fence, bool may_await_truncation = false);
     Change(const Change&) = delete;
     Change& operator=(const Change&) = delete;
     ~Change();
@@ -44,7 +46,7 @@ class WriterFence {
     friend class WriterFence;
 
     WriterFence& fence_;
-    const bool truncates_to_zero_;
+    const bool may_await_truncation_;
     const std::uint64_t index_ = ++fence_.change_count_;
     const std::uint64_t fence_number_ = fence_.get_number();
     const runtime::MonotonicTime start_time_ = fence_.loop_.get_monotonic_time();
@@ -70,8 +72,9 @@ class WriterFence {
   // continues.
   void add_user() { ++user_count_; }
   void remove_user();
-  // Call for each writable descriptor of the mount. If it has no fence, because it is older than
-  // Feature::kWriterFences, its first change requests one.
+  [[nodiscard]] bool has_users() const { return user_count_ > 0; }
+  // Call for each File that writes. If it has no fence, because it is older than
+  // Feature::kWriterFences, its next change requests one.
   void enable(const Credentials& credentials);
 
   // Returns the number that a change names, which may be revoked, or 0.
@@ -91,7 +94,10 @@ class WriterFence {
   void record_revocation(std::uint64_t number);
   // Implements WriterCallback.awaits_changes.
   Task<void> wait_for_changes();
-  // Releases the fence whatever users it has. Fails only at the deadline.
+  // Sends no request while the fence is certain to be valid. Fails only at the deadline.
+  Task<Result<void>> detect_revocation(runtime::MonotonicTime deadline);
+  // Each fails only at the deadline. The second releases the fence whatever users it has.
+  Task<Result<void>> wait_for_release(runtime::MonotonicTime deadline);
   Task<Result<void>> shut_down(runtime::MonotonicTime deadline);
 
   // Recovery, in recovery/saved_files.cpp. Nothing is sent from `restore` to `resume`.

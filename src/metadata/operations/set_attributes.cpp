@@ -92,7 +92,7 @@ MutationResult apply_set_attributes(const proto::SetAttributesRequest& request,
       object->truncation_time = object->change_time;
       object->is_published = false;
       mutation.state.writers.clear_marks(*object);
-      mutation.state.writers.erase_failure_mark(*object, request.fence().session());
+      record_own_truncation(mutation.state.writers, *object, request.fence().session());
     }
     if (request.has_writer()) apply_writer_update(mutation, *object, request.writer());
   } else {

@@ -160,7 +160,8 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
     if (const auto status = write_extents(request, mutation, *file); !status) return status.error();
   }
   if (has_report) apply_buffer_report(request, mutation.point.time, *file);
-  if (request.has_writer()) apply_writer_update(mutation, *file, request.writer());
+  if (request.has_writer())
+    apply_writer_update(mutation, *file, request.writer(), request.has_fence());
   apply_writer_fence(mutation, *file, request.fence());
   if (has_extents || has_report || request.has_writer() || request.has_fence())
     state.writers.put_file(*file);

@@ -66,12 +66,9 @@ bool MutationBarrier::has_unflushed_operand() const {
 
 Task<Result<void>> MutationBarrier::flush_operand() {
   const ObjectId file = get_operand();
-  // The changes that these holders finish may enter their buffers, so the other barrier follows.
   if (truncates_to_zero()) {
-    Barrier barrier = make_barrier(Barrier::TRUNCATION);
-    barrier.set_skipped_session(mutation_.set_attributes().fence().session());
-    if (const auto status = co_await monitor_.await_fence_holders(file, barrier); !status)
-      co_return status;
+    co_return co_await monitor_.flush_before_truncation(
+        file, make_barrier(Barrier::TRUNCATION), mutation_.set_attributes().fence().session());
   }
   if (!mutation_.has_accept_file())
     co_return co_await monitor_.flush_file(file, make_barrier(Barrier::TRUNCATION));

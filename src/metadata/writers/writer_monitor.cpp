@@ -20,7 +20,18 @@ constexpr runtime::Duration kReportCheckInterval = std::chrono::milliseconds(10)
 // A barrier that is not continued for this long begins again. So does one that finds no free entry.
 constexpr Tick kBarrierLifetime = to_ticks(std::chrono::seconds(10));
 constexpr std::size_t kMaxBarrierCount = 65536;
-constexpr Tick kMaxFenceRoundDuration = to_ticks(std::chrono::seconds(2));
+// For the first barrier of a truncation to zero. It doubles with each repetition, so that slow
+// holders cannot starve the truncation.
+constexpr runtime::Duration kMaxFenceBarrierDuration = std::chrono::milliseconds(100);
+
+bool has_other_fence(const WriterTable& writers, const Object& file, std::uint64_t own_session) {
+  bool is_found = false;
+  writers.visit_fences(file, [&](std::uint64_t session, const auto& /*fence*/) {
+    is_found = session != own_session;
+    return !is_found;
+  });
+  return is_found;
+}
 
 bool has_asynchronous_unmap(const WriterTable& writers, const Object& file,
                             const Barrier& barrier) {
@@ -99,9 +110,10 @@ Task<Result<void>> WriterMonitor::flush_any_file(ObjectId id, Barrier barrier,
   co_return {};
 }
 
-Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier) {
+Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier,
+                                             runtime::MonotonicTime deadline) {
   runtime::EventLoop& loop = term_.shard.loop;
-  const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kMaxBarrierWait;
+  deadline = std::min(deadline, loop.get_monotonic_time() + kMaxBarrierWait);
   const BarrierId barrier_id{barrier.client(), barrier.sequence(), id, false};
   std::optional<BarrierStart> start;
   while (term_.is_active()) {
@@ -128,21 +140,48 @@ Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier) {
   co_return Error::kNotLeader;
 }
 
-Task<Result<void>> WriterMonitor::await_fence_holders(ObjectId id, Barrier barrier) {
+// An acknowledgement shows only that its holder was connected when it was sent. An outage may since
+// have blocked a new change, so a barrier that has taken long is repeated.
+Task<Result<void>> WriterMonitor::flush_before_truncation(ObjectId id, Barrier barrier,
+                                                          std::uint64_t truncating_session) {
   runtime::EventLoop& loop = term_.shard.loop;
   const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kMaxBarrierWait;
-  const BarrierId barrier_id{barrier.client(), barrier.sequence(), id, true};
-  std::optional<BarrierStart> start;
+  const BarrierId fence_barrier_id{barrier.client(), barrier.sequence(), id, true};
+  for (int repetition_count = 0; term_.is_active();) {
+    auto file = term_.state.objects.find(id);
+    if (!file) co_return {};
+    BarrierStart start = find_start(fence_barrier_id, *file);
+    start.repetition_count = std::max(start.repetition_count, repetition_count);
+    store_start(fence_barrier_id, start);
+    // The changes that the holders finish may enter their buffers, so the other barrier follows.
+    auto status = co_await await_fence_holders(id, truncating_session, start, deadline);
+    if (status) status = co_await flush_file(id, barrier, deadline);
+    if (!status) co_return status;
+    if (!term_.is_active()) break;
+    starts_.erase(fence_barrier_id);
+    file = term_.state.objects.find(id);
+    if (!file || !has_other_fence(term_.state.writers, *file, truncating_session) ||
+        loop.get_monotonic_time() - start.time <=
+            kMaxFenceBarrierDuration * (std::int64_t{1} << start.repetition_count)) {
+      co_return {};
+    }
+    hit_probe<"metadata.fence_barrier_repeated">();
+    starts_.erase({barrier.client(), barrier.sequence(), id, false});
+    repetition_count = start.repetition_count + 1;
+  }
+  co_return Error::kNotLeader;
+}
+
+Task<Result<void>> WriterMonitor::await_fence_holders(ObjectId id, std::uint64_t truncating_session,
+                                                      BarrierStart start,
+                                                      runtime::MonotonicTime deadline) {
   while (term_.is_active()) {
     const auto file = term_.state.objects.find(id);
-    if (!file) co_return {};
-    if (!start) start = find_start(barrier_id, *file);
-    CallbackRounds::Round* round = advance_fence_round(*file, barrier.skipped_session(), *start);
-    // The retries of a truncation that then waits for buffers must not start this wait again.
-    if (round != nullptr || file->has_writer_state()) store_start(barrier_id, *start);
+    if (!file || is_planted(PlantedBug::kNoFenceCallback)) co_return {};
+    CallbackRounds::Round* round = advance_fence_round(*file, truncating_session, start);
     if (round == nullptr) co_return {};
     handle_timeouts(*file, *round, OnTimeout::kRevokeFence);
-    if (loop.get_monotonic_time() >= deadline) co_return Error::kOverloaded;
+    if (term_.shard.loop.get_monotonic_time() >= deadline) co_return Error::kOverloaded;
     co_await round->changed.wait(deadline);
   }
   co_return Error::kNotLeader;
@@ -185,7 +224,8 @@ WriterMonitor::BarrierStart WriterMonitor::find_start(const BarrierId& id,
   return {.index = term_.get_applied_index(),
           .round_number = rounds_.get_last_number(),
           .change_time = file.change_time,
-          .tick = activity_.get_tick()};
+          .tick = activity_.get_tick(),
+          .time = term_.shard.loop.get_monotonic_time()};
 }
 
 void WriterMonitor::store_start(const BarrierId& id, BarrierStart start) {
@@ -234,13 +274,7 @@ CallbackRounds::Round* WriterMonitor::advance_fence_round(const Object& file,
   const CallbackRounds::Key key{.file = file.id, .truncating_session = truncating_session};
   CallbackRounds::Round& round = rounds_.use_round(key, activity_.get_tick());
   if (!round.is_running()) {
-    // An outage may have delayed an acknowledgement, together with a change that began after it was
-    // sent. A second round awaits that change. There is no third, so slow holders cannot starve the
-    // truncation.
-    const bool needs_second_round =
-        round.start_tick - start.tick < kMaxFenceRoundDuration &&
-        activity_.get_tick() - round.start_tick >= kMaxFenceRoundDuration;
-    if (round.finished_number > start.round_number && !needs_second_round) return nullptr;
+    if (round.finished_number > start.round_number) return nullptr;
     hit_probe<"metadata.fence_holder_called_back">();
     rounds_.start_round(key, sessions, activity_.get_tick());
     term_.shard.counters.writer_callbacks += sessions.size();

@@ -52,7 +52,8 @@ class WriterMonitor {
   // end with an error for which is_publication_error is true.
   //
   // The result holds only if this replica still led at some instant after the barrier's cause.
-  Task<Result<void>> flush_file(ObjectId id, proto::WriterBarrier barrier);
+  Task<Result<void>> flush_file(ObjectId id, proto::WriterBarrier barrier,
+                                runtime::MonotonicTime deadline = runtime::kNoDeadline);
   // As flush_file, for a file of any partition. A request to another one ends at `deadline`.
   Task<Result<void>> flush_any_file(ObjectId id, proto::WriterBarrier barrier,
                                     runtime::MonotonicTime deadline);
@@ -61,10 +62,11 @@ class WriterMonitor {
   Task<Result<proto::PollWriterCallbacksReply>> handle_poll(
       const proto::PollWriterCallbacksRequest& request);
 
-  // For a truncation to zero. Waits until each other session that had a fence at the start has
-  // finished its running changes, or is revoked. specs/fences.pml is its model. Error::kOverloaded
-  // is as in flush_file.
-  Task<Result<void>> await_fence_holders(ObjectId id, proto::WriterBarrier barrier);
+  // As flush_file, for a truncation to zero. It first waits until each session with a fence, other
+  // than `truncating_session`, has finished its running changes or is revoked. specs/fences.pml is
+  // its model.
+  Task<Result<void>> flush_before_truncation(ObjectId id, proto::WriterBarrier barrier,
+                                             std::uint64_t truncating_session);
 
   // Calls back the exclusive writer of a file until it has none, or `action` has been applied.
   // Error::kOverloaded is as in flush_file.
@@ -81,11 +83,17 @@ class WriterMonitor {
     Timestamp change_time;  // Of the file. It orders BufferReports, and is compared with no clock.
     Tick tick = 0;
     Tick use_tick = 0;
+    // Only for the fences of a truncation.
+    runtime::MonotonicTime time{};
+    int repetition_count = 0;
   };
   // The client, the sequence, the file, and whether it waits for fences.
   using BarrierId = std::tuple<std::uint64_t, std::uint64_t, ObjectId, bool>;
 
   Task<void> advance_ticks();
+  // Error::kOverloaded means that `deadline` has passed.
+  Task<Result<void>> await_fence_holders(ObjectId id, std::uint64_t truncating_session,
+                                         BarrierStart start, runtime::MonotonicTime deadline);
   [[nodiscard]] BarrierStart find_start(const BarrierId& id, const Object& file) const;
   void store_start(const BarrierId& id, BarrierStart start);
   // Returns the running round that the barrier must wait for, or null.

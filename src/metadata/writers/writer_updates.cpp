@@ -27,10 +27,20 @@ std::optional<proto::WriterRecord> end_registration(WriterTable& writers, Object
   return record;
 }
 
+// A rerun may have truncated the file while the session still answered, so the mark has the version
+// of the fence. A client without a fence keeps its own record of the revocation.
+void put_revocation_mark(WriterTable& writers, const Object& file, std::uint64_t session) {
+  const auto fence = writers.find_fence(file, session);
+  if (!fence) return;
+  writers.put_failure_mark(
+      file, session,
+      file.is_published ? get_truncation_version(file) : fence->truncation_version());
+}
+
 // A truncation to zero that followed the revocation has removed the mark, and replaced the bytes
 // that the writer lost. After an acceptance, or the publication of that rerun, it no longer matters
 // when those bytes were written.
-void report_loss(WriterTable& writers, Object& file, const Update& update) {
+void report_loss(WriterTable& writers, Object& file, const Update& update, bool names_fence) {
   const auto record = end_registration(writers, file, update.session(), update.registration());
   if (is_planted(PlantedBug::kLossReportIgnored)) return;
   const bool is_superseded =
@@ -38,8 +48,8 @@ void report_loss(WriterTable& writers, Object& file, const Update& update) {
       (update.follows_revocation() && file.is_published && !file.has_declared_dead_writer);
   if (record || !is_superseded || is_planted(PlantedBug::kLateLossBlocksRerun)) {
     writers.mark_incomplete(file, record ? record->host() : update.host());
-    writers.put_failure_mark(file, update.session(), get_truncation_version(file));
-  } else if (!file.is_published) {
+    if (names_fence) writers.put_failure_mark(file, update.session(), get_truncation_version(file));
+  } else if (names_fence && !file.is_published) {
     writers.put_failure_mark(file, update.session(), update.truncation_version());
   }
 }
@@ -48,8 +58,8 @@ void report_loss(WriterTable& writers, Object& file, const Update& update) {
 void revoke_fence(WriterTable& writers, Object& file, std::uint64_t session, std::uint64_t number) {
   const auto fence = writers.find_fence(file, session);
   if (!fence || fence->registration() != number) return;
+  put_revocation_mark(writers, file, session);
   writers.erase_fence(file, session);
-  writers.put_failure_mark(file, session, get_truncation_version(file));
   if (const auto record = writers.find_registration(file, session)) {
     writers.erase_registration(file, session);
     writers.put_abandoned_mark(file, session, *record);
@@ -74,7 +84,8 @@ Result<void> check_writer_update(const PartitionState& state, const Object& file
   return Error::kWriterRevoked;
 }
 
-void apply_writer_update(const LocalMutation& mutation, Object& file, const Update& update) {
+void apply_writer_update(const LocalMutation& mutation, Object& file, const Update& update,
+                         bool names_fence) {
   WriterTable& writers = mutation.state.writers;
   if (update.action() == Update::REGISTER) {
     proto::WriterRecord record;
@@ -85,7 +96,7 @@ void apply_writer_update(const LocalMutation& mutation, Object& file, const Upda
   } else if (update.action() == Update::RELEASE) {
     end_registration(writers, file, update.session(), update.registration());
   } else if (update.action() == Update::REPORT_LOSS) {
-    report_loss(writers, file, update);
+    report_loss(writers, file, update, names_fence);
   }
   if (update.includes_fence()) {
     Fence fence;
@@ -107,7 +118,12 @@ Result<void> check_writer_fence(const PartitionState& state, const Object& file,
                                 const Fence& fence) {
   if (fence.number() == 0) return {};
   const auto record = state.writers.find_fence(file, fence.session());
-  if (fence.action() == Fence::CHECK && (!record || record->registration() != fence.number()))
+  if (fence.action() == Fence::CHECK && (!record || record->registration() != fence.number()) &&
+      !is_planted(PlantedBug::kRevokedFencePasses))
+    return Error::kWriterRevoked;
+  // The holder has made no change since the revocation, and needs it to explain its failure mark.
+  if (fence.action() == Fence::RELEASE && !record &&
+      is_superseded_writer(state, file, fence.session()))
     return Error::kWriterRevoked;
   if (fence.action() == Fence::ACQUIRE && !record &&
       state.writers.count_fences(file) == kMaxWritersPerFile)
@@ -124,10 +140,20 @@ void apply_writer_fence(const LocalMutation& mutation, Object& file, const Fence
     proto::WriterRecord record;
     record.set_registration(fence.number());
     record.set_index(mutation.point.index);
+    record.set_truncation_version(earlier ? earlier->truncation_version()
+                                          : get_truncation_version(file));
     writers.put_fence(file, fence.session(), std::move(record));
   } else if (earlier) {
     writers.erase_fence(file, fence.session());
   }
+}
+
+void record_own_truncation(WriterTable& writers, const Object& file, std::uint64_t session) {
+  writers.erase_failure_mark(file, session);
+  auto fence = session != 0 ? writers.find_fence(file, session) : std::nullopt;
+  if (!fence) return;
+  fence->set_truncation_version(get_truncation_version(file));
+  writers.put_fence(file, session, std::move(*fence));
 }
 
 bool is_superseded_writer(const PartitionState& state, const Object& file, std::uint64_t session) {
@@ -207,7 +233,7 @@ bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& 
     file->has_declared_dead_writer |= record && command.is_host_dead();
     if (record && !command.is_host_dead() && !is_planted(PlantedBug::kNoAbandonedMark)) {
       state.writers.put_abandoned_mark(*file, writer.session(), *record);
-      state.writers.put_failure_mark(*file, writer.session(), get_truncation_version(*file));
+      put_revocation_mark(state.writers, *file, writer.session());
     }
     if (command.is_host_dead()) state.writers.erase_failure_mark(*file, writer.session());
   }

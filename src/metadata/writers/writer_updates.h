@@ -10,14 +10,17 @@ namespace tetherfs::metadata {
 Result<void> check_writer_update(const PartitionState& state, const Object& file,
                                  const proto::WriterUpdate& update, bool changes_content);
 // Call once check_writer_update has succeeded and the mutation has changed the caller's copy
-// `file`, which the caller then passes to WriterTable::put_file.
+// `file`, which the caller then passes to WriterTable::put_file. A REPORT_LOSS leaves a failure
+// mark only with `names_fence`: the truncation of an earlier release would not remove it.
 void apply_writer_update(const LocalMutation& mutation, Object& file,
-                         const proto::WriterUpdate& update);
+                         const proto::WriterUpdate& update, bool names_fence = false);
 // As the two functions above. An empty `fence` passes, and has no effect.
 Result<void> check_writer_fence(const PartitionState& state, const Object& file,
                                 const proto::WriterFence& fence);
 void apply_writer_fence(const LocalMutation& mutation, Object& file,
                         const proto::WriterFence& fence);
+// Call when `session`, which may be 0, has truncated `file` to zero.
+void record_own_truncation(WriterTable& writers, const Object& file, std::uint64_t session);
 // Returns whether `session` has failed to write `file`, which another has since truncated to zero.
 [[nodiscard]] bool is_superseded_writer(const PartitionState& state, const Object& file,
                                         std::uint64_t session);

@@ -126,7 +126,8 @@ Task<Result<Attributes>> clear_privilege_bits(const Upcall& upcall, Context cont
 }
 
 Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object,
-                                           AttributeChanges changes, bool has_descriptor) {
+                                           AttributeChanges changes, bool has_descriptor,
+                                           runtime::MonotonicTime start_time) {
   client::ExtendedClient& client = upcall.get_client();
   if (changes.gid) upcall.get_state().permissions.get_recent_groups().record_use(*changes.gid);
   Context context = upcall.get_context();
@@ -143,11 +144,15 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
   // Via::kDescriptor would skip the write permission that truncate(2) requires.
   if (changes.size && !has_descriptor) {
     const Context permitted_context = upcall.get_permitted_context(object, kAccessWrite);
+    auto prepared = co_await client.prepare_truncation(context, object, start_time);
+    if (!prepared) co_return prepared.error();
     auto file = co_await client.set_attributes(context, object, changes, Via::kHandle);
     if (!file.has_error(Error::kStale) && !file.has_error(Error::kAccessDenied)) co_return file;
     // The file has lost its last name since the lookup, or the caller's groups are unknown.
     file = co_await client.check_access(permitted_context, object, kAccessWrite);
     if (!file) co_return file;
+    prepared = co_await client.prepare_truncation(context, object, start_time);
+    if (!prepared) co_return prepared.error();
   }
   co_return co_await client.set_attributes(context, object, changes, Via::kDescriptor);
 }
@@ -163,8 +168,11 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
     co_await state.kernel.get_calls().hold_own_set_attributes(node, thread);
     co_return Error::kNotPermitted;
   }
+  const ObjectId object = state.nodes.get_object(node);
+  const runtime::MonotonicTime start_time =
+      state.threads.take_lookup_time(thread, object).value_or(state.loop.get_monotonic_time());
   Task<Result<Attributes>> change =
-      change_attributes(upcall, state.nodes.get_object(node), changes, descriptor.has_value());
+      change_attributes(upcall, object, changes, descriptor.has_value(), start_time);
   auto attributes = co_await state.files.set_attributes(
       upcall.get_context_without_groups(), thread, node, changes,
       find_open_file(upcall, descriptor), std::move(change));

@@ -60,6 +60,8 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
   const std::uint32_t access_mask = to_access_mask(flags);
+  const runtime::MonotonicTime start_time = state.threads.take_lookup_time(upcall.get_thread(), id)
+                                                .value_or(state.loop.get_monotonic_time());
   Context context = upcall.get_permitted_context(id, access_mask);
   DatabaseMatch database_match;
   if ((flags & O_ACCMODE) == O_RDWR)
@@ -82,6 +84,7 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   if (state.client.get_principal().squashes_root && upcall.get_thread() != kUnknownThread)
     context = upcall.get_context();
   vfs::OpenRequest request{upcall.get_thread(), flags, std::move(context.credentials)};
+  request.start_time = start_time;
   const auto descriptor = co_await state.files.open(node, *object, std::move(request));
   if (!descriptor) co_return descriptor.error();
   const fuse_file_info reply = add_file_descriptor(upcall, *object, **descriptor);
@@ -134,7 +137,8 @@ Task<Result<void>> check_sticky_protection(const Upcall& upcall, ObjectId direct
 // Another client created the name after the kernel's lookup. The kernel takes the object for a new
 // file, so it neither checks its permissions nor truncates it.
 Task<Result<Attributes>> open_existing(const Upcall& upcall, ObjectId directory,
-                                       Attributes existing, int flags) {
+                                       Attributes existing, int flags,
+                                       runtime::MonotonicTime start_time) {
   if (existing.type == ObjectType::kDirectory) co_return Error::kIsDirectory;
   // The kernel accepts only a regular file in this reply. ESTALE makes it look the name up again.
   if (existing.type != ObjectType::kFile || !upcall.get_state().files.can_create_existing(
@@ -159,7 +163,8 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, ObjectId directory,
   if ((flags & O_TRUNC) != 0) {
     const auto permitted = co_await check_sticky_protection(upcall, directory, file->uid);
     if (!permitted) co_return permitted.error();
-    file = co_await upcall.get_client().wait_for_writers(context, *file);
+    file = co_await upcall.get_client().prepare_writable_open(context, *file,
+                                                              {.start_time = start_time});
     if (!file) co_return file;
     file = co_await upcall.get_client().set_attributes(context, existing.id, {.size = 0},
                                                        Via::kDescriptor);
@@ -178,6 +183,7 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
   const Context context = upcall.get_context();
   const FileNaming naming = get_naming(upcall, flags);
   const bool is_named = naming == FileNaming::kNamed;
+  const runtime::MonotonicTime start_time = state.loop.get_monotonic_time();
   if (is_named)
     state.prefetcher.record_creation(context.credentials, upcall.get_thread(), directory,
                                      name.name);
@@ -190,10 +196,12 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
        .naming = naming});
   if (!result) co_return to_entry_error(result.error());
   Result<Attributes> file = result->attributes;
-  if (!result->created) file = co_await open_existing(upcall, directory, *file, flags);
+  if (!result->created) file = co_await open_existing(upcall, directory, *file, flags, start_time);
   if (!file) co_return file.error();
   fuse_entry_param entry = upcall.make_entry(*file);
   vfs::OpenRequest request{upcall.get_thread(), flags, context.credentials, result->created};
+  // The truncation of an existing file has had a fence.
+  if (result->created || (flags & O_TRUNC) == 0) request.start_time = start_time;
   const auto descriptor = co_await state.files.open(entry.ino, *file, std::move(request));
   if (!descriptor) co_return descriptor.error();
   if (result->created) state.descriptors.record_creation(upcall.get_thread(), *file);

@@ -1,5 +1,7 @@
 #include "mount/threads/thread_tracker.h"
 
+#include <utility>
+
 namespace tetherfs::mount {
 
 void ThreadTracker::record_get_attributes(pid_t thread) { threads_[thread].last_lookup.reset(); }
@@ -16,10 +18,19 @@ std::optional<fuse_ino_t> ThreadTracker::start_lookup(pid_t thread, ObjectId dir
   return last->previous_node;
 }
 
-void ThreadTracker::record_lookup(pid_t thread, ObjectId object, fuse_ino_t node) {
+void ThreadTracker::record_lookup(pid_t thread, ObjectId object, fuse_ino_t node,
+                                  runtime::MonotonicTime start_time) {
   Thread& state = threads_[thread];
+  state.lookup_time = start_time;
   state.last_found_object = object;
   if (state.last_lookup) state.last_lookup->node = node;
+}
+
+std::optional<runtime::MonotonicTime> ThreadTracker::take_lookup_time(pid_t thread,
+                                                                      ObjectId object) {
+  Thread& state = threads_[thread];
+  if (state.last_found_object != object) return std::nullopt;
+  return std::exchange(state.lookup_time, std::nullopt);
 }
 
 bool ThreadTracker::record_open(pid_t thread, ObjectId object, bool is_orphan) {

@@ -9,6 +9,7 @@
 
 #include "mount/fuse.h"
 #include "mount/threads/thread_map.h"
+#include "runtime/event_loop.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::proto {
@@ -33,7 +34,12 @@ class ThreadTracker {
   // another node.
   [[nodiscard]] std::optional<fuse_ino_t> start_lookup(pid_t thread, ObjectId directory,
                                                        std::string_view name);
-  void record_lookup(pid_t thread, ObjectId object, fuse_ino_t node);
+  void record_lookup(pid_t thread, ObjectId object, fuse_ino_t node,
+                     runtime::MonotonicTime start_time = {});
+  // Returns when the last LOOKUP of `thread` began, if that has found `object`. Each is returned
+  // once.
+  [[nodiscard]] std::optional<runtime::MonotonicTime> take_lookup_time(pid_t thread,
+                                                                       ObjectId object);
 
   // Call for each OPEN that found `object`. Returns true if it must fail with ESTALE.
   //
@@ -62,6 +68,7 @@ class ThreadTracker {
   struct Thread {
     std::optional<Lookup> last_lookup;  // Since the last GETATTR.
     std::optional<ObjectId> last_found_object;
+    std::optional<runtime::MonotonicTime> lookup_time;
     bool is_repeating_open = false;
   };
 

@@ -27,7 +27,8 @@ std::optional<std::string> Output::find_missing_record(const std::string& conten
 std::optional<std::string> Output::find_stale_record(const std::string& content) const {
   for (int record = 0; record < kMaxRecordCount; ++record) {
     const int writer = find_writer(content, record);
-    if (writer == 0 || writer >= truncating_attempt || undefined_records.contains(record)) continue;
+    if (writer == 0 || writer >= truncating_attempt || (record == 0 && has_unfenced_record))
+      continue;
     return fmt::format("record {} of attempt {} has outlasted the truncation by attempt {}", record,
                        writer, truncating_attempt);
   }
@@ -39,6 +40,7 @@ Attempt& Output::add_attempt(WriterNode& node, bool uses_cache) {
     Attempt& previous = attempts.back();
     previous.is_superseded = true;
     if (previous.running_record) undefined_records.insert(*previous.running_record);
+    has_unfenced_record |= previous.running_record == 0;
   }
   return attempts.emplace_back(static_cast<int>(attempts.size()) + 1, node, uses_cache);
 }

@@ -65,6 +65,8 @@ struct Output {
   Records flushed_records{};
   // A write of these has failed, or has overlapped the start of a rerun. They may have any value.
   std::set<int> undefined_records{};
+  // The first write of a File, which acquires its fence, has overlapped the start of a rerun.
+  bool has_unfenced_record = false;
   std::uint64_t truncation_count = 0;
   bool is_truncating = false;  // Stays set after a truncation whose outcome is unknown.
   int truncating_attempt = 0;  // The last one that has succeeded.

@@ -83,7 +83,7 @@ class BufferedFileTest : public ClientTest {
   proto::Response apply_mutation(const proto::Mutation& mutation) {
     const proto::WriteRequest& write = mutation.write();
     if (mutation.has_write() && write.extents().empty()) {
-      writer_actions.push_back(write.writer().action());
+      if (write.has_writer()) writer_actions.push_back(write.writer().action());
     } else if (write_errors.contains(ObjectId{write.object()})) {
       return make_error(write_errors.at(ObjectId{write.object()}));
     } else {
@@ -244,7 +244,7 @@ TEST_F(BufferedFileTest, ExpiredChunkIsUploadedAgainUnderANewRequestId) {
   EXPECT_TRUE(flush(*file));
   ASSERT_THAT(extents, SizeIs(1));
   EXPECT_EQ(extents[0].slice().chunk().id().counter(), 2);
-  EXPECT_EQ(mutations[0].id().sequence(), 3);  // The registration has the first.
+  EXPECT_EQ(mutations[0].id().sequence(), 4);  // The fence and the registration precede both.
 }
 
 TEST_F(BufferedFileTest, RandomReadsFetchOnlyTheirBytesAndSequentialReadsPrefetch) {

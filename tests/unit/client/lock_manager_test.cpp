@@ -176,8 +176,7 @@ TEST_F(LockManagerTest, FencesBufferedWritesOnceARenewalShowsTheExpiry) {
   EXPECT_TRUE(set_lock({LockMode::kExclusive}));
   lease = 0;
   simulation.run_for(protocol::kDefaultLockLeasePeriod);
-  scope.spawn(store_result(file->write({}, 0, "data"), background_result));
-  EXPECT_TRUE(background_result && background_result->has_error(Error::kLockLost));
+  EXPECT_TRUE(simulation.run_task(file->write({}, 0, "data")).has_error(Error::kLockLost));
 }
 
 TEST_F(LockManagerTest, ExpiredLockFencesReadsAndPublicationBeforeTheNextRenewal) {

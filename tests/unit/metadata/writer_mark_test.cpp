@@ -165,6 +165,7 @@ TEST_F(WriterMarkTest, RefusedSessionCanReleaseAndReport) {
 }
 
 TEST_F(WriterMarkTest, FailureMarkRefusesOnlyItsSessionUntilThePublication) {
+  ASSERT_TRUE(send(make_fence_action(proto::WriterFence::ACQUIRE)));
   abandon_file();
   ASSERT_TRUE(send(make_truncation()));
   fail_over();
@@ -179,11 +180,9 @@ TEST_F(WriterMarkTest, FailureMarkRefusesOnlyItsSessionUntilThePublication) {
   EXPECT_TRUE(send(make_publication(host)));
 }
 
-using KnownIssueWriterMarkTest = WriterMarkTest;
-
 // A mount of release 0.2.0 names no session in its truncation, and its successor names it in
 // renames.
-TEST_F(KnownIssueWriterMarkTest, FailureMarkSurvivesTheRerunOfAnEarlierRelease) {
+TEST_F(WriterMarkTest, EarlierReleaseGetsNoFailureMarkThatItsRerunWouldKeep) {
   ASSERT_TRUE(send_update(Update::REGISTER));
   ASSERT_TRUE(send_update(Update::REPORT_LOSS));
   proto::Request truncation = make_truncation();
@@ -196,8 +195,7 @@ TEST_F(KnownIssueWriterMarkTest, FailureMarkSurvivesTheRerunOfAnEarlierRelease) 
   ASSERT_TRUE(list_writers().files().empty());
   proto::WriterHost host = make_host("writer");
   host.set_publisher_session(kSession);
-  EXPECT_TRUE(send(make_publication(host)).has_error(Error::kWriteLost))
-      << "the known issue is gone: replace this test and its entry";
+  EXPECT_TRUE(send(make_publication(host)));
 }
 
 TEST_F(WriterMarkTest, DelayedReleaseDoesNotEndALaterFence) {

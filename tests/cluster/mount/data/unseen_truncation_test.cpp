@@ -16,9 +16,12 @@ bool is_poll(const ClusterProxy::Frame& frame) {
   return query.has_get_attributes() && !query.get_attributes().via_descriptor();
 }
 
+// The truncation on the other mount acquires and releases a fence.
 bool is_of_writer(const ClusterProxy::Frame& frame) {
   const proto::Request& request = frame.envelope.request();
-  return request.mutation().has_write() || request.has_poll_writer_callbacks();
+  const proto::Mutation& mutation = request.mutation();
+  return (mutation.has_write() && mutation.write().fence().action() == proto::WriterFence::CHECK) ||
+         request.has_poll_writer_callbacks();
 }
 
 TEST_F(MountUnseenTruncationTest, TruncationBeforeTheFirstPageFaultDoesNotRefuseAWriteBack) {

@@ -1,4 +1,5 @@
 // A cancelled rename takes effect before the requests that follow its caller's exit, or never.
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include "unit/server/simulated_cluster.h"
@@ -72,21 +73,53 @@ TEST_F(LateMutationTest, LateRenameOfALibraryJobDoesNotPublishItsRerun) {
   EXPECT_TRUE(lookup_target().has_error(Error::kNotFound));
 }
 
-// It ends by expecting the wrong result of a known issue.
-using KnownIssueLateMutationTest = LateMutationTest;
+// The parameter is the call that publishes "out.tmp/part".
+class LatePublicationTest : public LateMutationTest,
+                            public testing::WithParamInterface<std::string_view> {
+ protected:
+  Task<void> publish_output(Client& job, ObjectId parent, ObjectId output) {
+    const Context context{.timeout = std::nullopt};
+    if (GetParam() == "link") {
+      std::ignore = co_await job.create_link(context, output, parent, "out");
+    } else {
+      std::ignore =
+          co_await job.rename(context, parent, "out.tmp", parent, "out", RenameMode::kReplace);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Calls, LatePublicationTest, testing::Values("link", "directory_rename"));
 
-TEST_F(KnownIssueLateMutationTest, LateLinkOfALibraryJobPublishesItsRerun) {
-  const ObjectId output =
-      simulation_.run_task(caller_->create_file({}, source_, "out.tmp", {})).value().attributes.id;
-  simulation_.run_for(5s);
+TEST_P(LatePublicationTest, KilledLibraryJobDoesNotPublishItsRerun) {
   const auto rerun = cluster_.create_client();
-  network_.partition_hosts({process_.get_address()}, servers_);
-  ASSERT_FALSE(simulation_.try_run_task(
-      caller_->create_link({.timeout = std::nullopt}, output, target_, "out"), 10ms));
-  ASSERT_TRUE(simulation_.run_task(rerun->set_attributes({}, output, {.size = 0}, Via::kHandle)));
-  network_.heal_partitions();
-  simulation_.run_for(5s);
-  EXPECT_TRUE(lookup_target());
+  // The outage begins one step later in each round, until the publication precedes it.
+  for (int step_count = 0;; ++step_count) {
+    const std::string name = fmt::format("job-{}", step_count);
+    const ObjectId parent = create_directory(source_, name, 0);
+    const ObjectId directory = create_directory(parent, "out.tmp", 0);
+    const Attributes output =
+        simulation_.run_task(caller_->create_file({}, directory, "part", {})).value().attributes;
+    simulation::Process process(simulation_, name);
+    const auto job = client::create_client(process.get_loop(), process.get_network(),
+                                           {.servers = {{ServerId{1}, servers_[0]}}});
+    ASSERT_TRUE(simulation_.run_task(job->open_file(output, std::nullopt)->append({}, "first")));
+    simulation_.run_for(5s);
+    runtime::TaskScope scope;
+    scope.spawn(publish_output(*job, parent, output.id));
+    simulation_.run_for(step_count * 100us);
+    for (const std::string& server : servers_) network_.block_direction(name, server);
+    simulation_.run_for(10ms);
+    // The requests in flight arrive after the outage, but the process sends no further one.
+    process.pause();
+    if (simulation_.run_task(caller_->lookup({}, parent, "out"))) break;
+    runtime::Timer outage(cluster_.get_client_loop());
+    outage.start_after(1200ms, [this] { network_.heal_partitions(); });
+    ASSERT_TRUE(
+        simulation_.run_task(rerun->set_attributes({}, output.id, {.size = 0}, Via::kHandle)));
+    const bool is_published = simulation_.run_task(caller_->lookup({}, parent, "out")).has_value();
+    simulation_.run_for(5s);
+    ASSERT_EQ(simulation_.run_task(caller_->lookup({}, parent, "out")).has_value(), is_published)
+        << step_count;
+  }
 }
 
 TEST_F(LateMutationTest, DirectoryMoveIsNotAppliedAfterTheExitOfItsCaller) {

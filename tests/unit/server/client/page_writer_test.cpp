@@ -422,7 +422,7 @@ TEST_F(PageWriterTest, ConcurrentWritesAndConnectionResetsLeaveNoRegistration) {
 }
 
 TEST_F(PageWriterTest, PublicationWaitsForThreeRequests) {
-  ASSERT_TRUE(run_task(mount_->prepare_writable_open({}, file_, /*is_created=*/false)));
+  ASSERT_TRUE(run_task(mount_->prepare_writable_open({}, file_, {})));
   simulation_.run_for(100ms);
   // The first round also starts the poll.
   std::uint64_t request_count = 0;

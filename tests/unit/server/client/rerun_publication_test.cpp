@@ -97,7 +97,7 @@ TEST_F(RerunPublicationTest, LostWriteBlocksItsClientUntilTheRerunHasPublishedTh
 
   ASSERT_TRUE(rename_file(rerun_, "out", "done"));
   EXPECT_TRUE(rename_file(first_job_, "done", "archived"));
-  EXPECT_TRUE(simulation_.run_task(first_file_->flush({})).has_error(Error::kLockLost));
+  EXPECT_TRUE(simulation_.run_task(first_file_->flush({})).has_error(Error::kWriterRevoked));
 }
 
 TEST_F(RerunPublicationTest, LostWriteKeepsBlockingTheOutputOfAnUnfinishedRerun) {

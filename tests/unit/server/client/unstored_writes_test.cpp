@@ -658,7 +658,7 @@ TEST_F(KnownIssueUnstoredWritesTest, OutputOfAnotherClientIsOlderThanBufferedByt
             read_stored_file(attributes_.id).attributes.modification_time);
 }
 
-TEST_F(KnownIssueUnstoredWritesTest, IdleLibraryFileChangesItsRerunAfterAnOutage) {
+TEST_F(UnstoredWritesTest, IdleLibraryFileDoesNotChangeItsRerunAfterAnOutage) {
   ASSERT_TRUE(run_task(file_->write({}, 0, "first")) && run_task(file_->flush({})));
   disconnect_writer();
   simulation_.run_for(20s);
@@ -667,19 +667,52 @@ TEST_F(KnownIssueUnstoredWritesTest, IdleLibraryFileChangesItsRerunAfterAnOutage
   ASSERT_TRUE(publish_file());
   simulation_.get_network().heal_partitions();
   ASSERT_TRUE(run_task(writer_->get_attributes({}, attributes_.id, Via::kHandle)));
-  ASSERT_TRUE(run_task(file_->write({}, 1, "old")) && run_task(file_->flush({})));
-  EXPECT_EQ(read_stored_file(attributes_.id).data, "roldn");
+  EXPECT_TRUE(run_task(file_->write({}, 1, "old")).has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
 }
 
-TEST_F(KnownIssueUnstoredWritesTest, WriteThatAnExpiredLockRefusesDoesNotBlockPublication) {
+TEST_F(UnstoredWritesTest, FirstWriteThatWaitsThroughARerunFails) {
+  disconnect_writer();
+  scope_.spawn(rerun_and_heal());
+  EXPECT_TRUE(run_task(file_->write({}, 0, "stale")).has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
+}
+
+TEST_F(UnstoredWritesTest, ClosedCacheLeavesNoFence) {
+  ASSERT_TRUE(run_task(file_->append({}, "first")));
+  run_task(writer_->close_cache());
+  disconnect_writer();
+  EXPECT_TRUE(
+      run_task(other_->set_attributes({.timeout = 1s}, attributes_.id, {.size = 0}, Via::kHandle)));
+}
+
+TEST_F(UnstoredWritesTest, WriteThatAnExpiredLockRefusesBlocksPublication) {
+  ASSERT_TRUE(truncate_file());
   ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kExclusive},
                                          OnLockConflict::kFail)));
-  ASSERT_TRUE(run_task(file_->write({}, 0, "first")) && run_task(file_->flush({})));
+  ASSERT_TRUE(run_task(file_->append({}, "first")));
   disconnect_writer();
   simulation_.run_for(20s);
   expire_lock();
   simulation_.get_network().heal_partitions();
   ASSERT_TRUE(run_task(file_->write({}, 5, "second")).has_error(Error::kLockLost));
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
+  ASSERT_TRUE(run_task(writer_->release_all_locks({})));
+  EXPECT_TRUE(run_task(file_->write({}, 5, "second")) && run_task(file_->flush({})));
+}
+
+TEST_F(UnstoredWritesTest, WriteThatAnExpiredLockRefusesDoesNotBlockALaterRerun) {
+  ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kExclusive},
+                                         OnLockConflict::kFail)));
+  ASSERT_TRUE(run_task(file_->append({}, "first")));
+  disconnect_writer();
+  simulation_.run_for(20s);
+  expire_lock();
+  simulation_.get_network().heal_partitions();
+  ASSERT_TRUE(truncate_file());
+  ASSERT_TRUE(run_task(file_->append({}, "second")).has_error(Error::kLockLost));
+  ASSERT_TRUE(run_task(writer_->release_all_locks({})));
+  EXPECT_FALSE(run_task(writer_->create_link({}, attributes_.id, kRootId, "link")));
   EXPECT_TRUE(publish_file());
 }
 

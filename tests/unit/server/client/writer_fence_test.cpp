@@ -1,4 +1,4 @@
-// Changes through a descriptor of the mount that meet the truncation of a rerun.
+// Changes through a descriptor of the mount or a library File that meet the truncation of a rerun.
 #include <gmock/gmock.h>
 
 #include "unit/server/client/remote_client.h"
@@ -26,7 +26,7 @@ class WriterFenceTest : public testing::Test {
   }
 
   Task<std::unique_ptr<client::ExtendedFile>> open_file() {
-    const auto file = co_await mount_->prepare_writable_open(context_, file_, /*is_created=*/false);
+    const auto file = co_await mount_->prepare_writable_open(context_, file_, {});
     open_status_ = file ? Result<void>() : file.error();
     co_return file ? mount_->open_descriptor(*file, {.is_writable = true}) : nullptr;
   }
@@ -72,13 +72,25 @@ class WriterFenceTest : public testing::Test {
     return run_task(other_->read({}, file_.id, 0, 100, Via::kHandle)).value().data;
   }
 
+  Task<void> truncate_by_name(std::uint64_t size = 2) {
+    const auto prepared = co_await mount_->prepare_truncation(
+        context_, file_.id, mount_.get_process().get_loop().get_monotonic_time());
+    if (!prepared) {
+      status_ = prepared;
+      co_return;
+    }
+    co_await record_status(
+        mount_->set_attributes(context_, file_.id, {.size = size}, Via::kHandle));
+  }
+
   Task<void> change_file(std::string_view call) {
     if (call == "write") status_ = co_await descriptor_->write(context_, 1, "old");
     if (call == "append") status_ = co_await descriptor_->append(context_, "old");
     if (call == "write_at_end") status_ = co_await descriptor_->write_at_end(context_, 5, "old");
     if (call == "extend") status_ = co_await descriptor_->extend(context_, 30);
     if (call == "punch_hole") status_ = co_await descriptor_->punch_hole(context_, 0, 3);
-    if (!call.starts_with("truncate")) co_return;
+    if (call == "truncate_by_name") co_await truncate_by_name();
+    if (call != "truncate" && call != "truncate_to_zero") co_return;
     const AttributeChanges changes{.size = call == "truncate" ? 2 : 0};
     const auto file =
         co_await mount_->set_attributes(context_, file_.id, changes, Via::kDescriptor);
@@ -102,7 +114,7 @@ class FencedChangeTest : public WriterFenceTest,
                          public testing::WithParamInterface<std::string_view> {};
 INSTANTIATE_TEST_SUITE_P(Calls, FencedChangeTest,
                          testing::Values("write", "append", "write_at_end", "extend", "punch_hole",
-                                         "truncate", "truncate_to_zero"));
+                                         "truncate", "truncate_to_zero", "truncate_by_name"));
 
 TEST_P(FencedChangeTest, CallThatBeginsAfterALongOutageDoesNotChangeTheRerun) {
   disconnect_mount();
@@ -155,6 +167,19 @@ TEST_P(FencedChangeTest, CallThatFollowsALostAcknowledgementPrecedesTheRerun) {
   }
 }
 
+TEST_P(FencedChangeTest, CallThatFollowsADelayedAcknowledgementPrecedesTheRerun) {
+  disconnect_mount();
+  scope_.spawn(rerun_job());
+  simulation_.run_for(200ms);
+  scope_.spawn(change_file(GetParam()));
+  simulation_.run_for(500ms);
+  reconnect_mount();
+  EXPECT_TRUE(status_);
+  if (GetParam() != "truncate_to_zero") {
+    EXPECT_EQ(read_file(), "rerun");
+  }
+}
+
 TEST_P(FencedChangeTest, CallThatFollowsATruncationSurvivesAnOutage) {
   EXPECT_LT(measure_rerun(), 1s);
   disconnect_mount();
@@ -166,17 +191,107 @@ TEST_P(FencedChangeTest, CallThatFollowsATruncationSurvivesAnOutage) {
   EXPECT_NE(read_file(), "rerun");
 }
 
-using KnownIssueWriterFenceTest = WriterFenceTest;
+// The library File has written, and is idle.
+class FencedLibraryChangeTest : public FencedChangeTest {
+ protected:
+  FencedLibraryChangeTest() {
+    descriptor_.reset();
+    simulation_.run_for(1s);
+    descriptor_.reset(
+        &dynamic_cast<client::ExtendedFile&>(*mount_->open_file(file_, std::nullopt).release()));
+    EXPECT_TRUE(run_task(descriptor_->write({}, 0, "first")) && run_task(descriptor_->flush({})));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Calls, FencedLibraryChangeTest,
+                         testing::Values("write", "append", "extend", "punch_hole", "truncate"));
 
-TEST_F(KnownIssueWriterFenceTest, RevokedIdleDescriptorFailsTheRenameOfItsDirectory) {
+TEST_P(FencedLibraryChangeTest, CallThatBeginsAfterALongOutageDoesNotChangeTheRerun) {
+  disconnect_mount();
+  run_task(rerun_job());
+  reconnect_mount();
+  ASSERT_TRUE(run_task(mount_->get_attributes({}, file_.id, Via::kHandle)));
+  run_task(change_file(GetParam()));
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_file(), "rerun");
+  EXPECT_FALSE(publish_file(mount_));
+  EXPECT_TRUE(publish_file(other_));
+}
+
+TEST_P(FencedLibraryChangeTest, CallThatAShortOutageHasBlockedPrecedesTheRerun) {
+  disconnect_mount();
+  scope_.spawn(change_file(GetParam()));
+  simulation_.run_for(500ms);
+  scope_.spawn(rerun_job());
+  simulation_.run_for(500ms);
+  reconnect_mount();
+  EXPECT_TRUE(status_);
+  EXPECT_EQ(read_file(), "rerun");
+}
+
+TEST_P(FencedLibraryChangeTest, CallThatFollowsATruncationSurvivesAnOutage) {
+  EXPECT_LT(measure_rerun(), 1s);
+  disconnect_mount();
+  scope_.spawn(change_file(GetParam()));
+  simulation_.run_for(1min);
+  reconnect_mount();
+  EXPECT_TRUE(status_);
+}
+
+TEST_P(FencedLibraryChangeTest, ClosedFileDelaysNoTruncation) {
+  run_task(change_file(GetParam()));
+  ASSERT_TRUE(run_task(descriptor_->flush({})));
+  run_task(descriptor_->release_fence());
+  disconnect_mount();
+  EXPECT_LT(measure_rerun(), 1s);
+}
+
+TEST_F(WriterFenceTest, MountLearnsThatItsIdleDescriptorWasRevoked) {
+  disconnect_mount();
+  run_task(rerun_job());
+  reconnect_mount();
+  EXPECT_TRUE(run_task(mount_->rename({}, kRootId, "job", kRootId, "done", RenameMode::kReplace))
+                  .has_error(Error::kWriterRevoked));
+}
+
+TEST_F(WriterFenceTest, MountLearnsThatItsClosedDescriptorWasRevoked) {
   disconnect_mount();
   run_task(rerun_job());
   reconnect_mount();
   descriptor_.reset();
   simulation_.run_for(10s);
   EXPECT_TRUE(run_task(mount_->rename({}, kRootId, "job", kRootId, "done", RenameMode::kReplace))
-                  .has_error(Error::kWriteLost))
-      << "the known issue is gone: replace this test and its entry";
+                  .has_error(Error::kWriterRevoked));
+}
+
+TEST_F(WriterFenceTest, JobThatIsRevokedAfterTheTruncationDoesNotPublishTheRerun) {
+  const auto write_back = []() -> Task<void> { co_return; };
+  const auto mapped = mount_->open_descriptor(
+      file_, {.is_writable = true, .cache = {.evict = write_back, .is_writable = true}});
+  ASSERT_TRUE(run_task(mapped->prepare_page_fill({})));
+  run_task(rerun_job());
+  disconnect_mount();
+  ASSERT_TRUE(run_task(other_->open_file(file_, std::nullopt)->extend({}, /*size=*/0)));
+  reconnect_mount();
+  ASSERT_TRUE(run_task(mapped->flush({})).has_error(Error::kWriterRevoked));
+  EXPECT_FALSE(publish_file(mount_));
+  EXPECT_TRUE(publish_file(other_));
+}
+
+TEST_F(WriterFenceTest, SlowHolderDoesNotStarveATruncation) {
+  const auto append_repeatedly = [](client::ExtendedFile& file) -> Task<void> {
+    while (true) EXPECT_TRUE(co_await file.append({}, "line"));
+  };
+  const auto delay_mount = [](auto& test) -> Task<void> {
+    while (true) {
+      test.disconnect_mount();
+      co_await runtime::sleep_for(test.cluster_.get_client_loop(), 400ms);
+      test.simulation_.get_network().heal_partitions();
+      co_await runtime::sleep_for(test.cluster_.get_client_loop(), 5ms);
+    }
+  };
+  scope_.spawn(append_repeatedly(*descriptor_));
+  scope_.spawn(delay_mount(*this));
+  EXPECT_LT(measure_rerun(), 30s);
 }
 
 TEST_F(WriterFenceTest, FenceOfASilentMountDelaysNoOpenRenameOrSeal) {
@@ -252,17 +367,134 @@ TEST_F(WriterFenceTest, OpenThatWaitsThroughAPublishedRerunIsStale) {
   EXPECT_TRUE(open_status_.has_error(Error::kStale));
 }
 
+TEST_F(WriterFenceTest, OpenThatWaitsThroughTheRenameOfItsDirectoryIsStaleOnce) {
+  descriptor_.reset();
+  simulation_.run_for(1s);
+  disconnect_mount();
+  scope_.spawn(reopen_descriptor());
+  run_task(rerun_job());
+  ASSERT_TRUE(run_task(other_->rename({}, kRootId, "job", kRootId, "done", RenameMode::kReplace)));
+  simulation_.run_for(4s);
+  reconnect_mount();
+  EXPECT_TRUE(open_status_.has_error(Error::kStale));
+
+  // The kernel repeats an open only once.
+  disconnect_mount();
+  scope_.spawn(reopen_descriptor());
+  simulation_.run_for(4s);
+  reconnect_mount();
+  EXPECT_TRUE(open_status_);
+}
+
+TEST_F(WriterFenceTest, OpenWhoseLookupHasPrecededALongWaitIsStale) {
+  const runtime::MonotonicTime lookup_time = mount_.get_process().get_loop().get_monotonic_time();
+  run_task(rerun_job());
+  simulation_.run_for(20s);
+  const Attributes file = run_task(mount_->get_attributes({}, file_.id, Via::kHandle)).value();
+  descriptor_.reset();
+  simulation_.run_for(1s);
+  EXPECT_TRUE(run_task(mount_->prepare_writable_open({}, file, {.start_time = lookup_time}))
+                  .has_error(Error::kStale));
+}
+
+TEST_F(WriterFenceTest, TruncationByNameThatWaitsForItsFenceDoesNotEmptyTheRerun) {
+  descriptor_.reset();
+  simulation_.run_for(1s);
+  disconnect_mount();
+  scope_.spawn(truncate_by_name(0));
+  run_task(rerun_job());
+  simulation_.run_for(4s);
+  reconnect_mount();
+  EXPECT_TRUE(status_.has_error(Error::kStale));
+  EXPECT_EQ(read_file(), "rerun");
+}
+
+TEST_F(WriterFenceTest, TruncationByNameThatWaitsForADeadHolderDoesNotEmptyTheRerun) {
+  descriptor_.reset();
+  simulation::Process process(simulation_, "crashed:1");
+  const auto crashed =
+      client::create_client(process.get_loop(), process.get_network(),
+                            {.servers = {{ServerId{1}, SimulatedCluster::get_address(1)}}});
+  const auto crashed_file = crashed->open_file(file_, std::nullopt);
+  ASSERT_TRUE(run_task(crashed_file->append({}, "earlier run")));
+  process.pause();
+  scope_.spawn(truncate_by_name(0));
+  simulation_.run_for(2s);
+  disconnect_mount();
+  simulation_.run_for(3s);
+  run_task(rerun_job());
+  reconnect_mount();
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_file(), "rerun");
+}
+
+class CancelledTruncationTest : public FencedChangeTest {};
+INSTANTIATE_TEST_SUITE_P(Calls, CancelledTruncationTest, testing::Values("write", "append"));
+
+TEST_P(CancelledTruncationTest, FailedWriteOfTheRevokedJobBlocksPublication) {
+  simulation::Process process(simulation_, "slow:1");
+  const auto slow_client =
+      client::create_client(process.get_loop(), process.get_network(),
+                            {.servers = {{ServerId{1}, SimulatedCluster::get_address(1)}}});
+  const auto slow_file = slow_client->open_file(file_, std::nullopt);
+  ASSERT_TRUE(run_task(slow_file->append({}, " line")));
+  disconnect_mount();
+  simulation_.run_for(20s);
+  process.pause();
+  ASSERT_FALSE(
+      run_task(other_->set_attributes({.timeout = 4s}, file_.id, {.size = 0}, Via::kHandle)));
+  simulation_.run_for(3s);
+  process.resume();
+  reconnect_mount();
+  run_task(change_file(GetParam()));
+  ASSERT_TRUE(status_.has_error(Error::kWriterRevoked));
+  ASSERT_EQ(read_file(), "first line");
+  EXPECT_TRUE(publish_file(other_).has_error(Error::kWriteLost));
+}
+
+TEST_F(WriterFenceTest, CrossedTruncationsWithPageFillsRevokeNobody) {
+  auto& other = dynamic_cast<client::ExtendedClient&>(*other_);
+  const auto write_back = []() -> Task<void> { co_return; };
+  const client::DescriptorOptions options{.is_writable = true,
+                                          .cache = {.evict = write_back, .is_writable = true}};
+  ASSERT_TRUE(run_task(other.prepare_writable_open({}, file_, {})));
+  const auto other_mapping = other.open_descriptor(file_, options);
+  const auto mapping = mount_->open_descriptor(file_, options);
+  const auto expect_success = [](auto call) -> Task<void> { EXPECT_TRUE(co_await call); };
+  for (client::ExtendedClient* client : {&other, mount_.operator->()}) {
+    scope_.spawn(
+        expect_success(client->set_attributes(context_, file_.id, {.size = 0}, Via::kDescriptor)));
+  }
+  simulation_.run_for(1us);
+  for (client::ExtendedFile* file : {other_mapping.get(), mapping.get()})
+    scope_.spawn(expect_success(file->prepare_page_fill(context_)));
+  simulation_.run_for(10s);
+  EXPECT_EQ(scope_.get_task_count(), 0);
+  scope_.cancel_all();
+}
+
 TEST_F(WriterFenceTest, RevokedJobPublishesTheFileOnlyAfterItsOwnTruncation) {
   disconnect_mount();
   run_task(rerun_job());
   reconnect_mount();
-  EXPECT_TRUE(publish_file(mount_).has_error(Error::kWriteLost));
+  EXPECT_TRUE(publish_file(mount_).has_error(Error::kWriterRevoked));
   EXPECT_FALSE(run_task(mount_->create_link({}, file_.id, kRootId, "link")));
   EXPECT_FALSE(run_task(mount_->rename({}, kRootId, "job", kRootId, "done", RenameMode::kReplace)));
   descriptor_ = open_descriptor();
   run_task(change_file("truncate_to_zero"));
   ASSERT_TRUE(status_);
   EXPECT_TRUE(publish_file(mount_));
+}
+
+TEST_F(WriterFenceTest, RevokedJobThatStillRunsDoesNotPublishASecondRerun) {
+  disconnect_mount();
+  run_task(rerun_job());
+  ASSERT_TRUE(run_task(other_->create_link({}, file_.id, kRootId, "link")));
+  reconnect_mount();
+  run_task(change_file("append"));
+  ASSERT_TRUE(status_.has_error(Error::kWriterRevoked));
+  run_task(rerun_job());
+  EXPECT_TRUE(publish_file(mount_).has_error(Error::kWriterRevoked));
 }
 
 TEST_F(WriterFenceTest, LateReplyDoesNotConfirmARevokedRegistration) {
