@@ -56,7 +56,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [A read into a shared mapping can be neither right nor an error](limit-pinned-pages.md)
 - [`EIO` from a cached read while two mounts resize a file](limit-read-error.md)
 - [Which calls revoke a writer, and why some must](limit-revocation.md)
-- [`syncfs` can be neither right nor an error without `FUSE_HAS_SYNCFS`](limit-syncfs.md)
+- [Making `sync` and `syncfs` wait](sync.md)
 - [Two limits of timestamps](limit-timestamps.md)
 - [Listings on the client and the mount](listings.md)
 - [What a lock fences and stores](lock-scope.md)

@@ -72,5 +72,5 @@ K8 has one real truncation: `ftruncate(fd, 0)` of an empty file must clear a cra
 
 ## What remains
 
-Four cases can be neither right nor an error: [reads into mappings](limit-pinned-pages.md), [`syncfs`](limit-syncfs.md),
+Three cases can be neither right nor an error: [reads into mappings](limit-pinned-pages.md),
 [calls that stop at `i_size`](limit-old-size.md) and [zeros in a cached read](limit-cached-zeros.md).

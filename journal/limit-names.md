@@ -45,7 +45,8 @@ The refused call changes nothing. The previous owner gains nothing, because the 
 ## The root's handle
 
 The root of each FUSE superblock has the node id 1 and the generation 0. `fuse_get_dentry` finds it with `ilookup5`, and `do_o_path` opens it without an upcall. [Hiding that root](bugs/root-handle.md) takes a
-bind mount, and so `CAP_SYS_ADMIN`. `FUSE_NO_EXPORT_SUPPORT` would instead refuse the handle of every object on such a mount. Test: `KnownIssueRootHandleTest`.
+bind mount, and so `CAP_SYS_ADMIN`. Any other mount refuses all handles with `FUSE_NO_EXPORT_SUPPORT`, which Linux lacks before 6.9. Refusing the mount there would end every mount of
+an ordinary user on Debian 12, and only a process of that user with `CAP_DAC_READ_SEARCH` can open a handle on one.
 
 ## Callers in another PID namespace
 

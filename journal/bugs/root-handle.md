@@ -19,6 +19,7 @@ upcalls and sends replies, and answers the upcalls of node 1 with `ESTALE`.
 | Replacing the mount at the mountpoint | For a moment, writes would reach the directory below it |
 
 The foreign handle is now stale, also with `O_PATH`. A daemon without `CAP_SYS_ADMIN` cannot clone a mount, and keeps node 1.
+It requests `FUSE_NO_EXPORT_SUPPORT`, so from Linux 6.9 on its mount neither issues nor opens any handle.
 
 ## Cost
 

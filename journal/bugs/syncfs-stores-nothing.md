@@ -1,6 +1,6 @@
 # `syncfs` stores nothing
 
-Found by a review, and reproduced by an independent tester (a model). Open.
+Found by a review, and reproduced by an independent tester (a model).
 
 **Symptom.** `write` and `syncfs` succeed, the daemon is killed, and the file is empty.
 
@@ -20,11 +20,9 @@ That made `syncfs` wait on a mount by root, but it harmed programs that never ca
 Blocking the flusher is the mechanism itself, so the hang has no repair: a timeout would make `syncfs` return 0 early in the same outages.
 The call also reported no lost write and could not be killed, and `sync` did not wait (`SB_I_NO_DATA_INTEGRITY`).
 
-| Other option | Why it is not used |
-| --- | --- |
-| Storing each write before it returns | Measured with `O_DSYNC`: 2 instead of 139 to 150 MB/s for 4 KiB, and 40 instead of about 240 MB/s for 1 MiB |
-| The flag `FUSE_HAS_SYNCFS` | The proper remedy, but Linux 7.3 lacks it |
-| A `fuseblk` mount, which gets `SYNCFS` | Not built. It needs a block device per mount, and a stopped daemon would block every `sync` of its host. Its unmount waits uninterruptibly for `DESTROY` |
-| A dirty page | Its `WRITE` is asynchronous |
+A second attempt measured the storing of each write before it returns: 2 instead of 139 to 150 MB/s for 4 KiB, and 40 instead of about 240 MB/s for 1 MiB.
 
-**Test.** `KnownIssueMountDataTest.SyncfsStoresNothing`.
+**Fix.** The dirty inode is back, and the daemon replaces the blocked flusher. A hidden `fuseblk` mount makes `sync` wait, and a second inode carries errors.
+[The design](../sync.md) has the cost and what remains.
+
+**Tests.** `MountSyncTest`, `MountSyncSetupTest`, `MountSyncOutageTest`.

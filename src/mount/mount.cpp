@@ -1,7 +1,6 @@
 #include "mount/mount.h"
 
 #include <fcntl.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <array>
@@ -9,6 +8,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <string>
+#include <system_error>
 #include <tuple>
 
 #include <absl/cleanup/cleanup.h>
@@ -23,6 +23,7 @@
 #include "mount/device/read_ahead.h"
 #include "mount/inode_polling.h"
 #include "mount/kernel_types.h"
+#include "mount/kernel_version.h"
 #include "mount/metrics/mount_metrics.h"
 #include "mount/mountpoint.h"
 #include "mount/operations/operations.h"
@@ -151,6 +152,19 @@ Task<void> exit_for_successor(client::ExtendedClient& client) {
   _exit(EXIT_SUCCESS);
 }
 
+// Returns whether sync(2) can wait for buffered writes.
+bool prepare_sync_device(SyncDevice& device) {
+  try {
+    if (SyncDevice::is_required() && !device.is_open()) device = SyncDevice::create_device();
+    return true;
+  } catch (const std::system_error& error) {
+    spdlog::warn(
+        "each write is stored before it returns, because sync cannot wait for buffered writes: {}",
+        error.what());
+    return false;
+  }
+}
+
 Task<void> poll_connection(runtime::EventLoop& loop, const Connection& connection,
                            runtime::Callback on_unmount) {
   while (!connection.has_ended()) co_await runtime::sleep_for(loop, kUnmountPollInterval);
@@ -158,7 +172,8 @@ Task<void> poll_connection(runtime::EventLoop& loop, const Connection& connectio
 }
 
 Task<void> recover_and_serve(MountState& state, const Connection& connection,
-                             runtime::Callback on_unmount, runtime::Callback start_serving) {
+                             runtime::Callback on_unmount, runtime::Callback start_serving,
+                             BackgroundStart* background) {
   runtime::TaskScope poll;
   poll.spawn(poll_connection(state.loop, connection, std::move(on_unmount)));
   co_await state.saved.recover();
@@ -169,6 +184,8 @@ Task<void> recover_and_serve(MountState& state, const Connection& connection,
   state.polls.spawn(poll_directory_paths(state));
   state.polls.spawn(state.bind_sources.refresh_periodically());
   state.polls.spawn(state.saved.clean_up_periodically());
+  if (state.sync_barrier.has_writers()) co_await state.sync_barrier.arm();
+  if (background != nullptr) background->finish();
 }
 
 Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, const Connection& connection,
@@ -195,6 +212,7 @@ Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, const Con
                   (first_drain ? kShutdownTimeout : kFirstDrainTimeout).count());
   }
   are_writes_stored = is_drained && state.client.get_lost_write_count() == lost_write_count;
+  co_await state.sync_barrier.stop(is_drained);
   co_await state.client.wait_for_cancelled_mutations();
   // Only now, so that no change of a process that believes it holds a lock follows the unlock.
   if (!co_await state.client.release_all_locks({.timeout = kUnlockTimeout})) {
@@ -281,7 +299,9 @@ void Mount::connect_session(const MountOptions& options) {
 void Mount::process_init_upcall() {
   std::string bytes = connection_.description.init_upcall();
   const fuse_buf init{.size = bytes.size(), .mem = bytes.data()};
-  has_direct_mmap_ = negotiate_init_flags(init);
+  // The handle of an unbound root is equal for all file systems, and opens without an upcall.
+  has_direct_mmap_ = negotiate_init_flags(
+      init, /*refuses_handles=*/connection_.description.root_node() == FUSE_ROOT_ID);
   fuse_session_process_buf(session_.get(), &init);
 }
 
@@ -302,8 +322,7 @@ Mount::~Mount() {
 }
 
 bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
-  if (utsname system{}; uname(&system) == 0)
-    config.host.has_asynchronous_unmap = strverscmp(system.release, "6.16") < 0;
+  config.host.has_asynchronous_unmap = is_kernel_older_than("6.16");
   proto::MountDescription& description = connection_.description;
   if (description.format_version() == 1) description.set_may_have_cached_acls(true);
   describe_process(description);  // The process may have forked.
@@ -333,10 +352,12 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   state.syscall_threads.set_mount_device(description.device_number());
   if (has_direct_mmap_) state.kernel.set_direct_mmap();
   if (mount_session_) raise_read_ahead(path_);
+  state.sync_barrier.set_sync_coverage(prepare_sync_device(connection_.sync_device));
   state.saved.attach_store(store);
 
   std::optional<MountMetrics> metrics;
   std::optional<DeviceReader> reader;
+  std::optional<SyncDeviceReader> sync_reader;
   runtime::TaskScope tasks;
   const ReaperMonitor reaper(loop, connection_, [&] {
     if (!state.is_stopping) tasks.spawn(exit_for_successor(*client));
@@ -364,12 +385,14 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
     if (!description.metrics_address().empty())
       tasks.spawn(serve_metrics(state, description.metrics_address(), metrics));
     reader.emplace(loop, state, start_shutdown);
-    if (background != nullptr) background->finish();
+    if (connection_.sync_device.is_open())
+      sync_reader.emplace(loop, connection_.sync_device, state.sync_barrier);
     if (recovery_timeout.is_pending()) start_shutdown();
     recovery_timeout.cancel();
   };
-  loop.post(
-      [&] { tasks.spawn(recover_and_serve(state, connection_, start_shutdown, start_serving)); });
+  loop.post([&] {
+    tasks.spawn(recover_and_serve(state, connection_, start_shutdown, start_serving, background));
+  });
   loop.run();
   return are_writes_stored;
 }

@@ -204,9 +204,10 @@ Task<int> PermissionRefresher::open_node(SyscallThread& thread, fuse_ino_t node)
     return node == FUSE_ROOT_ID ? root : open_by_node_id(root, inode);
   };
   const int file = co_await run_unless_blocked(thread, open_handle);
-  if (file != -EPERM && file != -EBADF) co_return file;
+  const bool may_refuse_handles = nodes_.get_kernel_node(FUSE_ROOT_ID) == FUSE_ROOT_ID;
+  if (file != -EPERM && file != -EBADF && (file != -ESTALE || !may_refuse_handles)) co_return file;
 
-  // The daemon lacks CAP_DAC_READ_SEARCH, or may not read the root.
+  // The daemon lacks CAP_DAC_READ_SEARCH or may not read the root, or the mount refuses handles.
   const Context context{.timeout = std::nullopt};
   const std::vector handles{handle};
   const auto paths =

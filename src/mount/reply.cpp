@@ -2,6 +2,8 @@
 
 #include <array>
 #include <cerrno>
+#include <string>
+#include <string_view>
 #include <tuple>
 
 #include "mount/kernel_types.h"
@@ -63,6 +65,12 @@ struct ReplySender {
   }
 };
 
+fuse_out_header make_header(const fuse_in_header& request, int error, iovec results) {
+  return {.len = static_cast<std::uint32_t>(sizeof(fuse_out_header) + results.iov_len),
+          .error = -error,
+          .unique = request.unique};
+}
+
 }  // namespace
 
 void write_reply(fuse_req_t request, const Reply& reply) {
@@ -71,10 +79,22 @@ void write_reply(fuse_req_t request, const Reply& reply) {
 
 void write_raw_reply(fuse_session& session, const fuse_in_header& request, int error,
                      iovec results) {
-  fuse_out_header header{.error = -error, .unique = request.unique};
-  header.len = sizeof header + results.iov_len;
+  fuse_out_header header = make_header(request, error, results);
   const std::array parts{iovec{&header, sizeof header}, results};
   std::ignore = writev(fuse_session_fd(&session), parts.data(), parts.size());
+}
+
+void write_internal_reply(int device, const fuse_in_header& request, int error, iovec results) {
+  const fuse_out_header header = make_header(request, error, results);
+  std::string bytes(reinterpret_cast<const char*>(&header), sizeof header);
+  bytes += std::string_view(static_cast<const char*>(results.iov_base), results.iov_len);
+  std::ignore = write(device, bytes.data(), bytes.size());
+}
+
+// A notification has the id 0, and its code in place of the negative error.
+void request_resend(int device) {
+  constexpr int kNotifyResend = 7;  // FUSE_NOTIFY_RESEND
+  write_internal_reply(device, /*request=*/{}, -kNotifyResend);
 }
 
 }  // namespace tetherfs::mount

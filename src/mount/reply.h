@@ -65,5 +65,10 @@ void write_reply(fuse_req_t request, const Reply& reply);
 // For a request that libfuse has not seen. `error` is 0 or an errno value.
 void write_raw_reply(fuse_session& session, const fuse_in_header& request, int error,
                      iovec results = {});
+// For a request that is no part of a caller's operation on an object. It uses write(2), so a trace
+// of writev(2) shows only the replies to callers. `device` is any descriptor of /dev/fuse.
+void write_internal_reply(int device, const fuse_in_header& request, int error, iovec results = {});
+// Makes the kernel send each unanswered upcall of `device` again. Has no effect before Linux 6.9.
+void request_resend(int device);
 
 }  // namespace tetherfs::mount

@@ -26,6 +26,7 @@
 #include "mount/node_table.h"
 #include "mount/permission_refresher.h"
 #include "mount/prefetch/operand_prefetcher.h"
+#include "mount/sync/sync_barrier.h"
 #include "mount/takeover/inherited_timeouts.h"
 #include "mount/takeover/saved_mount.h"
 #include "mount/threads/killed_callers.h"
@@ -75,6 +76,8 @@ struct MountState {
   FuseKernel kernel{loop,        session, workers,           syscall_threads,
                     permissions, replies, background_barrier};
   vfs::FileSystem files{loop, client, kernel};
+  SyncBarrier sync_barrier{
+      loop, client, descriptors, syscall_threads, session, saved.get_upcalls()};
   ThreadMap<std::size_t> call_signatures{};  // See bind_saved_state.
   // The kernel sends no OPEN for a FIFO, so each is retained until its FORGET.
   absl::flat_hash_map<fuse_ino_t, ObjectId> retained_fifos{};

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/extended_file.h"
+#include "vfs/page_cache.h"
 #include "vfs/requests.h"
 #include "vfs/services.h"
 
@@ -36,6 +37,9 @@ class OpenFile {
   [[nodiscard]] std::uint64_t get_open_sequence() const { return open_sequence_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }
   [[nodiscard]] bool uses_direct_io() const { return uses_direct_io_; }
+
+  // See write_back_file. The Task may outlive this descriptor.
+  Task<void> write_back_pages() const { return write_back_file(services_, inode_->file); }
 
   // See FileSystem::start_cached_write.
   void start_cached_write(std::uint64_t offset, std::uint64_t length);

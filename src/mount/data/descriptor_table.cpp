@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "vfs/open_file.h"
+
 namespace tetherfs::mount {
 
 std::uint64_t DescriptorTable::add(ObjectId object, vfs::OpenFile* file, std::uint32_t mode) {
@@ -9,12 +11,14 @@ std::uint64_t DescriptorTable::add(ObjectId object, vfs::OpenFile* file, std::ui
   descriptors_[++last_descriptor_].object = object;
   descriptors_[last_descriptor_].file = file;
   descriptors_[last_descriptor_].mode = mode;
+  if (file != nullptr && file->is_writable()) writable_files_.emplace(last_descriptor_, file);
   return last_descriptor_;
 }
 
 void DescriptorTable::remove(std::uint64_t descriptor) {
   const ObjectId object = descriptors_.at(descriptor).object;
   descriptors_.erase(descriptor);
+  writable_files_.erase(descriptor);
   if (--open_counts_[object] > 0) return;
   open_counts_.erase(object);
   creations_.erase(object);

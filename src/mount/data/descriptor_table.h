@@ -54,6 +54,8 @@ class DescriptorTable {
   [[nodiscard]] vfs::OpenFile* find_open_file(std::uint64_t descriptor) const {
     return descriptors_.at(descriptor).file;
   }
+  // By descriptor.
+  [[nodiscard]] const auto& get_writable_files() const { return writable_files_; }
   [[nodiscard]] std::uint32_t get_mode_at_open(std::uint64_t descriptor) const {
     return descriptors_.at(descriptor).mode;
   }
@@ -112,6 +114,7 @@ class DescriptorTable {
   std::uint64_t last_descriptor_ = 0;
   absl::node_hash_map<std::uint64_t, Descriptor> descriptors_;
   absl::flat_hash_map<ObjectId, std::uint64_t> open_counts_;
+  absl::flat_hash_map<std::uint64_t, const vfs::OpenFile*> writable_files_;
   absl::flat_hash_map<ObjectId, Creation> creations_;
 };
 

@@ -95,6 +95,8 @@ void DeviceReader::read_upcalls() {
 void DeviceReader::dispatch_upcall(const fuse_buf& upcall) {
   const auto& header = *static_cast<const fuse_in_header*>(upcall.mem);
   const bool is_refused = state_.saved.get_predecessors().must_refuse(header);
+  if (MarkerInodes::is_marker(header.nodeid))
+    return state_.sync_barrier.serve_upcall(header, /*is_from_predecessor=*/is_refused);
   if (is_refused) write_raw_reply(state_.session, header, EINTR);
   if (is_refused ||
       !translate_root_node(state_.session, state_.nodes.get_kernel_node(FUSE_ROOT_ID), upcall)) {

@@ -17,6 +17,7 @@ namespace {
 
 // The upper half of the flags is the field flags2.
 constexpr std::uint64_t kDirectMmapFlag = std::uint64_t{1} << 36;
+constexpr std::uint64_t kNoExportFlag = std::uint64_t{1} << 38;
 // The kernel then sends SYNCFS, if the daemon has CAP_SYS_ADMIN.
 constexpr std::uint64_t kSyncfsFlag = std::uint64_t{1} << 44;
 constexpr std::uint32_t kSyncfsMinorVersion = 47;
@@ -58,14 +59,14 @@ bool attach_device(fuse_session& session, int device) {
   return false;
 }
 
-bool negotiate_init_flags(const fuse_buf& upcall) {
+bool negotiate_init_flags(const fuse_buf& upcall, bool refuses_handles) {
   InitUpcall init{};
   std::memcpy(&init, upcall.mem, std::min(sizeof init, upcall.size));
   if (init.header.opcode != FUSE_INIT) return false;
-  added_init_flags =
-      (std::uint64_t{init.arguments.flags2} << 32 | init.arguments.flags) &
-      (FUSE_HANDLE_KILLPRIV | FUSE_EXPLICIT_INVAL_DATA | FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT |
-       kDirectMmapFlag | (init.arguments.minor >= kSyncfsMinorVersion ? kSyncfsFlag : 0));
+  added_init_flags = (std::uint64_t{init.arguments.flags2} << 32 | init.arguments.flags) &
+                     (FUSE_HANDLE_KILLPRIV | FUSE_EXPLICIT_INVAL_DATA | FUSE_PARALLEL_DIROPS |
+                      FUSE_INIT_EXT | kDirectMmapFlag | (refuses_handles ? kNoExportFlag : 0) |
+                      (init.arguments.minor >= kSyncfsMinorVersion ? kSyncfsFlag : 0));
   return (added_init_flags & kDirectMmapFlag) != 0;
 }
 

@@ -14,8 +14,9 @@ namespace tetherfs::mount {
 // FUSE_DIRECT_IO_ALLOW_MMAP, makes the reply request it and returns true. The flag permits
 // MAP_SHARED on a descriptor with direct I/O. Linux has it from 6.6 on, but libfuse 3.14 does not.
 // The reply also requests FUSE_HANDLE_KILLPRIV and FUSE_PARALLEL_DIROPS, which libfuse 3.14 never
-// sends.
-[[nodiscard]] bool negotiate_init_flags(const fuse_buf& upcall);
+// sends. With `refuses_handles`, the kernel neither issues nor opens file handles on the mount,
+// from Linux 6.9 on.
+[[nodiscard]] bool negotiate_init_flags(const fuse_buf& upcall, bool refuses_handles);
 
 // Removes the offer of FUSE_DIRECT_IO_ALLOW_MMAP from the INIT in `upcall`.
 void remove_direct_mmap_flag(fuse_buf& upcall);

@@ -96,6 +96,7 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
                             .fills_pages = file.lock_owner == 0};
   if (!file.writepage && co_await may_commit_transaction(upcall, file.fh, request))
     request.flags |= O_DSYNC;
+  if (!file.writepage && !co_await state.sync_barrier.may_buffer_write()) request.flags |= O_DSYNC;
   Context context = get_write_context(upcall, file.fh);
   if (!file.writepage && replaces_root(upcall, context))
     co_await restore_root_credentials(upcall, file.fh, context);

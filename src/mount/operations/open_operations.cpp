@@ -55,8 +55,15 @@ Task<bool> is_orphan_refused(const Upcall& upcall, Attributes orphan) {
   co_return !state.bind_sources.contains(orphan.id);
 }
 
+// A store to a mapping sends no upcall, so the barrier must be armed before the reply to the open.
+Task<SyncBarrier::Reference> arm_sync_barrier(const Upcall& upcall, int flags) {
+  if ((flags & O_ACCMODE) == O_RDONLY) co_return nullptr;
+  co_return co_await upcall.get_state().sync_barrier.arm();
+}
+
 // The kernel applies O_TRUNC afterwards, with a SETATTR.
 Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
+  const SyncBarrier::Reference barrier = co_await arm_sync_barrier(upcall, flags);
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
   const std::uint32_t access_mask = to_access_mask(flags);
@@ -178,6 +185,7 @@ FileNaming get_naming(const Upcall& upcall, int flags) {
 }
 
 Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flags) {
+  const SyncBarrier::Reference barrier = co_await arm_sync_barrier(upcall, flags);
   MountState& state = upcall.get_state();
   const ObjectId directory = get_directory(upcall, name);
   const Context context = upcall.get_context();

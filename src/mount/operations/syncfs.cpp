@@ -7,7 +7,6 @@
 
 namespace tetherfs::mount {
 
-// The kernel has already written the modified pages back.
 Task<void> serve_syncfs(MountState& state, fuse_in_header request) {
   int error = ENOTCONN;
   const absl::Cleanup send_reply = [&] {
@@ -15,7 +14,7 @@ Task<void> serve_syncfs(MountState& state, fuse_in_header request) {
     state.saved.get_upcalls().record_reply(request.unique);
   };
   if (state.is_stopping) co_return;
-  co_await state.client.drain_buffers();
+  co_await state.sync_barrier.store_writes();
   const std::uint64_t lost_write_count = state.client.get_lost_write_count();
   error =
       std::exchange(state.synced_lost_write_count, lost_write_count) == lost_write_count ? 0 : EIO;

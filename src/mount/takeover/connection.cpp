@@ -21,8 +21,10 @@ namespace tetherfs::mount {
 namespace {
 
 using runtime::FileDescriptor;
-using Descriptors = std::array<int, 3>;
 
+// Of a Connection. Those of its SyncDevice come last.
+constexpr std::size_t kMinDescriptorCount = 3;
+constexpr std::size_t kMaxDescriptorCount = 5;
 constexpr off_t kReaperOffset = 0;
 constexpr off_t kCrashCountOffset = sizeof(int);
 constexpr std::size_t kMaxDescriptionBytes = 65536;
@@ -32,7 +34,7 @@ struct Message {
 
   std::string bytes;
   iovec part{bytes.data(), bytes.size()};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(Descriptors))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMaxDescriptorCount * sizeof(int))> control{};
   msghdr header{.msg_iov = &part,
                 .msg_iovlen = 1,
                 .msg_control = control.data(),
@@ -124,16 +126,22 @@ void Connection::write_crash_count(int count) const {
 }
 
 bool send_connection(const FileDescriptor& socket, const Connection& connection) {
-  const Descriptors descriptors{connection.device.get(), connection.state_file.get(),
-                                connection.control_file.get()};
+  std::vector descriptors{connection.device.get(), connection.state_file.get(),
+                          connection.control_file.get()};
+  if (const SyncDevice& sync_device = connection.sync_device; sync_device.is_open())
+    descriptors.insert(descriptors.end(), {sync_device.device.get(), sync_device.mount.get()});
   return send_message(socket, connection.description.SerializeAsString(), descriptors);
 }
 
 std::optional<Connection> receive_connection(const FileDescriptor& socket) {
   auto [bytes, descriptors] = receive_message(socket);
-  if (descriptors.size() != Descriptors().size()) return std::nullopt;
+  if (descriptors.size() < kMinDescriptorCount) return std::nullopt;
   Connection connection{
       std::move(descriptors[0]), std::move(descriptors[1]), std::move(descriptors[2]), {}};
+  if (descriptors.size() == kMaxDescriptorCount) {
+    connection.sync_device.device = std::move(descriptors[3]);
+    connection.sync_device.mount = std::move(descriptors[4]);
+  }
   if (!connection.description.ParseFromString(bytes)) return std::nullopt;
   return connection;
 }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "mount/sync/sync_device.h"
 #include "protocol/saved_state.pb.h"
 #include "runtime/file_descriptor.h"
 
@@ -38,6 +39,7 @@ struct Connection {
   runtime::FileDescriptor state_file;    // Of a runtime::StateStore.
   runtime::FileDescriptor control_file;  // Holds the two values above.
   proto::MountDescription description;
+  SyncDevice sync_device{};  // May be closed.
 };
 
 // Each returns false, or nothing, if the peer has closed its end.

@@ -21,6 +21,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "mount/reply.h"
 #include "mount/takeover/child_process.h"
 #include "mount/takeover/connection.h"
 #include "mount/takeover/daemon_process.h"
@@ -40,7 +41,6 @@ constexpr std::chrono::seconds kRetryDelay{1};
 constexpr std::chrono::milliseconds kPollInterval{2};
 constexpr std::chrono::milliseconds kCoreDumpPollInterval{250};
 constexpr int kMaxFailureCount = 3;
-constexpr int kNotifyResend = 7;  // FUSE_NOTIFY_RESEND, from Linux 6.9 on.
 constexpr std::size_t kUpcallBufferPages = 512;
 
 bool has_running_thread(const fs::path& proc_directory) {
@@ -187,16 +187,12 @@ class Reaper {
     if (connection_.has_ended()) return;
     abort_file << 1 << std::flush;
 
-    const auto write_header = [device](fuse_out_header header) {
-      header.len = sizeof header;
-      std::ignore = write(device, &header, sizeof header);
-    };
     std::vector<fuse_in_header> buffer(kUpcallBufferPages * getpagesize() / sizeof(fuse_in_header));
     while (!wait_for_daemon_exit({})) {
       if (read(device, buffer.data(), buffer.size() * sizeof(fuse_in_header)) > 0) {
-        write_header({.error = -ECONNABORTED, .unique = buffer.front().unique});
+        write_internal_reply(device, buffer.front(), ECONNABORTED);
       } else if (!wait_for_daemon_exit(kPollInterval)) {
-        write_header({.error = kNotifyResend});
+        request_resend(device);
       }
     }
   }

@@ -6,6 +6,7 @@
 #include "client/locks/lock_conversions.h"
 #include "mount/upcall.h"
 #include "protocol/saved_state.pb.h"
+#include "vfs/open_file.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -144,6 +145,7 @@ void DescriptorTable::restore(std::uint64_t descriptor, ObjectId object, vfs::Op
   record.object = object;
   record.file = file;
   record.mode = mode;
+  if (file != nullptr && file->is_writable()) writable_files_.emplace(descriptor, file);
   record_writer(descriptor, /*lock_owner=*/0);
 }
 

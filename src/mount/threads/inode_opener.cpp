@@ -36,10 +36,16 @@ fuse_ino_t read_link_node(const fs::path& link, dev_t device) {
   auto* handle = reinterpret_cast<file_handle*>(storage.data());
   handle->handle_bytes = sizeof words;
   struct statx status{};
-  int mount_id = 0;
+  const auto read_handle = [&](int flags) {
+    int mount_id = 0;
+    return name_to_handle_at(AT_FDCWD, link.c_str(), handle, &mount_id,
+                             AT_SYMLINK_FOLLOW | flags) == 0;
+  };
+  // AT_HANDLE_FID, which Linux lacks before 6.5. A mount that refuses handles requires it.
+  constexpr int kIdentifierOnly = 0x200;
   if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0 ||
       makedev(status.stx_dev_major, status.stx_dev_minor) != device ||
-      name_to_handle_at(AT_FDCWD, link.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW) != 0) {
+      (!read_handle(0) && !read_handle(kIdentifierOnly))) {
     return 0;
   }
   std::memcpy(words.data(), &storage[sizeof(file_handle)], sizeof words);

@@ -124,17 +124,6 @@ TEST_F(KnownIssueMountDataTest, PageFaultInAnUnlinkedFileFailsWithoutCapDacReadS
       });
 }
 
-TEST_F(KnownIssueMountDataTest, SyncfsStoresNothing) {
-  const FileDescriptor file = open_file(a / "f", O_CREAT | O_WRONLY | O_CLOEXEC);
-  for (const int server : {1, 2, 3}) cluster->kill_server(server);
-  EXPECT_EQ(try_write(file, "data"), 0);
-  const int error = get_errno(syncfs(file.get()));
-  mount_a->kill_daemon();
-  cluster->start();
-  expect_known_issue(error == 0 && read_content(b / "f").empty(),
-                     "syncfs returns 0 before the writes are stored");
-}
-
 TEST_F(KnownIssueMountDataTest, LocksOnDirectoriesAndFifosExcludeOneMount) {
   ASSERT_EQ(get_errno(mkfifo((a / "fifo").c_str(), 0644)), 0);
   for (const char* name : {".", "fifo"}) {

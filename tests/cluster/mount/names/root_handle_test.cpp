@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/support/build_paths.h"
+#include "mount/kernel_version.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -29,20 +29,24 @@ TEST_F(MountRootHandleTest, OpensTheRootOnEveryMountOfItsFileSystem) {
   }
 }
 
-using KnownIssueRootHandleTest = MountRootHandleTest;
-
-TEST_F(KnownIssueRootHandleTest, OpensAnotherFileSystemIfTheDaemonsLackCapSysAdmin) {
-  const TestCluster other_cluster(1);
+TEST_F(MountRootHandleTest, IsRefusedIfTheDaemonLacksCapSysAdmin) {
+  if (mount::is_kernel_older_than("6.9")) GTEST_SKIP() << "requires FUSE_NO_EXPORT_SUPPORT";
   std::string preload_variable = make_preload_variable("no_sys_admin");
   putenv(preload_variable.data());
   absl::Cleanup remove_variable = [] { unsetenv("LD_PRELOAD"); };
-  const TestMount first_mount(*cluster, "first");
-  const TestMount other_mount(other_cluster, "other");
+  const TestMount unbound_mount(*cluster, "unbound");
   std::move(remove_variable).Invoke();
-  write_text_file(other_mount.get_path() / "file", "other");
-  const FileDescriptor root = KernelHandle(first_mount.get_path()).open_on(other_mount.get_path());
-  expect_known_issue(read_content(make_relative_path(root, "file")) == "other",
-                     "the root's handle opens the root of another file system");
+  file_handle header{};
+  int mount_id = 0;
+  EXPECT_EQ(get_errno(name_to_handle_at(AT_FDCWD, unbound_mount.get_path().c_str(), &header,
+                                        &mount_id, /*flags=*/0)),
+            EOPNOTSUPP);
+  // That of the root of any other FUSE file system.
+  KernelHandle handle(a);
+  handle.set_identity(/*node=*/1, /*generation=*/0);
+  const FileDescriptor root = open_file(unbound_mount.get_path(), O_RDONLY);
+  for (const int flags : {O_RDONLY, O_PATH})
+    EXPECT_EQ(get_errno(handle.open_on(root, flags).get()), ESTALE);
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 #include <filesystem>
 #include <vector>
 
@@ -32,6 +34,11 @@ class KernelHandle {
   // Keeps the generation, which follows the node id in a FUSE handle.
   void copy_node_id(KernelHandle other) {
     std::copy_n(other.get_header()->f_handle, sizeof(std::uint64_t), get_header()->f_handle);
+  }
+
+  void set_identity(std::uint32_t node, std::uint32_t generation) {
+    const std::array<std::uint32_t, 3> words{0, node, generation};
+    std::memcpy(get_header()->f_handle, words.data(), sizeof words);
   }
 
  private:
