@@ -1,14 +1,14 @@
-# SIGTERM discarded the writes that the daemon accepted while it drained
+# A mount's shutdown discarded its writes after 30 s
 
-Found by an independent tester (a model).
+A documented limit, which a reviewer (a model) listed as a bug.
 
-**Symptom.** 7 to 43 MB of successful writes were missing, and the daemon exited with status 0.
+**Symptom.** During an outage of over 30 s, an unmount or SIGTERM ended the daemon with status 1, and its buffered writes were lost.
 
-**Cause.** It drained once, and had to answer upcalls meanwhile, because modified pages arrive that way.
+**Cause.** Each wait of the shutdown had a timeout, and so had the recovery of a successor that was told to stop.
 
-**Fix.** It then refuses all upcalls and drains again. During the first drain it refuses `READ`, so that no page is
-mapped again after its write-back. If any write is lost or not stored in time, it exits with status 1.
+**Fix.** The daemon waits for its buffers without a timeout. After 30 s it logs that, and only a signal from then on discards them. An earlier one
+does not, because systemd sends SIGTERM right after an unmount. The wait for the pages of processes that still run keeps its timeout, and their `msync` or `close` fails.
 
-**Test.** `MountShutdownTest.WritesThatAreAcceptedAfterSigtermAreStored`.
+**Cost.** In an outage, a daemon with unstored writes outlives its mount.
 
-**Cost.** None while it runs.
+**Test.** `MountShutdownOutageTest`.

@@ -28,6 +28,7 @@
 #include "mount/mountpoint.h"
 #include "mount/operations/operations.h"
 #include "mount/root_binding.h"
+#include "mount/shutdown_wait.h"
 #include "mount/takeover/daemon_process.h"
 #include "mount/takeover/reaper_monitor.h"
 #include "mount/upcall.h"
@@ -43,9 +44,9 @@ namespace fs = std::filesystem;
 // Bounds the kernel's read-ahead and write-back upcalls in progress. It is the largest value,
 // because those of one unavailable file must not block all others.
 constexpr unsigned kMaxBackgroundUpcalls = 65535;
-constexpr std::chrono::seconds kShutdownTimeout{30};
-// Leaves time for the second drain if one file is unavailable.
+// For the modified pages of running processes, and for the release of registrations.
 constexpr std::chrono::seconds kFirstDrainTimeout{25};
+constexpr std::chrono::seconds kSecondDrainTimeout{5};
 constexpr std::chrono::seconds kFenceReleaseTimeout{2};
 constexpr std::chrono::seconds kUnlockTimeout{10};
 constexpr std::chrono::seconds kUnmountPollInterval{1};  // While no upcall is read.
@@ -188,29 +189,29 @@ Task<void> recover_and_serve(MountState& state, const Connection& connection,
   if (background != nullptr) background->finish();
 }
 
+Task<bool> drain_writes(MountState& state, const ShutdownWait& wait, std::chrono::seconds timeout) {
+  if (wait.is_abandoned()) co_return false;
+  co_return (co_await state.client.drain_writes({.timeout = timeout}, std::nullopt)).has_value();
+}
+
 Task<void> shut_down(MountState& state, runtime::EpollEventLoop& loop, const Connection& connection,
-                     bool& are_writes_stored) {
-  const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kShutdownTimeout;
+                     ShutdownWait& wait, bool& are_writes_stored) {
   const std::uint64_t lost_write_count = state.client.get_lost_write_count();
+  co_await wait.run_task(state.client.drain_buffers());
   state.polls.cancel_all();
   // The kernel's modified pages arrive as upcalls, so those are answered during the first drain.
   state.is_draining = true;
-  const auto first_drain =
-      co_await state.client.drain_writes({.timeout = kFirstDrainTimeout}, std::nullopt);
+  const bool is_first_drained = co_await drain_writes(state, wait, kFirstDrainTimeout);
   connection.write_reaper(Connection::kNoSuccessor);
   state.is_stopping = true;
   state.upcalls.cancel_all();
   state.reconnector.stop();
   state.files.stop();
   // Stores the writes that were accepted during the first drain.
-  const auto timeout =
-      std::chrono::ceil<std::chrono::milliseconds>(deadline - loop.get_monotonic_time());
-  const auto second_drain = co_await state.client.drain_writes({.timeout = timeout}, std::nullopt);
-  const bool is_drained = first_drain && second_drain;
-  if (!is_drained) {
-    spdlog::error("writes may be lost: the cluster did not store them within {} s",
-                  (first_drain ? kShutdownTimeout : kFirstDrainTimeout).count());
-  }
+  co_await wait.run_task(state.client.drain_buffers());
+  const bool is_drained =
+      co_await drain_writes(state, wait, kSecondDrainTimeout) && is_first_drained;
+  if (!is_drained) spdlog::error("writes may be lost: the cluster has not confirmed them");
   are_writes_stored = is_drained && state.client.get_lost_write_count() == lost_write_count;
   co_await state.sync_barrier.stop(is_drained);
   co_await state.client.wait_for_cancelled_mutations();
@@ -366,20 +367,21 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   if (background != nullptr) BackgroundStart::detach_daemon();
 
   bool are_writes_stored = false;
+  ShutdownWait shutdown_wait(loop);
   runtime::TaskScope shutdown;
-  runtime::Timer recovery_timeout(loop);
+  // During the recovery, start_serving calls it again.
   const auto start_shutdown = [&] {
-    if (reader && shutdown.get_task_count() == 0) {
-      shutdown.spawn(shut_down(state, loop, connection_, are_writes_stored));
-    } else if (!reader && !recovery_timeout.is_pending()) {
-      recovery_timeout.start_after(kShutdownTimeout, [&loop] {
-        spdlog::error("writes may be lost: the cluster did not answer within {} s",
-                      kShutdownTimeout.count());
-        loop.stop();
-      });
-    }
+    shutdown_wait.start_timer();
+    if (reader && shutdown.get_task_count() == 0)
+      shutdown.spawn(shut_down(state, loop, connection_, shutdown_wait, are_writes_stored));
   };
-  const runtime::TerminationWatcher termination(loop, start_shutdown);
+  const runtime::TerminationWatcher termination(loop, [&] {
+    shutdown_wait.record_signal();
+    start_shutdown();
+    if (reader || !shutdown_wait.is_abandoned()) return;
+    spdlog::error("writes may be lost: the cluster has not confirmed those of the predecessor");
+    loop.stop();
+  });
   set_termination_mask(SIG_UNBLOCK);
   const auto start_serving = [&] {
     if (!description.metrics_address().empty())
@@ -387,8 +389,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
     reader.emplace(loop, state, start_shutdown);
     if (connection_.sync_device.is_open())
       sync_reader.emplace(loop, connection_.sync_device, state.sync_barrier);
-    if (recovery_timeout.is_pending()) start_shutdown();
-    recovery_timeout.cancel();
+    if (shutdown_wait.is_started()) start_shutdown();
   };
   loop.post([&] {
     tasks.spawn(recover_and_serve(state, connection_, start_shutdown, start_serving, background));

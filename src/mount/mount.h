@@ -60,8 +60,8 @@ class Mount {
   ~Mount();
 
   // Answers upcalls on the calling thread until the file system is unmounted, or until SIGINT,
-  // SIGTERM or SIGHUP. Then waits up to 30 s for buffered writes to be stored, and releases all
-  // locks. Returns false if writes were lost meanwhile, or not stored in time. Call once.
+  // SIGTERM or SIGHUP. Then stores the buffered writes as ShutdownWait describes, and releases all
+  // locks. Returns false if writes were lost meanwhile, or may be unstored. Call once.
   [[nodiscard]] bool serve(client::ClientConfig config, BackgroundStart* background = nullptr);
 
  private:

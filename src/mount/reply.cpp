@@ -1,5 +1,7 @@
 #include "mount/reply.h"
 
+#include <unistd.h>
+
 #include <array>
 #include <cerrno>
 #include <string>

@@ -24,6 +24,15 @@ check_debian_package() {
   grep -q '^u tetherfs' root/usr/lib/sysusers.d/tetherfs.conf
 }
 
+# The data directory of a server may be a network mount, such as an iSCSI volume.
+check_unit_order() {
+  grep -q remote-fs root/lib/systemd/system/tetherfs-server@.service && return 1
+  printf '%s\n' 'client.toml /shared\040data tetherfs _netdev 0 0' \
+    '/dev/sdb /var/lib/tetherfs/server-1/data ext4 _netdev 0 0' > fstab
+  LIBMOUNT_FSTAB=$PWD/fstab root/lib/systemd/system-generators/tetherfs-generator.sh units
+  [[ $(grep Before units/tetherfs-server@.service.d/mounts.conf) == 'Before=shared\x20data.mount' ]]
+}
+
 # Prints the completions of the last argument.
 complete_words() {
   bash -c 'source root/usr/share/bash-completion/completions/tetherfs
@@ -94,6 +103,7 @@ check_c_and_python_examples() {
 "$test_directory/../../packaging/build_packages.sh" "$build_directory" packages
 for package in packages/*.deb; do dpkg-deb --extract "$package" root; done
 check_debian_package
+check_unit_order
 check_documents
 check_archive
 check_library

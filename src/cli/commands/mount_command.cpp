@@ -29,6 +29,7 @@
 #include "mount/fuse.h"
 #include "mount/mountpoint.h"
 #include "mount/takeover/daemon_process.h"
+#include "mount/takeover/mount_unit.h"
 #include "mount/takeover/reaper.h"
 #include "mount/takeover/startup_paths.h"
 #include "protocol/features.h"
@@ -218,6 +219,7 @@ int run_takeover(const MountArguments& arguments) {
         options.metrics_address != predecessor.metrics_address()) {
       validate_metrics_address(options.metrics_address);
     }
+    if (!options.is_foreground) mount::join_mount_unit(predecessor.proc_directory());
     if (!mount::stop_predecessor(*handover)) continue;
     handover->connection.write_crash_count(0);
     mount::Mount mount(std::move(*handover), options);

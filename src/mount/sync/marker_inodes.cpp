@@ -47,6 +47,10 @@ fuse_attr make_attributes(fuse_ino_t node) {
           .gid = getegid()};
 }
 
+int reopen_file(int file, int flags) {
+  return open(fmt::format("/proc/thread-self/fd/{}", file).c_str(), flags);
+}
+
 // `sync_mode` is AT_STATX_DONT_SYNC or AT_STATX_FORCE_SYNC.
 bool has_size(int file, int sync_mode, std::uint64_t expected_size) {
   struct statx status{};
@@ -66,14 +70,14 @@ void release_oldest_upcall(int file) { flistxattr(file, nullptr, 0); }
 
 int MarkerInodes::open_markers(int mount) {
   opening_thread_ = gettid();
-  const FileDescriptor directory(openat(mount, ".", O_RDONLY));
-  if (!directory.is_open()) return errno;
-  const int error_marker = open_by_node_id(directory.get(), {.node = kErrorNode}, O_PATH);
+  const FileDescriptor anchor(reopen_file(mount, O_RDONLY | O_NONBLOCK));
+  if (!anchor.is_open()) return errno;
+  const int error_marker = open_by_node_id(anchor.get(), {.node = kErrorNode}, O_PATH);
   if (error_marker < 0) return -error_marker;
   FileDescriptor error_marker_owner(error_marker);
   error_marker_path_ = get_own_proc_directory() / "fd" / std::to_string(error_marker);
   // A writable descriptor would make a read-only remount fail.
-  dirty_marker_ = open_by_node_id(directory.get(), {.node = kDirtyNode}, O_RDONLY);
+  dirty_marker_ = open_by_node_id(anchor.get(), {.node = kDirtyNode}, O_RDONLY);
   if (dirty_marker_ < 0) return -dirty_marker_;
   error_marker_owner.release();
   return 0;
@@ -84,8 +88,7 @@ int MarkerInodes::open_markers(int mount) {
 // i_size by then, so a held READ delays that eviction while a short READ lowers i_size again.
 int MarkerInodes::mark_dirty() try {
   // The open drops the pages of the previous call.
-  const FileDescriptor output(
-      open(fmt::format("/proc/thread-self/fd/{}", dirty_marker_).c_str(), O_WRONLY | O_DIRECT));
+  const FileDescriptor output(reopen_file(dirty_marker_, O_WRONLY | O_DIRECT));
   if (!output.is_open()) return errno;
   arrived_count_ = 0;
   is_writing_ = true;

@@ -24,9 +24,9 @@ class MarkerInodes {
 
   // Call these on a SyscallThread. Each returns 0 or an errno value.
 
-  // `mount` is a descriptor of a directory on the mount. Leaves both markers open on that thread.
-  // The close of the dirty marker writes it back, also after SIGKILL. That is required, because the
-  // kernel warns if it evicts a dirty inode. Needs CAP_DAC_READ_SEARCH.
+  // `mount` is a descriptor of a directory or a regular file on the mount. Leaves both markers open
+  // on that thread. The close of the dirty marker writes it back, also after SIGKILL. That is
+  // required, because the kernel warns if it evicts a dirty inode. Needs CAP_DAC_READ_SEARCH.
   [[nodiscard]] int open_markers(int mount);
   // Call on the thread of open_markers. Does not wait for a write-back in progress.
   [[nodiscard]] int mark_dirty();

@@ -25,7 +25,7 @@ namespace {
 using runtime::FileDescriptor;
 
 constexpr int kMaxLoopAttempts = 10'000;
-constexpr std::size_t kUpcallBufferBytes = 2 * FUSE_MIN_READ_BUFFER;
+constexpr std::size_t kUpcallBufferBytes = std::size_t{2} * FUSE_MIN_READ_BUFFER;
 
 int check_result(int result, const std::string& operation) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), operation);

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <vector>
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include "runtime/file_descriptor.h"
@@ -19,15 +20,36 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<fs::path> list_proc_links(pid_t thread) {
-  const fs::path directory = fmt::format("/proc/{}", thread);
-  std::vector links{directory / "cwd", directory / "root"};
+// Returns nothing for a directory that has disappeared.
+std::vector<fs::path> list_paths(const fs::path& directory) {
+  std::vector<fs::path> paths;
   std::error_code error;
-  for (fs::directory_iterator link(directory / "fd", error); link != fs::directory_iterator();
-       link.increment(error)) {
-    links.push_back(link->path());
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    paths.push_back(entry->path());
   }
+  return paths;
+}
+
+std::vector<fs::path> list_proc_links(const fs::path& process) {
+  std::vector links = list_paths(process / "fd");
+  links.insert(links.begin(), {process / "cwd", process / "root"});
   return links;
+}
+
+std::vector<fs::path> list_mapped_files(const fs::path& process) {
+  return list_paths(process / "map_files");
+}
+
+// Returns an O_PATH descriptor, which is closed unless `link` leads to `device`. Sends no upcall.
+runtime::FileDescriptor open_link(const fs::path& link, dev_t device, struct statx& status) {
+  runtime::FileDescriptor file(open(link.c_str(), O_PATH));
+  if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) !=
+          0 ||
+      makedev(status.stx_dev_major, status.stx_dev_minor) != device) {
+    return {};
+  }
+  return file;
 }
 
 fuse_ino_t read_link_node(const fs::path& link, dev_t device) {
@@ -81,18 +103,33 @@ fuse_ino_t read_working_directory_node(pid_t thread, dev_t device) {
 
 int open_through_thread(pid_t thread, const InodeIdentity& inode) {
   runtime::FileDescriptor directory;
-  for (const fs::path& link : list_proc_links(thread)) {
-    runtime::FileDescriptor file(open(link.c_str(), O_PATH));
+  for (const fs::path& link : list_proc_links(fmt::format("/proc/{}", thread))) {
     struct statx status{};
-    if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
-              &status) != 0 ||
-        makedev(status.stx_dev_major, status.stx_dev_minor) != inode.device) {
-      continue;
-    }
+    runtime::FileDescriptor file = open_link(link, inode.device, status);
+    if (!file.is_open()) continue;
     if (status.stx_ino == inode.number) return file.release();
     if (S_ISDIR(status.stx_mode)) directory = std::move(file);
   }
   return directory.is_open() ? open_by_node_id(directory.get(), inode) : -ENOENT;
+}
+
+// Mappings come last, because their listing waits for the memory lock of each process.
+int open_through_any_process(dev_t device) {
+  std::vector processes = list_paths("/proc");
+  std::erase_if(processes, [](const fs::path& path) {
+    return !absl::ascii_isdigit(path.filename().native().front());
+  });
+  for (const auto list_links : {list_proc_links, list_mapped_files}) {
+    for (const fs::path& process : processes) {
+      for (const fs::path& link : list_links(process)) {
+        struct statx status{};
+        runtime::FileDescriptor file = open_link(link, device, status);
+        if (file.is_open() && (S_ISDIR(status.stx_mode) || S_ISREG(status.stx_mode)))
+          return file.release();
+      }
+    }
+  }
+  return -ENOENT;
 }
 
 }  // namespace tetherfs::mount

@@ -26,6 +26,10 @@ struct InodeIdentity {
 // mount that is covered or lazily unmounted. The result may be an alias of `inode`.
 [[nodiscard]] int open_through_thread(pid_t thread, const InodeIdentity& inode);
 
+// Returns a directory or a regular file on `device` that any process in /proc has open, mapped or
+// as its working directory.
+[[nodiscard]] int open_through_any_process(dev_t device);
+
 // Returns the node of the root directory of `thread`, or 0 unless /proc shows it on `device`. Sends
 // no upcall, so any thread may call it.
 [[nodiscard]] fuse_ino_t read_root_node(pid_t thread, dev_t device);

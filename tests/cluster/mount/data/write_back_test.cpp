@@ -100,6 +100,40 @@ TEST_F(MountWriteBackTest, FileThatIsFirstMappedAfterALazyUnmountCanBePublished)
   EXPECT_EQ(read_content(b / "published"), "x");
 }
 
+// The daemon finds the mount through /proc, so it must be in the PID namespace of this process.
+using MountWithoutPathTest = MountWriteBackTest;
+
+TEST_F(MountWithoutPathTest, FileThatIsFirstOpenedAfterALazyUnmountCanBePublished) {
+  if (geteuid() != 0) GTEST_SKIP() << "umount2(2) requires root";
+  FileDescriptor root = open_file(a, O_RDONLY);
+  ASSERT_EQ(get_errno(umount2(a.c_str(), MNT_DETACH)), 0);
+  {
+    const FileDescriptor file =
+        create_sparse_file("/proc/self/fd/" + std::to_string(root.get()) + "/f", 1);
+    root = {};
+    fill_mapping(SharedMapping(file, 1));
+  }
+  wait_for_exit_of_daemon_a();
+  ASSERT_EQ(try_rename(b / "f", b / "published"), 0);
+  EXPECT_EQ(read_content(b / "published"), "x");
+}
+
+TEST_F(MountWithoutPathTest, FileThatIsMappedDuringALazyUnmountAndACrashCanBePublished) {
+  if (geteuid() != 0) GTEST_SKIP() << "umount2(2) requires root";
+  {
+    const SharedMapping mapping(create_sparse_file(a / "f", 1), 1);
+    fill_mapping(mapping);
+    ASSERT_EQ(get_errno(umount2(a.c_str(), MNT_DETACH)), 0);
+    const ProcessReference predecessor(mount_a->get_pid());
+    mount_a->restart_daemon();
+    ASSERT_TRUE(wait_until([&] { return !predecessor.is_running(); }));
+    ASSERT_EQ(mapping.sync(), 0);
+  }
+  wait_for_exit_of_daemon_a();
+  ASSERT_EQ(try_rename(b / "f", b / "published"), 0);
+  EXPECT_EQ(read_content(b / "published"), "x");
+}
+
 TEST_F(MountWriteBackTest, AbortedConnectionMarksAMappedFileAsIncomplete) {
   if (geteuid() != 0) GTEST_SKIP() << "umount2(2) requires root";
   const SharedMapping mapping(create_sparse_file(a / "f", 1), 1);
