@@ -11,6 +11,7 @@ import pickle
 import subprocess
 import sys
 import textwrap
+import types
 import warnings
 
 import fsspec
@@ -166,11 +167,10 @@ def test_duckdb_closes_in_a_thread_that_handles_an_exception(file_system, client
     assert read_file(client, old_file) == b"data"
 
 
-def test_duckdb_gets_the_size_of_its_open_file(file_system, old_file, call_from_duckdb):
+def test_duckdb_reads_the_size_of_the_published_file(file_system, old_file, call_from_duckdb):
     with call_from_duckdb(file_system.open, f"tetherfs://{old_file}", "wb") as file:
         file.write(b"0123456789")
-        assert call_from_duckdb(file_system.size, f"tetherfs://{old_file}") == 10
-        assert file_system.size(old_file) == 3
+        assert call_from_duckdb(file_system.size, f"tetherfs://{old_file}") == 3
 
 
 def test_cleanup_of_duckdb_keeps_the_old_file(file_system, client, directory, old_file,
@@ -202,7 +202,7 @@ def full_directory(cluster, client, directory):
 def run_program(cluster, directory, body):
     """`body` can use `file_system`, and `path`, which is that of the fixture old_file."""
     prologue = f"""
-        import concurrent.futures, contextlib, multiprocessing, sys
+        import concurrent.futures, contextlib, multiprocessing, sys, threading
         from tetherfs.file_system import TetherFileSystem
         file_system = TetherFileSystem({cluster.config!r})
         path = "{directory}/file"
@@ -210,6 +210,11 @@ def run_program(cluster, directory, body):
         def drop_output(*_):
             file = file_system.open(path, "wb")
             file.write(b"data")
+
+        def drop_output_in_thread():
+            thread = threading.Thread(target=drop_output)
+            thread.start()
+            thread.join()
 
         def keep_output_open():
             sys.file = file_system.open(path, "wb")
@@ -241,6 +246,9 @@ def test_unclosed_output_fails_the_process(cluster, client, directory, old_file,
 @pytest.mark.parametrize("body", [
     "retry_output()",
     "drop_output(); file_system.rm(path)",
+    "path += '2'; drop_output(); file_system.rm(path)",
+    "drop_output(); file_system.rm(file_system._parent(path), recursive=True)",
+    "file_system.open(path.replace('file', 'tmp_file'), 'wb'); file_system.rm(path)",
     "import atexit; atexit.register(file_system.open(path, 'wb').close)"])
 def test_output_that_is_finished_later_does_not_fail_the_process(cluster, directory, old_file,
                                                                  body):
@@ -267,14 +275,14 @@ def test_unclosed_output_fails_its_task_in_a_pool(cluster, directory, call):
         context = multiprocessing.get_context("fork")
         executor = concurrent.futures.ProcessPoolExecutor(1, context)
         with context.Pool(1) as pool, executor:
-            for function in (drop_output, int, retry_output) * 10:
+            for function in (drop_output, int, drop_output_in_thread, retry_output) * 10:
                 try:
                     {call}
                     print("returned")
                 except OSError as error:
                     print(error.filename == path)
     """)
-    assert result.stdout.split() == ["True", "returned", "returned"] * 10, result.stderr
+    assert result.stdout.split() == ["True", "returned"] * 20, result.stderr
 
 
 class UnreportedLossError(Exception):
@@ -299,6 +307,8 @@ def test_directory_with_a_dropped_output_is_not_moved(file_system, client, direc
     for source in (directory, old_file):
         with pytest.raises(OSError, match="not closed"):
             file_system.mv(source, f"{directory}-final")
+    with pytest.raises(OSError, match="not closed"):
+        file_system.copy(directory, f"{directory}-copy", recursive=True)
     file_system.pipe_file(old_file, b"new")
     file_system.mv(directory, f"{directory}-final")
     assert read_directory(client, f"{directory}-final") == {"file": b"new"}
@@ -334,15 +344,21 @@ def test_ignored_error_of_copy_files_fails_the_process(cluster, directory):
     assert result.returncode == 120, result.stderr
 
 
-def test_finalizer_of_pyarrow_replaces_no_file(file_system, client, directory, old_file):
-    module = {"__name__": "pyarrow.parquet.core"}
-    exec("class Writer:\n def __del__(self): self.file.close()", module)
-    writer = module["Writer"]()
-    writer.file = make_pyarrow_function("open_output_stream")(file_system, old_file)
-    writer.file.write(b"partial")
+def test_finalizer_of_pyarrow_publishes_nothing(file_system, client, directory, old_file,
+                                                monkeypatch):
+    module = types.ModuleType("pyarrow")
+    monkeypatch.setitem(sys.modules, "pyarrow", module)
+    exec("""class Writer:
+        def __init__(self, file): self.file = file
+        def __del__(self): self.file.close()
+    """, vars(module))
     with pytest.warns(RuntimeWarning, match="not published"):
-        del writer
+        module.Writer(file_system.open(old_file, "wb")).file.write(b"")
     assert read_directory(client, directory) == {"file": b"old"}
+    with file_system.open(old_file, "wb") as file:
+        module.Writer(file)
+        file.write(b"new")
+    assert read_directory(client, directory) == {"file": b"new"}
 
 
 def test_stream_of_pyarrow_buffers_equal_writes(file_system, directory):

@@ -48,15 +48,13 @@ def is_called_by_duckdb() -> bool:
                for symbol in _iterate_native_symbols())
 
 
-def is_called_by_pyarrow() -> bool:
-    return any(_get_package(frame) == "pyarrow" for frame in _iterate_frames(sys._getframe(1)))
-
-
 def is_called_by_pyarrow_finalizer() -> bool:
     """Returns whether the caller is a __del__ method of pyarrow, or a destructor of Arrow."""
-    return (any(frame.f_code.co_name == "__del__" and _get_package(frame) == "pyarrow"
-                for frame in _iterate_frames(sys._getframe(1)))
-            or any(symbol.name == _ARROW_DESTRUCTOR_SYMBOL for symbol in _iterate_native_symbols()))
+    # The interpreter empties sys.modules before its last finalizers.
+    return (sys.is_finalizing() or "pyarrow" in sys.modules) and (
+        any(frame.f_code.co_name == "__del__" and _get_package(frame) == "pyarrow"
+            for frame in _iterate_frames(sys._getframe(1)))
+        or any(symbol.name == _ARROW_DESTRUCTOR_SYMBOL for symbol in _iterate_native_symbols()))
 
 
 def find_pool_worker_frame() -> FrameType | None:
@@ -67,6 +65,13 @@ def find_pool_worker_frame() -> FrameType | None:
         if (frame.f_globals.get("__name__"), frame.f_code.co_name) in _POOL_WORKER_FUNCTIONS:
             return frame
     return None
+
+
+def is_running_task(frame: FrameType, worker_frame: FrameType) -> bool:
+    """Returns whether `frame` is in a task, and not in the loop's own work between two tasks."""
+    return any(ancestor.f_back is worker_frame
+               and ancestor.f_code.co_name not in ("get", "put", "_sendback_result")
+               for ancestor in _iterate_frames(frame))
 
 
 def may_be_called_by_copy_files() -> bool:

@@ -18,14 +18,13 @@ from fsspec.config import apply_config
 from fsspec.core import get_compression
 
 from tetherfs.attributes import Attributes, convert_attributes
-from tetherfs.call_stack import (is_called_by_duckdb, is_called_by_pyarrow,
-                                 may_be_called_by_copy_files)
+from tetherfs.call_stack import is_called_by_duckdb, may_be_called_by_copy_files
 from tetherfs.client import Client, resolve_config_path
 from tetherfs.errors import StaleHandleError
 from tetherfs.fsspec_duckdb import DuckdbOutputFile, check_duckdb_path
 from tetherfs.fsspec_files import (CompressedAppendFile, CompressingFile, InputFile,
-                                   PyarrowOutputFile, PyarrowStreamFile, ReadWriteOutputFile,
-                                   TextOutputFile, WriteOnlyOutputFile)
+                                   PyarrowOutputFile, ReadWriteOutputFile, TextOutputFile,
+                                   WriteOnlyOutputFile)
 from tetherfs.fsspec_moves import check_moves, is_pattern, plan_moves
 from tetherfs.fsspec_output import Output, OutputTransaction
 from tetherfs.raw_file import parse_mode
@@ -96,11 +95,6 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         attributes = self.client.stat(path, follow_symlinks=False)
         is_link = attributes.is_symlink()
         return _describe_object(path, self.client.stat(path) if is_link else attributes, is_link)
-
-    def size(self, path: str) -> Any:
-        """DuckDB asks for the size of its open file by the path, which is not yet the file's."""
-        file = self._find_open_duckdb_file(path)
-        return self.info(path)["size"] if file is None else file.tell()
 
     def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
         path = self._strip_protocol(path)
@@ -263,7 +257,7 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
             return file
         if compression is None and may_be_called_by_copy_files():
             return PyarrowOutputFile(raw, output)
-        return (PyarrowStreamFile if is_called_by_pyarrow() else WriteOnlyOutputFile)(raw, output)
+        return WriteOnlyOutputFile(raw, output)
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **kwargs: Any) -> None:
         with self.open(path, "xb" if mode == "create" else "wb", **kwargs) as file:
@@ -288,6 +282,7 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
 
     def cp_file(self, path1: str, path2: str, **kwargs: Any) -> None:
         if self.isdir(path1):
+            check_no_lost_output(self.client._config, self._strip_protocol(path1))
             self.makedirs(path2, exist_ok=True)
             return
         with self.open(path1) as source:
@@ -318,12 +313,18 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         """Removes a symbolic link, and never what it points to."""
         _refuse_depth_limit(maxdepth)
         # After an error, DuckDB removes its open files. Their names still have the earlier files.
-        if (file := self._find_open_duckdb_file(path)) is not None:
+        file = self._duckdb_files.get(self._strip_protocol(path)) if isinstance(path, str) else None
+        if file is not None and not file.closed and is_called_by_duckdb():
             file.discard()
             return
-        for name in self._strip_protocol(path if isinstance(path, list) else [path]):
-            forget_outputs(self.client._config, name)
+        # The path of a lost output may never have existed.
+        names = self._strip_protocol(path if isinstance(path, list) else [path])
+        absent_names = [name for name in names
+                        if forget_outputs(self.client._config, name) and not self.lexists(name)]
+        if absent_names:
+            path = [name for name in names if name not in absent_names]
         for match in self.expand_patterns(path):
+            forget_outputs(self.client._config, match)
             directory, name = posixpath.split(match)
             if name in ("", ".", ".."):
                 raise ValueError(f"path {match!r} does not end in a name, so it cannot be removed")
@@ -368,11 +369,6 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         if not matches:
             raise FileNotFoundError(errno.ENOENT, "no such file or directory", path)
         return sorted(matches, reverse=True)
-
-    def _find_open_duckdb_file(self, path: Any) -> DuckdbOutputFile | None:
-        """Returns None for every caller but DuckDB."""
-        file = self._duckdb_files.get(self._strip_protocol(path)) if isinstance(path, str) else None
-        return file if file is not None and not file.closed and is_called_by_duckdb() else None
 
     def _find_attributes(self, path: str, follow_symlinks: bool = True) -> Attributes | None:
         try:

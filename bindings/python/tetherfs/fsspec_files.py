@@ -78,8 +78,11 @@ class OutputFile(io.BufferedIOBase):
         finalize_after(self, raw)
 
     def close(self) -> None:
-        """During an exception it discards the output, and lets that exception continue."""
-        if self._is_wrapper_finalizing:
+        """During an exception it discards the output, and lets that exception continue.
+
+        The finalizer of a wrapper closes after a failure too, so its call does nothing.
+        """
+        if self._is_wrapper_finalizing or is_called_by_pyarrow_finalizer():
             self._is_wrapper_finalizing = False
             return
         error = self._output.get_new_error()
@@ -123,17 +126,7 @@ class ReadWriteOutputFile(OutputFile, io.BufferedRandom):  # type: ignore[misc]
     pass
 
 
-class PyarrowStreamFile(WriteOnlyOutputFile):
-    """Takes a `close` by a finalizer of pyarrow for a release: it follows a failure too."""
-
-    def close(self) -> None:
-        if self._output.is_open and is_called_by_pyarrow_finalizer():
-            self._output.release(functools.partial(io.BufferedWriter.close, self))
-        else:
-            super().close()
-
-
-class PyarrowOutputFile(PyarrowStreamFile):
+class PyarrowOutputFile(WriteOnlyOutputFile):
     """Stores each write before it returns, as long as all earlier ones had the same length.
 
     pyarrow.fs.copy_files writes so, and ignores the error of `close`.

@@ -4,21 +4,24 @@ A finalizer can neither raise nor tell a complete file from a partial one. So ea
 registered from its `open` until its writer learns the result, and fails the process meanwhile.
 """
 
+import ctypes
 import errno
 import itertools
 import multiprocessing
 import os
 import posixpath
 import sys
+import threading
 from types import FrameType
 from typing import Any, NoReturn
 
 from tetherfs._library import UNFINISHED_OUTPUT_STATUS, call_function
-from tetherfs.call_stack import find_pool_worker_frame
+from tetherfs.call_stack import find_pool_worker_frame, is_running_task
 
 # Finalizers change it at any point of any thread, so each use is a single operation.
 _registrations: dict["OutputRegistration", bool] = {}
 os.register_at_fork(after_in_child=_registrations.clear)
+_losses_of_other_threads: list["OutputRegistration"] = []
 _sequence_numbers = itertools.count()
 _exit_immediately = os._exit
 
@@ -52,17 +55,34 @@ class OutputRegistration:
     def mark_lost(self) -> None:
         """Also fails the running task of a pool, which ignores the exit status of its workers."""
         self.is_lost = True
-        frame = self._worker_frame
+        frame, self._worker_frame = self._worker_frame, None
         if (frame is not None and frame is find_pool_worker_frame()
                 and frame.f_lasti == self._task_instruction):
-            frame.f_trace, frame.f_trace_opcodes = _check_task_end, True
-            sys.settrace(sys.gettrace() or (lambda *_: None))
-        else:
-            self._worker_frame = None
+            self._fail_task(frame)
+        elif (multiprocessing.parent_process() is not None
+              and threading.current_thread() is not threading.main_thread()):
+            # The main thread runs the task, and only a thread itself can set its trace function.
+            _losses_of_other_threads.append(self)
+            ctypes.pythonapi.Py_AddPendingCall(_fail_task_of_main_thread, None)
+
+    def _fail_task(self, frame: FrameType) -> None:
+        self._worker_frame = frame
+        frame.f_trace, frame.f_trace_opcodes = _check_task_end, True
+        sys.settrace(sys.gettrace() or (lambda *_: None))
 
     def make_error(self) -> OSError:
         return OSError(errno.EIO, "the output was not closed successfully, so it is not published; "
                        "write it again, or remove its path with rm", self.path)
+
+
+@ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)  # type: ignore[misc]
+def _fail_task_of_main_thread(argument: None) -> int:
+    frame = find_pool_worker_frame()
+    while _losses_of_other_threads:
+        registration = _losses_of_other_threads.pop()
+        if frame is not None and is_running_task(sys._getframe(1), frame):
+            registration._fail_task(frame)
+    return 0
 
 
 def _check_task_end(frame: FrameType, event: str, argument: Any) -> None:
@@ -83,18 +103,25 @@ def _exit_worker(status: int) -> NoReturn:
     _exit_immediately(status)
 
 
-def check_no_lost_output(config: str, path: str) -> None:
-    """Raises if an output at or below `path` was lost."""
+def _list_lost_outputs(config: str, path: str) -> list[OutputRegistration]:
+    """Returns those at or below `path`."""
     prefix = posixpath.normpath(path).rstrip("/") + "/"
-    for registration in list(_registrations):
-        if (registration.is_lost and registration.config == config
-                and f"{registration.path}/".startswith(prefix)):
-            raise registration.make_error()
+    return [registration for registration in list(_registrations)
+            if registration.is_lost and registration.config == config
+            and f"{registration.path}/".startswith(prefix)]
 
 
-def forget_outputs(config: str, path: str) -> None:
-    """The program has removed or replaced `path`, so it no longer needs its lost outputs."""
-    for registration in list(_registrations):
-        if registration.is_lost and (registration.config, registration.path) == (
-                config, posixpath.normpath(path)):
-            registration.remove()
+def check_no_lost_output(config: str, path: str) -> None:
+    for registration in _list_lost_outputs(config, path):
+        raise registration.make_error()
+
+
+def forget_outputs(config: str, path: str) -> bool:
+    """The program removes or replaces `path`. Returns whether that ends a loss."""
+    directory, name = posixpath.split(path)
+    # DuckDB writes the replacement of an existing file under the second name.
+    registrations = (_list_lost_outputs(config, path)
+                     + _list_lost_outputs(config, posixpath.join(directory, f"tmp_{name}")))
+    for registration in registrations:
+        registration.remove()
+    return bool(registrations)
