@@ -6,6 +6,8 @@
 
 **Cause.** The client sent all groups, and servers refuse more than 1,024.
 
-**Fix.** The commands and the C API name the limit. They still refuse: unlike a mount, they have no kernel that checks the omitted groups, and an entry may deny one of those.
+**Fix.** Servers accept Linux's limit of 65,536. Unlike a mount, the commands and the library have no kernel that checks omitted groups, so they send all.
 
-**Test.** `ErrorNamesTheLimitOfGroups`.
+**Cost.** Each request and logged mutation of such a user has up to 5 bytes per group. Servers of an earlier release still refuse them.
+
+**Tests.** `CommandAcceptsAUserWithThousandsOfGroups`, `test_last_of_65536_groups_grants_access`.

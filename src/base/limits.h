@@ -17,6 +17,8 @@ inline constexpr std::size_t kMaxFrameBytes = 8 * kMebibyte;
 inline constexpr std::size_t kMaxNameBytes = 255;
 inline constexpr std::size_t kMaxSymlinkTargetBytes = 4095;
 inline constexpr std::size_t kMaxSupplementaryGroups = 1024;
+// Linux's limit. The library sends all groups of its process, since no kernel checks any for it.
+inline constexpr std::size_t kMaxRequestGroups = 65536;
 // The uid ranges, and the gid ranges, of a user namespace. Linux has the same limit.
 inline constexpr int kMaxIdRanges = 340;
 inline constexpr std::uint32_t kMaxLinkCount = 65000;

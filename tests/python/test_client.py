@@ -199,6 +199,27 @@ def test_interrupted_append_is_not_repeated(client, directory, monkeypatch):
     assert read_file(client, f"{directory}/log") == b"record"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="setting groups requires root")
+def test_last_of_65536_groups_grants_access(cluster, client, directory):
+    os.setegid(165_535)
+    try:
+        with tetherfs.Client(cluster.config) as owner:
+            owner.mkdir(f"{directory}/shared")
+            owner.chmod(f"{directory}/shared", 0o770)
+    finally:
+        os.setegid(0)
+    program = f"""if True:
+        import ctypes, os, tetherfs
+        os.setgroups(range(100_000, 165_536))
+        os.seteuid(1001)
+        ctypes.CDLL(None).setfsuid(0)  # Only root can read the key.
+        with tetherfs.Client({cluster.config!r}).publish("{directory}/shared/file") as file:
+            file.write(bytes(1_000_000))
+    """
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert client.stat(f"{directory}/shared/file").uid == 1001
+
+
 def test_forked_child_keeps_the_umask_of_its_client(cluster, directory):
     previous_umask = os.umask(0o077)
     client = tetherfs.Client(cluster.config)

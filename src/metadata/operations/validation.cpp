@@ -113,8 +113,7 @@ class Validator {
   }
 
   void check_credentials(const proto::Credentials& credentials) {
-    require(static_cast<std::size_t>(credentials.supplementary_groups_size()) <=
-            kMaxSupplementaryGroups);
+    require(static_cast<std::size_t>(credentials.supplementary_groups_size()) <= kMaxRequestGroups);
     const proto::UserNamespace& ids = credentials.user_namespace();
     require(std::max(ids.uid_ranges_size(), ids.gid_ranges_size()) <= kMaxIdRanges);
   }

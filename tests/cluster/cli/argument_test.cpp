@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/known_issues/known_issue.h"
 #include "cluster/support/command_matchers.h"
 #include "cluster/support/test_cluster.h"
 
@@ -52,20 +51,10 @@ CommandResult list_root_with_groups(const TestCluster& cluster, int group_count)
   return run_command(command);
 }
 
-TEST_F(ArgumentTest, ErrorNamesTheLimitOfGroups) {
+TEST_F(ArgumentTest, CommandAcceptsAUserWithThousandsOfGroups) {
   if (geteuid() != 0) GTEST_SKIP() << "setting groups requires root";
-  EXPECT_THAT(list_root_with_groups(cluster, 1025),
-              has_failure(1, "has 1025 supplementary groups"));
-}
-
-class KnownIssueGroupLimitTest : public ArgumentTest {};
-
-TEST_F(KnownIssueGroupLimitTest, CommandRefusesAUserWithOver1024Groups) {
-  if (geteuid() != 0) GTEST_SKIP() << "setting groups requires root";
-  ASSERT_THAT(list_root_with_groups(cluster, 1024), has_exit_status(0));
-  expect_known_issue(testing::Value(list_root_with_groups(cluster, 1025),
-                                    has_failure(1, "has 1025 supplementary groups")),
-                     "fs ls refuses 1025 groups");
+  for (const int group_count : {1024, 1025, 20'000})
+    EXPECT_THAT(list_root_with_groups(cluster, group_count), has_exit_status(0)) << group_count;
 }
 
 }  // namespace
