@@ -26,7 +26,7 @@ Context get_write_context(const Upcall& upcall, std::uint64_t descriptor) {
     return upcall.get_context();
   Context context = vfs::FileSystem::get_context(get_open_file(upcall, descriptor));
   context.operation_id = upcall.get_header().id;
-  return context.credentials.uid == 0 ? upcall.get_context_without_groups() : context;
+  return context.credentials.uid == 0 ? upcall.get_context() : context;
 }
 
 // Root keeps those bits, also through another user's descriptor. With a key that squashes root, it

@@ -65,6 +65,18 @@ TEST_F(MountPermissionTest, WriteFromOutsideTheGroupClearsSetgidWithoutGroupExec
   EXPECT_EQ(get_stat(a / "f").st_mode & ALLPERMS, 0666);
 }
 
+TEST_F(MountPermissionTest, WriteOfAMemberThroughADescriptorOfRootKeepsALaterSetgid) {
+  write_text_file(a / "f", "data");
+  set_owner_and_mode(a / "f", 0666);
+  FileDescriptor file = open_file(b / "f", O_WRONLY);
+  set_owner_and_mode(b / "f", 02666);
+  run_as(kMember, [&] {
+    EXPECT_EQ(try_write(file, "x"), 0);
+    file = {};
+  });
+  EXPECT_EQ(get_stat(a / "f").st_mode & ALLPERMS, 02666);
+}
+
 TEST_F(MountPermissionTest, RevokedSearchPermissionAppliesToCachedEntries) {
   fs::create_directory(a / "d");
   write_text_file(a / "d/f", "");
