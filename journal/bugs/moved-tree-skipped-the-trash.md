@@ -17,7 +17,10 @@ A listing and the collection of an orphan first finish the records that precede 
 The cost is one more cell per removal, a log entry per 256 removals, and a query per directory and ancestor of another partition during and for 30 s after a retag or a failover. It needs feature version 6.
 
 The first fix took every rename that changed a directory's stored project for a move between projects. A reviewer (a model) lost entries by renaming a directory that the retag had not reached.
-Now the projects of the two parents must differ. A removal still keeps the outdated project if, in the second before its check, its directory leaves the project, or moves between a parent
-that the retag has reached and one that it has not.
+A removal also kept the outdated project if its directory moved again before the check.
+So a directory now remembers the parents, and the projects whose root it was, before its last 32 changes, with their times. The check follows the ancestors of the removal's time.
+That costs 24 bytes per move of a directory to another parent, only if a project keeps trash.
 
-Tests: `MovedTreeTrashTest`, `UsageAggregatorTest.ProjectsAreCurrentOnlyLongAfterARetagOrALateReport`.
+A removal still keeps the outdated project if one ancestor moves 32 more times before the check, which takes about a second. A longer history needs to know when no partition has an older unverified removal.
+
+Tests: `MovedTreeTrashTest`, `RemovalBeforeASecondMoveTest`, `UsageAggregatorTest.ProjectsAreCurrentOnlyLongAfterARetagOrALateReport`.

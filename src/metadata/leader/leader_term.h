@@ -114,6 +114,8 @@ class LeaderTerm {
   std::map<ObjectId, runtime::MonotonicTime> chunk_retention_times;
   // The bytes of this term's inline writes above kMaxInlineBytes that await a pass of compaction.
   std::size_t inline_backlog_bytes = 0;
+  // The quotas and trash policies of a reply of the control group were logged in this term.
+  bool has_logged_project_settings = false;
   // The sessions that the next pass of expire_sessions_periodically may erase.
   absl::flat_hash_set<std::uint64_t> idle_clients;
 

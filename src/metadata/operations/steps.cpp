@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/probe.h"
 #include "metadata/operations/permissions.h"
+#include "metadata/projects/link_history.h"
 #include "metadata/projects/retag_steps.h"
 #include "metadata/writers/buffer_reports.h"
 #include "protocol/conversions.h"
@@ -67,13 +68,20 @@ Result<Object> read_linked_object(View& view, const Step& step, const Link& link
   return object;
 }
 
+// The interior of a removed sealed tree has no remover. A forced recovery may have lost its seal.
+bool is_removal_of_interior(const PartitionState& state, const Step::RemoveLink& removal) {
+  return removal.is_sealed_tree && !removal.remover_uid && removal.directory_version != 0 &&
+         state.header.has_feature(protocol::Feature::kTrashVerification);
+}
+
 Result<StepResult> check_remove_link(View& view, const Step& step,
                                      const Step::RemoveLink& removal) {
   const auto object = read_linked_object(view, step, removal.link, removal.requires_owner);
   if (!object) return object.error();
   if (removal.is_sealed_tree) {
     if (!is_owner_or_root(view.get_caller(), *object)) return Error::kNotPermitted;
-    if (!object->is_sealed) return Error::kInvalidArgument;
+    if (!object->is_sealed && !is_removal_of_interior(view.get_state(), removal))
+      return Error::kInvalidArgument;
   } else if (object->is_directory() && object->size > 0) {
     return Error::kNotEmpty;
   }
@@ -203,12 +211,15 @@ void apply_step(PartitionState& state, const Step& step, ApplyPoint point) {
     add_link(state, *addition, *object);
   } else if (const auto* move = step.get_if<Step::MoveLink>()) {
     removed_link = &move->old_link;
+    if (move->old_link.directory != move->new_link.directory)
+      record_former_link(state, *object, point.time);
     state.objects.move_link(*object, move->old_link, move->new_link);
     if (move->is_repair) on_first_link_replaced(state, *object, point.index);
   } else {
     const auto& removal = std::get<Step::RemoveLink>(step.kind);
     removed_link = &removal.link;
     state.objects.remove_link(*object, *removed_link);
+    object->is_sealed |= is_removal_of_interior(state, removal);  // TreePurger then empties it.
     add_to_trash(state, removal, point, *object);
     if (object->link_version != previous_link_version) {
       on_first_link_replaced(state, *object, point.index);

@@ -1,6 +1,7 @@
 #include "metadata/projects/retag_steps.h"
 
 #include "base/probe.h"
+#include "metadata/projects/link_history.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -43,9 +44,10 @@ void count_retag(PartitionState& state) {
 void apply_retag_step(PartitionState& state, const Step& step, Object object, ApplyPoint point) {
   const LogIndex index = point.index;
   const std::uint64_t previous_project = object.project;
-  preview_retag_step(step, object);
   const auto* inheritance = step.get_if<Step::InheritProject>();
   const bool changes_root = inheritance == nullptr;
+  if (changes_root) record_former_link(state, object, point.time);
+  preview_retag_step(step, object);
   if (!changes_root && object.project == previous_project) return;
   // A rename within a project may only correct an outdated project of the directory.
   if ((changes_root || inheritance->checks_quota) && object.is_directory() &&
@@ -114,6 +116,7 @@ proto::GetProjectReply describe_project(const PartitionState& state, const Objec
   reply.set_link_version(object.link_version);
   reply.set_last_parent(to_underlying(object.first_link.directory));
   reply.set_project_change_time(protocol::encode_time(object.project_change_time));
+  reply.set_former_links(object.former_links);
   return reply;
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "metadata/row_preloader.h"
+#include "metadata/sealing/inner_projects.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -81,14 +82,23 @@ Task<void> Retagger::mark_roots() {
     const ProjectRoots roots = required_roots_;
     ProjectRoots stored_roots = list_project_roots(term_.state);
     std::vector<proto::RetagRequest> retags;
+    bool are_all_examined = true;
     for (const auto& [directory, project] : stored_roots) {
-      if (!roots.contains(directory)) retags.push_back(make_root_change(directory, 0));
+      if (roots.contains(directory)) continue;
+      // The interior of a removed sealed tree has yet to enter the trash of the project it was in.
+      const auto object = term_.state.objects.find(directory);
+      Result<bool> is_removed = false;
+      if (object && object->is_sealed)
+        is_removed = co_await is_in_removed_sealed_tree(term_.shard, directory);
+      are_all_examined &= is_removed.has_value();
+      if (!is_removed.value_or(true)) retags.push_back(make_root_change(directory, 0));
     }
     for (const auto& [directory, project] : roots) {
       if (stored_roots[directory] != project)
         retags.push_back(make_root_change(directory, project));
     }
-    if (co_await run_retags(std::move(retags)) && roots == required_roots_) break;
+    if (co_await run_retags(std::move(retags)) && are_all_examined && roots == required_roots_)
+      break;
     co_await runtime::sleep_for(term_.shard.loop, kRetryDelay);
   }
   marked_version_ = required_version_;

@@ -105,6 +105,7 @@ Task<Result<void>> UsageReporter::send_report() {
     }
     retagger_.set_roots(std::move(roots), reply.table_version());
   }
+  term_.has_logged_project_settings = true;
   co_return {};
 }
 

@@ -41,6 +41,11 @@ class UsageTable {
 
   UsageTable(storage::RowStore& store, Header& header) : store_(store), header_(header) {}
 
+  [[nodiscard]] bool has_objects(std::uint64_t project) const {
+    const Counters counters = list_counters({project, 0}, /*max_count=*/1);
+    return !counters.empty() && counters.begin()->first.project == project;
+  }
+
   // Only ObjectTable calls this. `change` may be a difference that has wrapped.
   void add_usage(UsageScope scope, Usage change);
   void set_quotas(const proto::SetQuotasCommand& command);

@@ -67,6 +67,12 @@ Task<Result<void>> check_project_roots(ShardContext& shard, const proto::Credent
 
 }  // namespace
 
+Task<Result<bool>> is_in_removed_sealed_tree(ShardContext& shard, ObjectId directory) {
+  const auto status = co_await is_in_sealed_tree(shard, directory, ObjectId{});
+  if (!status && status.error() != Error::kStale) co_return status.error();
+  co_return !status;
+}
+
 Task<Result<void>> check_inner_projects(ShardContext& shard, proto::Mutation& mutation) {
   proto::RemoveRequest& removal = *mutation.mutable_remove();
   proto::Query query;

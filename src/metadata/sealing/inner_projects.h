@@ -9,4 +9,7 @@ namespace tetherfs::metadata {
 // the checked directory. Nothing can be moved into a sealed tree, so the result stays true.
 Task<Result<void>> check_inner_projects(ShardContext& shard, proto::Mutation& mutation);
 
+// Returns whether `directory` or an ancestor within its sealed tree was removed.
+Task<Result<bool>> is_in_removed_sealed_tree(ShardContext& shard, ObjectId directory);
+
 }  // namespace tetherfs::metadata

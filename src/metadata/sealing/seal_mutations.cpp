@@ -42,8 +42,8 @@ MutationResult plan_purge(const proto::PurgeEntryRequest& request, Execution& ex
                         .is_sealed_tree = target->is_directory(),
                         .project = directory->project,
                         .directory_version = has_version ? directory->entry_version : 0}});
-  // Any other error means that a forced recovery has lost the object, its link or its seal. fsck
-  // then finds what remains.
+  // Any other error means that a forced recovery has lost the object or its link. fsck then
+  // finds what remains.
   if (removed.has_error(Error::kConflict)) return Error::kConflict;
   execution.set_entry(link, std::nullopt);
   return {};

@@ -28,9 +28,10 @@ Timestamp decode_offset(std::uint64_t offset, std::uint64_t base) {
 void encode_record(const Object& object, unsigned number_bits,
                    absl::FunctionRef<void(std::string_view)> store_bytes) {
   const std::uint64_t change_time = protocol::encode_time(object.change_time);
-  storage::RecordWriter record(Record::kProjectChangeTimeFieldNumber,
+  storage::RecordWriter record(Record::kFormerLinksFieldNumber,
                                object.first_link.name.size() + object.pending_writers.size() +
-                                   object.access_acl.size() + object.default_acl.size());
+                                   object.access_acl.size() + object.default_acl.size() +
+                                   object.former_links.size());
   record.add_varint(Record::kGenerationFieldNumber,
                     (to_underlying(object.id) & kMaxSerial) >> number_bits);
   record.add_varint(Record::kTypeFieldNumber, to_underlying(object.type));
@@ -79,6 +80,7 @@ void encode_record(const Object& object, unsigned number_bits,
   record.add_bytes(Record::kDefaultAclFieldNumber, object.default_acl);
   record.add_fixed64(Record::kProjectChangeTimeFieldNumber,
                      protocol::encode_time(object.project_change_time));
+  record.add_bytes(Record::kFormerLinksFieldNumber, object.former_links);
   store_bytes(record.get_bytes());
 }
 
@@ -138,6 +140,7 @@ namespace {
   }
   object.project_change_time =
       decode_offset(0, record.read_fixed64(Record::kProjectChangeTimeFieldNumber));
+  object.former_links = record.read_bytes(Record::kFormerLinksFieldNumber);
   object.has_writers = object.registration_count != 0;
 }
 

@@ -49,6 +49,7 @@ struct Object : Attributes {
   std::uint64_t project = 0;
   bool is_project_root = false;
   Timestamp project_change_time{};  // As in ObjectRecord.
+  std::string former_links{};       // See projects/link_history.h.
   bool is_orphan_in_use = false;    // It has no link, and still counts as usage.
   // If not 0, the file has never had a name and may get one. Its item in the orphan queue has this
   // index.

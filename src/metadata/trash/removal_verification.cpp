@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "metadata/projects/link_history.h"
 #include "metadata/projects/retag_steps.h"
 #include "protocol/trash.h"
 #include "runtime/timer.h"
@@ -22,23 +23,47 @@ constexpr std::size_t kMaxCachedDirectoryCount = 65536;
 
 using Removals = std::vector<TrashTable::UnverifiedRemoval>;
 
-struct Directory {
+// A fact that holds for the removals from `begin_time` until before `end_time`.
+struct Period {
+  Timestamp begin_time = Timestamp::min();
+  Timestamp end_time = Timestamp::max();
+  std::uint64_t project = 0;
   // 0 at the end of a chain: for a project root, the root, and a directory that no longer exists.
   ObjectId parent{};
-  // Both cover the ancestors before `parent`.
-  std::uint64_t project = 0;
-  Timestamp project_change_time;
+
+  [[nodiscard]] bool contains(Timestamp time) const {
+    return begin_time <= time && time < end_time;
+  }
+};
+
+struct Directory {
+  std::vector<Period> periods;        // At any other time its project is unknown.
+  std::optional<Period> last_result;  // Of find_project. It has no parent.
+
+  [[nodiscard]] Period find_period(Timestamp time) const {
+    const auto period =
+        std::ranges::find_if(periods, [&](const Period& item) { return item.contains(time); });
+    return period != periods.end() ? *period : Period{time, time};
+  }
 };
 
 using Directories = std::map<ObjectId, Directory>;
 
 Directory make_directory(ObjectId id, const proto::GetProjectReply& reply) {
-  Directory directory{.project_change_time = protocol::decode_time(reply.project_change_time())};
-  if (reply.tag().is_root()) {
-    directory.project = reply.tag().project();
-  } else if (id != kRootId) {
-    directory.parent = ObjectId{reply.last_parent()};
-  }
+  Directory directory;
+  const auto add_period = [&](Timestamp begin_time, const FormerLink& link) {
+    const bool has_parent = link.root_project == 0 && id != kRootId;
+    directory.periods.push_back(
+        {begin_time, link.end_time, link.root_project, has_parent ? link.parent : ObjectId{}});
+  };
+  const std::vector<FormerLink> links = decode_former_links(reply.former_links());
+  Timestamp time = links.size() < kMaxFormerLinkCount ? Timestamp::min() : links.front().end_time;
+  for (const FormerLink& link : links)
+    add_period(std::exchange(time, std::max(time, link.end_time)), link);
+  // A partition without a trash policy records only the time of a change.
+  add_period(std::max(time, protocol::decode_time(reply.project_change_time())),
+             {Timestamp::max(), ObjectId{reply.last_parent()},
+              reply.tag().is_root() ? reply.tag().project() : 0});
   return directory;
 }
 
@@ -62,20 +87,32 @@ Task<Result<Directory>> read_directory(ShardContext& shard, ObjectId id) {
   co_return make_directory(id, response->project());
 }
 
-// Adds the directories of `removals`, and their ancestors up to a project root.
+// Adds the directories of `removals`, and the ancestors up to a project root that those have had
+// since the first of them.
 Task<Result<void>> read_ancestors(LeaderTerm& term, const Removals& removals,
                                   Directories& directories) {
-  const auto is_known = [&](ObjectId id) { return id == ObjectId{} || directories.contains(id); };
   std::set<ObjectId> ids;
-  for (const auto& removal : removals) ids.insert(removal.directory);
+  std::set<ObjectId> visited_ids{ObjectId{}};
+  Timestamp first_time = Timestamp::max();
+  for (const auto& removal : removals) {
+    ids.insert(removal.directory);
+    first_time = std::min(first_time, removal.key.removal_time);
+  }
+  const auto add_parents = [&](const Directory& directory) {
+    for (const Period& period : directory.periods) {
+      if (period.end_time > first_time) ids.insert(period.parent);
+    }
+  };
   while (!ids.empty()) {
     co_await runtime::sleep_for(term.shard.loop, {});
     if (!term.is_active()) co_return Error::kNotLeader;
     std::set<ObjectId> queried_ids;
     for (const ObjectId id : std::exchange(ids, {})) {
-      if (is_known(id)) continue;
-      if (const std::optional<Directory> directory = find_local_directory(term.state, id)) {
-        ids.insert(directories.emplace(id, *directory).first->second.parent);
+      if (!visited_ids.insert(id).second) continue;
+      if (const auto known = directories.find(id); known != directories.end()) {
+        add_parents(known->second);
+      } else if (const std::optional<Directory> directory = find_local_directory(term.state, id)) {
+        add_parents(directories.emplace(id, *directory).first->second);
       } else {
         queried_ids.insert(id);
       }
@@ -86,28 +123,31 @@ Task<Result<void>> read_ancestors(LeaderTerm& term, const Removals& removals,
     const auto results = co_await runtime::when_all(term.shard.loop, std::move(reads));
     for (auto result = results.begin(); const ObjectId id : queried_ids) {
       if (!*result) co_return result->error();
-      ids.insert(directories.emplace(id, **result++).first->second.parent);
+      add_parents(directories.emplace(id, **result++).first->second);
     }
   }
   co_return {};
 }
 
-// Returns 0 if the directory is in no project, or has entered its project after the removal. Ends
-// the chain at each directory that it passes.
+// Returns the project that the directory was in at the removal, or 0 for none or an unknown one.
 std::uint64_t find_project(const TrashTable::UnverifiedRemoval& removal, Directories& directories) {
-  std::vector<Directory*> chain;
-  for (ObjectId id = removal.directory; id != ObjectId{};) {
-    chain.push_back(&directories.at(id));
-    id = std::exchange(chain.back()->parent, {});  // That also ends a cycle of a forced recovery.
+  const Timestamp time = removal.key.removal_time;
+  std::vector<std::pair<Directory*, Period>> chain;
+  for (ObjectId id = removal.directory; id != ObjectId{}; id = chain.back().second.parent) {
+    if (chain.size() > directories.size()) return 0;  // A forced recovery has left a cycle.
+    Directory& directory = directories.at(id);
+    const std::optional<Period>& result = directory.last_result;
+    chain.emplace_back(&directory,
+                       result && result->contains(time) ? *result : directory.find_period(time));
   }
-  Directory result;
-  for (Directory* directory : std::views::reverse(chain)) {
-    if (directory->project == 0) directory->project = result.project;
-    directory->project_change_time =
-        std::max(directory->project_change_time, result.project_change_time);
-    result = *directory;
+  Period result;
+  for (const auto& [directory, period] : std::views::reverse(chain)) {
+    result = {std::max(result.begin_time, period.begin_time),
+              std::min(result.end_time, period.end_time),
+              period.project != 0 ? period.project : result.project};
+    directory->last_result = result;
   }
-  return result.project_change_time > removal.key.removal_time ? 0 : result.project;
+  return result.project;
 }
 
 // Without `directories`, each removal keeps its project.

@@ -16,11 +16,6 @@ namespace {
 // A further hold extends an existing one, and so covers more entries than it needs.
 constexpr std::size_t kMaxHoldsPerProject = 16;
 
-bool has_objects(const PartitionState& state, std::uint64_t project) {
-  const UsageTable::Counters counters = state.usage.list_counters({project, 0}, /*max_count=*/1);
-  return !counters.empty() && counters.begin()->first.project == project;
-}
-
 }  // namespace
 
 void TrashCollector::start() {
@@ -110,7 +105,7 @@ Task<std::optional<Timestamp>> TrashCollector::collect_project(std::uint64_t pro
     if (!co_await expire_batch(first_key)) co_return first_key.removal_time;
   }
   // Its remaining objects are removed into its trash until they are retagged.
-  if (removed_projects_.contains(project) && !has_objects(state, project)) {
+  if (removed_projects_.contains(project) && !state.usage.has_objects(project)) {
     proto::PartitionCommand command;
     command.mutable_set_trash_policies()->add_removed_projects(project);
     std::ignore = co_await term_.propose(command);

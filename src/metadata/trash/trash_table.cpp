@@ -47,12 +47,7 @@ std::optional<TrashKey> TrashTable::add_entry(Object& object, TrashKey key,
 
 void TrashTable::add_unverified_removal(LogIndex index, const TrashKey& key,
                                         proto::TrashRecord record) {
-  bool keeps_trash = false;
-  store_.scan_row(kTrashPolicyRow, {}, [&](std::string_view /*column*/, std::string_view value) {
-    keeps_trash = parse_policy(value).retention.count() != 0;
-    return !keeps_trash;
-  });
-  if (!keeps_trash) return;
+  if (!has_retention()) return;
   proto::UnverifiedRemoval removal;
   *removal.mutable_key() = encode(key);
   *removal.mutable_record() = std::move(record);
@@ -167,6 +162,15 @@ std::map<std::uint64_t, TrashTable::Policy> TrashTable::list_policies() const {
     return true;
   });
   return policies;
+}
+
+bool TrashTable::has_retention() const {
+  bool keeps_trash = false;
+  store_.scan_row(kTrashPolicyRow, {}, [&](std::string_view /*column*/, std::string_view value) {
+    keeps_trash = parse_policy(value).retention.count() != 0;
+    return !keeps_trash;
+  });
+  return keeps_trash;
 }
 
 void TrashTable::put_policy(std::uint64_t project, Policy policy) {

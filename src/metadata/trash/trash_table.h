@@ -62,6 +62,8 @@ class TrashTable {
       LogIndex max_index, std::size_t max_count) const;
   [[nodiscard]] std::optional<Policy> find_policy(std::uint64_t project) const;
   [[nodiscard]] std::map<std::uint64_t, Policy> list_policies() const;
+  // Returns whether any project keeps trash.
+  [[nodiscard]] bool has_retention() const;
   // Reads the object's row, not its record.
   [[nodiscard]] bool has_entries(ObjectId object) const;
 

@@ -74,6 +74,25 @@ TEST_F(SealTest, CallerMustOwnTheObjectAndItsEntries) {
   EXPECT_TRUE(send(make_seal(directory)).has_error(Error::kNotPermitted));
 }
 
+TEST_F(SealTest, RemovalOfATreeFreesADirectoryWhoseSealWasLost) {
+  const ObjectId directory = create(make_mkdir(top_, "directory", 2));
+  const ObjectId file = create(make_create(directory, "file"));
+  for (const ObjectId object : {file, directory, top_}) ASSERT_TRUE(send(make_seal(object)));
+  MapRowStore& store = replicas_[2].get_store();
+  const storage::RowKey row{kObjectTable, static_cast<std::uint32_t>(to_underlying(directory))};
+  auto record = find_record<proto::ObjectRecord>(store, row, kRecordColumn).value();
+  record.clear_is_sealed();
+  put_record(store, row, kRecordColumn, record);
+  ASSERT_FALSE(get_attributes(directory).value().is_sealed);
+
+  proto::Request removal = make_remove(a_, "top");
+  removal.mutable_mutation()->mutable_remove()->set_is_directory(true);
+  removal.mutable_mutation()->mutable_remove()->set_is_sealed_tree(true);
+  ASSERT_TRUE(send(removal));
+  run_for(10 * kOrphanGrace);
+  EXPECT_TRUE(get_attributes(file).has_error(Error::kStale));
+}
+
 TEST_F(SealTest, RootCannotBeSealedAndNoClientCanPurge) {
   EXPECT_TRUE(send(make_seal(kRootId)).has_error(Error::kInvalidArgument));
   proto::Request request = make_mutation(top_);

@@ -17,11 +17,21 @@ namespace {
 // erases it.
 constexpr int kIntentTimeoutsPerProvisionalCommitTimeout = 10;
 
+// Returns whether `step` brings the first object of a project to a partition that may not have its
+// trash policy and quotas, as one that was just added.
+bool precedes_project_settings(const LeaderTerm& term, const proto::Step& step) {
+  const std::uint64_t project =
+      step.has_create_object() ? step.create_object().project() : step.inherit_project().project();
+  return project != 0 && !term.has_logged_project_settings &&
+         !term.state.trash.find_policy(project) && !term.state.usage.has_objects(project);
+}
+
 }  // namespace
 
 Task<Result<proto::PrepareReply>> Participant::handle_prepare(const proto::PrepareRequest& request,
                                                               runtime::MonotonicTime expiry_time,
                                                               rpc::WaitProfile& profile) {
+  if (precedes_project_settings(term_, request.step())) co_return Error::kUnavailable;
   SmallArena arena;
   auto& command = arena.create_message<proto::PartitionCommand>();
   command.unsafe_arena_set_allocated_prepare(borrow_message(request));

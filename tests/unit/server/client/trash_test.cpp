@@ -503,6 +503,20 @@ TEST_F(TrashTest, SimilarFileOfTheUserIsNotLinked) {
   EXPECT_EQ(lookup_path("/lab/run/original").mode, original.mode);
 }
 
+TEST_F(TrashTest, FirstRemovalInANewPartitionIsKept) {
+  cluster_.add_server();
+  // The parent's leader takes the index modulo the partition count that it knows.
+  ObjectId directory = run_;
+  for (int count = 0; to_underlying(get_partition(directory)) != 3; ++count) {
+    ASSERT_LT(count, 100'000);
+    directory = create_directory(run_, std::to_string(count), 3);
+  }
+  create_file(directory, "file", "");
+  remove_tree(directory, "file");
+  wait_for_collection();
+  EXPECT_THAT(list_paths({"/"}), ElementsAre(testing::EndsWith("/file")));
+}
+
 TEST_F(TrashTest, IdleClientRestoresFromNewPartitions) {
   RemoteClient idle_client(cluster_);
   ASSERT_TRUE(run(idle_client->list_trash({}, {"/"})));
@@ -706,6 +720,34 @@ TEST_F(MovedTreeTrashTest, LaterRenameWithinTheProjectKeepsTheRemoval) {
   EXPECT_THAT(list_paths({"/lab"}), ElementsAre("/lab/done/result"));
 }
 
+// The arguments select the directory that moves again, and where to.
+class RemovalBeforeASecondMoveTest : public MovedTreeTrashTest,
+                                     public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(Moves, RemovalBeforeASecondMoveTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(RemovalBeforeASecondMoveTest, EntryIsInTheProjectOfItsRemoval) {
+  const auto [moves_top, stays_in_project] = GetParam();
+  const ObjectId other = create_directory(kRootId, "other", 2);
+  create_project(other, "other");
+  const ObjectId sample = run(client_->lookup_entry({}, leaf_, "sample")).value().id;
+  move_tree(scratch_);
+  remove_tree(sample, "result");
+  ASSERT_NE(run(client_->get_quotas({}, sample)).value().project_id, project_);
+  const ObjectId target = stays_in_project ? run_ : scratch_;
+  ASSERT_TRUE(run(client_->rename({}, moves_top ? lab_ : leaf_, moves_top ? "top" : "sample",
+                                  target, "moved", RenameMode::kReplace)));
+  ASSERT_TRUE(run(client_->rename({}, target, "moved", other, "moved", RenameMode::kReplace)));
+  wait_for_collection();
+  EXPECT_THAT(list_paths({"/other"}), IsEmpty());
+  ASSERT_TRUE(run(client_->rename({}, other, "moved", lab_, "back", RenameMode::kReplace)));
+  ASSERT_THAT(list_paths({"/lab"}), ElementsAre(testing::EndsWith("/result")));
+  ASSERT_TRUE(restore_paths({"/lab/back"}));
+  EXPECT_THAT(list_names(sample), ElementsAre("result"));
+  check_tree(cluster_);
+}
+
 TEST_F(MovedTreeTrashTest, EntryLeavesTheTrashOfTheFormerProject) {
   create_project(scratch_, "scratch");
   wait_for_collection();
@@ -765,6 +807,22 @@ TEST_F(TrashTest, TrashOutlivesItsProjectAndTheParentOfItsRoot) {
   ASSERT_TRUE(restore_paths({"/"}));
   EXPECT_EQ(read_path(path + "/run/deep/file"), "content");
   EXPECT_EQ(lookup_path(path + "/..").mode, 0700);
+}
+
+TEST_F(TrashTest, ProjectThatIsRemovedAfterTheSealedTreeAroundItKeepsItsFiles) {
+  const ObjectId top = create_directory(kRootId, "top", 1);
+  const ObjectId parent = create_directory(top, "parent", 2);
+  ASSERT_TRUE(run(client_->rename({}, kRootId, "lab", parent, "lab", RenameMode::kReplace)));
+  create_file(deep_, "file", "content");
+  ASSERT_TRUE(run(client_->seal_tree({}, top, nullptr)));
+  ASSERT_TRUE(run(client_->remove_sealed_tree({}, kRootId, "top")));
+  proto::ChangeProjectsRequest change;
+  change.set_remove_project(project_);
+  apply_change(change);
+  for (int count = 0; count < 5; ++count) wait_for_collection();
+  ASSERT_TRUE(restore_paths({fmt::format("/#{}/lab", to_underlying(parent))}, {"/lab"}));
+  EXPECT_EQ(read_path("/lab/run/deep/file"), "content");
+  check_tree(cluster_);
 }
 
 TEST_F(TrashTest, TrashOfAMovedDirectoryStaysInItsProject) {

@@ -1,0 +1,13 @@
+# A new partition kept no trash until its first report
+
+Named by an independent tester (a model), from the code.
+
+**Symptom.** A file that was created and removed in a partition that `add-server` had just added was freed without a trash entry. No quota applied there either.
+
+**Cause.** A leader learns both from the reply to its first usage report, 100 ms after its election or later.
+
+**Fix.** Until then it refuses a step that would give it the first object of a project whose policy it lacks, and the sender retries.
+
+**Cost.** While the control group is down, such a partition takes no first object of a project. A user's quota outside all projects still applies only after the report.
+
+**Test.** `FirstRemovalInANewPartitionIsKept`.
