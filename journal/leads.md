@@ -26,7 +26,7 @@ Independent testers (models) named these, and had no time for them. The fixes th
 - `sweep_chunks` deletes confirmed chunks. Try it with trashed and open, unlinked files, and during a second recovery.
 - Two truncations to zero that compete while their mounts reconnect unevenly. A fence's release on a full disk, and fences across a forced recovery.
 - A cut-off replica answers for sealed names without a leader. Try that with a revocation, a removal and a forced recovery.
-- A partition that `add-server` creates has no trash policy or quota until its first usage report.
+- Until the servers have emptied a removed sealed tree, `trash list` of a project omits earlier removals below it (seen twice). The repeat of a killed import once gave "name exists".
 - A repeated `fs seal` skips sealed files, so it may accept an outside hard link. Random partial recoveries left a `link_mismatch` and an `unsealed_entry`.
 - A killed restore's late requests may change its rerun's tree. One unreadable file ends a whole restore.
 - `/var/tmp` on a device-mapper or NBD disk that the mount backs is not recognized.
