@@ -1,6 +1,7 @@
 #include "metadata/service.h"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "base/error_table.h"
@@ -92,7 +93,10 @@ class PartitionReplica final : public Partition {
 
   ~PartitionReplica() override { stop_leader(); }
 
-  void load() override { state_.load(); }
+  void load() override {
+    state_.load();
+    record_session_expiry();
+  }
 
   void announce_commands(LogIndex first_index,
                          std::span<const std::string_view> commands) override {
@@ -115,6 +119,7 @@ class PartitionReplica final : public Partition {
     if (recycled_count != 0 && replica_.get_applying_term() == last_led_term_) {
       shard_.counters.numbers_recycled += recycled_count;
     }
+    if (command.has_expire_sessions()) record_session_expiry();
     record_truncation(command, applied);
     if (leader_) leader_->on_command_applied(applied);
     commands_.get_parser(index).forget_command();
@@ -142,6 +147,10 @@ class PartitionReplica final : public Partition {
     while (!effects.empty()) {
       const storage::Effect effect = storage::consume_effect(effects);
       has_header_changed |= effect.row == kHeaderRow;
+      if (effect.row.table == kSessionTable && effect.type == storage::Effect::Type::kErase &&
+          effect.column == kRecordColumn) {
+        record_session_expiry();
+      }
       state_.writers.observe_effect(effect);
     }
     if (has_header_changed) state_.header.load();
@@ -224,6 +233,13 @@ class PartitionReplica final : public Partition {
       truncations_.report_truncation(query.objects(0),
                                      *response.mutable_query()->mutable_get_attributes());
     }
+    // Like a lease, the value depends on the rates of clocks.
+    if (status.has_error(Error::kOutcomeUnknown) &&
+        protocol::are_leases_enabled(shard_.cluster_map)) {
+      response.set_session_retention_milliseconds(
+          (shard_.loop.get_monotonic_time() - last_session_expiry_time_) /
+          std::chrono::milliseconds(1));
+    }
     if (status.has_error(Error::kQuotaExceeded) && !request.accepts_quota_error()) {
       status = Error::kNoSpace;
     }
@@ -259,6 +275,8 @@ class PartitionReplica final : public Partition {
     }
   }
 
+  void record_session_expiry() { last_session_expiry_time_ = shard_.loop.get_monotonic_time(); }
+
   void stop_leader() {
     if (leader_) std::exchange(leader_, nullptr)->stop();
     state_.extents.get_snapshots() = {};
@@ -272,6 +290,8 @@ class PartitionReplica final : public Partition {
   RecentTruncations truncations_{shard_.loop};
   std::shared_ptr<Leader> leader_;
   Term last_led_term_ = 0;
+  // Or of the load of the state, which may follow any expiry.
+  runtime::MonotonicTime last_session_expiry_time_ = shard_.loop.get_monotonic_time();
   std::uint64_t previous_undo_count_ = 0;  // Before the last command.
 };
 

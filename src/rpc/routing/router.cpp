@@ -45,6 +45,13 @@ bool is_small_request(const proto::Request& request) {
   return !request.has_scan() && !(request.has_query() && protocol::is_bulk_query(request.query()));
 }
 
+// If so, a refusal for the session horizon shows that no earlier attempt of the call was executed.
+bool is_within_session_retention(const proto::Response& response, runtime::Duration call_age) {
+  constexpr int kClockRateMargin = 2;
+  return std::cmp_less(kClockRateMargin * (call_age / std::chrono::milliseconds(1) + 1),
+                       response.session_retention_milliseconds());
+}
+
 // A partition refuses a mutation that is stamped before its session horizon, which a wrong clock
 // may have moved ahead, and answers with that time. Only for a mutation that no server has
 // executed.
@@ -194,7 +201,8 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
       if (attempt->server && route.may_bypass_link) {
         route.round.has_failed_link |= record_link_state(*attempt->server, result.has_value());
       }
-      if (result && !route.may_be_applied && !route.is_restamped &&
+      if (result && !route.is_restamped &&
+          (!route.may_be_applied || is_within_session_retention(*result, profile.get_duration())) &&
           restamp_refused_mutation(*request, *result)) {
         hit_probe<"rpc.mutation_restamped">();
         route.is_restamped = true;

@@ -275,16 +275,20 @@ TEST_F(RouterTest, ServersWhoseAddressesWereReusedAreUnavailable) {
   EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kUnavailable));
 }
 
-// The horizon can be ahead of every right clock, but this mutation was never executed.
-using KnownIssueRouterTest = RouterTest;
-
-TEST_F(KnownIssueRouterTest, MutationBehindTheSessionHorizonFailsAfterALostAttempt) {
+TEST_F(RouterTest, MutationIsRestampedAfterALostAttemptIfNoSessionHasExpiredSince) {
   get_handler(1).set_error(Error::kInterrupted, 2);
-  get_handler(2).set_error(Error::kOutcomeUnknown);
-  get_handler(2).response.set_time(1000);
-  EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kOutcomeUnknown));
-  EXPECT_EQ(get_handler(2).requests.size(), 1)
-      << "the known issue is gone: replace this test and its entry";
+  get_handler(1).delay = 100ms;
+  ScriptedHandler& leader = get_handler(2);
+  leader.set_error(Error::kOutcomeUnknown);
+  leader.response.set_time(1000);
+  for (const std::uint64_t retention_milliseconds : {100, 60'000}) {
+    reset_router({});
+    leader.requests.clear();
+    leader.response.set_session_retention_milliseconds(retention_milliseconds);
+    EXPECT_THAT(call_leader(make_mutation()), fails_with(Error::kOutcomeUnknown));
+    EXPECT_EQ(leader.requests.back().mutation().id().first_send_time() == 1000,
+              retention_milliseconds > 100);
+  }
 }
 
 TEST_F(RouterTest, PinnedRouterAsksOnlyItsServer) {
