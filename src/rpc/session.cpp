@@ -74,6 +74,14 @@ bool is_permitted_after_removal(const proto::Request& request) {
          (request.has_restore_chunk() && !request.restore_chunk().allows_partial_result());
 }
 
+// With these an admin examines and recovers a cluster that has lost its majority.
+bool is_permitted_without_trust(const runtime::Principal& sender, const proto::Request& request) {
+  return sender.role == runtime::Role::kServer ||
+         (sender.role == runtime::Role::kAdmin &&
+          (request.has_get_cluster_map() || request.has_get_shard_status() ||
+           request.has_force_recovery()));
+}
+
 // Bounds the memory of a connection, and the size of a GetActivityReply.
 SharedClientDescription truncate_description(const proto::ClientDescription& client) {
   auto copy = std::make_shared<proto::ClientDescription>();
@@ -212,6 +220,26 @@ void Session::answer_hello(const proto::Hello& hello) {
   }
   if (!sender_ && hello.has_client()) client_ = truncate_description(hello.client());
   accepts_notifications_ = !sender_ && hello.accepts_notifications();
+  is_unregistered_writer_ = !sender_ && !hello.registers_writers() && !hello.has_client();
+}
+
+// No server would know of the writes that such a client buffers, so a rename could omit them.
+bool Session::limit_unregistered_writer(proto::Request& request) {
+  server_.unregistered_writer_time_ = frame_time_;
+  if (!server_.handler_.refuses_unregistered_writers()) return true;
+  // With a grant, it would open the file for writing without a request.
+  for (proto::LeaseRequest& lease : *request.mutable_leases()) lease.clear_accepts_grants();
+  runtime::Principal reader = peer_;
+  reader.is_read_only = true;
+  if (is_authorized(reader, request) &&
+      (request.query().get_attributes().access_mask() & kAccessWrite) == 0) {
+    return true;
+  }
+  constexpr std::string_view kCause =
+      "a client from before release 0.2.0 can only read; upgrade it";
+  if (std::exchange(server_.last_logged_refusal_, kCause) != kCause)
+    spdlog::warn("refused a change: {}", kCause);
+  return false;
 }
 
 // A call id is executed at most once. Otherwise an error such as kNotLeader, from one copy of a
@@ -224,6 +252,12 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   }
   highest_call_id_ = call_id;
   if (!is_authorized(peer_, request)) return send_error(call_id, Error::kNotPermitted);
+  if (!server_.handler_.is_trust_current(frame_time_) &&
+      !is_permitted_without_trust(peer_, request)) {
+    return send_error(call_id, Error::kNotLeader);
+  }
+  if (is_unregistered_writer_ && !limit_unregistered_writer(request))
+    return send_error(call_id, Error::kNotPermitted);
   // The sender may be forwarding for a client, which retries at another server after this error.
   if (is_peer_removed() && !is_permitted_after_removal(request)) {
     return send_error(call_id, Error::kNotLeader);

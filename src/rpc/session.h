@@ -44,6 +44,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] bool is_peer_removed() const;
   void answer_hello(const proto::Hello& hello);
   void admit_request(proto::Request& request, std::size_t frame_bytes);
+  // Returns false if `request` is refused.
+  [[nodiscard]] bool limit_unregistered_writer(proto::Request& request);
   static Task<void> run_request(std::shared_ptr<Session> session, proto::Request request,
                                 std::size_t charged_bytes, std::size_t frame_bytes);
   void send_result(std::uint64_t call_id, proto::Response& response, runtime::MonotonicTime now);
@@ -67,6 +69,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::optional<Endpoint> sender_;  // Empty for a client.
   SharedClientDescription client_;
   bool accepts_notifications_ = false;
+  bool is_unregistered_writer_ = false;
   runtime::Timer handshake_timer_;
   runtime::Timer pause_timer_;  // Pending while receipt is paused.
 

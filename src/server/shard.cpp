@@ -26,6 +26,9 @@
 namespace tetherfs::server {
 namespace {
 
+// An idle client asks a server for the map every 30 s.
+constexpr runtime::Duration kUnregisteredWriterTimeout = std::chrono::minutes(10);
+
 template <typename Service>
 Dispatcher::Handler make_handler(Service& service) {
   return std::bind_front(&Service::handle_request, &service);
@@ -69,9 +72,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                     {.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
                     router_, options.bulk_pool),
       transfer_loop_(runtime.shards[identity.endpoint.shard].transfer_loop != nullptr
-                         ? std::make_unique<TransferLoop>(runtime.shards[identity.endpoint.shard],
-                                                          identity, shared.find_relay,
-                                                          router_.get_cluster_map(), options)
+                         ? std::make_unique<TransferLoop>(
+                               runtime.shards[identity.endpoint.shard], identity, shared.find_relay,
+                               shared.trust_lease, router_.get_cluster_map(), options)
                          : nullptr),
       dispatcher_(loop_, pool_, router_, identity, options.forward_timeout,
                   OffloadPolicy(loop_, shared.request_counts, identity.endpoint.shard,
@@ -138,6 +141,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   if (identity.endpoint.shard == 0) {
     tasks_.spawn(watch_disks(loop_, shared.disks, runtime));
     tasks_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
+    tasks_.spawn(shared.trust_lease.renew_periodically(loop_, router_, identity.endpoint.server));
     if (runtime.is_store_verifiable) {
       tasks_.spawn(
           restart_after_latent_corruption(loop_, pool_, router_, identity.endpoint.server));
@@ -367,6 +371,10 @@ bool Shard::is_server_removed(ServerId server) const {
   return protocol::is_server_removed(cluster_map_, server);
 }
 
+bool Shard::refuses_unregistered_writers() const {
+  return protocol::refuses_unregistered_writers(cluster_map_);
+}
+
 void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {
   shared_.disks.follow_cluster_map(*cluster_map, identity_.endpoint.server);
   map_publisher_.publish_map(*cluster_map);
@@ -397,6 +405,9 @@ proto::ShardStatus Shard::get_status() const {
   *status.mutable_history() = cluster_map_.history();
   status.set_awaits_map_confirmation(needs_confirmation(*router_.get_cluster_map()));
   status.set_map_version(cluster_map_.version());
+  status.set_has_unregistered_writers(loop_.get_monotonic_time() <
+                                      rpc_server_.get_unregistered_writer_time() +
+                                          kUnregisteredWriterTimeout);
   status.set_loop_delay_percent(replicas_.get_loop_monitor().get_lasting_delay_percent());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
   status.set_has_store_corruption(has_latent_corruption());

@@ -27,6 +27,7 @@ proto::Envelope make_hello(const Identity& identity, ServerId expected_server) {
   hello.set_max_protocol_version(kMaxProtocolVersion);
   hello.set_file_system_id(identity.file_system_id);
   hello.set_expected_server(to_underlying(expected_server));
+  hello.set_registers_writers(true);
   if (identity.client) *hello.mutable_client() = *identity.client;
   if (identity.endpoint) {
     hello.set_sender_server(to_underlying(identity.endpoint->server));

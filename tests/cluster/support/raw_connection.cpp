@@ -81,9 +81,10 @@ void RawConnection::send_bytes(std::string_view bytes) {
   }
 }
 
-std::string RawConnection::send_hello(std::optional<rpc::Endpoint> sender) {
+std::string RawConnection::send_hello(std::optional<rpc::Endpoint> sender, bool registers_writers) {
   proto::Envelope hello = rpc::make_hello({to_underlying(file_system_), sender}, ServerId{1});
   hello.mutable_hello()->set_accepts_notifications(true);  // Servers otherwise give no grants.
+  hello.mutable_hello()->set_registers_writers(registers_writers);
   send_bytes(make_frame(hello.SerializeAsString()));
   const std::optional<proto::Envelope> reply = receive_envelope();
   return reply ? reply->hello_reply().refusal() : "closed: " + session_->get_refusal();

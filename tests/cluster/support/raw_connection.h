@@ -30,7 +30,7 @@ class RawConnection {
   // The server may close the connection before it has read everything.
   void send_bytes(std::string_view bytes);
   // Returns the server's refusal, or "".
-  std::string send_hello(std::optional<rpc::Endpoint> sender = {});
+  std::string send_hello(std::optional<rpc::Endpoint> sender = {}, bool registers_writers = true);
   // Returns nothing if the server closes the connection instead of answering.
   [[nodiscard]] std::optional<proto::Response> send_request(const proto::Request& request);
   [[nodiscard]] std::optional<proto::Response> receive_response();
