@@ -26,4 +26,6 @@ The cost: LMDB and SQLite's WAL mode fail on a host that was upgraded before the
 A mount that still runs 42d504e keeps that release's defect. If it has modified pages, or is cut off before its first report, it sends nothing. A server sees the same
 messages whether or not the bytes exist, so it would have to refuse every rename while such a mount may run. It cannot know that either, since a cut-off mount has no connection.
 
+Refusing its requests does not help while it runs: its open descriptors go on accepting bytes, which could then never be stored. The servers therefore [refuse such clients](bugs/earlier-mount-writes-unregistered.md) only once the last one has gone.
+
 `make test-upgrade` runs a rolling upgrade under mounts of both releases.
