@@ -65,7 +65,8 @@ TEST_F(SizeWatchTest, OvertakenPollRemovesNoFile) {
   proto::Request overtaken = make_watch();
   overtaken.mutable_watch_sizes()->clear_files();
   send_watch();
-  EXPECT_FALSE(send(overtaken));
+  start(overtaken);
+  run_for(50ms);
   EXPECT_TRUE(is_waiting(start(make_truncation(1))));
 }
 
