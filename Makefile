@@ -83,10 +83,9 @@ test-demos: demo
 	scripts/demo.sh build/release/tetherfs --library
 
 # The kernel contract tests and the main mount tests, on Debian's kernel under software emulation.
-test-debian-kernel:
-	@scripts/install_packages.sh emulation
+test-debian-kernel: test-packages
 	cmake --preset release -DTETHERFS_BUILD_TESTS=ON --log-level=WARNING
-	cmake --build build/release -j $(JOBS) --target cluster_test kernel_contract_test
+	cmake --build build/release -j $(JOBS) --target tetherfs cluster_test kernel_contract_test
 	scripts/test_on_debian_kernel.sh build/release
 
 # A rolling upgrade from each of these releases, which are built once from the git history.

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# Usage: install_packages.sh build|profile|package|test|emulation
+# Usage: install_packages.sh build|profile|package|test
 # Installs those Debian 12 packages for building, and for packaging or testing, that are missing.
-# "emulation" adds those that test_on_debian_kernel.sh needs.
 set -euo pipefail
 
 packages=(
@@ -15,20 +14,17 @@ case "${1:-}" in
   build) ;;
   profile) packages+=(libclang-rt-19-dev llvm-19) ;;
   package) packages+=("${packaging_packages[@]}") ;;
-  emulation)
-    packages+=(busybox-static cpio qemu-system-x86)
-    ;&
   test)
     packages+=(
       binutils clang-format-19 clang-tidy-22 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
       attr bwa gcc git librapidcheck-dev rsync samtools snakemake shellcheck spin sqlite3 xz-utils
-      btrfs-progs e2fsprogs netbase xfsprogs
+      btrfs-progs e2fsprogs netbase xfsprogs busybox-static cpio qemu-system-x86
       flake8 mypy python3-fsspec python3-pandas python3-pytest
       "${packaging_packages[@]}" groff-base curl prometheus
     )
     ;;
   *)
-    echo "usage: $0 build|profile|package|test|emulation" >&2
+    echo "usage: $0 build|profile|package|test" >&2
     exit 2
     ;;
 esac

@@ -17,14 +17,22 @@ if (($# < 1 || $# > 2)); then
   exit 2
 fi
 build_directory=$(realpath "$1")
-filter=${2:-$(grep -v '^#' "$(dirname "$0")/../tests/cluster/main_mount_tests.txt" | paste -sd:)}
+main_tests=$(grep -v '^#' "$(dirname "$0")/../tests/cluster/main_mount_tests.txt" | paste -sd:)
+# Under emulation, these take long enough to approach the timeout of a mount's watchdog.
+slow_tests=MountMappedStoreTest.StoreKeepsAnAppendThatOverlapsTheOpen
+slow_tests+=:MountMappedStoreTest.EvictingManyFilesStartsFewThreads
+slow_tests+=:MountMappedStoreTest.OpenDoesNotCommitEachModifiedPage
+slow_tests+=":Sizes/MountFileTest.*/1"
+filter=${2:-$main_tests-$slow_tests}
 cache_directory=$build_directory/debian-kernel
-timeout_seconds=7200
+timeout_seconds=2400
 # With norandmaps, QEMU translates the code of a program once instead of once per process. Without
 # tsc=reliable, each clock_gettime(2) reads an emulated device.
 kernel_parameters="console=ttyS0 panic=-1 mitigations=off norandmaps tsc=reliable no_timer_check"
 # The guest's own calibration fails on a loaded machine.
 kernel_parameters+=" tsc_early_khz=$(awk '/^bogomips/ { print int($3 * 500); exit }' /proc/cpuinfo)"
+# QEMU emulates this instruction so slowly that AES-GCM is five times as fast without it.
+cpu_model=max,pclmulqdq=off
 memory_gib=${MEMORY_GIB:-64}
 cpu_count=${CPU_COUNT:-4}
 guest_count=${GUEST_COUNT:-$((($(nproc) + cpu_count - 1) / cpu_count))}
@@ -32,6 +40,8 @@ guest_count=${GUEST_COUNT:-$((($(nproc) + cpu_count - 1) / cpu_count))}
 # Sets kernel_directory.
 unpack_kernel() {
   local package
+  # A mirror drops the kernel package that an old index names.
+  ((EUID != 0)) || apt-get --quiet update
   package=$(apt-cache depends linux-image-amd64 | awk '$1 == "Depends:" { print $2; exit }')
   if [[ -z $package ]]; then
     echo "apt knows no package linux-image-amd64: run apt-get update on Debian for amd64" >&2
@@ -89,7 +99,7 @@ EOF
 
 # Usage: run_guest MODE INDEX. The kernel passes unknown parameters to init as its environment.
 run_guest() {
-  timeout --foreground "$timeout_seconds" qemu-system-x86_64 -accel tcg,thread=multi -cpu max \
+  timeout --foreground "$timeout_seconds" qemu-system-x86_64 -accel tcg,thread=multi -cpu "$cpu_model" \
     -object "memory-backend-ram,id=memory,size=${memory_gib}G,reserve=off" \
     -machine memory-backend=memory -m "${memory_gib}G" \
     -smp "$cpu_count" -nic none -display none -monitor none -serial stdio -no-reboot \
@@ -119,6 +129,7 @@ for mode in ${PREEMPTION_MODES:-voluntary full}; do
   if run_guests "$mode"; then
     echo "preempt=$mode: passed"
   else
+    grep --no-filename --after-context=12 -E ': Failure|Kernel panic' "$cache_directory/preempt-$mode"-*.log >&2 || true
     echo "preempt=$mode: failed, see $cache_directory/preempt-$mode-*.log" >&2
     status=1
   fi

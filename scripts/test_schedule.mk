@@ -4,7 +4,7 @@
 MAKEFLAGS += --jobs=2
 
 FOREGROUND_STEPS = build-release test-release test-demos test-planted test-upgrade test-asan \
-                   test-sanitized-mounts test-tsan
+                   test-sanitized-mounts test-tsan test-debian-kernel
 BACKGROUND_STEPS = lint build-planted build-previous-release build-asan build-tsan
 
 .PHONY: all $(FOREGROUND_STEPS) $(BACKGROUND_STEPS)
@@ -18,6 +18,9 @@ test-upgrade: test-planted build-previous-release
 test-asan: test-upgrade build-asan
 test-sanitized-mounts: test-asan
 test-tsan: test-sanitized-mounts build-tsan
+# The emulated guests need every core, so they follow the last build.
+test-debian-kernel: test-tsan
+test-debian-kernel: export PREEMPTION_MODES ?= voluntary
 
 build-planted: lint
 build-previous-release: build-planted
