@@ -4,10 +4,12 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include <absl/cleanup/cleanup.h>
 
 #include "base/planted_bug.h"
+#include "runtime/when_all.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
@@ -35,6 +37,10 @@ bool can_write_through_pages(const Services& services, const Inode& inode) {
 bool has_announced_write(const Services& services, const Inode& inode, runtime::Duration max_age) {
   return can_write_through_pages(services, inode) && inode.has_capability_read &&
          services.get_time() < inode.capability_read_time + max_age;
+}
+
+Task<void> detach_inner_page(Services& services, InodePointer inode, std::uint64_t index) {
+  co_await detach_page(services, std::move(inode), index);
 }
 
 Task<void> detach_and_notify(Services& services, InodePointer inode, std::uint64_t index,
@@ -124,6 +130,14 @@ Task<void> evict_stale_pages(Services& services, OpenFile& descriptor, std::uint
     if (offset > inode->size.get_recorded() && index * page_bytes < offset)
       stale_pages.insert(index);
   }
+  // Each eviction takes an iteration of the event loop, which other writers can make slow.
+  std::vector<Task<void>> evictions;
+  std::erase_if(stale_pages, [&](std::uint64_t index) {
+    if (index == last_index || inode->padded_pages.contains(index)) return false;
+    evictions.push_back(detach_inner_page(services, inode, index));
+    return true;
+  });
+  co_await runtime::when_all(services.loop, std::move(evictions));
   for (const std::uint64_t index : stale_pages) {
     if (inode->padded_pages.contains(index)) {
       if (co_await evict_unreferenced_page(services, inode, index)) continue;

@@ -204,12 +204,6 @@ Task<void> WriteBuffer::upload(SealedBlock& sealed) {
         session_.prefers_inline_writes(get_partition(file_))) {
       sealed.block.max_inline_bytes = kMaxInlineWriteBytes;
     }
-    // One block per file waits for the window, so that no file waits for another's whole buffer.
-    if (!sealed.block.is_inline()) {
-      const runtime::FifoMutex::Guard guard = co_await upload_mutex_.lock();
-      co_await session_.get_upload_window(sealed.block.data.size())
-          .wait_for_capacity(runtime::kNoDeadline);
-    }
     sealed.upload_status =
         co_await upload_block(session_, file_, sealed.block, runtime::kNoDeadline);
   } else {

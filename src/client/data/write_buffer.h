@@ -12,7 +12,6 @@
 #include "client/data/dirty_ranges.h"
 #include "client/data/write_services.h"
 #include "client/notifier.h"
-#include "runtime/fifo_mutex.h"
 #include "runtime/task_scope.h"
 
 namespace tetherfs::proto {
@@ -152,7 +151,6 @@ class WriteBuffer {
   std::size_t byte_count_ = 0;
   std::uint64_t end_offset_ = 0;
   Timestamp last_write_time_;
-  runtime::FifoMutex upload_mutex_{session_.get_loop()};
   runtime::TaskScope uploads_;
 };
 
