@@ -37,8 +37,7 @@ Both were measured at a load of 70 on 32 cores. New files also share the [remain
 | Remember a caller's heap | Chosen. Each `READ` had gone to a thread that checks whether its buffer is a [shared mapping](limit-pinned-pages.md). For SQLite, one in 50 now does |
 | Read `/proc/PID/pagemap` on the event loop | Rejected. It takes the caller's `mmap` lock, whose holder may wait for the daemon |
 
-The remembered heap is dropped when the size of the process's shared and read-only mappings changes, which `/proc/PID/statm` gives without a lock. To defeat that, a program must map a file over
-its own heap and remove a mapping of the same size between two reads.
+The remembered heap was dropped when the size of the process's shared and read-only mappings changed. A program could defeat that, so [it was removed](bugs/mapped-buffer-taken-for-private.md).
 
 ## Measurements
 

@@ -253,17 +253,6 @@ SystemCall read_system_call(pid_t thread) {
   return {.is_running = true};
 }
 
-std::optional<std::uint64_t> read_non_data_page_count(pid_t thread) {
-  constexpr std::size_t kMaxLineBytes = 160;
-  thread_local ProcFileCache files("statm");
-  std::string line = files.read_file(thread, kMaxLineBytes);
-  std::array<std::uint64_t, 6> page_counts{};  // From the total to that of data and stacks.
-  char* rest = line.data();
-  for (std::uint64_t& count : page_counts) count = std::strtoull(rest, &rest, /*base=*/10);
-  if (page_counts.back() == 0) return std::nullopt;
-  return page_counts.front() - page_counts.back();
-}
-
 std::optional<bool> parse_permission_check(std::string_view stack) {
   if (stack.find(" fuse_getattr+") != std::string_view::npos) return false;
   if (stack.find(" fuse_permission+") != std::string_view::npos) return true;

@@ -55,8 +55,6 @@ struct SystemCall {
 [[nodiscard]] SystemCall parse_system_call(const std::string& line);
 // Never blocks. Returns an unknown call if the daemon may not trace `thread`.
 [[nodiscard]] SystemCall read_system_call(pid_t thread);
-// Returns the size of the mappings of `thread` that are shared or not writable. Never blocks.
-[[nodiscard]] std::optional<std::uint64_t> read_non_data_page_count(pid_t thread);
 
 // `stack` is the content of /proc/TID/stack. Returns whether it shows a permission check or a
 // stat(2), or nothing for neither.

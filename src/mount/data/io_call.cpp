@@ -19,6 +19,7 @@
 #include <fmt/core.h>
 
 #include "mount/data/caller_memory.h"
+#include "mount/data/io_uring_reads.h"
 #include "mount/threads/thread_progress.h"
 #include "runtime/file_descriptor.h"
 
@@ -31,18 +32,14 @@ constexpr int kMaxCopyAttempts = 100;
 // Each upcall of an io_submit(2) reads all of its requests.
 constexpr std::size_t kMaxAsyncRequestCount = IOV_MAX;
 
+// The list of mappings is faster for a larger buffer.
+constexpr std::size_t kMaxInspectedBufferBytes = std::size_t{16} << 20;
+
 // The buffers of a read, and the offset in the file of their first byte, unless the call has it.
 struct ReadRequest {
   std::vector<AddressRange> buffers;
   std::optional<std::uint64_t> offset{};
 };
-
-std::vector<AddressRange> read_io_vector(pid_t thread, std::uintptr_t address, std::size_t count) {
-  std::vector<AddressRange> buffers(std::min<std::size_t>(count, IOV_MAX));
-  const AddressRange vector{address, buffers.size() * sizeof(iovec)};
-  if (transfer_bytes(process_vm_readv, thread, vector, buffers.data()) != 0) buffers.clear();
-  return buffers;
-}
 
 std::vector<AddressRange> list_buffers(pid_t thread, const SystemCall& call) {
   const std::uintptr_t address = call.arguments[1];
@@ -53,17 +50,24 @@ std::vector<AddressRange> list_buffers(pid_t thread, const SystemCall& call) {
   return read_io_vector(thread, address, count);
 }
 
-// Much faster than list_shared_mappings. A buffer is one object, so its first page decides.
+// Much faster than list_shared_mappings. A page that a READ has pinned is present unless it has
+// been evicted.
 bool are_buffers_private(pid_t thread, const std::vector<AddressRange>& buffers) {
   constexpr std::uint64_t kPresentBit = std::uint64_t{1} << 63;
   constexpr std::uint64_t kFilePageBit = std::uint64_t{1} << 61;
   const runtime::FileDescriptor pages(
       open(fmt::format("/proc/{}/pagemap", thread).c_str(), O_RDONLY | O_CLOEXEC));
   return std::ranges::all_of(buffers, [&](const AddressRange& buffer) {
-    std::uint64_t entry = 0;
-    const auto offset = static_cast<off_t>(buffer.address / getpagesize() * sizeof entry);
-    return pread(pages.get(), &entry, sizeof entry, offset) > 0 &&
-           (entry & (kPresentBit | kFilePageBit)) == kPresentBit;
+    if (buffer.length > kMaxInspectedBufferBytes) return false;
+    const std::uintptr_t first_page = buffer.address / getpagesize();
+    std::vector<std::uint64_t> entries(
+        (buffer.address % getpagesize() + buffer.length + getpagesize() - 1) / getpagesize());
+    const std::size_t byte_count = entries.size() * sizeof(std::uint64_t);
+    const auto offset = static_cast<off_t>(first_page * sizeof(std::uint64_t));
+    return std::cmp_equal(pread(pages.get(), entries.data(), byte_count, offset), byte_count) &&
+           std::ranges::all_of(entries, [](std::uint64_t entry) {
+             return (entry & (kPresentBit | kFilePageBit)) == kPresentBit;
+           });
   });
 }
 
@@ -147,6 +151,48 @@ std::optional<ReadRequest> find_async_read(pid_t thread, const SystemCall& call,
   return requests.empty() ? ReadRequest{} : to_read_request(thread, requests.back());
 }
 
+// A queue reuses its slots in order, so it keeps no request that is older than an overwritten one.
+// Returns nothing if the request is uncertain, and any reads into a mapping of `mapped_device`.
+std::optional<ReadRequest> find_io_uring_read(pid_t thread, ObjectId file, std::uint64_t offset,
+                                              std::optional<dev_t> mapped_device) {
+  const std::vector<SharedMapping> mappings = list_shared_mappings(thread);
+  if (std::ranges::all_of(mappings, &SharedMapping::is_io_uring)) return ReadRequest{};
+  const auto get_base_address = [](const ReadRequest& read) {
+    return read.buffers.front().address - read.offset.value();
+  };
+  const auto get_end_address = [](const ReadRequest& read) {
+    return read.buffers.front().address + read.buffers.front().length;
+  };
+  std::optional<ReadRequest> request;
+  bool is_ambiguous = false;
+  bool has_mapped_candidate = false;
+  bool has_mapped_read = false;
+  for (const QueuedRead& queued : list_queued_reads(thread, mappings, file, offset)) {
+    const ReadRequest read{queued.buffers, queued.offset};
+    const bool is_mapped = mapped_device && has_buffer_on_device(read, mappings, *mapped_device);
+    has_mapped_read |= is_mapped;
+    if (!queued.may_cover_offset) continue;
+    has_mapped_candidate |= is_mapped;
+    is_ambiguous = is_ambiguous || !read.offset ||
+                   (request && get_base_address(*request) != get_base_address(read));
+    // The bytes of a READ have the same addresses for each, and the last to end covers them.
+    if (!is_ambiguous && (!request || get_end_address(read) > get_end_address(*request)))
+      request = read;
+  }
+  if (request && !is_ambiguous) return request;
+  if (is_ambiguous ? has_mapped_candidate : has_mapped_read) return std::nullopt;
+  return ReadRequest{};
+}
+
+std::optional<ReadRequest> find_read(pid_t thread, const SystemCall& call, ObjectId file,
+                                     std::uint64_t offset, std::optional<dev_t> mapped_device) {
+  if (call.number == SYS_io_submit)
+    return find_async_read(thread, call, file, offset, mapped_device);
+  if (is_io_uring_call(thread, call))
+    return find_io_uring_read(thread, file, offset, mapped_device);
+  return ReadRequest{list_buffers(thread, call)};
+}
+
 int merge_append_flags(std::uintptr_t call_flags, int descriptor_flags) {
   if ((call_flags & RWF_APPEND) != 0) return descriptor_flags | O_APPEND;
   return (call_flags & kNoAppendFlag) != 0 ? descriptor_flags & ~O_APPEND : descriptor_flags;
@@ -212,14 +258,13 @@ bool is_io_uring_call(pid_t thread, const SystemCall& call) {
 }
 
 bool may_have_mapped_buffer(pid_t thread, const SystemCall& call) {
-  return call.number == SYS_io_submit || !are_buffers_private(thread, list_buffers(thread, call));
+  return call.number == SYS_io_submit || is_io_uring_call(thread, call) ||
+         !are_buffers_private(thread, list_buffers(thread, call));
 }
 
 int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file, std::uint64_t offset,
                           std::string_view data, std::optional<dev_t> mapped_device) {
-  const auto request = call.number == SYS_io_submit
-                           ? find_async_read(thread, call, file, offset, mapped_device)
-                           : ReadRequest{list_buffers(thread, call)};
+  const auto request = find_read(thread, call, file, offset, mapped_device);
   if (!request) return EINVAL;
   const std::vector<AddressRange>& buffers = request->buffers;
   if (are_buffers_private(thread, buffers)) return 0;

@@ -124,8 +124,7 @@ Task<Result<void>> CallerInspector::copy_to_mapped_buffer(pid_t thread, ObjectId
                                                           std::string_view data,
                                                           std::optional<dev_t> mapped_device) {
   const SystemCall call = co_await wait_for_system_call(loop_, thread);
-  if (!call.number || heaps_.contains_buffer(thread, call)) co_return {};
-  if (heaps_.record_miss(thread)) co_await refresh_heap(thread);
+  if (!call.number && !is_io_uring_call(thread, call)) co_return {};
   const auto inspect_buffers = [=] { return may_have_mapped_buffer(thread, call) ? 1 : 0; };
   if (co_await workers_.start(inspect_buffers) == 0) co_return {};
   auto copy_data = [=, bytes = std::string(data)] {
@@ -133,18 +132,6 @@ Task<Result<void>> CallerInspector::copy_to_mapped_buffer(pid_t thread, ObjectId
   };
   if (co_await workers_.start(std::move(copy_data)) != 0) co_return Error::kUnavailable;
   co_return {};
-}
-
-Task<void> CallerInspector::refresh_heap(pid_t thread) {
-  const auto non_data_page_count = read_non_data_page_count(thread);
-  if (!non_data_page_count) co_return;
-  const auto range = std::make_shared<AddressRange>();
-  const auto read_range = [range, thread] {
-    *range = read_heap_range(thread).value_or(AddressRange());
-    return 0;
-  };
-  co_await workers_.start(read_range);
-  heaps_.store_heap(thread, {*range, *non_data_page_count});
 }
 
 // Those files of /proc wait for an execve(2), whose close(2) may wait for the caller's upcall.

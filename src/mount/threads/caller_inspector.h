@@ -8,7 +8,6 @@
 #include <string_view>
 #include <vector>
 
-#include "mount/data/heap_cache.h"
 #include "mount/data/worker_pool.h"
 #include "mount/device/reply_writer.h"
 #include "mount/threads/thread_progress.h"
@@ -36,14 +35,12 @@ class CallerInspector {
                                            std::optional<dev_t> mapped_device);
 
  private:
-  Task<void> refresh_heap(pid_t thread);
   // Runs `predicate`, which reads /proc, on a worker thread. Returns false after 5 s.
   Task<bool> evaluate_predicate(std::function<bool()> predicate);
 
   runtime::EventLoop& loop_;
   WorkerPool& workers_;
   const ReplyWriter& replies_;
-  HeapCache heaps_;
   const bool has_own_proc_ = has_own_proc_file_system();
 };
 

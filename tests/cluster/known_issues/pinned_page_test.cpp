@@ -3,9 +3,11 @@
 #include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 #include <sys/vfs.h>
 
 #include <array>
+#include <cstring>
 #include <future>
 
 #include "cluster/known_issues/known_issue.h"
@@ -20,6 +22,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+bool has_readable_io_uring_queues() {
+  utsname system{};
+  return uname(&system) == 0 && strverscmp(system.release, "6.10") >= 0;
+}
+
 class KnownIssuePinnedPageTest : public MountTest {
  protected:
   void SetUp() override {
@@ -33,8 +40,8 @@ class KnownIssuePinnedPageTest : public MountTest {
 
   // `read_page` must pin the mapped page, and then send an upcall to the mount `b`. Its daemon
   // stays stopped until `evict_page` has returned.
-  void expect_lost_read(const std::function<void()>& read_page,
-                        const std::function<void()>& evict_page) {
+  void read_during_eviction(const std::function<void()>& read_page,
+                            const std::function<void()>& evict_page) {
     mapping->store(old_page);  // Pinning the page then needs no upcall.
     std::future<void> reader;
     {
@@ -45,19 +52,26 @@ class KnownIssuePinnedPageTest : public MountTest {
     }
     reader.get();
     ASSERT_EQ(mapping->sync(), 0);
+  }
+
+  void expect_lost_read(const std::function<void()>& read_page) {
+    ASSERT_NO_FATAL_FAILURE(read_during_eviction(read_page, [&] { map_output_again(); }));
     expect_known_issue(read_content(b / "output").starts_with(old_page),
                        "a read into a shared mapping leaves the old bytes");
   }
 
-  void expect_lost_io_uring_read(const std::function<void()>& evict_page) {
-    if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
-    write_text_file(b / "input", std::string(page_size, 'x'));
+  void expect_stored_io_uring_read(const std::function<void()>& evict_page) {
+    if (!has_io_uring() || !has_readable_io_uring_queues())
+      GTEST_SKIP() << "requires io_uring and Linux 6.10";
+    const std::string new_page(page_size, 'x');
+    write_text_file(b / "input", new_page);
     const FileDescriptor input = open_file(b / "input", O_RDONLY);
     // The first request on a mount sends a POLL before it pins its buffer.
     ASSERT_EQ(run_io_uring(IORING_OP_READ, input, std::vector<char>(1)), 1);
-    expect_lost_read(
+    read_during_eviction(
         [&] { EXPECT_EQ(run_io_uring(IORING_OP_READ, input, mapping->get_bytes()), page_size); },
         evict_page);
+    EXPECT_TRUE(read_content(b / "output").starts_with(new_page));
   }
 
   void map_output_again() const { const SharedMapping second_mapping(output, 1); }
@@ -68,11 +82,13 @@ class KnownIssuePinnedPageTest : public MountTest {
   std::optional<SharedMapping> mapping;
 };
 
-TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain) {
-  expect_lost_io_uring_read([&] { map_output_again(); });
+using MountPinnedPageTest = KnownIssuePinnedPageTest;
+
+TEST_F(MountPinnedPageTest, IoUringReadIntoAMappingSurvivesAnotherMapping) {
+  expect_stored_io_uring_read([&] { map_output_again(); });
 }
 
-TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostAtAStatAfterARemoteAppend) {
+TEST_F(MountPinnedPageTest, IoUringReadIntoAMappingSurvivesAStatAfterARemoteAppend) {
   ASSERT_EQ(mapping->get_bytes(), old_page);
   ASSERT_EQ(try_write(open_file(b / "output", O_WRONLY | O_APPEND), "b"), 0);
   // A poll raises the size, and defers the eviction.
@@ -80,7 +96,39 @@ TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostAtAStatAfterARemot
     int byte_count = 0;
     return ioctl(output.get(), FIONREAD, &byte_count) == 0 && byte_count > getpagesize();
   }));
-  expect_lost_io_uring_read([&] { EXPECT_EQ(fs::file_size(a / "output"), page_size + 1); });
+  expect_stored_io_uring_read([&] { EXPECT_EQ(fs::file_size(a / "output"), page_size + 1); });
+}
+
+TEST_F(MountPinnedPageTest, UncertainIoUringReadFailsOnlyIfItMayBeIntoAMapping) {
+  if (!has_io_uring() || !has_readable_io_uring_queues())
+    GTEST_SKIP() << "requires io_uring and Linux 6.10";
+  write_text_file(a / "input", "x");
+  const FileDescriptor input = open_file(a / "input", O_RDONLY);
+  const auto read_vector = [&](char* address) {
+    const iovec part{address, 1};
+    // The length of such a request is the number of buffers.
+    return run_io_uring(IORING_OP_READV, input, {reinterpret_cast<const char*>(&part), 1}, 0, 0,
+                        /*uses_worker=*/true);
+  };
+  ASSERT_EQ(mapping->get_bytes(), old_page);
+  char private_byte = 0;
+  EXPECT_EQ(read_vector(&private_byte), 1);
+  EXPECT_EQ(read_vector(mapping->get_address()), -EIO);
+}
+
+TEST_F(MountPinnedPageTest, ReadIntoAMappingBehindPrivateMemorySurvivesAnotherMapping) {
+  const std::string new_pages(2 * page_size, 'x');
+  write_text_file(b / "input", new_pages);
+  const FileDescriptor input = open_file(b / "input", O_RDONLY);
+  auto* const buffer = static_cast<char*>(
+      mmap(nullptr, 2 * page_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  ASSERT_NE(mmap(buffer + page_size, page_size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+                 output.get(), 0),
+            MAP_FAILED);
+  read_during_eviction([&] { EXPECT_EQ(read(input.get(), buffer, 2 * page_size), 2 * page_size); },
+                       [&] { map_output_again(); });
+  munmap(buffer, 2 * page_size);
+  EXPECT_TRUE(read_content(b / "output") == new_pages.substr(page_size));
 }
 
 TEST_F(KnownIssuePinnedPageTest, DirectReadOfALocalFileIsLostWhenTheOutputIsMappedAgain) {
@@ -95,8 +143,7 @@ TEST_F(KnownIssuePinnedPageTest, DirectReadOfALocalFileIsLostWhenTheOutputIsMapp
   const SharedMapping blocker(open_file(b / "blocker", O_RDWR), page_size);
   const std::array parts{iovec{mapping->get_address(), page_size},
                          iovec{blocker.get_address(), page_size}};
-  expect_lost_read([&] { EXPECT_EQ(readv(input.get(), parts.data(), 2), 2 * page_size); },
-                   [&] { map_output_again(); });
+  expect_lost_read([&] { EXPECT_EQ(readv(input.get(), parts.data(), 2), 2 * page_size); });
 }
 
 }  // namespace
