@@ -20,17 +20,25 @@ sends no further upcall that could fail. If it never does, no append is visible 
 
 A page that is still cached has the same problem if it is mapped or in a pipe: its reference count is raised for any time, so the wait for a reader needs a timeout.
 
-A truncation on the same mount zeroes the end of the new last page in place, also while a reader copies it. The daemon first detaches that page, but cannot if it is
-modified, because the kernel blocks write-back during the `SETATTR`. A store sends no upcall, so each page counts as modified while an `O_RDWR` descriptor is open.
+A truncation on the same mount zeroes the end of the new last page in place. The daemon [detaches that page first](bugs/truncation-zeroes-page-of-reader.md).
 
 Refusing to cache a partial page would fail every mapping and every `sendfile` of a file whose size is not a multiple of the page size.
 
 **What is done.** [Rule K2](kernel-rules.md) evicts the padded page at a moment without references where it can, and waits for each thread that `/proc` shows and that has opened
-a descriptor or sent an upcall through one. From Linux 6.6, `read` bypasses the cache for small files, for files with a registered writer and for callers in another PID namespace.
+a descriptor or sent an upcall through one. From Linux 6.6, `read` bypasses the cache.
 
 A wait for every runnable thread of the host would also cover a thread that only shares a descriptor. But one throttled job would then stall each growth, and other PID namespaces
 and local truncations would remain.
 
 A [size lease](size-leases.md) does not help. It keeps the lowered size true, but the daemon still cannot tell when the last reference to the dropped page is gone.
 
-**Tests.** `ReaderThatIsBlockedDuringATruncationGetsZeros`, and in `tests/kernel_contract`, `ShrinkingDropsReferencedPagesBeyondSize`.
+**At any cost in speed.** These were decided from the source of Linux 6.1 and 6.12, and not built.
+
+| Option | Why it is no fix |
+| --- | --- |
+| Direct I/O for every descriptor | Before Linux 6.6 `fuse_file_mmap` then refuses every `MAP_SHARED`, also a read-only one |
+| `FUSE_AUTO_INVAL_DATA`, so that each `read` sends a `GETATTR` | It shows that a reader has started, but not when it has finished. The thread of a reader in another PID namespace stays unknown, and `splice` sends none |
+| Store the appended bytes in the padded page | `fuse_notify_store` raises `i_size` before it copies, and cannot reach a removed page |
+| Never raise `i_size` again under a descriptor whose last page was removed | `sendfile` and `splice` would report the old end for good, with no error. Before Linux 6.6, each `tail -f` would fail at the first truncation of its log, and each SQLite connection after a `VACUUM` |
+
+**Tests.** In `tests/kernel_contract`, `ShrinkingDropsReferencedPagesBeyondSize`.

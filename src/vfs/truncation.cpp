@@ -64,10 +64,21 @@ Task<Result<Attributes>> keep_size(Services& services, InodePointer inode, Conte
   co_return file;
 }
 
-Task<void> evict_tail(Services& services, InodePointer inode, std::uint64_t offset,
-                      runtime::Promise<bool> finished) {
-  co_await force_eviction(services, inode, offset, /*length=*/0);
+Task<void> evict_and_notify(Services& services, InodePointer inode, std::uint64_t offset,
+                            std::uint64_t length, runtime::Promise<bool> finished) {
+  co_await force_eviction(services, inode, offset, length);
   finished.set_value(true);
+}
+
+// Returns false if the eviction waits for a write-back, which the truncation blocks. It then keeps
+// that page locked, and removes it after the reply.
+Task<bool> try_eviction(Services& services, InodePointer inode, std::uint64_t offset,
+                        std::uint64_t length) {
+  const runtime::Promise<bool> finished(services.loop);
+  runtime::Timer timeout(services.loop);
+  timeout.start_after(kModifiedPageTimeout, [finished] { finished.set_value(false); });
+  services.background.spawn(evict_and_notify(services, inode, offset, length, finished));
+  co_return co_await finished.get_future();
 }
 
 // A page that may be modified cannot be evicted now. Its padding may stay if the file has zeros
@@ -84,11 +95,7 @@ Task<void> extend_modified_page(Services& services, InodePointer inode, Attribut
   if (data_offset->value_or(UINT64_MAX) / page_bytes <= *inode->padded_pages.rbegin()) {
     const std::uint64_t old_size = inode->size.get_recorded();
     inode->size.set_recorded(file.size);  // No READ adds padding from now on.
-    const runtime::Promise<bool> finished(services.loop);
-    runtime::Timer timeout(services.loop);
-    timeout.start_after(kModifiedPageTimeout, [finished] { finished.set_value(false); });
-    services.background.spawn(evict_tail(services, inode, old_size, finished));
-    if (!co_await finished.get_future()) co_return;
+    if (!co_await try_eviction(services, inode, old_size, /*length=*/0)) co_return;
     co_await wait_for_readers(services, inode);
     // If the reply raised i_size, its caller would zero the added range of a refilled page.
     co_await resize_inode(services, inode, file.size, thread, guard);
@@ -105,12 +112,19 @@ Task<void> prepare_reply(Services& services, InodePointer inode, Attributes file
                          Guard guard) {
   KernelSize& sizes = inode->size;
   if (file.size == sizes.get_recorded()) co_return;
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  // The kernel would zero the end of the new last page while a reader or a pipe has it. The resize
+  // detaches that page only if it cannot be modified.
+  if (file.size < sizes.get_recorded() && file.size % page_bytes != 0 &&
+      inode->baselines.contains(file.size) && !inode->has_page_read(file.size / page_bytes)) {
+    sizes.limit_min(file.size);
+    co_await try_eviction(services, inode, file.size, /*length=*/1);
+  }
   co_await resize_inode(services, inode, file.size, thread, guard);
   if (file.size > sizes.get_recorded())
     co_await extend_modified_page(services, inode, file, thread, guard);
   sizes.set_recorded(file.size);
   // The kernel zeroes the end of a last page that could not be evicted.
-  const std::uint64_t page_bytes = services.get_page_bytes();
   if (file.size % page_bytes != 0 && inode->baselines.contains(file.size))
     inode->padded_pages.insert(file.size / page_bytes);
 }

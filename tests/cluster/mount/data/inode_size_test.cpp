@@ -411,10 +411,10 @@ TEST_F(KnownIssueOldSizeTest, DelayedCallerOfUtimensatRestoresAnOldSizeInACovere
                                   });
 }
 
-using KnownIssuePaddingTest = MountTest;
+using MountPaddingTest = MountTest;
 
 // A page fault on a stopped mount blocks the reader after it has compared its range with i_size.
-TEST_F(KnownIssuePaddingTest, ReaderThatIsBlockedDuringATruncationGetsZeros) {
+TEST_F(MountPaddingTest, ReaderThatIsBlockedDuringATruncationGetsNoZeros) {
   const std::string content(100, 'x');
   write_text_file(a / "f", content);
   write_text_file(b / "buffer", content);
@@ -433,8 +433,28 @@ TEST_F(KnownIssuePaddingTest, ReaderThatIsBlockedDuringATruncationGetsZeros) {
     ASSERT_EQ(get_errno(ftruncate(writer.get(), 50)), 0);
   }
   ASSERT_EQ(byte_count.get(), content.size());
-  expect_known_issue(buffer.get_bytes().back() == '\0',
-                     "pread returns zeros that no caller has written");
+  EXPECT_EQ(buffer.get_bytes(), content);
+  EXPECT_EQ(read_content(b / "f"), content.substr(0, 50));
+}
+
+TEST_F(MountPaddingTest, TruncationKeepsSplicedBytesAndTheStoresBelowIt) {
+  for (const bool is_modified : {false, true}) {
+    write_text_file(a / "f", "abcd");
+    const FileDescriptor file = open_file(a / "f", O_RDWR);
+    const SharedMapping mapping(file, 4);
+    std::array<int, 2> ends{};
+    ASSERT_EQ(get_errno(pipe2(ends.data(), O_CLOEXEC)), 0);
+    const FileDescriptor read_end(ends[0]);
+    const FileDescriptor write_end(ends[1]);
+    if (is_modified) mapping.store("A");
+    ASSERT_EQ(splice(file.get(), nullptr, write_end.get(), nullptr, 4, 0), 4);
+    ASSERT_EQ(get_errno(ftruncate(file.get(), 2)), 0);
+    std::string data(4, '.');
+    ASSERT_EQ(read(read_end.get(), data.data(), data.size()), 4);
+    EXPECT_EQ(data, is_modified ? "Abcd" : "abcd");
+    ASSERT_EQ(mapping.sync(), 0);
+    EXPECT_EQ(read_content(b / "f"), is_modified ? "Ab" : "ab");
+  }
 }
 
 // The servers and the daemons inherit the test's processor affinity.
