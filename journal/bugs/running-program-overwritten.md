@@ -16,4 +16,8 @@ Failing only the program's own `READ`s would not do: it would map the pages that
 
 **Cost.** Each page-filling `READ` of a program also reads its attributes, which are normally cached. Shared libraries are not covered, as on a local file system.
 
+**A second fix.** `SIGBUS` still ended a job that a local file system protects, and a remote truncation even dropped the program's private pages. The daemon now reads each program into memory at its start, and serves
+the `READ`s of its descriptor from that copy. An overwritten program's inode keeps its size. This also holds on a mount that is cut off, which a lock could not give.
+It costs one read of the file per version, and memory for the running programs and for 256 MiB of recent ones. The first fix remains for a larger program, for a change during the copy, and after a takeover that follows the change.
+
 **Test.** `MountRunningProgramTest`.

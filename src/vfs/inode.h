@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -40,6 +41,14 @@ struct Refill {
       unlock_time{};  // Until which a caller that /proc does not show may lock the page.
 };
 
+// The content with which a program has started.
+struct ProgramCopy {
+  ObjectId file{};
+  std::uint64_t content_version = 0;
+  std::string bytes{};
+};
+using ProgramCopyPointer = std::shared_ptr<const ProgramCopy>;
+
 // The daemon's record of one of the kernel's inodes of a regular file. Only this directory uses it.
 // Each group of fields names the file that changes it.
 struct Inode {
@@ -49,6 +58,7 @@ struct Inode {
         file(attributes.id),
         size(attributes.size),
         changed(loop),
+        program_mutex(loop),
         size_mutex(loop),
         eviction_mutex(loop),
         baselines(page_bytes) {}
@@ -82,6 +92,8 @@ struct Inode {
   // running_programs
   std::uint32_t program_descriptor_count = 0;
   std::optional<std::uint64_t> program_version;  // The content version at their execve(2).
+  ProgramCopyPointer program_copy;               // Of that version.
+  runtime::FifoMutex program_mutex;
   bool is_overwrite_logged = false;
 
   // reply_barrier

@@ -69,6 +69,7 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
   if (!is_sealed_) ++inode_->unsealed_descriptor_count;
   if (!is_sealed_ && !uses_direct_io_) ++inode_->cached_descriptor_count;
   record_program_open(services, *inode_, file, open_flags_);
+  if (!is_sealed_) start_program_copy(services, inode_, get_context(), open_flags_);
   if (is_writable_) ++inode_->writable_descriptor_count;
   inode_->open_time = services.get_time();
   // sendfile(2), and a read(2) that starts before a truncation, reach the end without a GETATTR.

@@ -39,8 +39,8 @@ class PageRead {
         request_(request),
         end_offset_(request.offset + request.length) {}
 
-  // A lock refreshes the size only of an inode that has had pages, and not during an outage. The
-  // old size would cut this READ, and the write-back of its pages.
+  // A lock refreshes no size during an outage. The old size would cut this READ, and the write-back
+  // of its pages.
   Task<Result<void>> raise_size_after_lock() {
     const std::uint64_t grant_count = services_.lock_grant_count;
     if (inode_->lock_grant_count == grant_count || inode_->unsealed_descriptor_count == 0)
@@ -98,6 +98,12 @@ class PageRead {
 
  private:
   Task<Result<std::string>> read_range() {
+    if ((request_.flags & kOpenForExecution) != 0) {
+      if (inode_->program_mutex.is_locked()) co_await inode_->program_mutex.lock();
+      if (const ProgramCopyPointer copy = inode_->program_copy)
+        co_return copy->bytes.substr(std::min(request_.offset, copy->bytes.size()),
+                                     request_.length);
+    }
     auto data = co_await descriptor_.get_file().read(descriptor_.get_context(), request_.offset,
                                                      request_.length);
     // An eviction that has skipped this READ's page has told the client that no page remains.

@@ -7,6 +7,7 @@
 #include "vfs/cached_writes.h"
 #include "vfs/padding.h"
 #include "vfs/reply_barrier.h"
+#include "vfs/running_programs.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -139,6 +140,9 @@ Task<Result<LeasedSize>> query_size(Services& services, InodePointer inode) {
     inode->cached_write_end_offset = 0;
     const auto file = co_await services.query_attributes(inode->file);
     if (!file) co_return file.error();
+    // A smaller size would also drop the private pages of the program.
+    if (inode->program_copy && is_overwritten_program(*inode, *file))
+      co_return LeasedSize{inode->size.get_recorded()};
     const std::uint64_t size = std::max(file->size, inode->cached_write_end_offset);
     if (!needs_size_lease(services, *inode, size) ||
         is_planted(PlantedBug::kLoweringWithoutSizeLease)) {

@@ -70,9 +70,8 @@ Task<void> revalidate_open_files(Services& services) {
   ++services.lock_grant_count;
   std::vector<Task<void>> revalidations;
   for (const auto& [node, inode] : services.inodes.get_open_inodes()) {
-    // A mapping outlives its pages, and a fault beyond i_size sends no upcall.
-    const bool has_had_pages = inode->may_have_pages || inode->fill_count > 0;
-    if (has_had_pages && inode->unsealed_descriptor_count > 0 && !inode->program_version &&
+    // Also without pages: sendfile(2) and a fault beyond i_size send no upcall.
+    if (!inode->is_forgotten && inode->unsealed_descriptor_count > 0 && !inode->program_version &&
         inode->evicted_fill_count != inode->fill_count) {
       revalidations.push_back(revalidate_inode(services, inode));
     }

@@ -2,27 +2,96 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "base/limits.h"
 #include "base/logger.h"
 
 namespace tetherfs::vfs {
+namespace {
+
+// For one copy, and for the recent ones together.
+constexpr std::size_t kMaxCopyBytes = 256 * kMebibyte;
+constexpr std::size_t kMaxRecentCopyCount = 1024;
+constexpr std::uint32_t kReadBytes = 4 * kMebibyte;
+
+// Returns null unless the file has kept the content version of `file`.
+Task<ProgramCopyPointer> read_program(Services& services, Context context, Attributes file) {
+  const auto copy = std::make_shared<ProgramCopy>(ProgramCopy{file.id, file.content_version});
+  copy->bytes.reserve(file.size);
+  while (copy->bytes.size() < file.size) {
+    const auto content = co_await services.client.read(context, file.id, copy->bytes.size(),
+                                                       kReadBytes, Via::kDescriptor);
+    if (!content || content->data.empty()) co_return nullptr;
+    copy->bytes += content->data;
+  }
+  const auto current = co_await services.query_attributes(file.id);
+  const bool is_unchanged = current && current->content_version == file.content_version &&
+                            copy->bytes.size() == file.size;
+  co_return is_unchanged ? copy : nullptr;
+}
+
+void add_recent_copy(std::list<ProgramCopyPointer>& copies, const ProgramCopyPointer& copy) {
+  std::erase_if(copies, [&](const auto& other) { return other->file == copy->file; });
+  copies.push_front(copy);
+  std::size_t byte_count = 0;
+  std::erase_if(copies, [&](const auto& other) {
+    byte_count += other->bytes.size();
+    return byte_count > kMaxCopyBytes;
+  });
+  if (copies.size() > kMaxRecentCopyCount) copies.pop_back();
+}
+
+Task<void> copy_program(Services& services, InodePointer inode, Context context) {
+  const runtime::FifoMutex::Guard guard = co_await inode->program_mutex.lock();
+  // A successor restores the version after the descriptor.
+  co_await runtime::sleep_for(services.loop, {});
+  if (!inode->program_version || inode->program_copy) co_return;
+  std::list<ProgramCopyPointer>& copies = services.recent_program_copies;
+  const auto recent = std::ranges::find_if(copies, [&](const ProgramCopyPointer& copy) {
+    return copy->file == inode->file && copy->content_version == inode->program_version;
+  });
+  ProgramCopyPointer copy = recent != copies.end() ? *recent : nullptr;
+  if (!copy) {
+    const auto file = co_await services.query_attributes(inode->file);
+    if (!file || file->content_version != inode->program_version || file->size > kMaxCopyBytes)
+      co_return;
+    copy = co_await read_program(services, std::move(context), *file);
+  }
+  if (!copy) co_return;
+  if (inode->program_version == copy->content_version) inode->program_copy = copy;
+  add_recent_copy(copies, copy);
+}
+
+}  // namespace
 
 void record_program_open(const Services& services, Inode& inode, const Attributes& file,
                          int flags) {
   // The kernel admits a writer only after each program has exited, whose RELEASE may be queued.
-  if ((flags & O_ACCMODE) != O_RDONLY) inode.program_version.reset();
+  if ((flags & O_ACCMODE) != O_RDONLY) {
+    inode.program_version.reset();
+    inode.program_copy.reset();
+  }
   if ((flags & kOpenForExecution) == 0) return;
   ++inode.program_descriptor_count;
   // Without this feature, chmod(2) and link(2) change the content version too.
   if (services.client.is_feature_active(protocol::Feature::kRegisteredWriters))
     inode.program_version = file.content_version;
+  if (inode.program_copy && inode.program_copy->content_version != file.content_version)
+    inode.program_copy.reset();
 }
 
 void record_program_release(Inode& inode, int flags) {
   if ((flags & kOpenForExecution) == 0 || --inode.program_descriptor_count > 0) return;
   inode.program_version.reset();
+  inode.program_copy.reset();
   inode.is_overwrite_logged = false;
+}
+
+void start_program_copy(Services& services, const InodePointer& inode, Context context, int flags) {
+  if ((flags & kOpenForExecution) != 0 && !inode->program_copy)
+    services.background.spawn(copy_program(services, inode, std::move(context)));
 }
 
 // With a writer, the execve(2) has failed with ETXTBSY.

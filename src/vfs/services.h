@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <list>
 
 #include "client/extended_client.h"
 #include "runtime/task_scope.h"
@@ -42,6 +43,7 @@ struct Services {
   std::size_t baseline_bytes = 0;             // Of all inodes.
   bool is_evicting_baselines = false;
   std::uint64_t lock_grant_count = 0;
+  std::list<ProgramCopyPointer> recent_program_copies{};  // The latest first.
   runtime::TaskScope background{};  // For what must finish even if its upcall is cancelled.
 };
 

@@ -80,6 +80,7 @@ Task<void> SizePoller::poll_orphans(std::vector<InodePointer> inodes,
 void SizePoller::compare_size(const InodePointer& inode, const Result<Attributes>& file,
                               runtime::TaskScope& refreshes) {
   if (!file || inode->descriptor_count == 0) return;
+  inode->evicted_fill_count.reset();  // The outage has ended.
   if (file->change_time < services_.loop.get_wall_time() - kMinIdleTime)
     idle_nodes_.insert(inode->node);
   // The caller of a pending reply may have restored an old size.

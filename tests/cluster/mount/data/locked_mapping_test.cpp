@@ -1,4 +1,5 @@
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -60,6 +61,22 @@ TEST_F(MountLockedMappingTest, FirstAccessToAMappingFollowsTheSizeAtTheLock) {
     });
     ASSERT_EQ(read_content(a / name), "hb");
   }
+}
+
+TEST_F(MountLockedMappingTest, CopyFromAnUnmappedFileFollowsTheSizeAtTheLock) {
+  write_text_file(a / "data", "");
+  const FileDescriptor writer = open_file(a / "data", O_WRONLY);
+  const FileDescriptor reader = open_file(b / "data", O_RDONLY);
+  const FileDescriptor copy = open_file(b / "copy", O_CREAT | O_WRONLY);
+  for (std::size_t round = 0; round < kRoundCount; ++round) {
+    run_under_lock(a, [&] { write_byte(writer, 'a', round); });
+    run_under_lock(b, [&] {
+      int byte_count = 0;  // FIONREAD fills no page, and sends no upcall.
+      ASSERT_EQ(get_errno(ioctl(reader.get(), FIONREAD, &byte_count)), 0);
+      ASSERT_EQ(byte_count, round + 1);
+    });
+  }
+  EXPECT_EQ(copy_file_range(reader.get(), nullptr, copy.get(), nullptr, 100, 0), kRoundCount);
 }
 
 TEST_F(MountLockedMappingTest, ReadOnlyMappingOfASmallFileShowsAnOverwrite) {

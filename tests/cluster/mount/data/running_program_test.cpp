@@ -53,9 +53,26 @@ class MountRunningProgramTest : public MountNameTest {
   FileDescriptor descriptor_;
 };
 
-TEST_F(MountRunningProgramTest, OverwrittenProgramGetsNoNewBytesWhileNewProcessesDo) {
+TEST_F(MountRunningProgramTest, OverwrittenProgramKeepsItsBytesWhileNewProcessesGetNewOnes) {
+  ASSERT_NO_FATAL_FAILURE(start_program());
+  for (const std::size_t padding_bytes : {100'000, 0}) {
+    write_text_file(b / "program", "#!/bin/sh\necho new\n" + std::string(padding_bytes, '\n'));
+    EXPECT_EQ(fault_in_header(), kHeader);
+    EXPECT_EQ(run_command({a / "program"}).output, "new\n");
+    EXPECT_EQ(read_header(), kHeader);
+  }
+}
+
+TEST_F(MountRunningProgramTest, TruncatedProgramRunsToItsEnd) {
+  fs::copy_file("/bin/bash", b / "program");
+  const std::string script = R"(: > "$0" && stat -L /proc/$$/exe > /dev/null && printf '%q' "a b")";
+  EXPECT_EQ(run_command({a / "program", "-c", script, b / "program"}).output, "a\\ b");
+}
+
+TEST_F(MountRunningProgramTest, OverwrittenProgramGetsNoNewBytesAfterATakeover) {
   ASSERT_NO_FATAL_FAILURE(start_program());
   write_text_file(b / "program", "#!/bin/sh\necho new\n" + std::string(100'000, '\n'));
+  mount_a->restart_daemon();
   EXPECT_EQ(fault_in_header(), std::nullopt);
   EXPECT_EQ(run_command({a / "program"}).output, "new\n");
   EXPECT_EQ(read_header(), std::nullopt);
