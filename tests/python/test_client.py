@@ -310,6 +310,29 @@ def test_revoked_file_cannot_truncate_the_output_of_its_rerun(cluster, client, d
     assert read_file(client, f"{directory}/out") == b"output of the rerun"
 
 
+def test_idle_file_cannot_change_the_output_of_its_rerun(cluster, client, directory):
+    write_file(client, f"{directory}/out.tmp", b"earlier run")
+    program = f"""if True:
+        import os, signal, tetherfs
+        file = tetherfs.Client({cluster.config!r}).open("{directory}/out.tmp", "r+b").detach()
+        os.kill(os.getpid(), signal.SIGSTOP)
+        try:
+            file.write(b"stale")
+            file.sync()
+        except OSError as error:
+            print(error.errno)
+    """
+    with subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE) as job:
+        try:
+            os.waitpid(job.pid, os.WUNTRACED)
+            write_file(client, f"{directory}/out.tmp", b"output of the rerun")
+            client.rename(f"{directory}/out.tmp", f"{directory}/out")
+        finally:
+            job.send_signal(signal.SIGCONT)
+        assert [int(line) for line in job.stdout] == [errno.EIO]
+    assert read_file(client, f"{directory}/out") == b"output of the rerun"
+
+
 def test_child_that_is_forked_while_other_threads_connect_can_connect(cluster):
     program = f"""if True:
         import os, signal, threading, tetherfs
