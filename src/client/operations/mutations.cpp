@@ -16,6 +16,28 @@ namespace {
 
 constexpr std::uint32_t kSymlinkMode = 0777;
 
+// A change can outlast its lock, and a lapsed lease without locks ends although nothing conflicts
+// with it. If each lock on which the change depends was released in time, it needs no lease.
+Task<Result<proto::MutationReply>> send_file_mutation(Session& session, const Call& call,
+                                                      ObjectId file, proto::Mutation mutation) {
+  const std::uint64_t lease =
+      mutation.has_write() ? mutation.write().lease() : mutation.set_attributes().lease();
+  if (lease != 0 && call.sequence != 0) {
+    auto reply = co_await session.send_mutation(call, get_partition(file), mutation);
+    if (!reply.has_error(Error::kLockLost)) co_return reply;
+    if (!co_await session.get_lock_fence().confirm_locks(call.sequence, call.deadline))
+      co_return reply;
+    const std::uint64_t current_lease = session.get_lock_leases().get_lease(file);
+    if (current_lease == lease || current_lease == kExpiredLease) co_return reply;
+    if (mutation.has_write()) {
+      mutation.mutable_write()->clear_lease();
+    } else {
+      mutation.mutable_set_attributes()->clear_lease();
+    }
+  }
+  co_return co_await session.send_mutation(call, get_partition(file), std::move(mutation));
+}
+
 proto::Mutation make_create(ObjectId directory, std::string name, ObjectType type,
                             std::uint32_t mode, std::uint32_t umask, std::string content) {
   proto::Mutation mutation;
@@ -81,7 +103,7 @@ Task<Result<Attributes>> mutate_object(Session& session, const Call& call, Objec
 
 Task<Result<FileChange>> mutate_file(Session& session, const Call& call, ObjectId file,
                                      proto::Mutation mutation) {
-  const auto reply = co_await session.send_mutation(call, get_partition(file), std::move(mutation));
+  const auto reply = co_await send_file_mutation(session, call, file, std::move(mutation));
   if (!reply) co_return reply.error();
   co_return FileChange::decode(*reply);
 }
