@@ -44,7 +44,7 @@ Then 9 of 4,000 seeds still failed. The first four causes below explain them, an
 | 5100394 | Zeros during a write through the page cache | The reader kept the padded page while it slept on a `READ` beyond the end, which the write held | The write holds no `READ` beyond its own end, and then waits for the readers again |
 
 [Two of the next 12,000 seeds](../../docs/known-issues.md) failed. The planted bug `cached-write-keeps-stale-pages` now fails only 1 of the first 400 seeds, and
-`read-ignores-announced-write` none.
+`read-ignores-announced-write` none, so `CachedReadRaceTest` scripts its race.
 
 A loaded machine also gave `EAGAIN` for concurrent unidentified truncations on one mount. A lowering had recorded a replaced size although a pending `SETATTR` reply hid it from every later
 holder of the lock. With the lock timeout set to 0, the test failed in 4 of 5 runs before the repair and in none after.

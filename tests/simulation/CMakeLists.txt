@@ -19,10 +19,15 @@ target_link_libraries(tetherfs_conflict_workload PUBLIC tetherfs_server)
 
 file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp nodes/*.cpp mounts/*.cpp projects/*.cpp restores/*.cpp writers/*.cpp)
 list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload|workload_files)[.]cpp$")
+# The unit tests of src/vfs use the same hosts.
+file(GLOB host_sources mounts/application.cpp mounts/daemon.cpp mounts/host.cpp mounts/model_kernel.cpp)
+list(REMOVE_ITEM simulator_sources ${host_sources})
+add_library(tetherfs_simulated_mount STATIC ${host_sources})
+target_link_libraries(tetherfs_simulated_mount PUBLIC tetherfs_kernel_model tetherfs_server tetherfs_vfs)
 add_executable(tetherfs_simulator ${simulator_sources})
 precompile_headers(tetherfs_simulator tests/simulation/membership_faults.h)
 target_link_libraries(tetherfs_simulator PRIVATE tetherfs_conflict_workload
-                      tetherfs_kernel_model tetherfs_verify tetherfs_vfs)
+                      tetherfs_simulated_mount tetherfs_verify)
 if(NOT TETHERFS_SANITIZERS)
   target_link_libraries(tetherfs_simulator PRIVATE PkgConfig::jemalloc)
 endif()
@@ -126,7 +131,7 @@ if(TETHERFS_PLANTED_BUGS)
               ambiguous-write-overwrites create-reuses-inode barrier-skips-pages no-page-baselines
               no-local-writer-barrier no-remote-writer-barrier no-open-barrier no-truncation-barrier
               no-directory-barrier earlier-callback-ends-barrier revoked-writer-commits
-              no-abandoned-mark loss-report-ignored)
+              no-abandoned-mark loss-report-ignored no-stored-reply)
     add_simulation_test(mounts_detect_${bug} tetherfs_simulator --workload mounts
                         --planted-bug ${bug} --seeds 1000 --expect-violations 1)
     set_tests_properties(simulation.mounts_detect_${bug} PROPERTIES LABELS planted)

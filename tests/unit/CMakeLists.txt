@@ -29,6 +29,9 @@ target_link_libraries(chunk_test PRIVATE tetherfs_server)
 target_link_libraries(metadata_test PRIVATE tetherfs_control tetherfs_verify)
 # Membership changes are tested with the client library, which must follow them.
 target_link_libraries(server_test PRIVATE tetherfs_client tetherfs_verify)
+# The mount's rules are tested on the simulator's model of the kernel, with whole servers.
+target_sources(vfs_test PRIVATE server/simulated_cluster.cpp)
+target_link_libraries(vfs_test PRIVATE tetherfs_simulated_mount)
 
 # Presets without planted bugs define this target so that clang-tidy finds its compile commands.
 add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
@@ -36,10 +39,10 @@ add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp
                server/simulated_cluster.cpp server/client/page_writer_test.cpp
                metadata/exclusive_writer_test.cpp server/client/unstored_writes_test.cpp
-               server/client/trash_test.cpp)
+               server/client/trash_test.cpp metadata/lease_fixture.cpp vfs/cached_read_race_test.cpp)
 reduce_test_compile_time(writer_detection_test)
 target_link_libraries(writer_detection_test PRIVATE tetherfs_server tetherfs_verify
-                      tetherfs_simulated_runtime GTest::gmock)
+                      tetherfs_simulated_mount GTest::gmock)
 
 # `test` must fail with `bug`.
 function(add_writer_detection_test bug test)
@@ -69,6 +72,10 @@ if(TETHERFS_PLANTED_BUGS)
   add_writer_detection_test(subtree-ignores-intents FileWhoseMoveIsNotYetResolvedIsFound)
   add_writer_detection_test(subtree-is-not-confirmed FileThatMovesBetweenTwoReadsOfTheWalkIsFound)
   add_writer_detection_test(loss-reported-late LossIsReportedBeforeTheFlushReturns)
+  add_writer_detection_test(lowering-without-size-lease StatAfterARemoteTruncationHidesNoReturnedAppend)
+  add_writer_detection_test(truncation-without-size-lease LocalTruncationHidesNoReturnedAppend)
+  add_writer_detection_test(read-ignores-announced-write
+                            ReaderThatSleepsOnTheLockedPageOfAnExtensionGetsNoPadding)
   add_writer_detection_test(release-with-cached-pages
                             RegistrationLastsFromTheFirstFillToTheLastDescriptor)
 endif()

@@ -1,0 +1,155 @@
+// Races of cached reads with resizes, on the model of a kernel before Linux 6.6. Each is too short
+// for the simulator's random workloads.
+#include <fcntl.h>
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "simulation/mounts/host.h"
+#include "unit/server/simulated_cluster.h"
+
+namespace tetherfs::simulation::mounts {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kPageSize = 64;
+constexpr std::uint64_t kInitialSize = 40;
+constexpr std::uint64_t kTruncatedSize = 10;
+constexpr std::uint64_t kAppendedSize = 20;
+
+template <typename T>
+Task<void> store_result(Task<Result<T>> call, std::optional<Result<T>>& result) {
+  result.emplace(co_await call);
+}
+
+class CachedReadRaceTest : public testing::Test {
+ protected:
+  CachedReadRaceTest() { simulation_.run_for(5s); }
+
+  // Each thread is preempted before each request, for up to `max_preemption`.
+  Host create_host(std::size_t index, Duration max_preemption = {}) {
+    kernel::KernelOptions options{.page_size = kPageSize,
+                                  .readahead_page_count = 1,
+                                  .has_direct_mmap = false,
+                                  .copies_pages_for_write_back = true,
+                                  .max_preemption = max_preemption};
+    options.preemption_probabilities.at(
+        static_cast<std::size_t>(kernel::PreemptionPoint::kRequest)) = max_preemption > 0ms ? 1 : 0;
+    return {simulation_, configuration_, kRootId, index, options};
+  }
+
+  static Application create_thread(Host& host) {
+    std::optional<Application> thread;
+    host.start_thread([&](Application application) {
+      thread.emplace(application);
+      return thread->sleep_for(0ms);
+    });
+    return *thread;
+  }
+
+  template <typename T>
+  T run_task(Task<T> task) {
+    return simulation_.run_task(std::move(task));
+  }
+
+  // Returns the name of a new file of kInitialSize bytes.
+  std::string create_file() {
+    std::string name = fmt::format("file-{}", ++file_count_);
+    EXPECT_TRUE(run_task(
+        client_->create_file({}, kRootId, name, {.content = std::string(kInitialSize, 'x')})));
+    return name;
+  }
+
+  // A cached read below i_size sends no upcall. So once a remote append has returned, no reply may
+  // lower i_size below it. The daemon pauses at each instant of the lowering, in steps of 20 us.
+  void expect_lowering_keeps_append(bool is_truncation_local) {
+    Host host = create_host(0);
+    Application thread = create_thread(host);
+    int race_count = 0;
+    for (Duration delay{};; delay += 20us) {
+      const FilePointer file = run_task(thread.open_file(create_file(), O_RDWR)).value();
+      const ObjectId id{file->inode->node};
+      ASSERT_FALSE(file->uses_direct_io);
+      if (!is_truncation_local) {
+        ASSERT_TRUE(
+            run_task(client_->set_attributes({}, id, {.size = kTruncatedSize}, Via::kHandle)));
+      }
+      std::optional<Result<void>> truncation;
+      std::optional<Result<std::uint64_t>> size;
+      std::optional<Result<Attributes>> append;
+      runtime::TaskScope calls;
+      calls.spawn(is_truncation_local
+                      ? store_result(thread.truncate_file(*file, kTruncatedSize), truncation)
+                      : store_result(thread.stat_file(*file), size));
+      if (simulation_.run_until([&] { return file->inode->size < kInitialSize; }, delay)) {
+        ASSERT_TRUE(simulation_.run_until([&] { return calls.get_task_count() == 0; }, 10s));
+        break;
+      }
+      host.get_daemon_process().pause();
+      calls.spawn(store_result(
+          client_->write({}, id, std::nullopt, std::string(kAppendedSize, 'y'), Via::kHandle),
+          append));
+      simulation_.run_for(1s);
+      host.get_daemon_process().resume();
+      bool has_appended_bytes = false;
+      bool has_lost_appended_bytes = false;
+      ASSERT_TRUE(simulation_.run_until(
+          [&] {
+            if (append && append->value().size == kTruncatedSize + kAppendedSize) {
+              const bool is_covered = file->inode->size >= append->value().size;
+              has_lost_appended_bytes |= has_appended_bytes && !is_covered;
+              has_appended_bytes |= is_covered;
+            }
+            return calls.get_task_count() == 0;
+          },
+          10s));
+      ASSERT_FALSE(has_lost_appended_bytes) << "with a pause after " << delay / 1us << " us";
+      EXPECT_TRUE(is_truncation_local ? truncation->has_value() : size->has_value());
+      race_count += append->value().size == kTruncatedSize + kAppendedSize ? 1 : 0;
+    }
+    EXPECT_GT(race_count, 0);
+  }
+
+  server::SimulatedCluster cluster_;
+  Simulation& simulation_ = cluster_.get_simulation();
+  const Configuration configuration_{.cluster_map = cluster_.get_map()};
+  const std::unique_ptr<Client> client_ = cluster_.create_client();
+  int file_count_ = 0;
+};
+
+TEST_F(CachedReadRaceTest, StatAfterARemoteTruncationHidesNoReturnedAppend) {
+  expect_lowering_keeps_append(/*is_truncation_local=*/false);
+}
+
+TEST_F(CachedReadRaceTest, LocalTruncationHidesNoReturnedAppend) {
+  expect_lowering_keeps_append(/*is_truncation_local=*/true);
+}
+
+// The writer has copied into the last page and locked the next one, but not yet sent its WRITE. The
+// reader refills the last page, and keeps it while it sleeps on the next one.
+TEST_F(CachedReadRaceTest, ReaderThatSleepsOnTheLockedPageOfAnExtensionGetsNoPadding) {
+  Host host = create_host(0, /*max_preemption=*/40ms);
+  Application writer = create_thread(host);
+  Application reader = create_thread(host);
+  const std::string content = std::string(kInitialSize, 'x') + std::string(kPageSize, 'y');
+  for (int round = 0; round < 200; ++round) {
+    const FilePointer file = run_task(writer.open_file(create_file(), O_RDWR)).value();
+    ASSERT_TRUE(run_task(reader.read_file(*file, 0, kInitialSize)));
+    std::optional<Result<void>> write;
+    runtime::TaskScope calls;
+    calls.spawn(
+        store_result(writer.write_file(*file, kInitialSize, content.substr(kInitialSize)), write));
+    ASSERT_TRUE(simulation_.run_until([&] { return file->inode->find_page(1) != nullptr; }, 10s));
+    // As an invalidation does, despite the reference of the writer.
+    file->inode->remove_page(*file->inode->find_page(0));
+    const std::string data = run_task(reader.splice_file(*file, 0, content.size())).value().data;
+    ASSERT_TRUE(simulation_.run_until([&] { return write.has_value(); }, 10s));
+    ASSERT_TRUE(*write);
+    ASSERT_GE(data.size(), kInitialSize);
+    ASSERT_EQ(data, content.substr(0, data.size())) << "in round " << round;
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::simulation::mounts
