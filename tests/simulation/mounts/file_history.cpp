@@ -13,6 +13,7 @@ std::optional<char> find_byte(const std::string& content, std::uint64_t offset) 
 }
 
 bool must_see_change(const View& view, const Change& change, std::uint64_t offset) {
+  if (change.may_be_lost) return false;
   if (change.stored_at <= view.synchronized_at || change.returned_at < view.barrier_at) return true;
   return change.host_index == view.host_index && change.returned_at < view.started_at &&
          change.local_range.contains(offset);
@@ -60,14 +61,33 @@ void FileHistory::record_possible_loss(std::size_t host_index) {
   }
 }
 
-EventIndex FileHistory::find_first_unstored_change() const {
-  const auto change = std::ranges::find(changes_, kNever, &Change::stored_at);
-  return change != changes_.end() ? change->started_at : kNever;
+void FileHistory::mark_lost_changes(const FileHistory& final_history) {
+  std::uint64_t min_lost_size = std::numeric_limits<std::uint64_t>::max();
+  for (Change& change : changes_) {
+    if (change.depends_on_size) min_displaced_offset_ = min_lost_size;
+    const auto final_change =
+        std::ranges::find(final_history.changes_, change.started_at, &Change::started_at);
+    change.may_be_lost =
+        final_change != final_history.changes_.end() && final_change->stored_at == kNever;
+    if (change.may_be_lost && change.changes_size)
+      min_lost_size = std::min(min_lost_size, change.range.begin);
+  }
+}
+
+// A later change beyond a lost extension leaves a hole in its place.
+bool FileHistory::may_follow_lost_resize(const View& view, std::uint64_t offset,
+                                         std::optional<char> byte) const {
+  if (offset >= min_displaced_offset_) return true;
+  return byte == '\0' &&
+         std::ranges::any_of(list_candidates(view, offset), [&](const Change* change) {
+           return change->may_be_lost && change->changes_size && change != &changes_.back();
+         });
 }
 
 bool FileHistory::may_have_byte(const View& view, std::uint64_t offset,
                                 std::optional<char> byte) const {
-  if (find_byte(get_content(), offset) == byte) return true;
+  if (find_byte(get_content(), offset) == byte || may_follow_lost_resize(view, offset, byte))
+    return true;
   return std::ranges::any_of(list_candidates(view, offset), [&](const Change* change) {
     return find_byte(change->content, offset) == byte;
   });
@@ -75,7 +95,7 @@ bool FileHistory::may_have_byte(const View& view, std::uint64_t offset,
 
 bool FileHistory::may_have_size(const View& view, std::uint64_t size) const {
   if (!may_have_byte(view, size, std::nullopt)) return false;
-  return size == 0 ||
+  return size == 0 || size > min_displaced_offset_ ||
          std::ranges::any_of(list_candidates(view, size - 1),
                              [&](const Change* change) { return change->content.size() >= size; });
 }
@@ -84,9 +104,10 @@ std::string FileHistory::format_candidates(const View& view, std::uint64_t offse
   std::string text = fmt::format("Byte {} may be as after one of these changes:", offset);
   for (const Change* change : list_candidates(view, offset)) {
     const std::optional<char> byte = find_byte(change->content, offset);
-    text += fmt::format("\n  {} after {}, with the size {}",
+    text += fmt::format("\n  {} after {}, with the size {}{}",
                         byte ? fmt::format("{:#04x}", static_cast<std::uint8_t>(*byte)) : "absent",
-                        change->description, change->content.size());
+                        change->description, change->content.size(),
+                        change->may_be_lost ? ", which may be lost" : "");
   }
   return text;
 }

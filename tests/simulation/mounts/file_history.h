@@ -36,8 +36,10 @@ struct Change {
   // truncation to the stored size does not, because the daemon treats it as a no-op.
   bool has_barrier = false;
   bool is_append = false;
-  bool is_store = false;  // Through a mapping.
-  std::string content;    // Of the whole file afterwards.
+  bool is_store = false;         // Through a mapping.
+  bool depends_on_size = false;  // An append, a store or a fallocate(2).
+  bool may_be_lost = false;      // See FileHistory::mark_lost_changes.
+  std::string content;           // Of the whole file afterwards.
   EventIndex started_at = 0;
   EventIndex returned_at = kNever;
   EventIndex stored_at = kNever;  // When a call reported it as stored.
@@ -74,8 +76,9 @@ class FileHistory {
   void record_storage(std::uint64_t descriptor_id, EventIndex returned_at);
   // No later call counts as the storage of the host's present changes.
   void record_possible_loss(std::size_t host_index);
-  // Returns when the oldest change began that is not known to be stored, or kNever.
-  [[nodiscard]] EventIndex find_first_unstored_change() const;
+  // Permits the loss, in whole or in part, of each change that `final_history` has never recorded
+  // as stored. The bytes outside such changes keep their candidates.
+  void mark_lost_changes(const FileHistory& final_history);
 
   // An empty `byte` stands for an offset at or beyond the end.
   [[nodiscard]] bool may_have_byte(const View& view, std::uint64_t offset,
@@ -85,6 +88,9 @@ class FileHistory {
   [[nodiscard]] std::string format_candidates(const View& view, std::uint64_t offset) const;
 
  private:
+  // Returns whether `byte` can be at `offset` only because a change of the size was lost.
+  [[nodiscard]] bool may_follow_lost_resize(const View& view, std::uint64_t offset,
+                                            std::optional<char> byte) const;
   // Newest first.
   [[nodiscard]] std::vector<const Change*> list_candidates(const View& view,
                                                            std::uint64_t offset) const;
@@ -93,6 +99,8 @@ class FileHistory {
                                 .range = {0, std::numeric_limits<std::uint64_t>::max()},
                                 .returned_at = 0,
                                 .stored_at = 0}};
+  // From here on, a change may have taken effect at another offset, after a lost resize.
+  std::uint64_t min_displaced_offset_ = std::numeric_limits<std::uint64_t>::max();
 };
 
 }  // namespace tetherfs::simulation::mounts

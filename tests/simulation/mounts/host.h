@@ -23,6 +23,7 @@ class Host {
   void restart_daemon();
   // Also changes the boot id.
   void reboot();
+  [[nodiscard]] std::size_t get_index() const { return index_; }
   // Valid until the next restart.
   [[nodiscard]] Process& get_daemon_process();
 

@@ -19,6 +19,11 @@ Duration HostFaults::inject_fault(Host& host) {
                duration_cast<std::chrono::milliseconds>(duration));
   ++testbed_.counters[fmt::format("fault.daemon_{}", kind)];
   environment_.last_host_fault_at = ++environment_.event_count;
+  if (kind == "kill" || kind == "reboot") {
+    environment_.fault_log.record_restart(host.get_index());
+  } else {
+    environment_.fault_log.record_silence(host.get_index(), duration);
+  }
   if (kind == "kill") {
     host.restart_daemon();
   } else if (kind == "reboot") {

@@ -105,7 +105,9 @@ Task<void> LogScenario::follow_file(Application application) {
       report_violation(application, fmt::format("read ends at {}, but {} bytes were stored",
                                                 offset + data.size(), min_size));
     }
-    if (!has_truncations_ && !are_faults_active()) observations_.push_back({offset, data});
+    // A fault may discard a buffered write with RWF_APPEND that its own host has read.
+    if (!has_truncations_ && !(has_append_flag_ && are_faults_active()))
+      observations_.push_back({offset, data});
     offset += data.size();
   }
   const auto status = co_await application.close_file(**file);

@@ -15,7 +15,7 @@ namespace tetherfs::simulation::mounts {
 // A published file must have every byte that its last writer had written when the call began, even
 // if that writer's daemon has been killed, and no byte of an earlier writer. The call may refuse an
 // output only if one of its files is open or has failed, or if a host has had a fault since the
-// file's last open.
+// file's last open. It may also refuse a revoked writer's host the output of another host's rerun.
 class PublicationScenario final : public Scenario {
  public:
   using Scenario::Scenario;
@@ -29,6 +29,7 @@ class PublicationScenario final : public Scenario {
     // The opens of the writers that use a mapping and have not yet closed it. A store that
     // one of them loses may follow a later truncation, and marks the file.
     std::set<EventIndex> mapper_opens{};
+    std::vector<std::size_t> writer_host_indexes{};  // Of all writers, in order.
     // The remaining fields are those of the last writer.
     std::string content{};
     EventIndex opened_at = 0;

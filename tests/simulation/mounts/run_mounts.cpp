@@ -24,6 +24,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kPageSize = 64;
 constexpr int kRoundCountWithoutFaults = 8;
 constexpr int kRoundCountWithFaults = 4;
+constexpr int kRoundCountAfterFaults = 2;
 // Exceeds every timeout of the servers and of src/vfs.
 constexpr Duration kDeadlockTimeout = 180s;
 
@@ -57,6 +58,10 @@ kernel::KernelOptions generate_resize_options(Random& random, std::uint64_t page
   return options;
 }
 
+std::uint64_t count_expired_size_leases() {
+  return Probe::get_hit_counts().at("size_lease.expired");
+}
+
 class MountRun {
  public:
   explicit MountRun(Testbed& testbed) : testbed_(testbed) {}
@@ -72,6 +77,13 @@ class MountRun {
     for (int round = 0; round < kRoundCountWithFaults; ++round) run_round_with_faults();
     end_faults();
     finish_scenarios();
+    wait_for_recovery();
+    environment_.are_faults_active = false;
+    expired_size_lease_count_ = count_expired_size_leases();
+    for (int round = 0; round < kRoundCountAfterFaults; ++round) {
+      start_scenario();
+      finish_scenarios();
+    }
   }
 
   void run_resize_rounds() {
@@ -158,6 +170,18 @@ class MountRun {
     simulation_.get_network().reset_silenced_connections();
   }
 
+  void wait_for_recovery() {
+    const Duration deadline = simulation_.get_time() + kDeadlockTimeout;
+    while (!testbed_.membership.is_idle() || !testbed_.cluster.is_fully_replicated()) {
+      if (simulation_.get_time() > deadline) {
+        throw SeedFailure(Outcome::kNoProgress, "the groups are not fully replicated\n" +
+                                                    testbed_.cluster.format_replicas());
+      }
+      testbed_.membership.update_servers();
+      simulation_.run_for(200ms);
+    }
+  }
+
   // Returns false if threads still run after `timeout`.
   [[nodiscard]] bool run_threads(Duration timeout) {
     const Duration start_time = simulation_.get_time();
@@ -176,6 +200,7 @@ class MountRun {
     bool is_finished = run_threads(kDeadlockTimeout);
     if (is_finished) {
       for (const auto& scenario : scenarios_) {
+        scenario->start_final_phase();
         for (Host& host : hosts_) {
           host.start_thread(std::bind_front(&Scenario::check_final_state, scenario.get()));
         }
@@ -188,7 +213,7 @@ class MountRun {
                         fmt::format("deadlock: a call has not returned after {}",
                                     duration_cast<std::chrono::seconds>(kDeadlockTimeout)));
     }
-    if (!environment_.are_faults_active && Probe::get_hit_counts().at("size_lease.expired") > 0)
+    if (!environment_.are_faults_active && count_expired_size_leases() > expired_size_lease_count_)
       throw SeedFailure(Outcome::kViolation, "a size lease has expired without a fault");
     scenarios_.clear();
   }
@@ -196,10 +221,12 @@ class MountRun {
   Testbed& testbed_;
   Simulation& simulation_ = testbed_.simulation;
   Random& random_ = testbed_.random;
-  Environment environment_{random_, testbed_.counters, kPageSize};
+  Environment environment_{
+      random_, testbed_.counters, {simulation_, testbed_.configuration}, kPageSize};
   HostFaults host_faults_{testbed_, environment_};
   std::string description_ = format_configuration(testbed_.configuration);
   int scenario_count_ = 0;
+  std::uint64_t expired_size_lease_count_ = 0;  // When the faults had ended.
   std::vector<std::unique_ptr<Scenario>> scenarios_;
   std::deque<Host> hosts_;
 };

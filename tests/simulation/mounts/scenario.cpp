@@ -9,9 +9,25 @@ namespace tetherfs::simulation::mounts {
 using namespace std::chrono_literals;
 
 void Scenario::check_results() const {
-  if (first_violation_at_ < find_first_uncertain_event())
-    throw SeedFailure(Outcome::kViolation, *first_violation_);
-  if (first_unexpected_error_) throw SeedFailure(Outcome::kViolation, *first_unexpected_error_);
+  if (const auto violation = find_deferred_violation())
+    throw SeedFailure(Outcome::kViolation, *violation);
+  if (first_violation_) throw SeedFailure(Outcome::kViolation, *first_violation_);
+  for (const CallError& call : errors_) {
+    if (!is_permitted(call)) throw SeedFailure(Outcome::kViolation, call.message);
+  }
+}
+
+bool Scenario::is_permitted(const CallError& call) const {
+  if (!are_faults_active()) return false;
+  const FaultLog& faults = get_fault_log();
+  if (faults.permits_host_error(call.host_index, call.error, call.cause_range)) return true;
+  if (!call.is_publication) return false;
+  const bool may_be_abandoned = faults.may_have_abandoned_file(call.cause_range);
+  if (call.error == Error::kFileAbandoned) return may_be_abandoned;
+  // The writer must have learned of its loss, unless it was killed or revoked.
+  const auto reports_loss = [](const CallError& other) { return !other.is_publication; };
+  return call.error == Error::kWriteLost &&
+         (may_be_abandoned || std::ranges::any_of(errors_, reports_loss));
 }
 
 std::string Scenario::generate_data(std::uint64_t length) const {
@@ -32,7 +48,6 @@ void Scenario::count_refusal(std::string_view call_name) {
 
 void Scenario::report_violation(const Application& application, std::string_view message) {
   if (first_violation_) return;
-  first_violation_at_ = record_event();
   first_violation_ = fmt::format("{}, {}: {}", name_, application.format_name(), message);
   spdlog::info("violation in {}", *first_violation_);
 }
@@ -48,7 +63,13 @@ void Scenario::record_call(const Application& application, std::string_view call
   const std::string message = fmt::format("{}, {}: {} fails: {}", name_, application.format_name(),
                                           call_name, get_message(*error));
   spdlog::info(message);
-  if (!are_faults_active() && !first_unexpected_error_) first_unexpected_error_ = message;
+  const bool is_publication = call_name == "link" || call_name.ends_with("rename");
+  errors_.push_back({.host_index = application.get_host_index(),
+                     .error = *error,
+                     .is_publication = is_publication,
+                     .cause_range = {is_publication ? start_time_ : phase_start_time_,
+                                     get_fault_log().get_time()},
+                     .message = message});
 }
 
 }  // namespace tetherfs::simulation::mounts

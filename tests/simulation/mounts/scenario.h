@@ -3,8 +3,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "simulation/mounts/application.h"
+#include "simulation/mounts/fault_log.h"
 #include "simulation/mounts/file_history.h"
 #include "simulation/outcome.h"
 
@@ -14,6 +16,7 @@ namespace tetherfs::simulation::mounts {
 struct Environment {
   Random& random;
   Counters& counters;
+  FaultLog fault_log;
   std::uint64_t page_size = 0;
   bool are_faults_active = false;
   EventIndex event_count = 0;
@@ -23,18 +26,24 @@ struct Environment {
 };
 
 // A short program that several threads of several hosts run on files of their own, and its checker.
-// Without faults, every error is a violation unless the scenario expects it.
+// Every error is a violation unless the scenario expects it, or the FaultLog permits it.
 class Scenario {
  public:
   // `environment` must outlive the scenario. `name` is the prefix of its files' names.
   Scenario(Environment& environment, std::string name)
-      : environment_(environment), name_(std::move(name)) {}
+      : environment_(environment),
+        name_(std::move(name)),
+        start_time_(environment.fault_log.get_time()),
+        phase_start_time_(start_time_) {}
   Scenario(const Scenario&) = delete;
   Scenario& operator=(const Scenario&) = delete;
   virtual ~Scenario() = default;
 
   // The task is destroyed if the daemon of its host is killed.
   virtual Task<void> run_thread(Application application) = 0;
+  // Call before check_final_state. Its calls may then fail only to refuse a publication, or for a
+  // new cause.
+  void start_final_phase() { phase_start_time_ = get_fault_log().get_time(); }
   // Runs on each host, after the threads and the faults have ended.
   virtual Task<void> check_final_state(Application application) = 0;
   // Call after check_final_state. Throws SeedFailure.
@@ -46,6 +55,11 @@ class Scenario {
   [[nodiscard]] Random& get_random() const { return environment_.random; }
   [[nodiscard]] std::uint64_t get_page_size() const { return environment_.page_size; }
   [[nodiscard]] bool are_faults_active() const { return environment_.are_faults_active; }
+  [[nodiscard]] FaultLog& get_fault_log() const { return environment_.fault_log; }
+  [[nodiscard]] bool may_be_revoked(const Application& application) const {
+    return get_fault_log().may_be_revoked(application.get_host_index(),
+                                          {start_time_, get_fault_log().get_time()});
+  }
   [[nodiscard]] EventIndex record_event() const { return ++environment_.event_count; }
   [[nodiscard]] EventIndex get_last_host_fault() const { return environment_.last_host_fault_at; }
   void record_unstored_write(const Application& application) const {
@@ -67,7 +81,7 @@ class Scenario {
   template <typename T>
   bool check_read_status(const Application& application, std::string_view call_name,
                          const Result<T>& result) {
-    if (!result.has_error(Error::kUnavailable) || !is_truncated_ || are_faults_active())
+    if (!result.has_error(Error::kUnavailable) || !is_truncated_)
       return check_status(application, call_name, result);
     count_refusal(call_name);
     return false;
@@ -76,19 +90,31 @@ class Scenario {
   // For an error that the scenario expects, and that has no effect.
   void count_refusal(std::string_view call_name);
   void report_violation(const Application& application, std::string_view message);
-  // Results from this event on are not checked, because a change has an unknown outcome.
-  [[nodiscard]] virtual EventIndex find_first_uncertain_event() const { return kNever; }
+  // Returns the first violation among the results that only the final state can decide.
+  [[nodiscard]] virtual std::optional<std::string> find_deferred_violation() const {
+    return std::nullopt;
+  }
 
  private:
+  struct CallError {
+    std::size_t host_index = 0;
+    Error error{};
+    bool is_publication = false;
+    TimeRange cause_range;
+    std::string message;
+  };
+
+  [[nodiscard]] bool is_permitted(const CallError& call) const;
   void record_call(const Application& application, std::string_view call_name,
                    std::optional<Error> error);
 
   Environment& environment_;
   const std::string name_;
+  const Duration start_time_;
+  Duration phase_start_time_;
   bool is_truncated_ = false;
   std::optional<std::string> first_violation_;
-  EventIndex first_violation_at_ = kNever;
-  std::optional<std::string> first_unexpected_error_;
+  std::vector<CallError> errors_;
 };
 
 }  // namespace tetherfs::simulation::mounts

@@ -25,7 +25,7 @@ Task<void> SharedFileScenario::append_bytes(Descriptor& descriptor) {
       1, get_random().choose_value({8UL, get_page_size()})));
   const std::string_view call_name = is_append_descriptor ? "append" : "extension";
   Change change = describe_write(call_name, size, data);
-  change.is_append = is_append_descriptor;
+  change.is_append = change.depends_on_size = is_append_descriptor;
   // The kernel records an append at its own size.
   if (is_append_descriptor && !is_size_current) change.local_range = {};
   co_await run_change(descriptor, call_name, std::move(change),
@@ -52,7 +52,7 @@ Task<void> SharedFileScenario::store_random_range(Descriptor& descriptor) {
     co_return;
   const std::string data = generate_data(range.end - range.begin);
   Change change = describe_write("store", range.begin, data);
-  change.is_store = true;
+  change.is_store = change.depends_on_size = true;
   co_await run_change(descriptor, "store", std::move(change), Storage::kBuffered,
                       descriptor.application.store_bytes(*descriptor.mapping, range.begin, data));
 }
@@ -88,6 +88,7 @@ Task<void> SharedFileScenario::allocate_random_range(Descriptor& descriptor) {
                                  std::string(end - begin, '\0'));
   // The result depends on the size, and without zeroing an older cached byte may stay.
   change.changes_size = change.changes_size || range.end > size;
+  change.depends_on_size = true;
   if (mode == 0) change.local_range = {};
   // Punching a hole does not reveal an extension by another host.
   if ((mode & FALLOC_FL_KEEP_SIZE) != 0)
@@ -128,6 +129,7 @@ Task<void> SharedFileScenario::run_change(Descriptor& descriptor, std::string_vi
   --remaining_change_count_;
   change.description += " by " + descriptor.application.format_name();
   change.descriptor_id = descriptor.id;
+  const View view = start_view(descriptor);
   change.started_at = record_event();
   spdlog::debug("change: {}", change.description);
   // A truncation to zero clears the error of a lost write, so a later close does not report it.
@@ -144,6 +146,18 @@ Task<void> SharedFileScenario::run_change(Descriptor& descriptor, std::string_vi
     history_.remove_last_change();
     is_change_running_ = false;
     co_return;
+  }
+  // A store beyond the end gives SIGBUS, which only a lost extension explains.
+  if (status.has_error(Error::kInvalidArgument) && call_name == "store") {
+    const std::uint64_t offset = history_.get_last_change().range.begin;
+    history_.remove_last_change();
+    is_change_running_ = false;
+    co_return check_result(
+        descriptor.application,
+        [offset, view](const FileHistory& history) -> std::optional<std::string> {
+          if (history.may_have_byte(view, offset, std::nullopt)) return std::nullopt;
+          return "store gives SIGBUS. " + history.format_candidates(view, offset);
+        });
   }
   if (!check_status(descriptor.application, call_name, status)) co_return;
   Change& finished = history_.get_last_change();

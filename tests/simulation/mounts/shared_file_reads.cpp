@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "simulation/mounts/limits.h"
@@ -16,6 +17,14 @@ View refresh_view(View view) {
   return view;
 }
 
+// Its destruction records the time for which the host has requested or held a lock.
+[[nodiscard]] auto start_lock_record(FaultLog& faults, const Application& application) {
+  return absl::Cleanup(
+      [&faults, host_index = application.get_host_index(), request_time = faults.get_time()] {
+        faults.record_lock(host_index, request_time);
+      });
+}
+
 }  // namespace
 
 Task<void> SharedFileScenario::read_random_range(Descriptor& descriptor) {
@@ -24,7 +33,7 @@ Task<void> SharedFileScenario::read_random_range(Descriptor& descriptor) {
   const bool is_splice = !descriptor.file->uses_direct_io &&
                          (descriptor.file->flags & O_DIRECT) == 0 &&
                          get_random().generate_bool(0.25);
-  return read_range(descriptor, range, is_splice);
+  co_await read_range(descriptor, range, is_splice);
 }
 
 // Only the first reads after a change has started or ended can race it.
@@ -36,7 +45,8 @@ Task<void> SharedFileScenario::read_near_change(Descriptor& descriptor) {
   if (inode.size > 0 && inode.find_page(next_index) && inode.find_page(next_index)->is_locked) {
     const ByteRange range{inode.size - 1, inode.size + get_page_size()};
     co_await descriptor.application.advise_dont_need(*descriptor.file);
-    co_return co_await read_range(descriptor, range);
+    co_await read_range(descriptor, range);
+    co_return;
   }
   if (read_count_++ >= kMaxReadCount) co_return;
   if (get_random().generate_bool(0.4))
@@ -50,6 +60,7 @@ Task<void> SharedFileScenario::read_under_other_lock(Descriptor& descriptor) {
   const auto lock_file = co_await application.open_file(get_name() + ".lock", O_RDONLY | O_CREAT);
   if (!check_status(application, "open", lock_file)) co_return;
   const View view = refresh_view(start_view(descriptor));
+  const auto lock_record = start_lock_record(get_fault_log(), application);
   auto status = co_await application.lock_file(**lock_file);
   if (!check_status(application, "lock", status)) co_return;
   const View earlier_view = std::exchange(descriptor.view, view);
@@ -59,8 +70,9 @@ Task<void> SharedFileScenario::read_under_other_lock(Descriptor& descriptor) {
   check_status(application, "unlock", status);
 }
 
-Task<void> SharedFileScenario::read_range(Descriptor& descriptor, ByteRange range, bool is_splice) {
-  if ((descriptor.file->flags & O_ACCMODE) == O_WRONLY) co_return;
+Task<std::optional<std::string>> SharedFileScenario::read_range(Descriptor& descriptor,
+                                                                ByteRange range, bool is_splice) {
+  if ((descriptor.file->flags & O_ACCMODE) == O_WRONLY) co_return std::nullopt;
   Application& application = descriptor.application;
   const std::string call = fmt::format("{} of {}+{}", is_splice ? "splice" : "read", range.begin,
                                        range.end - range.begin);
@@ -72,25 +84,29 @@ Task<void> SharedFileScenario::read_range(Descriptor& descriptor, ByteRange rang
       co_await (application.*read)(*descriptor.file, range.begin, range.end - range.begin);
   if (!check_read_status(application,
                          descriptor.file->uses_direct_io ? "direct_read" : "cached_read", result)) {
-    co_return;
+    co_return std::nullopt;
   }
   // A splice at i_size sends no upcall, so a writable descriptor does not count as a reader.
   descriptor.has_read |=
       !is_splice || !result->data.empty() || (descriptor.file->flags & O_ACCMODE) == O_RDONLY;
-  std::uint64_t offset = range.begin;
-  for (const char byte : result->data) {
-    if (!history_.may_have_byte(view, offset, byte) &&
-        (byte != '\0' || !may_have_padding(application, *result))) {
-      co_return report_violation(
-          application, fmt::format("{} gives {:#04x}. {}", call, static_cast<std::uint8_t>(byte),
-                                   history_.format_candidates(view, offset)));
-    }
-    ++offset;
-  }
-  if (offset < range.end && !history_.may_have_byte(size_view, offset, std::nullopt)) {
-    report_violation(application, fmt::format("{} ends early. {}", call,
-                                              history_.format_candidates(size_view, offset)));
-  }
+  const bool is_padding_permitted = may_have_padding(application, *result);
+  check_result(
+      application,
+      [=, data = result->data](const FileHistory& history) -> std::optional<std::string> {
+        std::uint64_t offset = range.begin;
+        for (const char byte : data) {
+          if (!history.may_have_byte(view, offset, byte) &&
+              (byte != '\0' || !is_padding_permitted)) {
+            return fmt::format("{} gives {:#04x}. {}", call, static_cast<std::uint8_t>(byte),
+                               history.format_candidates(view, offset));
+          }
+          ++offset;
+        }
+        if (offset == range.end || history.may_have_byte(size_view, offset, std::nullopt))
+          return std::nullopt;
+        return fmt::format("{} ends early. {}", call, history.format_candidates(size_view, offset));
+      });
+  co_return result->data;
 }
 
 // A byte beyond the end reads as zero, or gives SIGBUS. After fstat, that needs a later truncation.
@@ -109,17 +125,18 @@ Task<void> SharedFileScenario::load_random_range(Descriptor& descriptor) {
   const auto bytes = co_await application.load_bytes(*descriptor.mapping, begin, length);
   const bool is_beyond_end = bytes.has_error(Error::kInvalidArgument);
   if (!is_beyond_end && !check_read_status(application, "load", bytes)) co_return;
-  for (std::uint64_t offset = begin; offset < begin + length; ++offset) {
-    const char byte = is_beyond_end ? '\0' : (*bytes)[offset - begin];
-    if (!is_beyond_end && history_.may_have_byte(view, offset, byte)) continue;
-    if (byte == '\0' && history_.may_have_byte(size_view, offset, std::nullopt)) continue;
-    co_return report_violation(
-        application,
-        fmt::format(
-            "load gives {}. {}",
-            is_beyond_end ? "SIGBUS" : fmt::format("{:#04x}", static_cast<std::uint8_t>(byte)),
-            history_.format_candidates(byte == '\0' ? size_view : view, offset)));
-  }
+  check_result(application, [=](const FileHistory& history) -> std::optional<std::string> {
+    for (std::uint64_t offset = begin; offset < begin + length; ++offset) {
+      const char byte = is_beyond_end ? '\0' : (*bytes)[offset - begin];
+      if (!is_beyond_end && history.may_have_byte(view, offset, byte)) continue;
+      if (byte == '\0' && history.may_have_byte(size_view, offset, std::nullopt)) continue;
+      return fmt::format(
+          "load gives {}. {}",
+          is_beyond_end ? "SIGBUS" : fmt::format("{:#04x}", static_cast<std::uint8_t>(byte)),
+          history.format_candidates(byte == '\0' ? size_view : view, offset));
+    }
+    return std::nullopt;
+  });
 }
 
 Task<bool> SharedFileScenario::ensure_mapping(Descriptor& descriptor) {
@@ -174,6 +191,7 @@ Task<void> SharedFileScenario::run_locked_operations(Descriptor& descriptor) {
   if (descriptor.has_lock) co_return;
   Application& application = descriptor.application;
   const View view = refresh_view(start_view(descriptor));
+  const auto lock_record = start_lock_record(get_fault_log(), application);
   auto status = co_await application.lock_file(*descriptor.file);
   if (!check_status(application, "lock", status)) co_return;
   descriptor.view = view;
@@ -201,10 +219,14 @@ void SharedFileScenario::check_kernel_size(const Descriptor& descriptor,
 
 void SharedFileScenario::check_size(const Descriptor& descriptor, std::string_view call_name,
                                     View view, std::uint64_t size) {
-  if (history_.may_have_size(view, size)) return;
-  const std::uint64_t offset = std::min<std::uint64_t>(size, history_.get_content().size());
-  report_violation(descriptor.application, fmt::format("{} gives the size {}. {}", call_name, size,
-                                                       history_.format_candidates(view, offset)));
+  check_result(
+      descriptor.application,
+      [=, call = std::string(call_name)](const FileHistory& history) -> std::optional<std::string> {
+        if (history.may_have_size(view, size)) return std::nullopt;
+        const std::uint64_t offset = std::min<std::uint64_t>(size, history.get_content().size());
+        return fmt::format("{} gives the size {}. {}", call, size,
+                           history.format_candidates(view, offset));
+      });
 }
 
 }  // namespace tetherfs::simulation::mounts

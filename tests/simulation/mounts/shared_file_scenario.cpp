@@ -74,8 +74,30 @@ Task<void> SharedFileScenario::run_thread(Application application) {
 Task<void> SharedFileScenario::check_final_state(Application application) {
   auto descriptor = co_await open_descriptor(application, O_RDONLY | O_CREAT);
   if (!descriptor) co_return;
-  co_await read_range(*descriptor, {0, history_.get_content().size() + 1});
+  const auto content = co_await read_range(*descriptor, {0, history_.get_content().size() + 1});
+  if (!final_content_) final_content_ = content;
+  if (content && content != final_content_)
+    report_violation(application, "the final content differs from that on another host");
   co_await close_descriptor(*descriptor);
+}
+
+std::optional<std::string> SharedFileScenario::find_deferred_violation() const {
+  for (const SuspectResult& result : suspect_results_) {
+    FileHistory history = result.history;
+    if (are_faults_active()) history.mark_lost_changes(history_);
+    if (const auto violation = result.check(history))
+      return fmt::format("{}, {}: {}", get_name(), result.thread_name, *violation);
+  }
+  return std::nullopt;
+}
+
+// Only the end of the run shows which changes were never reported as stored.
+void SharedFileScenario::check_result(const Application& application, ResultCheck check) {
+  const auto violation = check(history_);
+  if (!violation) return;
+  spdlog::info("possible violation in {}, {}: {}", get_name(), application.format_name(),
+               *violation);
+  suspect_results_.push_back({application.format_name(), history_, std::move(check)});
 }
 
 auto SharedFileScenario::open_descriptor(Application application, int flags)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -29,10 +30,17 @@ class SharedFileScenario final : public Scenario {
     bool has_lock = false;
   };
   using Operation = Task<void> (SharedFileScenario::*)(Descriptor&);
+  // Compares one result with a history, and returns the violation, if any.
+  using ResultCheck = std::function<std::optional<std::string>(const FileHistory&)>;
+  // A result that is wrong unless a change has been lost.
+  struct SuspectResult {
+    std::string thread_name;
+    FileHistory history;  // When the call returned.
+    ResultCheck check;
+  };
 
-  [[nodiscard]] EventIndex find_first_uncertain_event() const override {
-    return history_.find_first_unstored_change();
-  }
+  [[nodiscard]] std::optional<std::string> find_deferred_violation() const override;
+  void check_result(const Application& application, ResultCheck check);
   Task<std::optional<Descriptor>> open_descriptor(Application application, int flags);
   // Reads then race appends and truncations far more often than in a random mix.
   void focus_on_resizes();
@@ -45,7 +53,9 @@ class SharedFileScenario final : public Scenario {
 
   // In shared_file_reads.cpp.
   Task<void> read_random_range(Descriptor& descriptor);
-  Task<void> read_range(Descriptor& descriptor, ByteRange range, bool is_splice = false);
+  // Returns the bytes, unless the call has failed.
+  Task<std::optional<std::string>> read_range(Descriptor& descriptor, ByteRange range,
+                                              bool is_splice = false);
   Task<void> read_near_change(Descriptor& descriptor);
   Task<void> read_under_other_lock(Descriptor& descriptor);
   Task<void> load_random_range(Descriptor& descriptor);
@@ -75,6 +85,8 @@ class SharedFileScenario final : public Scenario {
                         Storage storage, Task<Result<void>> call);
 
   FileHistory history_;
+  std::vector<SuspectResult> suspect_results_;
+  std::optional<std::string> final_content_;  // As the first host has read it.
   std::vector<Operation> read_operations_;
   std::vector<Operation> change_operations_;
   std::vector<int> open_flags_;
@@ -82,8 +94,8 @@ class SharedFileScenario final : public Scenario {
   std::uint64_t max_size_;
   int remaining_operation_count_;
   int remaining_change_count_;
-  // Stays set after a change that failed or whose daemon was killed.
   int read_count_ = 0;  // Since a change has started or ended.
+  // Stays set after a change that failed or whose daemon was killed.
   bool is_change_running_ = false;
   std::uint64_t descriptor_count_ = 0;
   std::uint64_t link_count_ = 0;
