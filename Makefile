@@ -98,6 +98,8 @@ test-upgrade: test-packages build $(PREVIOUS_BINARIES)
 	for binary in $(PREVIOUS_BINARIES); do \
 	  /usr/bin/python3 -B tests/upgrade/rolling_upgrade.py $$binary build/release/tetherfs || exit; \
 	done
+	/usr/bin/python3 -B tests/upgrade/earlier_mount.py \
+	  build/42d504e/build/release/tetherfs build/release/tetherfs
 	/usr/bin/python3 -B tests/upgrade/inherited_burst.py \
 	  build/34beb6b2/build/release/tetherfs build/release/tetherfs
 	/usr/bin/python3 -B tests/upgrade/kernel_cache_takeover.py \

@@ -8,8 +8,10 @@
 
 **Fix.** The server writes its epoch, boot and durable log position to `server.version`, beside its config, before it acknowledges that position. At a start it compares the file as it would the report of a peer.
 
-**Cost.** One `pwrite` of 56 bytes per sync of the log, which is not synced itself. Not measured. A stall of the config's file system can now delay commits.
+At first the file was not synced, and an independent tester (a model) hid a rollback with a power loss. It is now synced if it is on another file system than the data directory.
 
-**What remains.** The file is no evidence if it is rolled back too, as in the snapshot of a whole machine ([proof](../recovery-limits.md#a-rollback-of-a-whole-machine)). After a power loss it can be up to the kernel's write-back delay behind.
+**Cost.** One `pwrite` of 56 bytes per sync of the log. If the config is on another file system, each sync of the log is also followed by one there, so a commit waits for both in turn, and for any stall of that disk. Not measured.
+
+**What remains.** The file is no evidence if it is rolled back too, as in the snapshot of a whole machine ([proof](../recovery-limits.md#a-rollback-of-a-whole-machine)). It is also none while it cannot be written.
 
 **Test.** `BlockLevelRollbackTest.ServerThatNoRunningPeerHasSeenLosesNothing`.

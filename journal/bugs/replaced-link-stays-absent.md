@@ -9,6 +9,8 @@
 **Fix.** From feature version 6 on, such a rename also queues an item. Its collection frees nothing, and waits for the same conditions as that of an orphan. The repair adds the link again, also if the file has lost its other links since.
 A file that was sealed since keeps its links. The item also has the time of the rename, because the file's change time may be later.
 
+An independent tester (a model) removed the other link and let the outage last. The collector kept the item but freed its file, so a retained item now protects its file too.
+
 **Cost.** One cell for about 9 minutes, for each rename that replaces one of several links with a file of another partition.
 
-**Tests.** `TreeRepairTest.UndoneRenameReturnsAReplacedFileThatHasAnotherLink` and `UndoneRenamesReturnEveryNameOfAFileWhoseLastLinkWasRemoved`.
+**Tests.** `TreeRepairTest.UndoneRenameReturnsAReplacedFileThatHasAnotherLink`, `UndoneRenamesReturnEveryNameOfAFileWhoseLastLinkWasRemoved` and `FreedReplacementTest.ReplacedLinkKeepsItsFileThroughAnOutage`.

@@ -88,12 +88,14 @@ void recover_removed_fragments(const client::ClientConfig& config,
   FragmentServers servers;
   do {
     readmit_servers(config, servers.running_servers, timeout_seconds);
+    // The leaders report the result of their last pass, which lacked those servers.
+    const bool is_report_outdated = !servers.running_servers.empty();
     wait_for_cluster(config, timeout_seconds, [&](const ClusterHealth& health) -> std::string {
       if (std::string delay = describe_report_delay(health); !delay.empty()) return delay;
       servers = find_fragment_servers(health, lost_servers);
       if (!servers.running_servers.empty() || servers.silent_servers.empty()) return "";
       const std::string description = describe_silent_servers(servers.silent_servers);
-      if (!servers.is_rebuild_impossible) return "rebuilding " + description;
+      if (!servers.is_rebuild_impossible || is_report_outdated) return "rebuilding " + description;
       throw SetupError(fmt::format(
           "the groups serve, but cannot rebuild {}. Then run the command again", description));
     });

@@ -97,7 +97,8 @@ Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
   if (!co_await verify_removals(term_, max_index)) co_return false;
   // An item with has_other_links keeps its index while it is retained, so a later call lists it
   // again.
-  bool has_retained_item = false;
+  // Its file may have become an orphan since, and must not be freed either.
+  std::set<ObjectId> retained_files;
   for (OrphanQueue::Item last_item = last_collected_;;) {
     const auto items = term_.state.orphans.list(last_item, max_index, kMaxOrphansPerCommand);
     if (items.empty()) co_return true;
@@ -114,7 +115,7 @@ Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
       const bool is_suspect = item.replacement != ObjectId{} &&
                               suspect_partitions.contains(get_partition(item.replacement));
       if (item.has_other_links && is_suspect) {
-        has_retained_item = true;
+        retained_files.insert(item.object);
         continue;
       }
       auto& orphan = *command.mutable_collect_orphans()->add_orphans();
@@ -122,7 +123,8 @@ Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
       orphan.set_object(to_underlying(item.object));
       if (item.has_other_links) continue;
       orphan.set_is_open(tree_purger_.start_purge(item.object) ||
-                         open_objects_.is_protected(orphan.object()) || is_suspect);
+                         open_objects_.is_protected(orphan.object()) || is_suspect ||
+                         retained_files.contains(item.object));
       if (orphan.is_open()) {
         orphan.set_is_in_use(open_objects_.is_in_use(orphan.object()));
       } else {
@@ -131,7 +133,7 @@ Task<bool> OrphanCollector::collect_up_to(LogIndex max_index) {
     }
     if (command.has_collect_orphans() && !co_await term_.propose(command)) co_return false;
     last_item = items.back();
-    if (!has_retained_item) last_collected_ = last_item;
+    if (retained_files.empty()) last_collected_ = last_item;
     term_.shard.counters.orphans_collected += freed_count;
   }
 }

@@ -46,12 +46,18 @@ std::string encode_record(std::uint64_t file_system_id, std::uint64_t server_id,
   return content;
 }
 
+dev_t get_device(const std::filesystem::path& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
+}
+
 }  // namespace
 
 VersionRecord::VersionRecord(const ServerConfig& config)
     : path_(std::filesystem::absolute(config.path).replace_extension(".version")),
       file_system_id_(to_underlying(config.file_system)),
-      server_id_(to_underlying(config.server)) {}
+      server_id_(to_underlying(config.server)),
+      needs_sync_(get_device(path_.parent_path()) != get_device(config.data_directory)) {}
 
 std::optional<proto::DiskVersion> VersionRecord::read_version() const {
   const runtime::FileDescriptor file(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
@@ -81,6 +87,11 @@ void VersionRecord::start_recording(const proto::DiskVersion& version) {
     spdlog::warn("cannot open {}, so only a peer can report a rollback: {}", path_.string(), cause);
     return;
   }
+  if (needs_sync_) {
+    const runtime::FileDescriptor directory(
+        ::open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    ::fsync(directory.get());
+  }
   {
     const std::scoped_lock lock(mutex_);
     file_ = std::move(file);
@@ -97,6 +108,7 @@ void VersionRecord::record_position(std::uint64_t position) {
   if (!file_.is_open()) return;
   const std::string content = encode_record(file_system_id_, server_id_, version_);
   std::ignore = ::pwrite(file_.get(), content.data(), content.size(), 0);
+  if (needs_sync_) ::fdatasync(file_.get());
 }
 
 }  // namespace tetherfs::server

@@ -13,8 +13,8 @@
 
 namespace tetherfs::server {
 
-// Thread-safe. It syncs nothing and ignores errors in writing, because a record that is absent or
-// behind is no evidence.
+// Thread-safe. It ignores errors in writing, so that a fault of the config's disk stops no server.
+// A record that is absent or behind is no evidence.
 class VersionRecord {
  public:
   explicit VersionRecord(const ServerConfig& config);
@@ -23,13 +23,15 @@ class VersionRecord {
   [[nodiscard]] std::optional<proto::DiskVersion> read_version() const;
   // Call once the disk is not old. Until then, record_position does not change the file.
   void start_recording(const proto::DiskVersion& version);
-  // Call after `position` is durable and before that is acknowledged.
+  // Call after `position` is durable and before that is acknowledged. May block for a sync.
   void record_position(std::uint64_t position);
 
  private:
   std::filesystem::path path_;
   std::uint64_t file_system_id_;
   std::uint64_t server_id_;
+  // A rollback includes a record on the file system of the data directory, so that needs no sync.
+  bool needs_sync_;
 
   std::mutex mutex_;  // Guards the remaining members.
   runtime::FileDescriptor file_;

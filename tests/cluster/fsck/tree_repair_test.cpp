@@ -384,6 +384,27 @@ class FreedReplacementTest : public TreeRepairTest {
   FreedReplacementTest() : TreeRepairTest(/*orphan_grace_seconds=*/"1") {}
 };
 
+TEST_F(FreedReplacementTest, ReplacedLinkKeepsItsFileThroughAnOutage) {
+  const ObjectId old_version = create_file(intact_, "output");
+  get_value(client_->create_link(old_version, intact_, "archive"));
+  create_file(restored_, "temporary");
+  cluster_.back_up_running_server(restored_server_);
+  get_value(client_->rename(restored_, "temporary", intact_, "output"));
+  cluster_.wait_for_resolutions();
+  cluster_.kill_server(restored_server_);
+  get_value(client_->unlink(intact_, "archive"));
+  // The collector frees files in the order of their removal.
+  const ObjectId later_file = create_file(intact_, "later");
+  get_value(client_->unlink(intact_, "later"));
+  ASSERT_TRUE(wait_until([&] {
+    return client_->get_attributes(later_file, Via::kDescriptor).has_error(Error::kStale);
+  }));
+  cluster_.restore_data({restored_server_});
+  cluster_.start_servers({restored_server_});
+  cluster_.expect_success({"force-recovery", "--accept-data-loss"});
+  expect_path(old_version, "/intact/output");
+}
+
 // Both partitions return to backups. That of the directory lacks only the removal of the new file.
 TEST_F(FreedReplacementTest, ReplacedFileDoesNotGetItsName) {
   const int intact_server = find_leader(cluster_, 0);

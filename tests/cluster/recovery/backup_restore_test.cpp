@@ -155,6 +155,14 @@ TEST_F(RemovedFragmentsTest, RecoveryFailsUntilTheirServersStart) {
   files_.expect_intact();
 }
 
+TEST_F(RemovedFragmentsTest, OneLateServerSufficesForTheRebuild) {
+  ASSERT_THAT(run_admin_command(cluster_, {"force-recovery", "--accept-data-loss"}),
+              has_failure(1, "cannot rebuild"));
+  cluster_.start_servers({3});
+  ASSERT_NO_FATAL_FAILURE(recover_cluster(cluster_));
+  files_.expect_intact();
+}
+
 // Only server 1 has a backup, and all its replicas have moved away since.
 class MovedBackupTest : public testing::Test {
  protected:

@@ -87,11 +87,13 @@ INSTANTIATE_TEST_SUITE_P(
                     ShellCase{"LateRename",
                               "for log in $2/wal-0*; do mv $log $2/new; mv $2/new $log; done"}));
 
-// The snapshot is from the last moments of server 2, and server 3 has seen nothing later.
+// The snapshot is from the last moments of server 2, and server 3 has seen nothing later. The
+// disk of the config loses power.
 TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
   if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
   const TemporaryDirectory scratch;
   LoopDisk disk(scratch.get_path() / "disk", 1024);
+  LoopDisk config_disk(scratch.get_path() / "config", 64);
   const std::string snapshot_path = scratch.get_path() / "snapshot";
   RestorableCluster cluster(3, {"--partitions", "1"});
   cluster.stop();
@@ -99,6 +101,11 @@ TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
               has_exit_status(0));
   std::filesystem::remove_all(cluster.get_data_path(2));
   std::filesystem::create_directory_symlink(disk.get_path(), cluster.get_data_path(2));
+  const std::filesystem::path server_path = cluster.get_server_directory(2);
+  ASSERT_THAT(run_command({"cp", "-a", server_path / ".", config_disk.get_path()}),
+              has_exit_status(0));
+  std::filesystem::remove_all(server_path);
+  std::filesystem::create_directory_symlink(config_disk.get_path(), server_path);
   cluster.start();
   cluster.wait_until_settled();
 
@@ -109,12 +116,17 @@ TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
   disk.set_frozen(true);
   EXPECT_THAT(run_command({"cp", disk.get_image_path(), snapshot_path}), has_exit_status(0));
   disk.set_frozen(false);
+  // The server's key and config must survive the power loss.
+  config_disk.set_frozen(true);
+  config_disk.set_frozen(false);
   cluster.resume_server(2);
   get_value(client->create_file(kRootId, "after"));
   for (const int server : {2, 1}) cluster.kill_server(server);
 
-  ASSERT_TRUE(
-      wait_until([&] { return run_command({"umount", disk.get_path()}).exit_status == 0; }));
+  config_disk.fail();
+  for (const std::filesystem::path& path : {disk.get_path(), config_disk.get_path()})
+    ASSERT_TRUE(wait_until([&] { return run_command({"umount", path}).exit_status == 0; }));
+  config_disk.mount();
   std::filesystem::rename(snapshot_path, disk.get_image_path());
   disk.mount();
   cluster.start_servers({2, 3});
