@@ -44,10 +44,15 @@ std::pair<fs::path, unsigned> find_sync_device(pid_t daemon) {
   throw std::runtime_error(fmt::format("daemon {} has no fuseblk mount", daemon));
 }
 
-// A shorter file could still become a SQLite database, so each write would read its header.
-FileDescriptor create_writer(const fs::path& path) {
+// Writes to `file` need no server. Before Linux 6.6, those to `mappable_file` do.
+struct Writer {
+  FileDescriptor mappable_file;
+  FileDescriptor file;
+};
+
+Writer create_writer(const fs::path& path) {
   write_text_file(path, std::string(32, '-'));
-  return open_registered_writer(path);
+  return {open_registered_writer(path), open_file(path, O_WRONLY)};
 }
 
 enum class SyncCall : std::uint8_t { kSyncfs, kSync };
@@ -102,7 +107,7 @@ INSTANTIATE_TEST_SUITE_P(Calls, MountSyncTest, testing::Values(SyncCall::kSyncfs
                          });
 
 TEST_P(MountSyncTest, EachCallWaitsForTheBufferedWrites) {
-  const FileDescriptor file = create_writer(a / "f");
+  const auto [mappable_file, file] = create_writer(a / "f");
   for (const char* data : {"first;", "second;", "third;"}) {
     pause_servers();
     EXPECT_EQ(try_write(file, data), 0);
@@ -113,8 +118,8 @@ TEST_P(MountSyncTest, EachCallWaitsForTheBufferedWrites) {
 }
 
 TEST_P(MountSyncTest, CallWaitsForStoresToAMapping) {
-  const FileDescriptor file = create_writer(a / "f");
-  const SharedMapping mapping(file, 1);
+  const auto [mappable_file, file] = create_writer(a / "f");
+  const SharedMapping mapping(mappable_file, 1);
   mapping.store("a");
   pause_servers();
   expect_wait_for_servers(start_sync(file));
@@ -123,7 +128,7 @@ TEST_P(MountSyncTest, CallWaitsForStoresToAMapping) {
 }
 
 TEST_P(MountSyncTest, CallInProgressContinuesToWaitAfterACrash) {
-  const FileDescriptor file = create_writer(a / "f");
+  const auto [mappable_file, file] = create_writer(a / "f");
   pause_servers();
   EXPECT_EQ(try_write(file, "data"), 0);
   std::future<int> call = start_sync(file);
@@ -135,7 +140,7 @@ TEST_P(MountSyncTest, CallInProgressContinuesToWaitAfterACrash) {
 }
 
 TEST_P(MountSyncTest, CallWaitsForTheWritesThatASuccessorHasInherited) {
-  const FileDescriptor file = create_writer(a / "f");
+  const auto [mappable_file, file] = create_writer(a / "f");
   pause_servers();
   EXPECT_EQ(try_write(file, "data"), 0);
   mount_a->restart_daemon();
@@ -145,7 +150,7 @@ TEST_P(MountSyncTest, CallWaitsForTheWritesThatASuccessorHasInherited) {
 }
 
 TEST_P(MountSyncTest, CallWaitsWhileNoSuccessorHasStarted) {
-  const FileDescriptor file = create_writer(a / "f");
+  const auto [mappable_file, file] = create_writer(a / "f");
   const pid_t daemon = mount_a->get_pid();
   const pid_t reaper =
       std::stoi(read_text_file(fmt::format("/proc/{0}/task/{0}/children", daemon)));
@@ -242,18 +247,19 @@ using KnownIssueSyncTest = MountSyncSetupTest;
 
 TEST_F(KnownIssueSyncTest, DaemonThatCannotOpenItsMarkerMissesStoresToAMapping) {
   remount_b_without_handles();
-  const FileDescriptor file = create_writer(b / "f");
-  const SharedMapping mapping(file, 1);
+  const auto [mappable_file, file] = create_writer(b / "f");
+  const SharedMapping mapping(mappable_file, 1);
   mapping.store("a");
   for (const int server : {1, 2, 3}) cluster->pause_server(server);
-  auto call = std::async(std::launch::async, [&] { return get_errno(syncfs(file.get())); });
+  auto call = std::async(std::launch::async,
+                         [descriptor = file.get()] { return get_errno(syncfs(descriptor)); });
   const bool has_returned = call.wait_for(std::chrono::seconds(20)) == std::future_status::ready;
   for (const int server : {1, 2, 3}) cluster->resume_server(server);
   expect_known_issue(call.get() == 0 && has_returned, "syncfs returns before a page is stored");
 }
 
 TEST_F(KnownIssueSyncTest, SyncfsSucceedsAfterTheConnectionHasEnded) {
-  const FileDescriptor file = create_writer(a / "f");
+  const auto [mappable_file, file] = create_writer(a / "f");
   for (const int server : {1, 2, 3}) cluster->kill_server(server);
   EXPECT_EQ(try_write(file, "data"), 0);
   mount_a->kill_daemon();
@@ -275,10 +281,11 @@ TEST_F(MountSyncOutageTest, BlockedSyncfsDoesNotStopTheWriteBackOfAnotherPartiti
   const SharedMapping mapping(open_file(a / "directory/mapped", O_RDWR), 1);
   mapping.store("a");
   const FileDescriptor reader = open_file(b / "directory/mapped", O_RDONLY | O_DIRECT);
-  const FileDescriptor file = create_writer(a / "blocked");
+  const auto [mappable_file, file] = create_writer(a / "blocked");
   cluster->pause_server(root_server);
   EXPECT_EQ(try_write(file, "data"), 0);
-  auto call = std::async(std::launch::async, [&] { return get_errno(syncfs(file.get())); });
+  auto call = std::async(std::launch::async,
+                         [descriptor = file.get()] { return get_errno(syncfs(descriptor)); });
   EXPECT_TRUE(wait_until([&] { return read_content(reader) == "a"; }));
   EXPECT_TRUE(is_blocked(call));
   mapping.store("b");

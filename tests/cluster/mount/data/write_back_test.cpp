@@ -11,6 +11,7 @@
 #include <string>
 
 #include "base/limits.h"
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
@@ -121,13 +122,16 @@ TEST_F(MountWithoutPathTest, FileThatIsFirstOpenedAfterALazyUnmountCanBePublishe
 TEST_F(MountWithoutPathTest, FileThatIsMappedDuringALazyUnmountAndACrashCanBePublished) {
   if (geteuid() != 0) GTEST_SKIP() << "umount2(2) requires root";
   {
-    const SharedMapping mapping(create_sparse_file(a / "f", 1), 1);
-    fill_mapping(mapping);
+    std::optional<SharedMapping> mapping(std::in_place, create_sparse_file(a / "f", 1), 1);
+    fill_mapping(*mapping);
     ASSERT_EQ(get_errno(umount2(a.c_str(), MNT_DETACH)), 0);
     const ProcessReference predecessor(mount_a->get_pid());
     mount_a->restart_daemon();
     ASSERT_TRUE(wait_until([&] { return !predecessor.is_running(); }));
-    ASSERT_EQ(mapping.sync(), 0);
+    ASSERT_EQ(mapping->sync(), 0);
+    // The RELEASE must not be read before the end of the mount.
+    const auto pause = pause_daemon(mount_a->get_pid());
+    mapping.reset();
   }
   wait_for_exit_of_daemon_a();
   ASSERT_EQ(try_rename(b / "f", b / "published"), 0);
