@@ -52,7 +52,7 @@ Servers 1, 2 and 3 hold a group. Server 3 stops. Server 2 is then snapshotted, w
 | B | Servers 1 and 2 acknowledge a change, and lose power. Server 2 returns to the snapshot |
 
 Servers 2 and 3 have the same disks and messages, and the outage can be equally long. In A they are an intact majority and must serve, so in B they serve without the change. Writing to every replica before the
-acknowledgement would avoid that, but server 3 is down, and a majority must accept changes. Run B has two faults among three servers. [A record on another disk](bugs/block-level-rollback-undetected.md) covers the rollbacks that spare any part of the machine.
+acknowledgement would avoid that, but server 3 is down, and a majority must accept changes. Run B has two faults among three servers. [A record on another disk](bugs/block-level-rollback-undetected.md) covers the rollbacks that spare the config's disk. `KnownIssueRollbackTest` shows the rest.
 
 ## A lost catalog
 
