@@ -16,4 +16,4 @@ the same messages, and only a clock tells them apart. Accepting both would corru
 **The simulator's seeds** `library` 62000152 and 62000449, and `coding` 62000423 and 62000993, were taken for false errors of the timer. In each, another client's truncation to zero lies within the blocked call,
 so the error was right, and the history checker had no rule for it. It now permits `kWriterRevoked` only beside such a truncation, or after one that has waited for the client (`RevocationTest`).
 
-**Tests.** `FencedLibraryChangeTest`, `IdleLibraryFileDoesNotChangeItsRerunAfterAnOutage`. The `writers` workload now also requires that a blocked write does not outlast a truncation, and catches `revoked-fence-passes` and `no-fence-callback`.
+**Tests.** `FencedLibraryChangeTest`, `IdleLibraryFileDoesNotChangeItsRerunAfterAnOutage`. The `writers` workload now also requires that a blocked write does not outlast a truncation and that a job which was paused through one fails, and catches `revoked-fence-passes` and `no-fence-callback`.

@@ -6,6 +6,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/planted_bug.h"
 #include "base/probe.h"
 #include "client/data/writer_requests.h"
 
@@ -185,7 +186,8 @@ Task<bool> WriterFence::send_confirmation() {
 void WriterFence::set_state(State state) {
   state_ = state;
   services_.saved_files.mark_changed(to_underlying(file_));
-  set_polled(state == State::kHeld || state == State::kUnknown);
+  set_polled((state == State::kHeld || state == State::kUnknown) &&
+             !is_planted(PlantedBug::kWriterNeverPolls));
 }
 
 void WriterFence::set_polled(bool is_polled) {

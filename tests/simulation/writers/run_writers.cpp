@@ -57,6 +57,7 @@ class WriterRun {
     for (int round = 0; round < kRoundCountWithFaults; ++round) run_round(/*has_faults=*/true);
     end_faults();
     check_outputs();
+    run_idle_job();
   }
 
  private:
@@ -206,6 +207,20 @@ class WriterRun {
     wait_for_tasks();
   }
 
+  void run_idle_job() {
+    Output& output = outputs_.emplace_back("idle", /*record_size=*/16);
+    simulation_.run_task(workload_.create_directories(checker_, output));
+    WriterNode& node = random_.choose_element(nodes_);
+    node.start_task([&] { return workload_.start_idle_job(node, output, idle_file_); });
+    wait_for_tasks();
+    node.get_process().pause();
+    checker_.start_task([&] { return workload_.truncate_output(checker_, output); });
+    wait_for_tasks();
+    node.get_process().resume();
+    node.start_task([&] { return workload_.finish_idle_job(output, idle_file_); });
+    wait_for_tasks();
+  }
+
   static Task<void> drain_writes(WriterNode& node) {
     std::ignore = co_await node.get_client().drain_writes({.timeout = std::nullopt}, std::nullopt);
   }
@@ -233,6 +248,7 @@ class WriterRun {
   WriterNode* last_writer_ = nullptr;
   std::deque<WriterNode> nodes_;
   WriterNode checker_{simulation_, testbed_.configuration, kNodeCount};
+  std::unique_ptr<File> idle_file_;
 };
 
 }  // namespace

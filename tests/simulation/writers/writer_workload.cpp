@@ -126,6 +126,36 @@ Task<void> WriterWorkload::run_attempt(Output& output, Attempt& attempt) {
   if (flushed.has_error(Error::kWriterRevoked)) co_await publish_failed_output(output, attempt);
 }
 
+Task<void> WriterWorkload::start_idle_job(WriterNode& node, Output& output,
+                                          std::unique_ptr<File>& file) {
+  Client& client = node.get_client();
+  const auto created = co_await client.create_file(context_, output.inner_directory, "out",
+                                                   {.prepares_writes = random_.generate_bool(0.5)});
+  if (!check_status(output, "create_file", created)) co_return;
+  file = client.open_file(created->attributes, std::nullopt);
+  auto status = co_await file->write(context_, 0, "first");
+  if (status) status = co_await file->flush(context_);
+  if (check_status(output, "a write", status)) output.file = created->attributes;
+}
+
+Task<void> WriterWorkload::truncate_output(WriterNode& node, Output& output) {
+  if (!output.file) co_return;
+  const auto file = co_await node.get_client().set_attributes(context_, output.file->id,
+                                                              {.size = 0}, Via::kHandle);
+  if (check_status(output, "a truncation", file)) ++output.truncation_count;
+}
+
+Task<void> WriterWorkload::finish_idle_job(Output& output, std::unique_ptr<File>& file) {
+  // The second write follows a revocation that the client knows of.
+  for (int count = 0; count < 2 && output.truncation_count > 0; ++count) {
+    hit_probe<"writers.idle_job_resumed">();
+    const auto status = co_await (random_.generate_bool(0.5) ? file->write(context_, 0, "late")
+                                                             : file->append(context_, "late"));
+    if (status) report_violation(output, "a paused job has changed the output of its rerun");
+  }
+  file.reset();
+}
+
 Task<bool> WriterWorkload::prepare_output(Output& output, Attempt& attempt) {
   client::ExtendedClient& client = attempt.node.get_client();
   if (!output.file) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -14,7 +15,7 @@ namespace tetherfs::simulation::writers {
 // that rename or link the output or rename a directory above it. It checks that
 //  - a published file has every record whose write returned before the publication began;
 //  - no record of an earlier attempt replaces one of a later attempt, or outlasts its truncation;
-//  - a File accepts no write after a loss;
+//  - a File accepts no write after a loss, or after it has been paused through a truncation;
 //  - a failed job neither blocks nor publishes the output of its rerun;
 //  - a store that follows the truncation of a rerun is in the file, or blocks its publication;
 //  - no call fails without a fault.
@@ -34,6 +35,10 @@ class WriterWorkload {
 
   Task<void> create_directories(WriterNode& node, Output& output);
   Task<void> run_attempt(Output& output, Attempt& attempt);
+  // The steps of a job that is idle during its rerun. `file` is its File, on the same node.
+  Task<void> start_idle_job(WriterNode& node, Output& output, std::unique_ptr<File>& file);
+  Task<void> truncate_output(WriterNode& node, Output& output);
+  Task<void> finish_idle_job(Output& output, std::unique_ptr<File>& file);
   // `kind` is "rename", "link" or "directory".
   Task<void> publish_output(WriterNode& node, Output& output, std::string_view kind);
   // Requires that the faults have ended, and that every client has stored or lost its writes.
