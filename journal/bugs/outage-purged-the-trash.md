@@ -15,6 +15,10 @@ A later tester (a model) purged the trash with three more faults: a corrupt stor
 Listing the signs of a temporary distribution had missed the last one, so the level no longer depends on the distribution wherever data can move. Quarantined files count as free, and a server with surplus files of unknown size prevents the measurement.
 The first step also waits while the level falls.
 
-The cost is that a full cluster can give `ENOSPC` during such a fault, although it has trash.
+The next reviewer (a model) found two more: both copies of each unfinished move counted, and so did the chunks that a forced recovery retains. It also showed that partitions are not balanced by capacity, so unequal data directories never purged.
+Each correction of the level had left another case, so the corrections for faults are deleted. The level is now measured only in a steady cluster: every server and disk is active and answers, nothing moves, and no recovery awaits its confirmation.
+Counting the bytes that the catalogs list was rejected, because it misses the overhead of small files and of the stores, and a full disk would never purge.
+
+The cost is that a full cluster can give `ENOSPC` during any fault or move, although it has trash. `trash purge` still works then.
 
 Tests: `FileSystemSpaceTest`, `TrashEvictionTest`, `TrashTest.HoldSuspendsThePurgeForSpace`, `StripeFaultTest.NothingIsRepackedWhileNoFragmentCanBeDeleted`.

@@ -85,48 +85,40 @@ double compute_balanced_available_share(const DomainSpace& domains, const proto:
 
 enum class SpaceKind : std::uint8_t { kChunks, kMetadata };
 
-// A recovery or a returning disk leaves files of unknown size, which the server removes by itself.
-bool has_temporary_files(const proto::ShardStatus& status) {
-  return status.is_recovering() ||
-         std::ranges::any_of(status.replicas(), [](const proto::ReplicaStatus& replica) {
-           return replica.is_reconciling_chunks() || replica.has_duplicate_chunks();
-         });
+bool is_server_steady(const ServerHealth& server) {
+  const auto is_active = [&](const proto::DiskRecord& record) {
+    return record.state() == proto::DiskRecord::ACTIVE &&
+           std::ranges::any_of(server.status.disks(), [&](const proto::DiskStatus& disk) {
+             return disk.record().id() == record.id() && disk.has_space();
+           });
+  };
+  const auto has_surplus_files = [](const proto::ReplicaStatus& replica) {
+    return replica.is_reconciling_chunks() || replica.has_duplicate_chunks();
+  };
+  return !server.error && server.info.state() == proto::ServerInfo::ACTIVE &&
+         !server.status.is_recovering() && std::ranges::all_of(server.info.disks(), is_active) &&
+         std::ranges::none_of(server.status.replicas(), has_surplus_files);
 }
 
-// Counts a data disk that is absent or has failed as empty, until the operator removes it or its
-// server. Its repair fills the others, but only until it is replaced. Returns nothing if the size
-// is unknown.
-std::optional<proto::Space> estimate_space(const ServerHealth& server, SpaceKind kind) {
-  const proto::ServerInfo::State state = server.info.state();
-  if (server.error && (state == proto::ServerInfo::JOINING || state == proto::ServerInfo::REMOVING))
-    return proto::Space();
-  if (server.error && (kind == SpaceKind::kMetadata || server.info.disks().empty()))
-    return std::nullopt;
-  if (has_temporary_files(server.status)) return std::nullopt;
-  proto::Space space =
-      kind == SpaceKind::kMetadata ? server.status.disk_space() : server.get_chunk_space();
-  if (space.volume_id() == server.status.disk_space().volume_id() &&
-      !protocol::lacks_writable_disk(space)) {
-    space.set_available_bytes(
-        std::min(space.total_bytes(),
-                 space.available_bytes() + server.status.disk_space().quarantined_bytes()));
-  }
-  if (kind == SpaceKind::kMetadata) return space;
-  if (server.error || protocol::lacks_writable_disk(space)) {
-    space.Clear();
-    space.set_volume_id(server.info.id());
-  }
-  for (const proto::DiskRecord& record : server.info.disks()) {
-    const auto is_attached = [&](const proto::DiskStatus& disk) {
-      return disk.record().id() == record.id() && disk.has_space();
-    };
-    if (record.state() == proto::DiskRecord::REMOVING ||
-        record.state() == proto::DiskRecord::REMOVED ||
-        std::ranges::any_of(server.status.disks(), is_attached)) {
-      continue;
-    }
-    space.set_total_bytes(space.total_bytes() + record.capacity_bytes());
-    space.set_available_bytes(space.available_bytes() + record.capacity_bytes());
+// A fault, a move and a forced recovery each leave files of unknown size, or take away space, for
+// a limited time. So only the disks of a steady cluster show what the users' files need.
+bool is_cluster_steady(const ClusterHealth& health) {
+  const proto::ClusterMap& map = *health.map;
+  const auto is_group_steady = [&](const proto::GroupPlacement& group) {
+    return !group.has_move() && group.recovery_term() <= map.coding().collectable_recovery_term();
+  };
+  return !map.awaits_tree_repair() && std::ranges::all_of(health.servers, is_server_steady) &&
+         std::ranges::all_of(map.partitions(), is_group_steady) &&
+         std::ranges::all_of(map.chunk_groups(), is_group_steady);
+}
+
+// Counts a quarantined log and store as available.
+proto::Space get_server_space(const ServerHealth& server, SpaceKind kind) {
+  const proto::Space& directory_space = server.status.disk_space();
+  proto::Space space = kind == SpaceKind::kMetadata ? directory_space : server.get_chunk_space();
+  if (space.volume_id() == directory_space.volume_id()) {
+    space.set_available_bytes(std::min(
+        space.total_bytes(), space.available_bytes() + directory_space.quarantined_bytes()));
   }
   return space;
 }
@@ -148,48 +140,25 @@ std::optional<std::uint64_t> count_reclaimable_bytes(const ClusterHealth& health
   return byte_count;
 }
 
-// True while the data is distributed as a fault or an unfinished move has left it.
-bool is_distribution_temporary(const ClusterHealth& health) {
-  const auto has_fault = [](const ServerHealth& server) {
-    return server.error || server.info.state() == proto::ServerInfo::LOST ||
-           std::ranges::any_of(server.status.disks(),
-                               [](const proto::DiskStatus& disk) { return !disk.has_space(); });
-  };
-  return std::ranges::any_of(health.servers, has_fault) ||
-         std::ranges::any_of(health.map->chunk_groups(), &proto::GroupPlacement::has_move);
-}
-
 // Returns 0 if the space is unknown.
 double compute_fill_percent(const ClusterHealth& health, SpaceKind kind,
                             std::uint64_t reclaimable_bytes) {
   std::map<ServerId, proto::Space> spaces;
-  for (const ServerHealth& server : health.servers) {
-    std::optional<proto::Space> space = estimate_space(server, kind);
-    if (!space) return 0;
-    spaces[ServerId{server.info.id()}] = std::move(*space);
-  }
+  for (const ServerHealth& server : health.servers)
+    spaces[ServerId{server.info.id()}] = get_server_space(server, kind);
   const auto get_space = [&](ServerId id) { return spaces[id]; };
   const proto::Space sum = sum_file_system_space(*health.map, get_space);
   if (sum.total_bytes() == 0) return 0;
   double available_share = static_cast<double>(sum.available_bytes() + reclaimable_bytes) /
                            static_cast<double>(sum.total_bytes());
-  // The fullest domains decide only if each must hold a replica of everything. Otherwise their
-  // excess can move, although a drain or a fault may postpone that.
+  // Chunks are balanced by capacity, so the excess of the fullest domains will move unless each
+  // domain must hold a replica of everything.
   if (const DomainSpace domains = group_by_domain(*health.map, get_space);
-      health.map->coding().has_code() ||
-      std::cmp_greater(domains.total_bytes.size(), get_group_size(*health.map))) {
+      kind == SpaceKind::kChunks &&
+      (health.map->coding().has_code() ||
+       std::cmp_greater(domains.total_bytes.size(), get_group_size(*health.map)))) {
     available_share =
         std::max(available_share, compute_balanced_available_share(domains, *health.map));
-  }
-  if (is_distribution_temporary(health)) {
-    // The fullest domain does not decide, because its excess may move away again.
-    double total_bytes = 0;
-    double available_bytes = 0;
-    for (const auto& [id, space] : spaces) {
-      total_bytes += static_cast<double>(space.total_bytes());
-      available_bytes += static_cast<double>(space.available_bytes());
-    }
-    available_share = std::max(available_share, available_bytes / total_bytes);
   }
   return 100 * (1 - available_share);
 }
@@ -207,7 +176,7 @@ proto::Space sum_file_system_space(const proto::ClusterMap& map,
 
 double compute_fill_percent(const ClusterHealth& health) {
   const std::optional<std::uint64_t> reclaimable_bytes = count_reclaimable_bytes(health);
-  if (!reclaimable_bytes) return 0;
+  if (!reclaimable_bytes || !is_cluster_steady(health)) return 0;
   // Without data disks, the data directories hold the fragments.
   const bool has_data_disks = std::ranges::any_of(
       health.map->servers(), [](const auto& server) { return !server.disks().empty(); });

@@ -12,7 +12,8 @@ namespace tetherfs::control {
     const proto::ClusterMap& map, absl::FunctionRef<proto::Space(ServerId)> get_space);
 
 // Returns the used part of the space for file data or for metadata, whichever is higher. The result
-// is a lower bound: space that is unknown or waits to be freed counts as available.
+// is a lower bound: space that waits to be freed counts as available, and it is 0 during a fault,
+// a move or a forced recovery that is not final.
 [[nodiscard]] double compute_fill_percent(const ClusterHealth& health);
 
 }  // namespace tetherfs::control

@@ -64,47 +64,51 @@ TEST_F(FileSystemSpaceTest, FullestKindOfDiskOfAServerThatEveryGroupNeedsCounts)
   EXPECT_EQ(compute_fill_percent(health_), 25);
 }
 
-TEST_F(FileSystemSpaceTest, SilentServerOfUnknownSizePreventsAMeasurementUntilItIsRemoved) {
-  add_servers(4);
-  get_chunk_space(0).set_available_bytes(0);
-  health_.servers[1].error = Error::kUnavailable;
-  EXPECT_EQ(compute_fill_percent(health_), 0);
-  health_.servers[1].info.set_state(proto::ServerInfo::LOST);
-  EXPECT_EQ(compute_fill_percent(health_), 0);
-  health_.servers[1].info.set_state(proto::ServerInfo::REMOVING);
-  EXPECT_EQ(compute_fill_percent(health_), 50);
-}
-
-TEST_F(FileSystemSpaceTest, SilentMissingOrFailedDataDiskCountsAsEmpty) {
+TEST_F(FileSystemSpaceTest, ServerThatIsSilentOrNotActivePreventsAMeasurement) {
   add_servers(4, /*has_data_disks=*/true);
-  get_chunk_space(0).set_available_bytes(0);
-  // The sum over the disks is (100 + 0 + 25 + 25) / 4.
   ServerHealth& server = health_.servers[1];
-  server.status.mutable_disks(0)->clear_space();
-  get_chunk_space(1).set_total_bytes(protocol::kNoDiskTotalBytes);
-  server.status.mutable_disk_space()->set_available_bytes(kDiskBytes);
-  EXPECT_EQ(compute_fill_percent(health_), 37.5);
-  server.info.mutable_disks(0)->set_state(proto::DiskRecord::FAILED);
-  EXPECT_EQ(compute_fill_percent(health_), 37.5);
+  EXPECT_NEAR(compute_fill_percent(health_), 25, 0.01);
+  for (const auto state : {proto::ServerInfo::DRAINED, proto::ServerInfo::REMOVING,
+                           proto::ServerInfo::LOST, proto::ServerInfo::JOINING}) {
+    server.info.set_state(state);
+    EXPECT_EQ(compute_fill_percent(health_), 0) << state;
+  }
+  server.info.set_state(proto::ServerInfo::ACTIVE);
   server.error = Error::kUnavailable;
-  server.status.Clear();
-  EXPECT_EQ(compute_fill_percent(health_), 37.5);
+  EXPECT_EQ(compute_fill_percent(health_), 0);
 }
 
-TEST_F(FileSystemSpaceTest, RepairThatFillsTheOtherServersDoesNotRaiseTheLevel) {
+TEST_F(FileSystemSpaceTest, MissingOrFailedDataDiskPreventsAMeasurementUntilItIsRemoved) {
+  add_servers(4, /*has_data_disks=*/true);
+  ServerHealth& server = health_.servers[1];
+  server.info.add_disks()->set_id(9);
+  EXPECT_EQ(compute_fill_percent(health_), 0);
+  server.info.mutable_disks(1)->set_state(proto::DiskRecord::FAILED);
+  EXPECT_EQ(compute_fill_percent(health_), 0);
+  server.info.mutable_disks()->RemoveLast();
+  EXPECT_NEAR(compute_fill_percent(health_), 25, 0.01);
+}
+
+TEST_F(FileSystemSpaceTest, MoveOrUnfinishedRecoveryPreventsAMeasurement) {
+  add_servers(3);
+  for (proto::GroupPlacement* group : {map_->add_partitions(), map_->add_chunk_groups()}) {
+    group->mutable_move();
+    EXPECT_EQ(compute_fill_percent(health_), 0);
+    group->clear_move();
+    group->set_recovery_term(map_->coding().collectable_recovery_term() + 1);
+    EXPECT_EQ(compute_fill_percent(health_), 0);
+    map_->mutable_coding()->set_collectable_recovery_term(group->recovery_term());
+    EXPECT_EQ(compute_fill_percent(health_), 25);
+  }
+}
+
+TEST_F(FileSystemSpaceTest, OnlyChunksCountAsBalancedByCapacity) {
   add_servers(4, /*has_data_disks=*/true);
   for (const int index : {0, 1, 2}) get_chunk_space(index).set_available_bytes(0);
-  const ServerHealth answering_server = health_.servers[3];
-  health_.servers[3] = {.info = answering_server.info, .error = Error::kUnavailable};
-  EXPECT_EQ(compute_fill_percent(health_), 75);
-  health_.servers[3] = answering_server;
   get_chunk_space(3).set_available_bytes(kDiskBytes);
-  map_->add_chunk_groups()->mutable_move();
-  EXPECT_EQ(compute_fill_percent(health_), 75);
-  // A drain postpones the moves.
-  map_->clear_chunk_groups();
   EXPECT_NEAR(compute_fill_percent(health_), 75, 0.01);
-  get_chunk_space(3).set_available_bytes(0);
+  for (const int index : {0, 1})
+    health_.servers[index].status.mutable_disk_space()->set_available_bytes(0);
   EXPECT_EQ(compute_fill_percent(health_), 100);
 }
 
