@@ -124,11 +124,14 @@ TEST_F(MountWithoutPathTest, FileThatIsMappedDuringALazyUnmountAndACrashCanBePub
   {
     std::optional<SharedMapping> mapping(std::in_place, create_sparse_file(a / "f", 1), 1);
     fill_mapping(*mapping);
+    ASSERT_EQ(mapping->sync(), 0);
+    FileDescriptor root = open_file(a, O_PATH);
     ASSERT_EQ(get_errno(umount2(a.c_str(), MNT_DETACH)), 0);
     const ProcessReference predecessor(mount_a->get_pid());
     mount_a->restart_daemon();
     ASSERT_TRUE(wait_until([&] { return !predecessor.is_running(); }));
-    ASSERT_EQ(mapping->sync(), 0);
+    ASSERT_EQ(try_stat("/proc/self/fd/" + std::to_string(root.get())), 0);  // The successor serves.
+    root = {};
     // The RELEASE must not be read before the end of the mount.
     const auto pause = pause_daemon(mount_a->get_pid());
     mapping.reset();
