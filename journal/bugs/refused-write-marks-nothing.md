@@ -11,4 +11,7 @@ A tester found the same after the revocation of a fence, if the truncation that 
 A `write` that an expired lock refuses is reported too, but its descriptor works again after the unlock. The next holder of the lock may have begun a rerun, so the report names the truncation that the client last saw in a reply.
 The cost: a file that any process of the mount tries to write under an expired lock needs `accept` or a rerun before its rename.
 
-**Tests.** `WriteBackThroughADescriptorWithAnOldErrorIsStored`, `RefusedSessionCanReleaseAndReport`, `FailedWriteOfARevokedMountThatHadLostNothingBlocksPublication`, `WriteThatAnExpiredLockRefusesBlocksPublication`, `WriteThatAnExpiredLockRefusesDoesNotBlockALaterRerun`.
+A tester found the same for a write that fails with `EPROTO` under a revoked key. That is now a loss too, as is a refusal in the steps before a write is buffered.
+The report is repeated each second until the client has a new key. Before that it can tell no server, so another client's rename does not see the mark.
+
+**Tests.** `RefusedWriteBlocksPublication`, `WriteBackThroughADescriptorWithAnOldErrorIsStored`, `RefusedSessionCanReleaseAndReport`, `FailedWriteOfARevokedMountThatHadLostNothingBlocksPublication`, `WriteThatAnExpiredLockRefusesBlocksPublication`, `WriteThatAnExpiredLockRefusesDoesNotBlockALaterRerun`.

@@ -60,8 +60,9 @@ Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& d
   if (!committed) co_return committed;
   for (int attempt = 0; attempt < kMaxConditionalWriteAttempts; ++attempt) {
     const auto file = co_await services.query_attributes(descriptor.get_inode()->file);
-    if (!file) co_return file.error();
-    if (file->size != request.offset) {
+    // The write then meets the same refusal, and records it as a loss.
+    if (!file && file.error() != Error::kIncompatible) co_return file.error();
+    if (file && file->size != request.offset) {
       const auto can_precede =
           co_await can_precede_extension(services, context, descriptor, request, file->size);
       if (!can_precede) co_return can_precede.error();

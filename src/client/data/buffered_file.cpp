@@ -100,7 +100,8 @@ class BufferedFile final : public ExtendedFile {
 
   Task<Result<void>> append(Context context, std::string data) override {
     const Call call = start_call(context);
-    if (const auto status = co_await acquire_fence(call); !status) co_return status;
+    if (const auto status = co_await acquire_fence(call); !status)
+      co_return co_await fail_write(call, status.error());
     const WriterFence::Change running_change(state_->fence);
     const Mutation mutation = [&](RerunGuard guard) {
       WriteTarget target = get_write_target(guard);
@@ -117,7 +118,8 @@ class BufferedFile final : public ExtendedFile {
 
   Task<Result<void>> write_at_end(Context context, std::uint64_t size, std::string data) override {
     const Call call = start_call(context);
-    if (const auto status = co_await acquire_fence(call); !status) co_return status;
+    if (const auto status = co_await acquire_fence(call); !status)
+      co_return co_await fail_write(call, status.error());
     const WriterFence::Change running_change(state_->fence);
     const Mutation mutation = [&](RerunGuard guard) {
       WriteTarget target = get_write_target(guard);
@@ -362,7 +364,8 @@ class BufferedFile final : public ExtendedFile {
         first_change.emplace(state_->fence);
         status = co_await follow_other_writers(call);
       }
-      if (status) status = co_await writer_.write(call, descriptor, offset, data, baseline);
+      if (!status) co_return co_await fail_write(call, status.error());
+      status = co_await writer_.write(call, descriptor, offset, data, baseline);
     }
     // The commit may clear these bits, and a stat after the write must show that.
     if (status && (state_->cache.get_attributes().mode & (S_ISUID | S_ISGID)) != 0) {
@@ -374,18 +377,19 @@ class BufferedFile final : public ExtendedFile {
 
   // Runs `commit`, which stores bytes without buffering them.
   Task<Result<FileChange>> commit_write(const Call& call, Task<Result<FileChange>> commit) {
-    auto status = co_await prepare_mutation(call);
-    if (status) status = get_status();
-    Result<FileChange> change = Error::kWriterRevoked;
-    if (status) {
-      change = co_await files_.apply_change(call, id_, std::move(commit));
-    } else if (status.error() != Error::kWriterRevoked) {
-      co_return status.error();
-    }
+    if (const auto prepared = co_await prepare_mutation(call); !prepared)
+      co_return co_await fail_write(call, prepared.error());
+    if (const auto status = get_status(); !status) co_return status.error();
+    const auto change = co_await files_.apply_change(call, id_, std::move(commit));
     if (change || change.has_error(Error::kWouldBlock)) co_return change;
+    co_return co_await fail_write(call, change.error());
+  }
+
+  // Returns `error`, for a write that has failed outside FileWriter::write.
+  Task<Error> fail_write(const Call& call, Error error) {
     writer_.record_credentials(call.credentials);
-    co_await writer_.handle_failed_write(call, descriptor_, change.error());
-    co_return change;
+    co_await writer_.handle_failed_write(call, descriptor_, error);
+    co_return error;
   }
 
   // An unbuffered mutation names no registration, so the client must notice the revocation of one.

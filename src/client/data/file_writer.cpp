@@ -33,9 +33,10 @@ Task<Result<void>> FileWriter::write(const Call& call, Descriptor descriptor, st
 Task<void> FileWriter::handle_failed_write(const Call& call, Descriptor descriptor, Error error) {
   // Without a fence, the servers would refuse the report for the same reason as the write. With a
   // deadline, an unknown outcome is the timeout of a library's caller, which may repeat the write.
+  // After the refusal of a key, the report is repeated until the client has a new one.
   const bool is_unknown = error == Error::kOutcomeUnknown && call.deadline == runtime::kNoDeadline;
   const bool is_loss = error == Error::kNoSpace || error == Error::kQuotaExceeded ||
-                       error == Error::kTooManyWriters ||
+                       error == Error::kTooManyWriters || error == Error::kIncompatible ||
                        (fence_.is_held() && (error == Error::kAccessDenied || is_unknown));
   if (is_loss && errors_.get_status(descriptor.error_count_at_open)) record_loss(error, {});
   // Unlike record_loss, this must not revoke the descriptors that were opened since.

@@ -251,9 +251,11 @@ Task<Result<bool>> FileWriter::send_report() {
   }
   const bool requests_failure_mark = session_.is_feature_active(protocol::Feature::kWriterFences);
   // The next holder of an expired lock may have begun a rerun, which the refusal must not mark.
-  const bool has_lost_lock =
-      registration_.is_absent() && unreported_loss_ == Error::kLockLost && fence_.get_number() != 0;
-  if (has_lost_lock && !has_unordered_bytes_) {
+  // So may any client while this one's key was refused.
+  const bool may_follow_rerun =
+      registration_.is_absent() && fence_.get_number() != 0 &&
+      (unreported_loss_ == Error::kLockLost || unreported_loss_ == Error::kIncompatible);
+  if (may_follow_rerun && !has_unordered_bytes_) {
     registration_.set_truncation_time(get_seen_truncation_time());
   } else if (has_unordered_bytes_ ||
              (registration_.is_absent() && unreported_loss_ != Error::kWriterRevoked)) {

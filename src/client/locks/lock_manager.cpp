@@ -158,6 +158,20 @@ bool LockManager::LockedFile::is_unlocking(LockOwner owner) const {
   return is_full_unlock(running_change) || std::ranges::any_of(queued_changes, is_full_unlock);
 }
 
+void LockManager::LockedFile::fail_callers(Error error) const {
+  running_change->result.set_value(running_change->is_started_downgrade ? Error::kOutcomeUnknown
+                                                                        : error);
+  for (const auto& change : queued_changes) change->result.set_value(error);
+}
+
+std::shared_ptr<LockManager::Change> LockManager::make_change(LockOwner owner,
+                                                              std::optional<LockRange> range) {
+  runtime::EventLoop& loop = session_.get_loop();
+  return std::make_shared<Change>(owner, range.value_or(LockRange()), !range,
+                                  runtime::Promise<Result<void>>(loop),
+                                  runtime::Promise<bool>(loop));
+}
+
 const LockManager::LockedFile* LockManager::find_file(ObjectId file) const {
   const auto files = partitions_.find(get_partition(file));
   if (files == partitions_.end()) return nullptr;
@@ -179,9 +193,7 @@ Task<Result<void>> LockManager::enqueue_change(const Call& call, ObjectId file, 
   const GroupId partition = get_partition(file);
   const bool has_partition = partitions_.contains(partition);
   runtime::EventLoop& loop = session_.get_loop();
-  const auto change =
-      std::make_shared<Change>(owner, range.value_or(LockRange()), !range,
-                               runtime::Promise<Result<void>>(loop), runtime::Promise<bool>(loop));
+  const auto change = make_change(owner, range);
   const absl::Cleanup detach_caller = [&change] {
     change->has_caller = false;
     change->is_grant_received.set_value(false);
@@ -229,6 +241,10 @@ Task<void> LockManager::run_changes(LockedFile& file) {
 
 Task<void> LockManager::run_change(LockedFile& file, Change& change) {
   if (change.is_barrier) co_return change.result.set_value({});
+  if (change.is_reversal && change.is_full_unlock() && !file.held_ranges.contains(change.owner)) {
+    std::ignore = co_await send_range(file.id, change.owner, change.range);
+    co_return;
+  }
   if (change.is_reversal)
     co_return change.result.set_value(co_await store_range(file, change.owner, change.range));
   const auto held = file.held_ranges.find(change.owner);
@@ -307,12 +323,17 @@ Task<Result<void>> LockManager::store_range(LockedFile& file, LockOwner owner, L
     }
   }
   if (file.lease == kExpiredLease && !is_unlock) co_return Error::kLockLost;
+  const bool may_remain_in_partition = file.is_expiry_assumed;
   record_range(file, owner, range, file.lease == kExpiredLease);
+  // The renewals for a later lock would keep these locks too.
+  if (may_remain_in_partition && !file.held_ranges.contains(owner))
+    file.queued_changes.emplace_front(make_change(owner, LockRange()))->is_reversal = true;
   co_return {};
 }
 
 // Returns the client's lease. The request is idempotent, so an unknown outcome is resolved by
-// sending it again.
+// sending it again. So is a refusal of the client's key, if the partition might otherwise keep a
+// lock that no owner has.
 Task<Result<std::uint64_t>> LockManager::send_range(ObjectId file, LockOwner owner,
                                                     LockRange range) {
   proto::Mutation mutation;
@@ -337,7 +358,15 @@ Task<Result<std::uint64_t>> LockManager::send_range(ObjectId file, LockOwner own
     // An earlier copy may have admitted other clients before the file was freed.
     if (is_downgrade && is_resent && reply.error() == Error::kStale)
       co_return Error::kOutcomeUnknown;
-    if (reply.error() != Error::kOutcomeUnknown) co_return reply.error();
+    const LockedFile& locked = *find_file(file);
+    const bool is_reversal =
+        locked.running_change->is_reversal || !locked.running_change->has_caller;
+    if (reply.error() == Error::kIncompatible &&
+        (range.mode == LockMode::kUnlocked || is_resent || is_reversal)) {
+      locked.fail_callers(reply.error());
+    } else if (reply.error() != Error::kOutcomeUnknown) {
+      co_return reply.error();
+    }
     hit_probe<"client.lock_request_sent_again">();
     co_await runtime::sleep_for(session_.get_loop(), kResendDelay);
   }
@@ -391,6 +420,7 @@ void LockManager::set_lease(LockedFile& file, std::uint64_t lease) {
     if (!pids.empty()) scope_.spawn(log_expiry(file.id, std::move(pids)));
   }
   file.lease = lease;
+  if (lease != kExpiredLease) file.is_expiry_assumed = false;
   saved_.mark_changed(to_underlying(file.id));
   files_.get_lock_leases().set_lease(file.id, lease);
 }
@@ -446,6 +476,7 @@ Task<void> LockManager::renew_lease(GroupId partition, runtime::MonotonicTime de
         (response || !leases.is_lease_confirmed(id))) {
       hit_probe<"client.renewal_found_lease_expired">();
       set_lease(file, kExpiredLease);
+      file.is_expiry_assumed = !response;
     }
   }
 }

@@ -73,6 +73,7 @@ class LockManager {
     std::map<LockOwner, protocol::LockRanges> held_ranges;  // None is empty.
     // The lease of `held_ranges`: 0 without any, and kExpiredLease once the partition has none.
     std::uint64_t lease = 0;
+    bool is_expiry_assumed = false;  // The partition may still have the locks of kExpiredLease.
     std::shared_ptr<Change> running_change;
     std::deque<std::shared_ptr<Change>> queued_changes;
 
@@ -80,6 +81,8 @@ class LockManager {
     [[nodiscard]] std::set<LockOwner> get_owners() const;
     // Returns whether a change that unlocks all ranges of `owner` is running or queued.
     [[nodiscard]] bool is_unlocking(LockOwner owner) const;
+    // Returns `error` to the callers of all changes. The unlocks continue without them.
+    void fail_callers(Error error) const;
   };
   using LockedFiles = std::map<ObjectId, LockedFile>;
 
@@ -88,6 +91,8 @@ class LockManager {
   static void encode_change(const Change& change, proto::SavedLocks& saved);
   void restore_file(std::uint64_t id, const proto::SavedLocks& saved);
 
+  [[nodiscard]] std::shared_ptr<Change> make_change(LockOwner owner,
+                                                    std::optional<LockRange> range);
   [[nodiscard]] const LockedFile* find_file(ObjectId file) const;
   Task<Result<void>> submit_change(const Call& call, ObjectId file, LockOwner owner,
                                    LockRange range);

@@ -52,14 +52,14 @@ void LockManager::restore_file(std::uint64_t id, const proto::SavedLocks& saved)
   LockedFile& file = partitions_[get_partition(ObjectId{id})][ObjectId{id}];
   file.id = ObjectId{id};
   if (!saved.held_ranges().empty()) set_lease(file, saved.lease());
+  file.is_expiry_assumed = file.lease == kExpiredLease;
   for (const auto& held : saved.held_ranges()) {
     *file.held_ranges[decode_owner(held.owner())].Add() = held.range();
     session_.get_lock_fence().record_grant({file.id, decode_owner(held.owner())});
   }
-  const auto add_change = [&, &loop = session_.get_loop()](const proto::SavedLocks::Range& range) {
-    return file.queued_changes.emplace_back(std::make_shared<Change>(
-        decode_owner(range.owner()), decode_range(range.range()), /*is_barrier=*/false,
-        runtime::Promise<Result<void>>(loop), runtime::Promise<bool>(loop)));
+  const auto add_change = [&](const proto::SavedLocks::Range& range) {
+    return file.queued_changes.emplace_back(
+        make_change(decode_owner(range.owner()), decode_range(range.range())));
   };
   for (const auto& reversal : saved.reversals()) add_change(reversal)->is_reversal = true;
   for (const auto& unlock : saved.unlocks()) add_change(unlock);

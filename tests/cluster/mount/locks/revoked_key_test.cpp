@@ -1,0 +1,114 @@
+// Calls that a mount receives between the revocation of its key and the arrival of a new one.
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <optional>
+
+#include <gmock/gmock.h>
+
+#include "cluster/mount/support/mount_calls.h"
+#include "cluster/mount/support/mount_fixture.h"
+#include "cluster/security/key_commands.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+namespace fs = std::filesystem;
+
+int try_flock(const FileDescriptor& file, int operation) {
+  return get_errno(flock(file.get(), operation | LOCK_NB));
+}
+
+// The mount `a` has a key of its own.
+class MountRevokedKeyTest : public MountTest {
+ protected:
+  MountRevokedKeyTest() : MountTest({"--lock-lease-seconds", "3"}) {}
+
+  void SetUp() override {
+    MountTest::SetUp();
+    if (IsSkipped()) return;
+    key_path_ = issue_key(*cluster, "job.key", {});
+    mount_a.emplace(*cluster, "job",
+                    Arguments{"--config", write_config_for_key(*cluster, key_path_)});
+    a = mount_a->get_path();
+  }
+
+  void revoke_key() const { require_key_command(*cluster, {"revoke", get_key_id(key_path_)}); }
+
+  void replace_key() const {
+    fs::rename(issue_key(*cluster, "new.key", {}), key_path_);
+    ASSERT_TRUE(wait_until([&] { return try_open(a / "probe", O_WRONLY | O_CREAT) == 0; }));
+  }
+
+  // A second lock on the file keeps the lease of `a` valid.
+  void expect_flock_release() const {
+    struct flock lock{.l_type = F_WRLCK, .l_start = 1, .l_len = 1};
+    const FileDescriptor renewed_file = open_file(a / "lock", O_RDWR);
+    ASSERT_TRUE(wait_until([&] { return fcntl(renewed_file.get(), F_OFD_SETLK, &lock) == 0; }));
+    const FileDescriptor remote_file = open_file(b / "lock", O_RDWR);
+    EXPECT_TRUE(wait_until([&] { return try_flock(remote_file, LOCK_EX) == 0; }));
+  }
+
+ private:
+  fs::path key_path_;
+};
+
+TEST_F(MountRevokedKeyTest, RefusedUnlockCompletesWithTheNewKey) {
+  const FileDescriptor file = open_file(a / "lock", O_RDWR | O_CREAT);
+  ASSERT_EQ(try_flock(file, LOCK_EX), 0);
+  revoke_key();
+  EXPECT_THAT(try_flock(file, LOCK_UN), testing::AnyOf(EPROTO, 0));  // 0 after the lease period.
+  EXPECT_THAT(try_flock(file, LOCK_SH), testing::AnyOf(EPROTO, EIO));
+  replace_key();
+  expect_flock_release();
+}
+
+TEST_F(MountRevokedKeyTest, LockOfAClosedFileIsReleasedAfterATakeover) {
+  std::optional file = open_file(a / "lock", O_RDWR | O_CREAT);
+  ASSERT_EQ(try_flock(*file, LOCK_EX), 0);
+  revoke_key();
+  file.reset();
+  replace_key();
+  mount_a->restart_daemon();
+  expect_flock_release();
+}
+
+TEST_F(MountRevokedKeyTest, UnlockAfterTheLeasePeriodReachesTheServers) {
+  const FileDescriptor file = open_file(a / "lock", O_RDWR | O_CREAT);
+  ASSERT_EQ(try_flock(file, LOCK_EX), 0);
+  revoke_key();
+  ASSERT_TRUE(wait_until([&] { return try_flock(file, LOCK_EX) == EIO; }));
+  ASSERT_EQ(try_flock(file, LOCK_UN), 0);
+  replace_key();
+  expect_flock_release();
+}
+
+class MountRevokedKeyWriteTest : public MountRevokedKeyTest,
+                                 public testing::WithParamInterface<int> {
+ protected:
+  // The output has neither buffered bytes nor a registration when its second write fails.
+  void fail_second_write() const {
+    const FileDescriptor file = open_file(a / "output", O_WRONLY | O_CREAT | GetParam());
+    ASSERT_EQ(try_write(file, "first"), 0);
+    ASSERT_EQ(get_errno(fsync(file.get())), 0);
+    revoke_key();
+    ASSERT_EQ(try_write(file, "second"), EPROTO);
+    EXPECT_EQ(get_errno(fsync(file.get())), EPROTO);
+  }
+};
+
+TEST_P(MountRevokedKeyWriteTest, RefusedWriteBlocksPublication) {
+  ASSERT_NO_FATAL_FAILURE(fail_second_write());
+  replace_key();
+  EXPECT_NE(try_rename(a / "output", a / "published"), 0);
+  EXPECT_TRUE(wait_until([&] {
+    return run_tetherfs({"fs", "incomplete", "list", "--config", cluster->get_admin_config()})
+               .output.find("/output") != std::string::npos;
+  }));
+  EXPECT_EQ(try_rename(b / "output", b / "published"), EIO);
+}
+
+INSTANTIATE_TEST_SUITE_P(OpenFlags, MountRevokedKeyWriteTest, testing::Values(0, O_APPEND, O_SYNC));
+
+}  // namespace
+}  // namespace tetherfs::cluster_test
