@@ -1,11 +1,13 @@
 #include "mount/unchecked_access.h"
 
 #include <linux/capability.h>
+#include <sys/syscall.h>
 
 #include <string>
 
 #include "base/acl.h"
 #include "base/limits.h"
+#include "mount/threads/current_call.h"
 #include "mount/threads/thread_progress.h"
 #include "mount/threads/user_namespace.h"
 
@@ -22,7 +24,40 @@ bool has_true_identity(const Upcall& upcall) {
   return group_count >= 0 && std::cmp_less_equal(group_count, kMaxSupplementaryGroups);
 }
 
+// `call` is a permission query. R_OK, W_OK and X_OK equal the bits of an access mask.
+std::uint32_t get_queried_access(const SystemCall& call) {
+  constexpr std::uint32_t kAllAccess = kAccessRead | kAccessWrite | kAccessExecute;
+#ifdef SYS_access
+  if (call.number == SYS_access) return call.arguments[1] & kAllAccess;
+#endif
+  if (call.number == SYS_faccessat || call.number == SYS_faccessat2)
+    return call.arguments[2] & kAllAccess;
+  return kAccessExecute;
+}
+
 }  // namespace
+
+bool is_squashed_root(const Upcall& upcall) {
+  return upcall.get_state().client.get_principal().squashes_root &&
+         fuse_req_ctx(upcall.get_request())->uid == 0 && !upcall.get_caller().is_daemon;
+}
+
+Task<Result<void>> check_squashed_access(const Upcall& upcall, ObjectId object) {
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  if (!call.is_permission_query()) co_return {};
+  std::uint32_t access_mask = get_queried_access(call);
+  // Only the kernel's stack tells a directory on the path from the last one.
+  if (access_mask != kAccessExecute &&
+      upcall.get_state().nodes.is_connected_directory(upcall.get_header().node)) {
+    const auto stack = read_kernel_stack(upcall.get_thread());
+    if (!stack || stack->is_32_bit_call) co_return {};
+    if (stack->is_path_walk) access_mask = kAccessExecute;
+  }
+  const auto checked =
+      co_await upcall.get_client().check_access(upcall.get_context(), object, access_mask);
+  if (checked.has_error(Error::kAccessDenied)) co_return checked.error();
+  co_return {};
+}
 
 Task<Result<bool>> confirm_unchecked_access(const Upcall& upcall, Attributes object,
                                             std::uint32_t access_mask) {

@@ -9,6 +9,7 @@
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
 #include "mount/threads/thread_progress.h"
+#include "mount/unchecked_access.h"
 #include "mount/upcall.h"
 
 // The kernel does not say whether fstat, fchmod, fchown or futimens came through a descriptor, so
@@ -70,6 +71,10 @@ Task<Reply> get_file_attributes(Upcall upcall, fuse_ino_t node,
   if (!has_descriptor && !upcall.get_state().syscall_threads.contains(upcall.get_thread())) {
     const auto drained = co_await client.drain_writes(context, object);
     if (!drained) co_return drained.error();
+  }
+  if (!has_descriptor && is_squashed_root(upcall)) {
+    const auto permitted = co_await check_squashed_access(upcall, object);
+    if (!permitted) co_return permitted.error();
   }
   auto attributes = co_await client.get_attributes(context, object, Via::kDescriptor);
   if (is_own_open && attributes.has_error(Error::kUnavailable)) {

@@ -4,6 +4,7 @@
 #include "mount/kernel_types.h"
 #include "mount/threads/current_call.h"
 #include "mount/tree/path_check.h"
+#include "mount/unchecked_access.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -15,7 +16,7 @@ bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
   if (state.is_stopping || upcall.find_walker() != nullptr ||
-      state.inherited_timeouts.has_timeouts()) {
+      state.inherited_timeouts.has_timeouts() || is_squashed_root(upcall)) {
     return false;
   }
   const auto hit =
@@ -65,6 +66,10 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   state.threads.record_get_attributes(thread);
   const auto path_status = co_await check_path(upcall, node);
   if (!path_status) co_return path_status.error();
+  if (is_squashed_root(upcall)) {
+    const auto permitted = co_await check_squashed_access(upcall, state.nodes.get_object(node));
+    if (!permitted) co_return permitted.error();
+  }
   const auto attributes = co_await state.directory_attributes.get_attributes(thread, node);
   if (!attributes) co_return attributes.error();
   const struct stat values = to_stat(*attributes);

@@ -40,6 +40,30 @@ TEST_F(MountCredentialTest, WalIndexBelowAnUnsearchableDirectoryAdmitsOneMount) 
   EXPECT_EQ(try_lock_index(open_file(b / "private/job/db-shm", O_RDWR)), EAGAIN);
 }
 
+TEST_F(MountCredentialTest, PermissionQueriesOfSquashedRootAreThoseOfNobody) {
+  remount_a_with_root_squash();
+  create_directories({"search/private", "search/public"});
+  write_text_file(b / "search/file", "");
+  fs::permissions(b / "search/file", fs::perms{0744});
+  fs::permissions(b / "search/private", fs::perms{0700});
+  fs::permissions(b / "search/public", fs::perms{0777});
+  fs::permissions(b / "search", fs::perms{0711});
+  const auto try_access = [&](const char* path, int mode) {
+    return get_errno(access((a / path).c_str(), mode));
+  };
+  EXPECT_EQ(try_access("search/file", R_OK), 0);
+  EXPECT_EQ(try_access("search/file", W_OK), EACCES);
+  EXPECT_EQ(try_access("search/file", X_OK), EACCES);
+  EXPECT_EQ(try_access("search", R_OK), EACCES);
+  EXPECT_EQ(try_access("search", X_OK), 0);
+  EXPECT_EQ(try_access("search/public", R_OK | W_OK | X_OK), 0);
+  EXPECT_EQ(try_access("search/private", F_OK), 0);
+  EXPECT_EQ(try_access("search/private/..", R_OK), EACCES);
+  EXPECT_EQ(run_command({"env", "--chdir", a / "search", "true"}).exit_status, 0);
+  EXPECT_NE(run_command({"env", "--chdir", a / "search/private", "true"}).exit_status, 0);
+  EXPECT_EQ(get_stat(a / "search/private").st_mode, S_IFDIR | 0700);
+}
+
 TEST_F(MountCredentialTest, ExecuteOnlyProgramOfRootRunsWithRootSquash) {
   remount_a_with_root_squash();
   fs::copy_file("/bin/true", b / "true");
