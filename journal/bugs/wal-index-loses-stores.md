@@ -2,6 +2,8 @@
 
 Found by an independent tester (a model). Release 41a3df7 has it too.
 
+The fix below was later replaced by [copies of the pages](lmdb-lock-file-loses-stores.md), together with its first two tests.
+
 **Symptom.** The disks filled between the `fsync` of the log and the writer's unlock. The commit succeeded, and the next writer overwrote it.
 
 **Cause.** The unlock writes back and drops the pages of the WAL index. That write got `ENOSPC`, so the index reverted.

@@ -31,6 +31,11 @@ LockOwner get_lmdb_owner(ObjectId lock_file) {
   return {to_underlying(lock_file), LockKind::kFcntl};
 }
 
+bool starts_with_lmdb_magic_number(std::string_view data) {
+  return data.size() >= sizeof kLmdbMagicNumber &&
+         std::memcmp(data.data(), &kLmdbMagicNumber, sizeof kLmdbMagicNumber) == 0;
+}
+
 std::vector<std::string> list_sqlite_names(std::string_view index_name) {
   constexpr std::string_view kSuffix = "-shm";
   if (!index_name.ends_with(kSuffix)) return {};
@@ -70,10 +75,7 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
   if (database_files->empty()) co_return {};
   indexes_[file].database_files = *database_files;
   indexes_[file].owner = kMountOwner;
-  if (!indexes_[file].initial_failure_count)
-    indexes_[file].initial_failure_count = get_failure_count(file);
   indexes_[file].descriptors.insert(descriptor);
-  for (const ObjectId database_file : *database_files) sqlite_indexes_[database_file] = file;
   const auto status = co_await client_.set_lock(kRootContext, file, kMountOwner,
                                                 {LockMode::kExclusive}, on_conflict);
   if (!status) co_return status;
@@ -92,22 +94,63 @@ Task<Result<void>> WalIndexGuard::admit_lock(Context context, ObjectId file,
   co_return {};
 }
 
-std::uint64_t WalIndexGuard::get_failure_count(ObjectId file) const {
-  return client_.get_loss_count(file);
+bool WalIndexGuard::is_sqlite_index(ObjectId file) const {
+  const auto index = indexes_.find(file);
+  return index != indexes_.end() && index->second.is_sqlite();
+}
+
+void WalIndexGuard::record_grant(ObjectId file, const LockRange& range) {
+  // LMDB also locks the byte whose offset is its pid.
+  if (range.mode == LockMode::kExclusive &&
+      (is_sqlite_index(file) ? is_user_lock(range) : is_lmdb_user_lock(range))) {
+    page_copies_.erase(file);
+  }
+}
+
+void WalIndexGuard::record_write_back(ObjectId file, std::uint64_t offset, std::string_view data) {
+  // A new lock file becomes an index only after the write-back of its magic number.
+  if (indexes_.contains(file) || page_copies_.contains(file) ||
+      (offset == 0 && lmdb_users_.contains(file) && starts_with_lmdb_magic_number(data))) {
+    page_copies_[file].record_pages(offset, data);
+  }
+}
+
+void WalIndexGuard::record_write(ObjectId file, std::uint64_t offset, std::string_view data) {
+  if (has_page_copies(file)) page_copies_[file].record_write(offset, data);
+}
+
+Result<std::string> WalIndexGuard::complete_read(ObjectId file, const vfs::ReadRequest& request,
+                                                 Result<std::string> data) {
+  if (data) apply_page_copies(file, request.offset, *data);
+  // A failed page fill raises SIGBUS. Unlike LMDB, SQLite starts each transaction with a lock,
+  // which fails if another mount may have used the database.
+  if (!request.fills_pages || !is_sqlite_index(file)) return data;
+  if (data) {
+    page_copies_[file].record_pages(request.offset, *data);
+  } else if (auto copy = page_copies_[file].find_range(request.offset, request.length)) {
+    return std::move(*copy);
+  }
+  return data;
+}
+
+bool WalIndexGuard::has_lost_pages(ObjectId file) const {
+  return has_page_copies(file) && client_.get_loss_count(file) > 0;
+}
+
+void WalIndexGuard::apply_page_copies(ObjectId file, std::uint64_t offset,
+                                      std::string& data) const {
+  if (has_lost_pages(file)) page_copies_.at(file).apply_to(offset, data);
 }
 
 bool WalIndexGuard::has_corrupt_index(ObjectId file) const {
-  const auto database = sqlite_indexes_.find(file);
-  const ObjectId index_file = database != sqlite_indexes_.end() ? database->second : file;
-  const auto index = indexes_.find(index_file);
-  return index != indexes_.end() && index->second.initial_failure_count &&
-         get_failure_count(index_file) > index->second.initial_failure_count;
+  const auto index = indexes_.find(file);
+  return corrupt_indexes_.contains(file) || (index != indexes_.end() && index->second.is_corrupt);
 }
 
 Task<Result<void>> WalIndexGuard::admit_io(ObjectId file) {
   if (!has_corrupt_index(file)) co_return {};
-  if (sqlite_indexes_.contains(file)) {
-    get_logger().warn("object {} is inaccessible, because its SQLite WAL index has lost a write",
+  if (corrupt_indexes_.contains(file)) {
+    get_logger().warn("object {} is inaccessible, because its index file has lost a write",
                       to_underlying(file));
     co_return Error::kOutcomeUnknown;
   }
@@ -159,13 +202,12 @@ Task<Result<void>> WalIndexGuard::admit_lmdb_initializer(Context context, Object
 
 Task<Result<void>> WalIndexGuard::lock_lmdb_files(Context context, ObjectId file,
                                                   std::uint64_t descriptor, LockMode mode) {
-  const auto content =
+  auto content =
       co_await client_.read(context, file, /*offset=*/0, sizeof kLmdbMagicNumber, Via::kDescriptor);
   // LMDB cannot use an unreadable lock file, and another program must still get its lock.
   if (!content) co_return {};
-  std::uint32_t magic_number = 0;
-  std::memcpy(&magic_number, content->data.data(), content->data.size());
-  if (magic_number != kLmdbMagicNumber) co_return {};
+  apply_page_copies(file, /*offset=*/0, content->data);
+  if (!starts_with_lmdb_magic_number(content->data)) co_return {};
   const auto database_files = co_await search_database_files(context, file, list_lmdb_names);
   if (!database_files) co_return database_files.error();
   if (database_files->empty()) co_return co_await require_name(context, file);
@@ -198,6 +240,7 @@ Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descri
     if (users->second.empty()) lmdb_users_.erase(users);
   }
   auto index = indexes_.find(file);
+  if (index == indexes_.end() && !lmdb_users_.contains(file)) page_copies_.erase(file);
   if (index == indexes_.end() || !index->second.descriptors.contains(descriptor)) co_return;
   // SQLite closes the index before the log, whose writes may still be buffered.
   for (const ObjectId database_file : std::vector(index->second.database_files)) {
@@ -214,7 +257,8 @@ Task<void> WalIndexGuard::release_descriptor(ObjectId file, std::uint64_t descri
                                        OnLockConflict::kFail));
   }
   indexes_.erase(index);
-  absl::erase_if(sqlite_indexes_, [file](const auto& entry) { return entry.second == file; });
+  if (!lmdb_users_.contains(file)) page_copies_.erase(file);
+  absl::erase_if(corrupt_indexes_, [file](const auto& entry) { return entry.second == file; });
   co_await runtime::when_all(loop_, std::move(unlocks));
 }
 

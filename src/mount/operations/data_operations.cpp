@@ -63,8 +63,10 @@ Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::
                                  .fills_pages = file.lock_owner == 0};
   auto data = co_await state.files.read(get_open_file(upcall, file.fh), request);
   if (data.has_error(Error::kWouldBlock)) co_return InterruptedReply{};
+  const ObjectId id = state.nodes.get_object(node);
+  data = state.wal_indexes.complete_read(id, request, std::move(data));
   if (!data) co_return data.error();
-  const auto admitted = co_await state.wal_indexes.admit_io(state.nodes.get_object(node));
+  const auto admitted = co_await state.wal_indexes.admit_io(id);
   if (!admitted) co_return admitted.error();
   co_return DataReply{std::move(*data)};
 }
@@ -73,11 +75,16 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
                        std::string data) {
   MountState& state = upcall.get_state();
   const std::size_t byte_count = data.size();
+  const ObjectId id = state.nodes.get_object(node);
+  std::string index_data;
   // Nothing may suspend a write-back before FileSystem::write, or a barrier would miss it.
-  if (!file.writepage) {
+  if (file.writepage) {
+    state.wal_indexes.record_write_back(id, offset, data);
+  } else {
     state.descriptors.record_writer(file.fh, file.lock_owner);
-    const auto admitted = co_await state.wal_indexes.admit_io(state.nodes.get_object(node));
+    const auto admitted = co_await state.wal_indexes.admit_io(id);
     if (!admitted) co_return admitted.error();
+    if (state.wal_indexes.has_page_copies(id)) index_data = data;
   }
   vfs::OpenFile& open_file = get_open_file(upcall, file.fh);
   const bool is_cached_write = !file.writepage && file.lock_owner == 0;
@@ -102,6 +109,7 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
     co_await restore_root_credentials(upcall, file.fh, context);
   const auto status = co_await state.files.write(std::move(context), open_file, std::move(request));
   if (!status) co_return status.error();
+  if (!index_data.empty()) state.wal_indexes.record_write(id, offset, index_data);
   co_return WriteReply{byte_count};
 }
 

@@ -83,6 +83,7 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
   const auto status =
       co_await state.locks.set_fcntl_lock(id, file.fh, file.lock_owner, range, on_conflict);
   if (!status) co_return status;
+  state.wal_indexes.record_grant(id, range);
   Result<void> admitted;
   if (is_corrupt()) {
     admitted = Error::kOutcomeUnknown;

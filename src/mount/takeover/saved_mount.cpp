@@ -87,6 +87,12 @@ void SavedMount::prepare_reply(const Upcall& upcall, const Reply& reply) {
       if (state_.descriptors.get_stream(get_descriptor(upcall)).take_page_change())
         listings_.mark_changed(get_descriptor(upcall));
       break;
+    case FUSE_WRITE:
+      if (const ObjectId file = state_.nodes.get_object(header.node);
+          state_.wal_indexes.has_lost_pages(file)) {
+        lock_owners_.mark_changed(to_underlying(file));
+      }
+      break;
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
       descriptors_.mark_changed(get_descriptor(upcall));

@@ -207,8 +207,11 @@ void WalIndexGuard::encode(ObjectId file, const DescriptorTable& descriptors,
       saved_index.add_database_files(to_underlying(id));
     saved_index.mutable_descriptors()->Add(index.descriptors.begin(), index.descriptors.end());
     *saved_index.mutable_owner() = client::encode_owner(/*client_id=*/0, index.owner);
-    if (index.initial_failure_count)
-      saved_index.set_initial_failure_count(*index.initial_failure_count);
+    saved_index.set_keeps_pages(!index.is_corrupt);
+  }
+  if (has_lost_pages(file)) {
+    const IndexPages::PageMap& pages = page_copies_.at(file).get_pages();
+    saved.mutable_page_copies()->insert(pages.begin(), pages.end());
   }
   if (const auto users = lmdb_users_.find(file); users != lmdb_users_.end())
     saved.mutable_lmdb_users()->Add(users->second.begin(), users->second.end());
@@ -225,11 +228,14 @@ void WalIndexGuard::restore(ObjectId file, const proto::SavedLockOwners& saved) 
     index.descriptors.insert(saved.index().descriptors().begin(),
                              saved.index().descriptors().end());
     index.owner = client::decode_owner(saved.index().owner());
-    if (saved.index().has_initial_failure_count()) {
-      index.initial_failure_count = saved.index().initial_failure_count();
-      for (const ObjectId id : index.database_files) sqlite_indexes_[id] = file;
+    index.is_corrupt = !saved.index().keeps_pages() &&
+                       client_.get_loss_count(file) > saved.index().initial_failure_count();
+    if (index.is_corrupt) {
+      for (const ObjectId id : index.database_files) corrupt_indexes_[id] = file;
     }
   }
+  for (const auto& [offset, bytes] : saved.page_copies())
+    page_copies_[file].record_pages(offset, bytes);
   for (const std::uint64_t descriptor : saved.lmdb_users()) lmdb_users_[file].insert(descriptor);
   refused_descriptors_.insert(saved.refused_descriptors().begin(),
                               saved.refused_descriptors().end());

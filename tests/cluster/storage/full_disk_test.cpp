@@ -318,50 +318,78 @@ int lock_byte(const FileDescriptor& file, short type, off_t offset) {
 }
 
 // Makes the system calls of SQLite, whose next writer or checkpoint would discard the last commit.
-TEST_F(FullDiskTest, WalIndexThatLostAStoreGrantsNoLockUntilItIsClosed) {
+TEST_F(FullDiskTest, WalIndexKeepsARefusedStoreUntilItIsClosed) {
   const FileDescriptor database = open_file(a / "database", O_RDWR | O_CREAT | O_CLOEXEC);
+  const FileDescriptor log = open_file(a / "database-wal", O_RDWR | O_CREAT | O_CLOEXEC);
   write_text_file(a / "database-shm", std::string(kMebibyte, 'o'));
+  const std::string expected_content(kMebibyte, 'n');
   {
     const FileDescriptor index = open_file(a / "database-shm", O_RDWR | O_CLOEXEC);
     ASSERT_EQ(lock_byte(index, F_RDLCK, kUserByte), 0);
     ASSERT_EQ(lock_byte(index, F_WRLCK, kWriterByte), 0);
     const SharedMapping mapping(index, kMebibyte);
     ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
-    mapping.store(std::string(kMebibyte, 'n'));
+    mapping.store(expected_content);
     ASSERT_EQ(lock_byte(index, F_UNLCK, kWriterByte), 0);
+    ASSERT_EQ(lock_byte(index, F_RDLCK, kReaderByte), 0);
+    EXPECT_TRUE(mapping.get_bytes() == expected_content);
+    ASSERT_EQ(lock_byte(index, F_UNLCK, kReaderByte), 0);
     fs::remove(disk_ / "filler");
     ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == 0; }));
     ASSERT_EQ(read_text_file(b / "database-shm").back(), 'o');
-    EXPECT_EQ(lock_byte(index, F_WRLCK, kWriterByte), EIO);
-    EXPECT_EQ(lock_byte(database, F_WRLCK, 1), EIO);
+    mount_a->restart_daemon();
+    EXPECT_EQ(lock_byte(index, F_WRLCK, kWriterByte), 0);
+    EXPECT_TRUE(mapping.get_bytes() == expected_content);
+    EXPECT_EQ(try_write(log, "commit"), 0);
   }
-  EXPECT_TRUE(wait_until([&] { return lock_byte(database, F_WRLCK, 1) == 0; }));
-  EXPECT_EQ(lock_byte(open_file(a / "database-shm", O_RDWR), F_WRLCK, kUserByte), 0);
+  // The next first user must not see those bytes.
+  const FileDescriptor index = open_file(a / "database-shm", O_RDWR);
+  ASSERT_EQ(lock_byte(index, F_WRLCK, kUserByte), 0);
+  ASSERT_EQ(get_errno(ftruncate(index.get(), 0)), 0);
+  ASSERT_EQ(get_errno(ftruncate(index.get(), kMebibyte)), 0);
+  EXPECT_TRUE(SharedMapping(index, kMebibyte).get_bytes() == std::string(kMebibyte, '\0'));
 }
 
-TEST_F(FullDiskTest, OpenTransactionFailsAfterItsWalIndexHasLostAStore) {
-  write_text_file(a / "database", "page");
-  const FileDescriptor database = open_file(a / "database", O_RDWR | O_CLOEXEC);
-  const FileDescriptor log = open_file(a / "database-wal", O_RDWR | O_CREAT | O_CLOEXEC);
-  write_text_file(a / "database-shm", std::string(kMebibyte, 'o'));
-  const FileDescriptor index = open_file(a / "database-shm", O_RDWR | O_CLOEXEC);
-  ASSERT_EQ(lock_byte(index, F_RDLCK, kUserByte), 0);
-  ASSERT_EQ(lock_byte(index, F_RDLCK, kReaderByte), 0);
-  ASSERT_EQ(lock_byte(index, F_WRLCK, kWriterByte), 0);
-  const SharedMapping mapping(index, kMebibyte);
-  const SharedMapping database_mapping(database, 4);
-  ASSERT_EQ(database_mapping.get_bytes(), "page");
+// Makes the system calls of LMDB, which keeps the id of its last transaction in the lock file.
+class FullDiskLmdbTest : public FullDiskTest {
+ protected:
+  static constexpr std::string_view kMagicNumber = "\xDE\xC0\xEF\xBE";
+
+  [[nodiscard]] FileDescriptor create_environment() const {
+    write_text_file(a / "data.mdb", "");
+    FileDescriptor lock_file = open_file(a / "lock.mdb", O_RDWR | O_CREAT | O_CLOEXEC);
+    EXPECT_EQ(lock_byte(lock_file, F_WRLCK, 0), 0);
+    EXPECT_EQ(get_errno(ftruncate(lock_file.get(), 8192)), 0);
+    return lock_file;
+  }
+
+  // Each lock drops the pages of its file.
+  void expect_content_for_next_user(std::string_view expected_content) const {
+    const FileDescriptor lock_file = open_file(a / "lock.mdb", O_RDWR | O_CLOEXEC);
+    struct flock lock{.l_type = F_RDLCK, .l_len = 1};
+    ASSERT_EQ(get_errno(fcntl(lock_file.get(), F_OFD_SETLK, &lock)), 0);
+    EXPECT_EQ(SharedMapping(lock_file, expected_content.size()).get_bytes(), expected_content);
+  }
+};
+
+TEST_F(FullDiskLmdbTest, LockFileKeepsARefusedStore) {
+  const FileDescriptor lock_file = create_environment();
+  const SharedMapping mapping(lock_file, 8192);
+  mapping.store(std::string(kMagicNumber) + "1");
+  ASSERT_EQ(lock_byte(lock_file, F_RDLCK, 0), 0);
   ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
-  mapping.store(std::string(kMebibyte, 'n'));
-  ASSERT_EQ(lock_byte(index, F_UNLCK, kReaderByte), 0);
-  fs::remove(disk_ / "filler");
-  ASSERT_TRUE(wait_until([&] { return try_write_file(b / "probe", "content") == 0; }));
-  ASSERT_EQ(mapping.get_bytes().back(), 'o');
-  EXPECT_EQ(try_write(log, "commit"), EIO);
-  char byte = 0;
-  EXPECT_EQ(get_errno(pread(database.get(), &byte, 1, 0)), EIO);
-  // An access by this process would raise SIGBUS.
-  EXPECT_EQ(get_errno(access(database_mapping.get_address(), F_OK)), EFAULT);
+  mapping.store("2", kMagicNumber.size());
+  ASSERT_EQ(mapping.sync(), ENOSPC);
+  expect_content_for_next_user(std::string(kMagicNumber) + "2");
+}
+
+TEST_F(FullDiskLmdbTest, NewLockFileKeepsItsRefusedHeader) {
+  const FileDescriptor lock_file = create_environment();
+  const SharedMapping mapping(lock_file, 8192);
+  ASSERT_NO_FATAL_FAILURE(fill_disk_until_writes_fail());
+  mapping.store(std::string(kMagicNumber) + "1");
+  ASSERT_EQ(lock_byte(lock_file, F_RDLCK, 0), 0);
+  expect_content_for_next_user(std::string(kMagicNumber) + "1");
 }
 
 TEST_F(FullDiskTest, SqliteReaderInWalModeGetsAnErrorInsteadOfSigbus) {

@@ -4,8 +4,11 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "base/limits.h"
+#include "cluster/mount/support/expired_lock_fixture.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/shared_mapping.h"
 #include "cluster/support/cluster_access.h"
 
 namespace tetherfs::cluster_test {
@@ -89,6 +92,25 @@ TEST_F(MountSqliteWalTest, SameLockOnAnotherFileIsShared) {
     EXPECT_EQ(try_lock_index(file), 0);
     EXPECT_EQ(try_lock_index(open_file(b / name, O_RDWR)), 0) << name;
   }
+}
+
+// SQLite reads the header of the index before it requests the lock of a transaction.
+TEST_F(MountExpiredLockTest, WalIndexStaysMappedAndGrantsNoLock) {
+  write_text_file(a / "db", "");
+  write_text_file(a / "db-shm", std::string(32 * kKibibyte, 'o'));
+  const FileDescriptor index = open_file(a / "db-shm", O_RDWR);
+  ASSERT_EQ(try_lock_index(index), 0);
+  const SharedMapping mapping(index, 32 * kKibibyte);
+  mapping.store("header");
+  ASSERT_EQ(mapping.sync(), 0);
+  expire_lock_of_a("db-shm");
+  ASSERT_EQ(try_lock_index(index), EIO);
+  ASSERT_EQ(get_errno(madvise(mapping.get_address(), 32 * kKibibyte, MADV_DONTNEED)), 0);
+  ASSERT_EQ(posix_fadvise(index.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  // An access by this process would raise SIGBUS.
+  ASSERT_NE(get_errno(access(mapping.get_address(), F_OK)), EFAULT);
+  EXPECT_THAT(mapping.get_bytes(), testing::StartsWith("header"));
+  EXPECT_EQ(try_lock_index(index), EIO);
 }
 
 }  // namespace
