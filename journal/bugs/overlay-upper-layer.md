@@ -18,6 +18,8 @@ a package. A copy-up set a directory's time back, and only root could create a r
 **Fix.** The mount refuses the upper layer, as NFS does. overlayfs tests `RENAME_WHITEOUT` between two temporary names in its work directory, and that rename gets `EINVAL`. The daemon logs the cause.
 Every other `RENAME_WHITEOUT` works, so an overlay that is mounted continues through a takeover, with the symptoms above. Lower layers work as before.
 
+A tester had also seen `ESTALE` in an overlay with sealed lower layers, in 2 of 106 rounds of random calls. Since the kernel caches no names, 806 rounds with a local upper layer gave none.
+
 **Cost.** An upper layer needs a local file system, or an image file on the mount.
 
 **Test.** `UpperLayerIsRefusedAndKeepsItsFiles`. The testers' scripts for an upper layer now fail in their set-up, at the `mount`.

@@ -41,6 +41,7 @@ enum class Feature : std::uint32_t {
   kRecoveredRetentions = 6,     // Project.may_have_lost_retention.
   kChunkSweeps = 6,             // ChunkCommand.swept_recovery_term.
   kUnnamedFileTransfer = 6,     // The first link of an unnamed file may change its project.
+  kPromptQuotaRelease = 6,      // A closed orphan and dead extents make no write exceed a quota.
   kReplacedLinks = 6,           // Replacement.time and Replacement.has_other_links.
   kUnregisteredWriterRefusal = 6,  // Clients from before kRegisteredWriters can only read.
 };

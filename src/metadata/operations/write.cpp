@@ -101,7 +101,12 @@ Result<void> write_extents(const proto::WriteRequest& request, const LocalMutati
       size = std::max(size, base_offset + protocol::get_end_offset(extent));
   }
   if (size > kMaxFileBytes) return Error::kFileTooLarge;
-  if (const auto status = check_quotas(request, state, file, base_offset); !status) return status;
+  if (const auto status = check_quotas(request, state, file, base_offset); !status) {
+    // The extents beyond the size of a truncated file count until they are erased.
+    const bool has_freed_bytes = state.header.has_feature(protocol::Feature::kPromptQuotaRelease) &&
+                                 state.trims.trim_related_file(file, mutation.point.index);
+    return has_freed_bytes ? Error::kConflict : status.error();
+  }
   const auto resized = state.trims.resize(file, size, mutation.point.index);
   if (!resized) return resized;
 
@@ -112,6 +117,16 @@ Result<void> write_extents(const proto::WriteRequest& request, const LocalMutati
   if (!is_root(caller)) clear_privilege_bits(caller, file);
   mark_modified(file, mutation.point.time);
   return {};
+}
+
+// A removed file stops counting with its last writer, which may have stored bytes from before the
+// removal. If a reader still has it open, the reports of open files charge it again.
+void end_charge_of_orphan(const PartitionState& state, Object& file) {
+  if (file.is_orphan_in_use && !file.is_linkable_orphan() && file.registration_count == 0 &&
+      state.header.has_feature(protocol::Feature::kPromptQuotaRelease) &&
+      state.writers.count_fences(file, /*max_count=*/1) == 0) {
+    file.is_orphan_in_use = false;
+  }
 }
 
 // Returns whether `request` adds nothing but a report, and its session is a writer of the file.
@@ -163,6 +178,7 @@ MutationResult apply_write(const proto::WriteRequest& request, const LocalMutati
   if (request.has_writer())
     apply_writer_update(mutation, *file, request.writer(), request.has_fence());
   apply_writer_fence(mutation, *file, request.fence());
+  if (request.fence().action() == proto::WriterFence::RELEASE) end_charge_of_orphan(state, *file);
   if (has_extents || has_report || request.has_writer() || request.has_fence())
     state.writers.put_file(*file);
 

@@ -87,4 +87,24 @@ void TrimQueue::trim_next(LogIndex index) {
   if (is_finished) store_.erase(kTrimRow, get_column(*id));
 }
 
+bool TrimQueue::trim_related_file(const Object& file, LogIndex index) {
+  constexpr std::size_t kMaxExaminedCount = 64;
+  std::vector<ObjectId> ids;
+  store_.scan_row(kTrimRow, {}, [&](std::string_view column, std::string_view /*value*/) {
+    ids.push_back(ObjectId{read_big_endian(column)});
+    return ids.size() < kMaxExaminedCount;
+  });
+  for (const ObjectId id : ids) {
+    auto object = objects_.find(id);
+    if (!object || !object->has_dead_extents ||
+        (object->project != file.project && object->uid != file.uid)) {
+      continue;
+    }
+    extents_.trim(*object, index);
+    objects_.put(*object);
+    return true;
+  }
+  return false;
+}
+
 }  // namespace tetherfs::metadata

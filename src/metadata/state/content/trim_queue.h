@@ -25,6 +25,9 @@ class TrimQueue {
   [[nodiscard]] bool is_empty() const;
   // Continues with the first queued object.
   void trim_next(LogIndex index);
+  // Continues with a truncated file that has the project or the owner of `file`. Returns false if
+  // there is none among the first queued objects. After true, the caller must not store `file`.
+  bool trim_related_file(const Object& file, LogIndex index);
 
  private:
   [[nodiscard]] std::optional<ObjectId> find_first() const;

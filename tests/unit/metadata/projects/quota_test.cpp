@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "metadata/shard_context.h"
+#include "metadata/state/content/extent_table.h"
 #include "metadata/state/tables.h"
 #include "protocol/partition.pb.h"
 #include "unit/metadata/projects/project_fixture.h"
@@ -174,6 +175,45 @@ TEST_F(QuotaTest, RemovalFreesTheQuotaAtOnceButAWriteChargesTheOrphanAgain) {
   EXPECT_TRUE(is_refused(make_write(orphan, 10, 1)));
   run_for(3 * kOrphanGrace);
   EXPECT_EQ(get_usage(scope_), (Usage{0, 2}));
+}
+
+TEST_F(QuotaTest, WrittenOrphanStopsCountingWithItsLastFence) {
+  set_quota(scope_, 10, {});
+  const ObjectId orphan = create(make_create(root_, "orphan", "123456"));
+  const ObjectId file = create(make_create(root_, "file"));
+  const auto send_fence_action = [&](proto::WriterFence::Action action, std::uint64_t session) {
+    proto::Request request = make_mutation(orphan);
+    proto::WriteRequest& write = *request.mutable_mutation()->mutable_write();
+    write.set_object(to_underlying(orphan));
+    write.set_via_descriptor(true);
+    write.mutable_fence()->set_action(action);
+    write.mutable_fence()->set_session(session);
+    write.mutable_fence()->set_number(1);
+    ASSERT_TRUE(send(request));
+  };
+  for (const std::uint64_t session : {1, 2})
+    send_fence_action(proto::WriterFence::ACQUIRE, session);
+  ASSERT_TRUE(send(make_remove(root_, "orphan")));
+  ASSERT_TRUE(send(make_write(orphan, 6, 1)));
+  for (const std::uint64_t session : {1, 2}) {
+    EXPECT_TRUE(is_refused(make_write(file, 0, 10)));
+    send_fence_action(proto::WriterFence::RELEASE, session);
+  }
+  EXPECT_TRUE(send(make_write(file, 0, 10)));
+}
+
+TEST_F(QuotaTest, TruncationOfManyExtentsFreesTheQuotaAtOnce) {
+  constexpr std::uint32_t kExtentCount = 4 * kMaxTrimmedCells;
+  set_quota(scope_, kExtentCount, {});
+  const ObjectId old_file = create(make_create(root_, "old"));
+  const ObjectId new_file = create(make_create(root_, "new"));
+  for (std::uint64_t index = 0; index < kExtentCount; ++index)
+    ASSERT_TRUE(send(make_write(old_file, index * kMebibyte, 1)));
+  proto::Request truncation = make_chmod(old_file, 0644);
+  truncation.mutable_mutation()->mutable_set_attributes()->set_size(0);
+  ASSERT_GT(send(truncation).value().mutation().attributes().allocated_bytes(), 0);
+  EXPECT_TRUE(send(make_write(new_file, 0, kExtentCount)));
+  EXPECT_TRUE(is_refused(make_write(new_file, kExtentCount, 1)));
 }
 
 TEST_F(QuotaTest, OrphanThatStaysOpenIsChargedAgain) {
