@@ -2,7 +2,7 @@
 
 Named by an independent tester (a model), from the code.
 
-**Symptom.** A file that was created and removed in a partition that `add-server` had just added was freed without a trash entry. No quota applied there either.
+**Symptom.** A file that was created and removed in a partition that `add-server` had just added would be freed without a trash entry, and no quota would apply there.
 
 **Cause.** A leader learns both from the reply to its first usage report, 100 ms after its election or later.
 
@@ -10,4 +10,4 @@ Named by an independent tester (a model), from the code.
 
 **Cost.** While the control group is down, such a partition takes no first object of a project. A user's quota outside all projects still applies only after the report.
 
-**Test.** `FirstRemovalInANewPartitionIsKept`.
+**Test.** `PartitionTakesItsFirstObjectOfAProjectOnlyAfterItsFirstReport`, which withholds the report. `FirstRemovalInANewPartitionIsKept` has no fault, and passes without the fix too.

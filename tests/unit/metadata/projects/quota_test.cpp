@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control/projects/project_table.h"
 #include "metadata/shard_context.h"
 #include "metadata/state/content/extent_table.h"
 #include "metadata/state/tables.h"
@@ -214,6 +215,26 @@ TEST_F(QuotaTest, TruncationOfManyExtentsFreesTheQuotaAtOnce) {
   ASSERT_GT(send(truncation).value().mutation().attributes().allocated_bytes(), 0);
   EXPECT_TRUE(send(make_write(new_file, 0, kExtentCount)));
   EXPECT_TRUE(is_refused(make_write(new_file, kExtentCount, 1)));
+}
+
+// Partition 3 is in the state of one that was just added.
+TEST_F(QuotaTest, PartitionTakesItsFirstObjectOfAProjectOnlyAfterItsFirstReport) {
+  is_held_ = [](const proto::Request& request) {
+    return request.has_report_usage() && request.report_usage().partition() == 3;
+  };
+  replicas_[3].fail_over();
+  proto::ChangeProjectsRequest change;
+  *change.mutable_set_quota()->mutable_quota()->mutable_scope() = protocol::encode(scope_);
+  change.mutable_set_quota()->mutable_quota()->set_max_bytes(2);
+  ASSERT_EQ(control::apply_project_change(change, table_).refusal(), "");
+  run_for(kPropagationTime);
+  const Call& creation = start(make_mkdir(root_, "directory", 3));
+  run_for(kPropagationTime);
+  EXPECT_FALSE(creation.has_value());
+
+  is_held_ = [](const proto::Request&) { return false; };
+  const ObjectId directory{wait_for(creation).value().mutation().attributes().id()};
+  EXPECT_TRUE(is_refused(make_create(directory, "file", "123")));
 }
 
 TEST_F(QuotaTest, OrphanThatStaysOpenIsChargedAgain) {
