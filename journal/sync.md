@@ -34,7 +34,7 @@ every mapping, stores its buffers, and only then replies. `marker_inodes.cpp` ex
   The successor makes the same inode dirty before it replies. The dead process remains until then.
 - **Errors.** The kernel ignores the result of the `SETATTR`. After a lost write, a child process modifies a page of a second marker, whose `WRITE` fails.
   `syncfs` reports that once per descriptor, as on a local file system.
-- **Unmounting.** The markers are open on a detached clone of the mount, and read-only. So they make neither `umount` nor a read-only remount fail.
+- **Unmounting.** The markers are open on a detached clone of the mount, and read-only. So they make neither `umount` nor a read-only remount fail, [unless the mount is unbindable](bugs/marker-mount-layouts.md).
 
 ## The sync device
 
@@ -54,6 +54,7 @@ The reaper holds its descriptors too, so a call keeps waiting through a crash. T
 | --- | --- |
 | A daemon without the marker does not wait for stores to mappings | The call sends it no upcall |
 | `syncfs` returns 0 after the daemon and its reaper were both killed, or after `umount -f` | The kernel discards the error of an inode's write-back |
+| After a takeover, `syncfs` reports a loss again until its file is rewritten or truncated | The saved state has the loss, but not whether `syncfs` has reported it. Found by an independent tester (a model) |
 | On Linux 7.3, `syncfs` can skip the marker | Its only pass of the flusher ends after as many pages as the host had dirty pages and used inodes at the start of the call. A mapping must modify that many more before the pass reaches it. Read in the source, and not reproduced |
 
 **Tests.** `MountSyncTest`, `MountSyncSetupTest`, `MountSyncOutageTest`. They call `sync` itself only in a guest with Linux 6.1. Elsewhere they call `syncfs` on the sync device.

@@ -10,6 +10,6 @@ a clone of the mount, for which it needs a path.
 **Fix.** Without a path, the daemon opens its [marker inodes](../sync.md#the-dirty-marker) through a descriptor, a working directory or a mapping in `/proc`. They keep the
 connection until the last `RELEASE` of a writable file.
 
-**Cost.** On such a mount, a writable `open` after 250 ms without one searches `/proc`. If the mount still exists in another mount namespace, `umount` there gives `EBUSY` for up to half a second after the last `close`.
+**Cost.** On such a mount, a writable `open` after 250 ms without one searches `/proc`.
 
 **Test.** `MountWithoutPathTest`.

@@ -12,7 +12,7 @@
 #include <spdlog/spdlog.h>
 
 #include "mount/kernel_version.h"
-#include "mount/threads/inode_opener.h"
+#include "mount/sync/marker_mount.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
@@ -87,18 +87,13 @@ bool SyncBarrier::has_writers() const {
   return reference_.use_count() > 1 || !descriptors_.get_writable_files().empty();
 }
 
-// The markers are on a detached clone of the mount, so they do not make umount(2) fail. No path
-// leads to a mount that is covered or lazily unmounted, but its writers have files on it.
 Task<int> SyncBarrier::open_markers() {
   if (is_kernel_older_than("5.16")) co_return ENOSYS;  // It lacks FOPEN_NOFLUSH.
   SyscallThreadPool::Handle thread = co_await threads_.acquire();
   if (!thread) co_return ENOTCONN;
-  const auto open_on_mount = [this, device = threads_.get_mount_device().value_or(0)] {
-    const bool has_path = runtime::FileDescriptor(threads_.open_root()).is_open();
-    const runtime::FileDescriptor mount(has_path ? threads_.clone_mount()
-                                                 : open_through_any_process(device));
-    if (mount.is_open()) return markers_.open_markers(mount.get());
-    return has_path ? errno : ENOENT;
+  const auto open_on_mount = [this] {
+    const runtime::FileDescriptor mount(open_marker_mount(threads_));
+    return mount.is_open() ? markers_.open_markers(mount.get()) : -mount.get();
   };
   const int error = co_await thread->run(open_on_mount);
   if (error != 0) co_return error;
@@ -122,12 +117,19 @@ Task<void> SyncBarrier::arm_in_background() {
   const int error = co_await mark_dirty();
   if (error == 0) co_return;
   retry_time_ = loop_.get_monotonic_time() + kRetryInterval;
+  if (error != EPERM && error != ENOSYS) tasks_.spawn(retry_arming());
   if (!std::exchange(has_logged_failure_, true)) {
     spdlog::warn(
         "each write is stored before it returns, because syncfs cannot wait for buffered "
         "writes: cannot open a marker inode: {}",
         std::strerror(error));
   }
+}
+
+// A store to a mapping would cause no further attempt.
+Task<void> SyncBarrier::retry_arming() {
+  co_await runtime::sleep_for(loop_, kRetryInterval);
+  if (has_writers()) tasks_.spawn(arm_in_background());
 }
 
 // The marker is dirty again before the stores begin, so a later call waits for later writes. The

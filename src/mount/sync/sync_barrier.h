@@ -56,6 +56,7 @@ class SyncBarrier {
   Task<int> open_markers();
   Task<int> mark_dirty();
   Task<void> arm_in_background();
+  Task<void> retry_arming();
   Task<void> serve_write_back(fuse_in_header upcall, bool is_from_predecessor);
   Task<void> write_back_file(ObjectId file, Task<void> write_back);
   Task<void> write_back_periodically();

@@ -113,6 +113,13 @@ int open_through_thread(pid_t thread, const InodeIdentity& inode) {
   return directory.is_open() ? open_by_node_id(directory.get(), inode) : -ENOENT;
 }
 
+int open_anchor(const fs::path& path, dev_t device) {
+  struct statx status{};
+  runtime::FileDescriptor file = open_link(path, device, status);
+  return file.is_open() && (S_ISDIR(status.stx_mode) || S_ISREG(status.stx_mode)) ? file.release()
+                                                                                  : -ENOENT;
+}
+
 // Mappings come last, because their listing waits for the memory lock of each process.
 int open_through_any_process(dev_t device) {
   std::vector processes = list_paths("/proc");
@@ -122,10 +129,7 @@ int open_through_any_process(dev_t device) {
   for (const auto list_links : {list_proc_links, list_mapped_files}) {
     for (const fs::path& process : processes) {
       for (const fs::path& link : list_links(process)) {
-        struct statx status{};
-        runtime::FileDescriptor file = open_link(link, device, status);
-        if (file.is_open() && (S_ISDIR(status.stx_mode) || S_ISREG(status.stx_mode)))
-          return file.release();
+        if (const int file = open_anchor(link, device); file >= 0) return file;
       }
     }
   }

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <filesystem>
 
 #include "mount/fuse.h"
 
@@ -26,8 +27,9 @@ struct InodeIdentity {
 // mount that is covered or lazily unmounted. The result may be an alias of `inode`.
 [[nodiscard]] int open_through_thread(pid_t thread, const InodeIdentity& inode);
 
-// Returns a directory or a regular file on `device` that any process in /proc has open, mapped or
-// as its working directory.
+// Fails unless `path` is a directory or a regular file on `device`, whose open has no side effect.
+[[nodiscard]] int open_anchor(const std::filesystem::path& path, dev_t device);
+// Returns such a file that any process in /proc has open, mapped or as its working directory.
 [[nodiscard]] int open_through_any_process(dev_t device);
 
 // Returns the node of the root directory of `thread`, or 0 unless /proc shows it on `device`. Sends

@@ -154,15 +154,24 @@ std::set<std::filesystem::path> list_nonlocal_mountpoints() {
   return mountpoints;
 }
 
-std::vector<std::string> list_bind_mounts(dev_t device) {
-  std::vector<std::string> paths;
+std::vector<MountPath> list_mounts_of_all_namespaces(dev_t device) {
+  std::vector<MountPath> paths;
   for (const std::filesystem::path& process : list_namespace_processes()) {
     const std::map<int, MountRecord> mounts = read_mount_table(device, process);
     for (const auto& [id, mount] : mounts) {
-      if (mount.has_device && mount.root != "/" && !is_inside_tetherfs(mounts, mount)) {
-        paths.push_back((process / "root").string() + mount.mountpoint);
+      if (mount.has_device && !is_inside_tetherfs(mounts, mount)) {
+        paths.push_back(
+            {process, (process / "root").string() + mount.mountpoint, mount.root != "/"});
       }
     }
+  }
+  return paths;
+}
+
+std::vector<std::string> list_bind_mounts(dev_t device) {
+  std::vector<std::string> paths;
+  for (MountPath& mount : list_mounts_of_all_namespaces(device)) {
+    if (mount.is_partial) paths.push_back(std::move(mount.path));
   }
   return paths;
 }

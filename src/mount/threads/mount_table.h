@@ -21,6 +21,15 @@ namespace tetherfs::mount {
 // on which the daemon already depends.
 [[nodiscard]] std::set<std::filesystem::path> list_nonlocal_mountpoints();
 
+struct MountPath {
+  std::filesystem::path process;  // The directory in /proc of a process in the mount's namespace.
+  std::string path;               // Through `process`.
+  bool is_partial = false;        // Its root is not that of `device`.
+};
+
+// Returns each mount of `device` in every mount namespace, with the omissions of list_bind_mounts.
+[[nodiscard]] std::vector<MountPath> list_mounts_of_all_namespaces(dev_t device);
+
 // Returns a path through /proc to each mount of a part of `device`, in every mount namespace.
 // Omits those inside a TetherFS mount: the lookup of a moved ancestor's old name would detach them.
 [[nodiscard]] std::vector<std::string> list_bind_mounts(dev_t device);

@@ -1,6 +1,7 @@
 // sync(2) and syncfs(2) on a mount.
 #include <linux/capability.h>
 #include <linux/major.h>
+#include <sched.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/sysmacros.h>
@@ -241,6 +242,54 @@ TEST_F(MountSyncSetupTest, LoopDeviceIsFreedAfterAKill) {
   ASSERT_FALSE(sequence_number.empty());
   mount_a->kill_daemon();
   EXPECT_TRUE(wait_until([&] { return read_text_file(path) != sequence_number; }));
+}
+
+class MountSyncLayoutTest : public MountSyncSetupTest {
+ protected:
+  // `path` is on the mount `a`.
+  void expect_syncfs_waits_for_mapping(const fs::path& path) const {
+    const auto [mappable_file, file] = create_writer(path);
+    const SharedMapping mapping(mappable_file, 1);
+    mapping.store("a");
+    for (const int server : {1, 2, 3}) cluster->pause_server(server);
+    auto call = std::async(std::launch::async,
+                           [descriptor = file.get()] { return get_errno(syncfs(descriptor)); });
+    EXPECT_TRUE(is_blocked(call));
+    for (const int server : {1, 2, 3}) cluster->resume_server(server);
+    EXPECT_EQ(call.get(), 0);
+  }
+
+  void change_mount_of_a(unsigned long flags) const {
+    ASSERT_EQ(get_errno(::mount(nullptr, a.c_str(), nullptr, flags, nullptr)), 0);
+  }
+};
+
+TEST_F(MountSyncLayoutTest, SyncfsWaitsOnAnUnbindableMount) {
+  change_mount_of_a(MS_UNBINDABLE);
+  expect_syncfs_waits_for_mapping(a / "f");
+}
+
+TEST_F(MountSyncLayoutTest, SyncfsWaitsOnAWritableBindMountOfAReadOnlyOne) {
+  const fs::path target = cluster->get_scratch_directory() / "writable";
+  fs::create_directory(target);
+  ASSERT_EQ(get_errno(::mount(a.c_str(), target.c_str(), nullptr, MS_BIND, nullptr)), 0);
+  change_mount_of_a(MS_REMOUNT | MS_BIND | MS_RDONLY);
+  expect_syncfs_waits_for_mapping(target / "f");
+  EXPECT_EQ(get_errno(umount2(target.c_str(), MNT_DETACH)), 0);
+}
+
+TEST_F(MountSyncLayoutTest, SyncfsWaitsAndUnmountSucceedsIfOnlyAnotherNamespaceHasTheMount) {
+  const Process container({"unshare", "--mount", "--propagation", "private", "sleep", "600"});
+  const fs::path process = fmt::format("/proc/{}", container.get_pid());
+  ASSERT_TRUE(wait_until([&] { return read_text_file(process / "comm") == "sleep\n"; }));
+  ASSERT_EQ(get_errno(umount2(a.c_str(), MNT_DETACH)), 0);
+  expect_syncfs_waits_for_mapping(process / "root" / a.relative_path() / "f");
+  // The markers are still open.
+  std::thread([&] {
+    ASSERT_EQ(get_errno(unshare(CLONE_FS)), 0);
+    ASSERT_EQ(get_errno(setns(open_file(process / "ns/mnt", O_RDONLY).get(), CLONE_NEWNS)), 0);
+    EXPECT_EQ(get_errno(umount2(a.c_str(), /*flags=*/0)), 0);
+  }).join();
 }
 
 using KnownIssueSyncTest = MountSyncSetupTest;
