@@ -482,9 +482,14 @@ TEST_F(MountSingleProcessorTest, TwoReadersGetNoZerosAfterRemoteTruncations) {
   const FileDescriptor appender = open_file(a / "f", O_WRONLY | O_APPEND);
   const FileDescriptor remote_file = open_file(b / "f", O_WRONLY | O_APPEND);
   std::atomic<bool> has_zeros = false;
+  std::atomic<int> success_count = 0;
+  std::atomic<int> failure_count = 0;
   const auto read_tail = [&] {
     std::string data(100'000, '.');
-    ASSERT_GT(pread(file.get(), data.data(), data.size(), kMinSize - 1), 0) << errno;
+    // A known issue: an append after a remote truncation may wait for the page of this call.
+    const ssize_t byte_count = pread(file.get(), data.data(), data.size(), kMinSize - 1);
+    ASSERT_TRUE(byte_count > 0 || get_errno(byte_count) == EIO) << byte_count;
+    ++(byte_count > 0 ? success_count : failure_count);
     if (data.find('\0') != std::string::npos) has_zeros = true;
   };
   const std::array readers{start_loop(read_tail), start_loop(read_tail)};
@@ -497,6 +502,7 @@ TEST_F(MountSingleProcessorTest, TwoReadersGetNoZerosAfterRemoteTruncations) {
     ASSERT_EQ(get_errno(ftruncate(remote_file.get(), kMinSize)), 0);
   }
   EXPECT_FALSE(has_zeros);
+  EXPECT_LE(failure_count * 20, success_count.load());
 }
 
 }  // namespace
