@@ -102,6 +102,8 @@ test-upgrade: test-packages build $(PREVIOUS_BINARIES)
 	  build/42d504e/build/release/tetherfs build/release/tetherfs
 	/usr/bin/python3 -B tests/upgrade/inherited_burst.py \
 	  build/34beb6b2/build/release/tetherfs build/release/tetherfs
+	/usr/bin/python3 -B tests/upgrade/inherited_permissions.py \
+	  build/34beb6b2/build/release/tetherfs build/release/tetherfs
 	/usr/bin/python3 -B tests/upgrade/kernel_cache_takeover.py \
 	  build/34beb6b2/build/release/tetherfs build/release/tetherfs
 else

@@ -365,7 +365,9 @@ TEST_F(BufferedFileTest, RenameOfCleanFilesSendsOneConditionalMutation) {
   ASSERT_TRUE(write(*file) && flush(*file));
   requests.clear();
   EXPECT_TRUE(rename(kRootId, "inside"));
-  ASSERT_EQ(std::ranges::count_if(requests, &proto::Request::has_mutation), 1);
+  // The queries find the source and its change time, which are the rename's condition.
+  ASSERT_THAT(requests, SizeIs(3));
+  EXPECT_TRUE(requests[0].query().has_lookup() && requests[1].query().has_get_attributes());
   EXPECT_TRUE(requests.back().mutation().rename().has_expected_source());
 }
 

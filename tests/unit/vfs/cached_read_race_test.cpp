@@ -2,19 +2,13 @@
 // for the simulator's random workloads.
 #include <fcntl.h>
 
-#include <fmt/format.h>
-#include <gtest/gtest.h>
-
-#include "simulation/mounts/host.h"
-#include "unit/server/simulated_cluster.h"
+#include "unit/vfs/model_mount_fixture.h"
 
 namespace tetherfs::simulation::mounts {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kPageSize = 64;
-constexpr std::uint64_t kInitialSize = 40;
 constexpr std::uint64_t kTruncatedSize = 10;
 constexpr std::uint64_t kAppendedSize = 20;
 
@@ -23,44 +17,8 @@ Task<void> store_result(Task<Result<T>> call, std::optional<Result<T>>& result) 
   result.emplace(co_await call);
 }
 
-class CachedReadRaceTest : public testing::Test {
+class CachedReadRaceTest : public ModelMountTest {
  protected:
-  CachedReadRaceTest() { simulation_.run_for(5s); }
-
-  // Each thread is preempted before each request, for up to `max_preemption`.
-  Host create_host(std::size_t index, Duration max_preemption = {}) {
-    kernel::KernelOptions options{.page_size = kPageSize,
-                                  .readahead_page_count = 1,
-                                  .has_direct_mmap = false,
-                                  .copies_pages_for_write_back = true,
-                                  .max_preemption = max_preemption};
-    options.preemption_probabilities.at(
-        static_cast<std::size_t>(kernel::PreemptionPoint::kRequest)) = max_preemption > 0ms ? 1 : 0;
-    return {simulation_, configuration_, kRootId, index, options};
-  }
-
-  static Application create_thread(Host& host) {
-    std::optional<Application> thread;
-    host.start_thread([&](Application application) {
-      thread.emplace(application);
-      return thread->sleep_for(0ms);
-    });
-    return *thread;
-  }
-
-  template <typename T>
-  T run_task(Task<T> task) {
-    return simulation_.run_task(std::move(task));
-  }
-
-  // Returns the name of a new file of kInitialSize bytes.
-  std::string create_file() {
-    std::string name = fmt::format("file-{}", ++file_count_);
-    EXPECT_TRUE(run_task(
-        client_->create_file({}, kRootId, name, {.content = std::string(kInitialSize, 'x')})));
-    return name;
-  }
-
   // A cached read below i_size sends no upcall. So once a remote append has returned, no reply may
   // lower i_size below it. The daemon pauses at each instant of the lowering, in steps of 20 us.
   void expect_lowering_keeps_append(bool is_truncation_local) {
@@ -110,12 +68,6 @@ class CachedReadRaceTest : public testing::Test {
     }
     EXPECT_GT(race_count, 0);
   }
-
-  server::SimulatedCluster cluster_;
-  Simulation& simulation_ = cluster_.get_simulation();
-  const Configuration configuration_{.cluster_map = cluster_.get_map()};
-  const std::unique_ptr<Client> client_ = cluster_.create_client();
-  int file_count_ = 0;
 };
 
 TEST_F(CachedReadRaceTest, StatAfterARemoteTruncationHidesNoReturnedAppend) {
@@ -149,6 +101,35 @@ TEST_F(CachedReadRaceTest, ReaderThatSleepsOnTheLockedPageOfAnExtensionGetsNoPad
     ASSERT_GE(data.size(), kInitialSize);
     ASSERT_EQ(data, content.substr(0, data.size())) << "in round " << round;
   }
+}
+
+using KnownIssueCachedReadRaceTest = CachedReadRaceTest;
+
+// The kernel accepts no smaller size during the fallocate, which waits for the page of the READ.
+TEST_F(KnownIssueCachedReadRaceTest, ReadFailsDuringAFallocateAfterARemoteTruncation) {
+  Host host = create_host(0, /*max_preemption=*/2ms);
+  Application writer = create_thread(host);
+  Application reader = create_thread(host);
+  int failure_count = 0;
+  for (Duration delay{}; delay < 10ms; delay += 50us) {
+    const FilePointer file = run_task(writer.open_file(create_file(), O_RDWR)).value();
+    std::optional<Result<void>> allocation;
+    std::optional<Result<Attributes>> truncation;
+    runtime::TaskScope calls;
+    calls.spawn(store_result(
+        writer.allocate_range(*file, FALLOC_FL_ZERO_RANGE, kInitialSize - 1, kPageSize),
+        allocation));
+    simulation_.run_for(delay);
+    calls.spawn(store_result(client_->set_attributes({}, ObjectId{file->inode->node},
+                                                     {.size = kTruncatedSize}, Via::kHandle),
+                             truncation));
+    const auto result = run_task(reader.read_file(*file, 0, kTruncatedSize));
+    ASSERT_TRUE(simulation_.run_until([&] { return calls.get_task_count() == 0; }, 10s));
+    ASSERT_TRUE(*allocation && *truncation);
+    ASSERT_TRUE(result || result.has_error(Error::kUnavailable));
+    failure_count += result ? 0 : 1;
+  }
+  EXPECT_GT(failure_count, 0);
 }
 
 }  // namespace

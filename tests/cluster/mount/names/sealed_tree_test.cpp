@@ -273,6 +273,16 @@ TEST_F(MountSealedTreeOutageTest, OneReplicaServesCallsThatStartBelowTheTop) {
   cluster->start();
 }
 
+using KnownIssueSealedHandleTest = MountSealedTreeTest;
+
+TEST_F(KnownIssueSealedHandleTest, HandleInARemovedTreeOpensUntilItsFileIsFreed) {
+  seal_tree("/top");
+  KernelHandle handle(b / "top/inner/file");
+  ASSERT_EQ(run_fs_command({"rm", "--sealed-tree", "/top"}).exit_status, 0);
+  ASSERT_EQ(try_open(a / "top", O_RDONLY), ENOENT);
+  expect_known_issue(handle.open_on(a).is_open(), "the handle of a removed file opens");
+}
+
 class MountRemovedSealedTreeTest : public MountSealedTreeTest {
  protected:
   MountRemovedSealedTreeTest() : MountSealedTreeTest({"--orphan-grace-seconds", "1"}) {}

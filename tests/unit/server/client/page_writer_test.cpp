@@ -398,6 +398,7 @@ TEST_F(PageWriterTest, LaterOpenOnARevokedMountGetsAUsableDescriptor) {
   const auto later = open_descriptor(read_file(file_.id).attributes);
   EXPECT_TRUE(run_task(later->write({}, 5, " again")) && run_task(later->commit_writes({})));
   EXPECT_EQ(read_file(file_.id).data, "rerun again");
+  EXPECT_TRUE(publish_file());
 }
 
 TEST_F(PageWriterTest, ConcurrentWritesAndConnectionResetsLeaveNoRegistration) {

@@ -517,9 +517,38 @@ TEST_F(TrashTest, FirstRemovalInANewPartitionIsKept) {
   EXPECT_THAT(list_paths({"/"}), ElementsAre(testing::EndsWith("/file")));
 }
 
+using KnownIssueTrashTest = TrashTest;
+
+TEST_F(KnownIssueTrashTest, TimeRangeOmitsARemovalUnderAWrongClock) {
+  for (const char* name : {"first", "second", "third"}) create_file(run_, name, name);
+  remove_tree(run_, "first");
+  for (const std::uint32_t server : {1, 2, 3}) cluster_.step_wall_clock(server, 1h);
+  remove_tree(run_, "second");
+  for (const std::uint32_t server : {1, 2, 3}) cluster_.step_wall_clock(server, 0h);
+  run_for(10s);
+  const Timestamp max_time = cluster_.get_client_loop().get_wall_time();
+  ASSERT_TRUE(restore_paths({"/lab", {}, max_time}));
+  EXPECT_THAT(list_names(run_), ElementsAre("deep", "first", "third"));
+}
+
+TEST_F(KnownIssueTrashTest, IdenticalCopyOfTheUserIsLinked) {
+  const ObjectId file = create_file(run_, "original", "content");
+  ASSERT_TRUE(run(client_->create_link({}, file, run_, "working")));
+  const Attributes original = lookup_path("/lab/run/original");
+  for (const char* name : {"original", "working"}) remove_tree(run_, name);
+  const ObjectId copy = create_file(run_, "working", "content");
+  ASSERT_TRUE(
+      run(client_->set_attributes({}, copy,
+                                  {.access_time = TimeChange{original.access_time},
+                                   .modification_time = TimeChange{original.modification_time}},
+                                  Via::kHandle)));
+  ASSERT_TRUE(restore_paths({"/lab"}));
+  EXPECT_EQ(lookup_path("/lab/run/original").id, copy);
+}
+
 TEST_F(TrashTest, IdleClientRestoresFromNewPartitions) {
   RemoteClient idle_client(cluster_);
-  ASSERT_TRUE(run(idle_client->list_trash({}, {"/"})));
+  ASSERT_TRUE(run(idle_client->list_trash({}, {"/lab"})));
   idle_client.get_process().pause();
   cluster_.add_server();
   run_for(1min);
@@ -529,7 +558,7 @@ TEST_F(TrashTest, IdleClientRestoresFromNewPartitions) {
   ASSERT_EQ(get_partition(create_directory(run_, "new", partition)), GroupId{partition});
   remove_tree(lab_, "run");
   idle_client.get_process().resume();
-  ASSERT_TRUE(run(idle_client->restore_trash({}, {"/"}, {}, nullptr)));
+  ASSERT_TRUE(run(idle_client->restore_trash({}, {"/lab"}, {}, nullptr)));
   EXPECT_THAT(list_names(lookup_path("/lab/run").id), ElementsAre("deep", "new"));
 }
 

@@ -91,8 +91,8 @@ class UnstoredWritesTest : public testing::Test {
     simulation_.get_network().heal_partitions();
   }
 
-  Task<void> rerun_and_heal() {
-    co_await runtime::sleep_for(cluster_.get_client_loop(), 5s);
+  Task<void> rerun_and_heal(runtime::Duration delay = 5s) {
+    co_await runtime::sleep_for(cluster_.get_client_loop(), delay);
     EXPECT_TRUE(co_await other_->set_attributes({}, attributes_.id, {.size = 0}, Via::kHandle));
     EXPECT_TRUE(co_await other_->write({}, attributes_.id, 0, "rerun", Via::kHandle));
     simulation_.get_network().heal_partitions();
@@ -669,6 +669,20 @@ TEST_F(UnstoredWritesTest, IdleLibraryFileDoesNotChangeItsRerunAfterAnOutage) {
   ASSERT_TRUE(run_task(writer_->get_attributes({}, attributes_.id, Via::kHandle)));
   EXPECT_TRUE(run_task(file_->write({}, 1, "old")).has_error(Error::kWriterRevoked));
   EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
+}
+
+TEST_F(KnownIssueUnstoredWritesTest, BlockedWriteWithoutAFileChangesTheRerun) {
+  disconnect_writer();
+  scope_.spawn(rerun_and_heal());
+  ASSERT_TRUE(run_task(writer_->write({}, attributes_.id, 0, "stale", Via::kHandle)));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "stale");
+}
+
+TEST_F(KnownIssueUnstoredWritesTest, FirstWriteThatWaitsBrieflyChangesTheRerun) {
+  disconnect_writer();
+  scope_.spawn(rerun_and_heal(/*delay=*/500ms));
+  ASSERT_TRUE(run_task(file_->write({}, 0, "stale")) && run_task(file_->flush({})));
+  EXPECT_EQ(read_stored_file(attributes_.id).data, "stale");
 }
 
 TEST_F(UnstoredWritesTest, FirstWriteThatWaitsThroughARerunFails) {
