@@ -56,7 +56,6 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [A read into a shared mapping can be neither right nor an error](limit-pinned-pages.md)
 - [`EIO` from a cached read while two mounts resize a file](limit-read-error.md)
 - [Which calls revoke a writer, and why some must](limit-revocation.md)
-- [Making `sync` and `syncfs` wait](sync.md)
 - [Two limits of timestamps](limit-timestamps.md)
 - [Listings on the client and the mount](listings.md)
 - [What a lock fences and stores](lock-scope.md)
@@ -84,6 +83,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Reads of new files](read-cache.md)
 - [Cases that can be neither right nor an error](recovery-limits.md)
 - [Registered writers on the servers](registered-writers.md)
+- [Contradictions between the documents of release 0.2.0](release-contradictions.md)
 - [Ordering directory renames: mark, then validate](rename-ordering.md)
 - [Fewer messages between servers](replication-messages.md)
 - [The request path](request-path.md)
@@ -107,6 +107,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [A damaged table file that looked like a shorter store](store-damage.md)
 - [The store's share of an operation](store-hot-path.md)
 - [What the black-box test used to hide](stricter-black-box-test.md)
+- [Making `sync` and `syncfs` wait](sync.md)
 - [Replacing a mount's daemon](takeover.md)
 - [The schedule of `make test`](test-schedule.md)
 - [Transactions across partitions](transactions.md)
@@ -116,4 +117,5 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The mount's own cost](upcall-cost.md)
 - [Unstored writes during an upgrade](upgrade-window.md)
 - [The root of a user namespace](user-namespaces.md)
+- [Tests that had been moved off faults](weakened-tests.md)
 - [Writer fences and failure marks](writer-fences.md)

@@ -18,6 +18,7 @@ Each was seen once or only read. Those that became fixes have a file of their ow
 | An earlier release's root-squashed mount gets `EIO` during a `chmod` | Not reproduced in 3,016 reads on a mount of 41a3df7. It stays a known issue, because [the first case](bugs/chmod-fails-squashed-read.md) failed only about one read in a thousand |
 | A paused opener of LMDB loses a commit if `lock.mdb` was empty | With LMDB's system calls, it maps old pages of the data file under its exclusive lock (`KnownIssueLmdbTest`). LMDB itself was not run |
 | A starved caller in another PID namespace restores an old size | Reproduced on a covered mount (`KnownIssueOldSizeTest`). The case after 2 s was not run: it needs a runnable thread that gets no processor for that long, which would starve other tests too |
+| A removal fails with an unknown outcome without a fault (`projects` 187040051 at 34beb6b2) | The call took 2 ms, and the idle client's estimate of server time was 4.2 s before the partition's horizon. That seed's session timeout is 2 s, and the simulator's clocks may drift by 5%, which probably explains it. With the real timeout the clocks would have to differ by an hour. The check is unchanged, so another seed can fail in this way |
 
 ## Not tried after the fixes of release 0.3.0
 
@@ -31,12 +32,3 @@ Independent testers (models) named these, and had no time for them. The fixes th
 - A killed restore's late requests may change its rerun's tree. One unreadable file ends a whole restore.
 - `/var/tmp` on a device-mapper or NBD disk that the mount backs is not recognized.
 - No mount fix ran with a daemon that is not root, and the autofs map ran with no automounter.
-
-A reviewer (a model) found these replaced tests weaker or narrower:
-
-- `FragmentsRemainUntilEveryReplicaHasLoggedTheirRelease` no longer has its server declared lost. `IdleClientRestoresFromNewPartitions` restores `/` instead of `/lab`.
-- `BlockedCloseOfARunningProcessKeepsWritesAfterAnUnseenTruncation` lets polls through during the truncation.
-- The planted searches of `resizes` try 4,000 seeds instead of 400.
-- No test has a mount that was inherited from 34beb6b2 with an overlay's upper layer, or with ACLs off.
-- `QueryThatDoesNotEndTheBurstGrantsNoAttributes` has no replacement, and only the fuzzer sends `WriteRequest.attribute_changes`. The servers keep both for mounts of 34beb6b2.
-- The rename test of `buffered_file_test.cpp` counts only mutations, and `ExclusiveWriterTest` checks sizes but no bytes.
