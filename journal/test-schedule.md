@@ -34,5 +34,5 @@ On a loaded machine, one of two guests passed its half of the tests with `preemp
 Alone and at a later commit, that test passed in 24 s, and in 39 s with `preempt=full`. The whole suite has not passed in one run.
 
 The cause was the emulation of `PCLMULQDQ`: in a guest, `openssl speed` gave 9.6 MB/s for AES-128-GCM with it, and 47 MB/s without. The guests now lack that instruction, and `make test` ends with them.
-Three guests with three processors each, on a machine with a load average near 90, passed the tests that they ran in 15 to 113 s each. One of 300 rounds took 302 s, so the script omits it, two others that had
-taken over 100 s, and the large size of `MountFileTest`.
+Three guests with three processors each ran the tests on a machine with a load average near 90. Most took 11 to 113 s, one 241 s and one 302 s. The script omits those two, two others with
+hundreds of files or pages, and the large size of `MountFileTest`.

@@ -22,6 +22,7 @@ main_tests=$(grep -v '^#' "$(dirname "$0")/../tests/cluster/main_mount_tests.txt
 slow_tests=MountMappedStoreTest.StoreKeepsAnAppendThatOverlapsTheOpen
 slow_tests+=:MountMappedStoreTest.EvictingManyFilesStartsFewThreads
 slow_tests+=:MountMappedStoreTest.OpenDoesNotCommitEachModifiedPage
+slow_tests+=:MountWriteBackTest.StoreOverwritesAVisibleWriteThatHasNotReturned
 slow_tests+=":Sizes/MountFileTest.*/1"
 filter=${2:-$main_tests-$slow_tests}
 cache_directory=$build_directory/debian-kernel
