@@ -24,4 +24,17 @@ No state is replicated, so a failover only delays the report until each waiter h
 | The 50 ms for which a mount repeats `F_SETLK` | The call does not block, so neither side is in a deadlock |
 | `F_OFD_SETLKW` | Another process may unlock through the same description. FUSE sends the same upcall as for `F_SETLKW`, so the daemon reads `/proc/TID/syscall`, and detects nothing if it cannot |
 
-A cycle over several files would need a search across partitions, and is not detected. Nor is one that a search does not reach within 4,096 locks.
+A cycle is not detected if the search does not reach it within 4,096 locks.
+
+## Several files
+
+No leader sees a cycle whose files are in different partitions, so two processes that locked two files in opposite orders waited for ever. The mounts now find such cycles by edge chasing.
+
+1. Each poll of a process that has a lock carries a probe with the random id of its wait. The leader queues that for each conflicting holder, and returns it with the holder's next renewal.
+2. If the holder waits too, and its wait has a smaller id, it appends that id and sends the probe with its next poll. So only the greatest wait of a cycle gets its probe back.
+3. That wait fails once a probe that it started after the first return has come back over the same ids. Each of those waits then spans the instant of the first return, for the same reason as above.
+
+A probe may be lost, because every poll starts another. An edge takes up to a poll and a renewal, which is 2 s by default, and is passed twice. A path has at most 16 waits, and a poll reaches 64 holders.
+Servers and mounts of 0.2.0 ignore probes. The library sends none, because its callers may use one token for unrelated owners of different files.
+
+The tests are `CycleProberTest` and `OneWaiterInACycleOverTwoFilesGetsEdeadlk`.

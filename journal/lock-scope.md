@@ -24,6 +24,14 @@ precedes is confirmed. Pages have no known age, so a write-back takes the number
 A lapsed lease is soft state of the leader, so the log format is unchanged. Dead clients would keep their leases for ever, so those also end after 5,760 periods,
 beyond 4,096 per partition, or when they have no lock left.
 
+## Why an expiry fails other users
+
+Compare two executions on a mount that was paused until another client took its lock. In the first, a service of another user writes a file for the holder, which has asked it through a pipe.
+In the second, that service writes the same file for itself. The daemon gets the same upcalls in both, and `/proc` need not differ: the request may have been read, and the pipe closed, before the pause.
+The first write must never be applied, so neither can be. Delaying it only postpones the error, and killing the holder does not stop the service.
+
+The remaining choice is never to expire a lock. A paused host cannot be told from a crashed one, so each crash would then block the lock until an operator intervenes.
+
 ## What failed
 
 - An unlock once dropped the holder's pages of other files, which also made its next lock read current bytes. Dropping the pages of every process would

@@ -15,7 +15,7 @@ With the daemon stopped by SIGSTOP, both calls succeeded on an open directory an
 
 | Option | Why it fails |
 | --- | --- |
-| Refuse or serialize `OPENDIR` across mounts | `flock DIR` and `ls DIR` send the same one |
+| Refuse or serialize `OPENDIR` across mounts | `flock DIR` and `ls DIR` send the same one. A wait is not only slow: a process may keep a directory open until a process on another mount has listed it |
 | Poll `/proc/locks` | It shows a lock after its holder has entered the critical section, and misses short ones |
 | Search `/proc/locks` before each mutation, and take the lock on the servers then | The holder has already read, and its critical section may change nothing on this mount |
 | A seccomp filter or a security module | Must be installed in each caller or in the kernel, outside a file system |
@@ -32,6 +32,7 @@ Two mounts that each take the mutex thus send the upcalls of two mounts that onl
 | Admit one mount at a time to the pages of a writable file | Fails those correct programs, such as ranks that fill one output |
 | Move a page between mounts at each fault | Nothing tells when a page is needed again without evicting it, and an eviction discards [direct I/O](bugs/unlock-corrupts-detached-job.md) into it. A futex wait would also miss its remote wakeup |
 | Refuse `MAP_SHARED` with direct descriptors | The mode is fixed at `open`, before the intent is known, and read-only mappings get `ENODEV` too |
+| Lend the pages to one mount at a time, in slices of time | This keeps the disjoint writers correct, and makes atomic instructions exclude each other. But a thread that finds the mutex taken sleeps in its own kernel, which the unlock on another host never wakes. Each handover is also an eviction, with the loss above |
 | Fail a write-back that conflicts with another mount's | The mutex leaves no difference, and both critical sections have ended by then |
 
 ## Stores of the value already shown

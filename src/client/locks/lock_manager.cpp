@@ -85,7 +85,13 @@ Task<Result<void>> LockManager::wait_for_release(const Call& call, ObjectId file
   proto::TestFileLockRequest& request = *query.mutable_test_file_lock();
   encode_request(session_, file, owner, range, request);
   request.set_waits(true);
+  // Only a mount's owner is known to be the same process for every file.
+  const bool sends_probes =
+      on_conflict == OnLockConflict::kWait && owner.kind == LockKind::kFcntl && files_.is_mount();
+  std::optional<CycleProber::Wait> wait;
+  if (sends_probes) wait.emplace(cycles_, session_.get_loop().generate_random(), owner.token, file);
   while (true) {
+    if (wait) wait->set_probes(request);
     // An owner without a lock on the file is in no cycle, which spares the leader a search.
     const LockedFile* locked = find_file(file);
     request.set_detects_deadlock(on_conflict == OnLockConflict::kWait && locked != nullptr &&
@@ -94,7 +100,8 @@ Task<Result<void>> LockManager::wait_for_release(const Call& call, ObjectId file
     const auto reply = co_await session_.send_query(call, get_partition(file), query);
     if (!reply) co_return reply.error();
     if (!reply->test_file_lock().has_conflict()) co_return {};
-    if (reply->test_file_lock().is_deadlock()) co_return Error::kDeadlock;
+    if (reply->test_file_lock().is_deadlock() || (wait && wait->is_deadlocked()))
+      co_return Error::kDeadlock;
     request.set_challenge(reply->test_file_lock().challenge());
   }
 }
@@ -467,6 +474,7 @@ Task<void> LockManager::renew_lease(GroupId partition, runtime::MonotonicTime de
   const auto response = co_await session_.send_request(partition, std::move(request), deadline);
   // A client whose key is refused cannot renew its lease.
   if (!response && response.error() != Error::kIncompatible) co_return;
+  if (response) cycles_.handle_probes(response->renew_lease());
   const std::uint64_t lease = response ? response->renew_lease().lease() : 0;
   LockLeases& leases = files_.get_lock_leases();
   leases.record_renewal(partition, lease, send_time + session_.get_lock_lease_period(),

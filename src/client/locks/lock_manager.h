@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/data/file_table.h"
+#include "client/locks/cycle_prober.h"
 #include "client/session.h"
 #include "protocol/lock_ranges.h"
 #include "runtime/future.h"
@@ -124,6 +125,7 @@ class LockManager {
   std::uint64_t started_write_back_count_ = 0;
   std::uint64_t finished_write_back_count_ = 0;
   Notifier write_back_finished_{session_.get_loop()};
+  CycleProber cycles_;
   runtime::SavedTable saved_;
   runtime::TaskScope scope_;
 };

@@ -10,6 +10,7 @@
 #include "base/planted_bug.h"
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
+#include "protocol/cycle_probes.h"
 #include "protocol/features.h"
 #include "protocol/lock_ranges.h"
 
@@ -88,6 +89,10 @@ Task<Result<proto::RenewLeaseReply>> FileLockMonitor::handle_renewal(
   }
   proto::RenewLeaseReply reply;
   reply.set_lease(term_.state.file_locks.get_lease(request.client()));
+  // The client ignores the reply to an announcement.
+  if (request.unlocking_object() != 0) co_return reply;
+  if (const auto probes = queued_probes_.extract(request.client()))
+    reply.mutable_probes()->Add(probes.mapped().begin(), probes.mapped().end());
   co_return reply;
 }
 
@@ -157,6 +162,7 @@ Task<proto::TestFileLockReply> FileLockMonitor::wait_for_release(
     const proto::TestFileLockRequest& request) {
   if (!find_conflict(request).has_conflict() || has_lapsed_conflict(request))
     co_return proto::TestFileLockReply();
+  if (!request.probes().empty()) queue_probes(request);
   LockPoll poll{request, runtime::Promise<bool>(term_.shard.loop)};
   const auto position = waiting_requests_.emplace(ObjectId{request.object()}, &poll);
   deadlocks_.add_poll(poll);
@@ -168,6 +174,27 @@ Task<proto::TestFileLockReply> FileLockMonitor::wait_for_release(
   timeout.start_after(kMaxWait, [&] { poll.wakeup.set_value(false); });
   co_await poll.wakeup.get_future();
   co_return poll.verdict;
+}
+
+// A full queue replaces a random probe, so that no order of polls can starve a cycle.
+void FileLockMonitor::queue_probes(const proto::TestFileLockRequest& request) {
+  if (std::cmp_greater(request.probes_size(), protocol::kMaxProbeCount)) return;
+  std::size_t holder_count = 0;
+  const auto visit_holder = [&](std::uint64_t client, std::uint64_t token) {
+    std::vector<proto::CycleProbe>& queue = queued_probes_[client];
+    for (const proto::CycleProbe& probe : request.probes()) {
+      if (probe.waits_size() > protocol::kMaxProbeWaitCount) continue;
+      proto::CycleProbe& queued = queue.size() < protocol::kMaxProbeCount
+                                      ? queue.emplace_back()
+                                      : queue[term_.shard.loop.generate_random() % queue.size()];
+      queued = probe;
+      queued.DiscardUnknownFields();
+      queued.set_holder_token(token);
+    }
+    return ++holder_count == protocol::kMaxProbeCount;
+  };
+  std::ignore = term_.state.file_locks.find_conflict(ObjectId{request.object()}, request.owner(),
+                                                     request.range(), visit_holder);
 }
 
 // All commands of one apply batch share one pass over the waiting requests.
@@ -207,6 +234,9 @@ Task<void> FileLockMonitor::expire_leases_periodically() {
     const runtime::MonotonicTime now = term_.shard.loop.get_monotonic_time();
     std::erase_if(announcement_expiry_times_,
                   [now](const auto& entry) { return entry.second <= now; });
+    absl::erase_if(queued_probes_, [this](const auto& entry) {
+      return term_.state.file_locks.get_lease(entry.first) == 0;
+    });
     check_leases();
   }
 }

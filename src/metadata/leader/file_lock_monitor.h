@@ -5,6 +5,7 @@
 #include <optional>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -56,6 +57,7 @@ class FileLockMonitor {
 
   [[nodiscard]] proto::TestFileLockReply find_conflict(
       const proto::TestFileLockRequest& request) const;
+  void queue_probes(const proto::TestFileLockRequest& request);
   void schedule_wakeups(ObjectId file, runtime::Duration delay);
   void wake_requests(ObjectId file);
   [[nodiscard]] bool has_lapsed(std::uint64_t client) const;
@@ -74,6 +76,8 @@ class FileLockMonitor {
   std::map<Announcement, runtime::MonotonicTime> announcement_expiry_times_;
   std::multimap<ObjectId, const LockPoll*> waiting_requests_;
   DeadlockDetector deadlocks_{term_.shard.loop, term_.state.file_locks};
+  // By client, for its next renewal.
+  absl::flat_hash_map<std::uint64_t, std::vector<proto::CycleProbe>> queued_probes_;
   std::map<ObjectId, runtime::Timer> handoff_timers_;
   bool is_stopped_ = false;
 };

@@ -1,5 +1,6 @@
 #include "mount/locks/kernel_locks.h"
 
+#include <algorithm>
 #include <tuple>
 
 #include "client/notifier.h"
@@ -155,6 +156,11 @@ Task<Result<std::optional<LockRange>>> KernelLocks::test_fcntl_lock(ObjectId fil
   if (!conflict || !conflict->has_value() || closing_descriptors.empty()) co_return conflict;
   for (const auto& closing : closing_descriptors) co_await closing->wait_for_release();
   co_return co_await client_.test_lock(make_context(), file, lock_owner, range);
+}
+
+bool KernelLocks::may_hold_fcntl_lock(std::uint64_t owner) const {
+  return std::ranges::any_of(latest_descriptors_,
+                             [owner](const auto& entry) { return entry.first.second == owner; });
 }
 
 Task<Result<void>> KernelLocks::release_process_locks(ObjectId file, std::uint64_t owner) {

@@ -58,9 +58,8 @@ class KernelLocks {
                                     OnLockConflict on_conflict);
   Task<Result<std::optional<LockRange>>> test_fcntl_lock(ObjectId file, std::uint64_t owner,
                                                          LockRange range);
-  [[nodiscard]] bool may_hold_fcntl_lock(ObjectId file, std::uint64_t owner) const {
-    return latest_descriptors_.contains({file, owner});
-  }
+  // On any file.
+  [[nodiscard]] bool may_hold_fcntl_lock(std::uint64_t owner) const;
 
   // For FLUSH and RELEASE. Neither sends a request unless a lock is held. The second only starts
   // the unlocks, because the kernel limits the number of unanswered RELEASEs.

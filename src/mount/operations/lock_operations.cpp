@@ -77,7 +77,7 @@ Task<Result<void>> set_fcntl_lock(Upcall upcall, ObjectId id, fuse_file_info fil
     if (!admitted) co_return admitted;
   }
   if (on_conflict != OnLockConflict::kFail && range.mode != LockMode::kUnlocked &&
-      state.locks.may_hold_fcntl_lock(id, file.lock_owner)) {
+      state.locks.may_hold_fcntl_lock(file.lock_owner)) {
     if (co_await is_process_lock_wait(upcall)) on_conflict = OnLockConflict::kWait;
   }
   const auto status =

@@ -10,6 +10,7 @@
 #include <gmock/gmock.h>
 
 #include "base/ids.h"
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/support/cluster_access.h"
@@ -300,6 +301,39 @@ TEST_F(MountLockTest, OneOfTwoFcntlUpgradesGetsEdeadlkAfterAFailover) {
   cluster->kill_server(find_leader(*cluster, static_cast<int>(to_underlying(partition))));
   const std::array errors{upgrade_and_unlock(file_b), first.get()};
   EXPECT_THAT(errors, testing::UnorderedElementsAre(0, EDEADLK));
+}
+
+TEST_F(MountLockTest, OneWaiterInACycleOverTwoFilesGetsEdeadlk) {
+  const FileDescriptor second_a = open_file(a / "second", O_RDWR | O_CREAT);
+  const FileDescriptor second_b = open_file(b / "second", O_RDWR);
+  ASSERT_EQ(try_fcntl(file_a, F_SETLK, make_range(F_WRLCK)), 0);
+  ASSERT_EQ(try_fcntl(second_b, F_SETLK, make_range(F_WRLCK)), 0);
+  const auto lock_and_release = [](const FileDescriptor& file, const FileDescriptor& held_file) {
+    const int error = try_fcntl(file, F_SETLKW, make_range(F_WRLCK));
+    EXPECT_EQ(try_fcntl(held_file, F_SETLK, make_range(F_UNLCK)), 0);
+    return error;
+  };
+  auto first = std::async(std::launch::async, [&] { return lock_and_release(second_a, file_a); });
+  const std::array errors{lock_and_release(file_b, second_b), first.get()};
+  EXPECT_THAT(errors, testing::UnorderedElementsAre(0, EDEADLK));
+}
+
+using KnownIssueClosedLockTest = MountTest;
+
+TEST_F(KnownIssueClosedLockTest, NonblockingRequestFailsForAClosedLockOfAStoppedDaemon) {
+  expect_known_issue_in_any_round("flock gives EAGAIN", [&](const std::string& name) {
+    std::optional holder = open_file(a / name, O_RDONLY | O_CREAT);
+    const FileDescriptor remote_file = open_file(b / name, O_RDONLY);
+    EXPECT_EQ(get_errno(flock(holder->get(), LOCK_EX)), 0);
+    // The unlock must first store these bytes.
+    const FileDescriptor output = open_file(a / "output", O_WRONLY | O_CREAT);
+    EXPECT_EQ(try_write(output, std::string(1 << 20, 'x')), 0);
+    holder.reset();
+    kill(mount_a->get_pid(), SIGSTOP);
+    const int error = get_errno(flock(remote_file.get(), LOCK_EX | LOCK_NB));
+    kill(mount_a->get_pid(), SIGCONT);
+    return error == EAGAIN;
+  });
 }
 
 TEST_F(MountLockTest, NonblockingRequestsAndOfdLocksCauseNoEdeadlk) {
