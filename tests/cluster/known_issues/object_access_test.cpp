@@ -4,6 +4,7 @@
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_name_fixture.h"
+#include "cluster/security/key_commands.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/run_as.h"
 
@@ -45,6 +46,19 @@ TEST_F(KnownIssueObjectAccessTest, GuessedIdReadsAFileInAPrivateDirectory) {
   expect_known_issue(content && content->data == "secret", "a guessed id reads the file");
 }
 
+TEST_F(KnownIssueObjectAccessTest, FileIsPublishedAfterAWriteHasFailedUnderARevokedKey) {
+  const fs::path key = issue_key(*cluster, "writer.key");
+  mount_a.emplace(*cluster, "a", Arguments{"--config", write_config_for_key(*cluster, key)});
+  const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT | O_APPEND);
+  ASSERT_EQ(try_write(file, "first"), 0);
+  const auto client = create_client(*cluster);
+  ASSERT_TRUE(
+      wait_until([&] { return !get_value(client->lookup(kRootId, "out.tmp")).has_writers; }));
+  require_key_command(*cluster, {"revoke", get_key_id(key)});
+  ASSERT_TRUE(wait_until([&] { return try_write(file, "more") != 0; }));
+  expect_known_issue(try_rename(b / "out.tmp", b / "out") == 0, "the file is renamed");
+}
+
 class KnownIssueUnidentifiedRootTest : public MountNameTest {
  protected:
   KnownIssueUnidentifiedRootTest() { pid_namespace = PidNamespace::kOwn; }
@@ -67,6 +81,17 @@ TEST_F(KnownIssueUnidentifiedRootTest, LinksAFileThatItOwnedBeforeWithoutCapabil
         });
         return error == 0;
       });
+}
+
+TEST_F(KnownIssueUnidentifiedRootTest, AccessAdmitsItOnASquashedMount) {
+  const fs::path key = issue_key(*cluster, "squashed.key", {"--root-squash"});
+  const TestMount mount(*cluster, "squashed", {"--config", write_config_for_key(*cluster, key)},
+                        pid_namespace);
+  write_text_file(b / "file", "");
+  fs::permissions(b / "file", fs::perms::owner_all);
+  const fs::path path = mount.get_path() / "file";
+  ASSERT_EQ(try_open(path, O_RDONLY), EACCES);
+  expect_known_issue(access(path.c_str(), R_OK) == 0, "access(2) admits squashed root");
 }
 
 }  // namespace
