@@ -97,16 +97,17 @@ pipeline repeats its job. [Until the file is freed](bugs/undone-replacing-rename
 
 ## Revocations that a server has not seen
 
-Server 1 is cut off from all others. An admin with key K connects to it.
+Server 1 is cut off from all others. A client with key K connects to it.
 
 | Run | Before that |
 | --- | --- |
 | A | The other servers are destroyed |
 | B | The other servers revoke K |
 
-In A, server 1 must accept K, or nobody could run `status` and `force-recovery`. It has the same disk and messages in B. Likewise it must accept a peer's key, because only a peer can tell it of a revocation.
-An earlier version of this argument claimed the same for every key, but no recovery needs a client's: [those are refused](bugs/cut-off-server-accepts-revoked-key.md).
+In A, server 1 must accept an admin's K, or nobody could run `status` and `force-recovery`. (For a client's key there is only a [failed attempt](bugs/cut-off-server-accepts-revoked-key.md).) It has the same disk and messages in B. A key that
+expires unless the control group renews it would fail A instead. In B the holder of K gets only the map, the status and chunks whose ids it
+already has, because everything else needs a majority. `key revoke` names each server that has not confirmed it.
 
 The same holds if every disk and every `server.backup` returns to a time before the revocation: all servers then equal those of a run without it.
 That run may also not have added a server, so its id is issued again. Another copy of the revocations only moves the argument to the restore of that
-copy. `IsolatedServerRefusesAKeyWhoseRevocationItMissed` shows that the admin is served, and `KnownIssueRevocationTest` and `KnownIssueRestoreTest` show the restores.
+copy. `KnownIssueServerTest`, `KnownIssueRevocationTest` and `KnownIssueRestoreTest` show the cases.

@@ -10,4 +10,6 @@ Named by an independent tester (a model), from the code.
 
 **Cost.** While the control group is down, such a partition takes no first object of a project. A user's quota outside all projects still applies only after the report.
 
+A retention of 0 was at first not stored, so a new leader waited for the control group although it knew the project. An independent tester (a model) found that (`NewLeaderNeedsNoControlGroupForAKnownProjectWithoutTrash`).
+
 **Test.** `PartitionTakesItsFirstObjectOfAProjectOnlyAfterItsFirstReport`, which withholds the report. `FirstRemovalInANewPartitionIsKept` has no fault, and passes without the fix too.

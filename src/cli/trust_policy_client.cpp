@@ -4,46 +4,16 @@
 #include <thread>
 #include <utility>
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 
 #include "cli/cluster_health.h"
 #include "cli/membership.h"
 #include "cli/options.h"
-#include "control/trust_policy.h"
 
 namespace tetherfs::cli {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{100};
-// Covers a difference in the rates of the clocks.
-constexpr std::chrono::seconds kTrustLeaseMargin{1};
-
-std::vector<std::uint32_t> list_silent_servers(const ClusterHealth& health) {
-  std::vector<std::uint32_t> ids;
-  for (const ServerHealth& server : health.servers) {
-    if (server.error) ids.push_back(server.info.id());
-  }
-  return ids;
-}
-
-// The other servers of `health` have stored a revocation. Returns once the silent ones have either
-// learned it or lost their trust leases.
-void wait_for_silent_servers(const ClusterHealth& health) {
-  const std::vector<std::uint32_t> ids = list_silent_servers(health);
-  if (ids.empty()) return;
-  const std::string names = fmt::format("server {}", fmt::join(ids, " and server "));
-  if (2 * ids.size() >= health.servers.size()) {
-    throw UnavailableError(fmt::format(
-        "the revocation is stored, but {} did not confirm it and may still accept the key; repeat "
-        "the command when more than half of the servers answer",
-        names));
-  }
-  constexpr std::chrono::seconds kWaitTime = control::kTrustLeaseDuration + kTrustLeaseMargin;
-  print_error(fmt::format(
-      "{} did not confirm the change; waiting {} s, until a cut-off server refuses all clients",
-      names, kWaitTime.count()));
-  std::this_thread::sleep_for(kWaitTime);
-}
 
 }  // namespace
 
@@ -103,9 +73,7 @@ void TrustPolicyClient::require_clients_to_trust_authority(
 void TrustPolicyClient::add_authority(const runtime::Certificate& authority) const {
   proto::Request request;
   request.mutable_add_trust_policy()->add_authorities(authority.encode_pem());
-  const ClusterHealth health = wait_for_servers(call_control_group(std::move(request)).version());
-  for (const std::uint32_t server : list_silent_servers(health))
-    print_error(fmt::format("warning: server {} did not confirm the change", server));
+  wait_for_servers(call_control_group(std::move(request)).version());
 }
 
 void TrustPolicyClient::revoke_keys(const runtime::KeyAuthority& authority,
@@ -113,7 +81,7 @@ void TrustPolicyClient::revoke_keys(const runtime::KeyAuthority& authority,
   proto::Request request;
   proto::TrustPolicy& policy = *request.mutable_add_trust_policy();
   for (const runtime::KeyId key : keys) policy.add_revoked_keys(to_underlying(key));
-  wait_for_silent_servers(wait_for_servers(call_control_group(std::move(request)).version()));
+  wait_for_servers(call_control_group(std::move(request)).version());
   for (const runtime::KeyId key : keys) authority.record_revocation(key);
 }
 
@@ -122,7 +90,7 @@ proto::ClusterMap TrustPolicyClient::call_control_group(proto::Request request) 
   return cli::call_control_group(config_, std::move(request), timeout_seconds).cluster_map();
 }
 
-ClusterHealth TrustPolicyClient::wait_for_servers(std::uint64_t map_version) const {
+void TrustPolicyClient::wait_for_servers(std::uint64_t map_version) const {
   const auto is_behind = [map_version](const ServerHealth& server) {
     return !server.error && server.status.map_version() < map_version;
   };
@@ -136,7 +104,10 @@ ClusterHealth TrustPolicyClient::wait_for_servers(std::uint64_t map_version) con
     std::this_thread::sleep_for(kPollInterval);
     health = collect_cluster_health(config_);
   }
-  return health;
+  for (const ServerHealth& server : health.servers) {
+    if (!server.error) continue;
+    print_error(fmt::format("warning: server {} did not confirm the change", server.info.id()));
+  }
 }
 
 }  // namespace tetherfs::cli

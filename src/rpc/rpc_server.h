@@ -48,10 +48,6 @@ class InboundHandler {
   // get_cluster_map, get_shard_status, offer_chunks and restore_chunk.
   [[nodiscard]] virtual bool is_server_removed(ServerId /*server*/) const { return false; }
 
-  // While this is false, a client's key may have been revoked. The handler then receives only the
-  // requests of servers, and those with which an admin runs a forced recovery.
-  [[nodiscard]] virtual bool is_trust_current(runtime::MonotonicTime /*now*/) const { return true; }
-
   // While this is true, a client from before protocol::Feature::kRegisteredWriters can only read.
   [[nodiscard]] virtual bool refuses_unregistered_writers() const { return false; }
 };

@@ -74,14 +74,6 @@ bool is_permitted_after_removal(const proto::Request& request) {
          (request.has_restore_chunk() && !request.restore_chunk().allows_partial_result());
 }
 
-// With these an admin examines and recovers a cluster that has lost its majority.
-bool is_permitted_without_trust(const runtime::Principal& sender, const proto::Request& request) {
-  return sender.role == runtime::Role::kServer ||
-         (sender.role == runtime::Role::kAdmin &&
-          (request.has_get_cluster_map() || request.has_get_shard_status() ||
-           request.has_force_recovery()));
-}
-
 // Bounds the memory of a connection, and the size of a GetActivityReply.
 SharedClientDescription truncate_description(const proto::ClientDescription& client) {
   auto copy = std::make_shared<proto::ClientDescription>();
@@ -252,10 +244,6 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   }
   highest_call_id_ = call_id;
   if (!is_authorized(peer_, request)) return send_error(call_id, Error::kNotPermitted);
-  if (!server_.handler_.is_trust_current(frame_time_) &&
-      !is_permitted_without_trust(peer_, request)) {
-    return send_error(call_id, Error::kNotLeader);
-  }
   if (is_unregistered_writer_ && !limit_unregistered_writer(request))
     return send_error(call_id, Error::kNotPermitted);
   // The sender may be forwarding for a client, which retries at another server after this error.

@@ -72,9 +72,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                     {.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
                     router_, options.bulk_pool),
       transfer_loop_(runtime.shards[identity.endpoint.shard].transfer_loop != nullptr
-                         ? std::make_unique<TransferLoop>(
-                               runtime.shards[identity.endpoint.shard], identity, shared.find_relay,
-                               shared.trust_lease, router_.get_cluster_map(), options)
+                         ? std::make_unique<TransferLoop>(runtime.shards[identity.endpoint.shard],
+                                                          identity, shared.find_relay,
+                                                          router_.get_cluster_map(), options)
                          : nullptr),
       dispatcher_(loop_, pool_, router_, identity, options.forward_timeout,
                   OffloadPolicy(loop_, shared.request_counts, identity.endpoint.shard,
@@ -141,7 +141,6 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   if (identity.endpoint.shard == 0) {
     tasks_.spawn(watch_disks(loop_, shared.disks, runtime));
     tasks_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
-    tasks_.spawn(shared.trust_lease.renew_periodically(loop_, router_, identity.endpoint.server));
     if (runtime.is_store_verifiable) {
       tasks_.spawn(
           restart_after_latent_corruption(loop_, pool_, router_, identity.endpoint.server));

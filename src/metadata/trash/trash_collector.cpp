@@ -50,8 +50,9 @@ Task<Result<void>> TrashCollector::log_policies(
   for (const proto::TrashPolicy& policy : policies) {
     const auto stored = stored_policies.extract(policy.project());
     const std::uint64_t stored_seconds = stored ? stored.mapped().retention.count() : 0;
+    // A retention of 0 is stored too, to show a later leader that it knows the project.
     if (policy.retention_seconds() > stored_seconds ||
-        (policy.retention_seconds() < stored_seconds && !policy.is_lower_bound())) {
+        ((!stored || policy.retention_seconds() < stored_seconds) && !policy.is_lower_bound())) {
       *command.mutable_set_trash_policies()->add_policies() = policy;
     }
   }

@@ -226,37 +226,6 @@ TEST(KeyRevocationTest, KeyThatARestoredAuthorityLacksIsRevoked) {
               has_failure(1, "has been revoked"));
 }
 
-TEST(KeyRevocationTest, IsolatedServerRefusesAKeyWhoseRevocationItMissed) {
-  const TestCluster cluster;
-  const fs::path key = issue_key(cluster, "guest.key");
-  cluster.kill_server(1);
-  // The command would go on to wait for the trust lease of server 1.
-  const Process revocation(make_tetherfs_command(
-      {"key", "revoke", get_key_id(key), "--config", cluster.get_admin_config()}));
-  ASSERT_TRUE(wait_until([&] {
-    return run_key_command(cluster, {"list"}).output.find("revoked") != std::string::npos;
-  }));
-  cluster.stop();
-
-  const Process server(make_server_command(cluster, 1));
-  const auto is_server_up = [](const fs::path& config) {
-    return run_tetherfs({"status", "--json", "--config", config}).output.find("\"up\"") !=
-           std::string::npos;
-  };
-  ASSERT_TRUE(wait_until([&] { return is_server_up(cluster.get_admin_config()); }));
-  EXPECT_FALSE(is_server_up(write_config_for_key(cluster, key)));
-}
-
-TEST(KeyRevocationTest, RevocationFailsUnlessMoreThanHalfOfTheServersConfirmIt) {
-  const TestCluster cluster(2, {"--replicas", "1"});
-  const fs::path key = issue_key(cluster, "guest.key");
-  for (const nlohmann::json status = get_status(cluster); const auto& group : status.at("groups")) {
-    if (group.at("kind") == "control") cluster.kill_server(3 - group.at("servers")[0].get<int>());
-  }
-  EXPECT_THAT(run_key_command(cluster, {"revoke", get_key_id(key)}),
-              has_failure(4, "did not confirm it and may still accept the key"));
-}
-
 // The parameter is whether one server is down.
 class RevokedClientTest : public testing::TestWithParam<bool> {};
 

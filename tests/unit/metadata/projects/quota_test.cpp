@@ -217,18 +217,29 @@ TEST_F(QuotaTest, TruncationOfManyExtentsFreesTheQuotaAtOnce) {
   EXPECT_TRUE(is_refused(make_write(new_file, kExtentCount, 1)));
 }
 
+TEST_F(QuotaTest, NewLeaderNeedsNoControlGroupForAKnownProjectWithoutTrash) {
+  aggregator_.reset();
+  replicas_[3].fail_over();
+  const Call& creation = start(make_mkdir(root_, "directory", 3));
+  run_for(kPropagationTime);
+  EXPECT_TRUE(creation.has_value() && *creation);
+  aggregator_.emplace(table_);
+}
+
 // Partition 3 is in the state of one that was just added.
 TEST_F(QuotaTest, PartitionTakesItsFirstObjectOfAProjectOnlyAfterItsFirstReport) {
   is_held_ = [](const proto::Request& request) {
     return request.has_report_usage() && request.report_usage().partition() == 3;
   };
   replicas_[3].fail_over();
+  const ObjectId new_root = create(make_mkdir(kRootId, "new", 1));
+  const UsageScope scope{.project = start_project(new_root, "new")};
   proto::ChangeProjectsRequest change;
-  *change.mutable_set_quota()->mutable_quota()->mutable_scope() = protocol::encode(scope_);
+  *change.mutable_set_quota()->mutable_quota()->mutable_scope() = protocol::encode(scope);
   change.mutable_set_quota()->mutable_quota()->set_max_bytes(2);
   ASSERT_EQ(control::apply_project_change(change, table_).refusal(), "");
   run_for(kPropagationTime);
-  const Call& creation = start(make_mkdir(root_, "directory", 3));
+  const Call& creation = start(make_mkdir(new_root, "directory", 3));
   run_for(kPropagationTime);
   EXPECT_FALSE(creation.has_value());
 
