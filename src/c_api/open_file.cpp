@@ -23,15 +23,15 @@ Status check_flags(int flags, int creation_flags) {
 }
 
 Task<Result<Attributes>> prepare_writable_open(Connection& connection, const Attributes& file,
-                                               bool is_created) {
+                                               client::WritableOpen options) {
   return dynamic_cast<client::ExtendedClient&>(connection.get_client())
-      .prepare_writable_open(connection.get_context(), file, {.is_created = is_created});
+      .prepare_writable_open(connection.get_context(), file, options);
 }
 
 // Checks the permissions of an existing file, and applies O_TRUNC. With Via::kHandle, a file
 // without a name is stale.
 Task<Status> open_existing(Connection& connection, ObjectId object, int flags, Via via,
-                           TetherfsFile& file) {
+                           runtime::MonotonicTime start_time, TetherfsFile& file) {
   Client& client = connection.get_client();
   const int access_mode = flags & O_ACCMODE;
   auto attributes = co_await client.check_access(
@@ -43,7 +43,8 @@ Task<Status> open_existing(Connection& connection, ObjectId object, int flags, V
   if (attributes->type != ObjectType::kFile) co_return Failure(EINVAL, "not a regular file");
   if (access_mode != O_RDONLY) {
     // The size, the reads and the truncation must follow the unstored writes of other clients.
-    attributes = co_await prepare_writable_open(connection, *attributes, /*is_created=*/false);
+    attributes =
+        co_await prepare_writable_open(connection, *attributes, {.start_time = start_time});
     if (!attributes) co_return attributes.error();
   }
   std::shared_ptr<OpenFile> state = open_content(connection, *attributes, flags);
@@ -59,6 +60,7 @@ Task<Status> open_existing(Connection& connection, ObjectId object, int flags, V
 Task<Status> open_path(Connection& connection, const char* path, int flags, std::uint32_t mode,
                        TetherfsFile& file) {
   if (const Status status = check_flags(flags, O_CREAT | O_EXCL); !status) co_return status;
+  const runtime::MonotonicTime start_time = runtime::BootClock::now();
   const bool may_create = (flags & O_CREAT) != 0;
   const bool is_exclusive = may_create && (flags & O_EXCL) != 0;
   auto resolved = co_await walk_path(
@@ -76,8 +78,8 @@ Task<Status> open_path(Connection& connection, const char* path, int flags, std:
     if (!creation) co_return creation.error();
     if (creation->created) {
       if ((flags & O_ACCMODE) != O_RDONLY) {
-        const auto prepared =
-            co_await prepare_writable_open(connection, creation->attributes, /*is_created=*/true);
+        const auto prepared = co_await prepare_writable_open(
+            connection, creation->attributes, {.is_created = true, .start_time = start_time});
         if (!prepared) co_return prepared.error();
       }
       file.state = open_content(connection, creation->attributes, flags);
@@ -85,7 +87,8 @@ Task<Status> open_path(Connection& connection, const char* path, int flags, std:
     }
     resolved->object = creation->attributes.id;
   }
-  co_return co_await open_existing(connection, *resolved->object, flags, Via::kDescriptor, file);
+  co_return co_await open_existing(connection, *resolved->object, flags, Via::kDescriptor,
+                                   start_time, file);
 }
 
 Task<Status> open_handle(Connection& connection, const char* text, int flags, TetherfsFile& file) {
@@ -93,7 +96,8 @@ Task<Status> open_handle(Connection& connection, const char* text, int flags, Te
   const auto handle = decode_handle(text);
   if (!handle) co_return handle.error();
   if (*handle != connection.get_client().get_handle(handle->id)) co_return Error::kStale;
-  co_return co_await open_existing(connection, handle->id, flags, Via::kHandle, file);
+  co_return co_await open_existing(connection, handle->id, flags, Via::kHandle,
+                                   runtime::BootClock::now(), file);
 }
 
 Task<Status> close_file(Connection& connection, TetherfsFile& file) {

@@ -193,8 +193,9 @@ Task<Result<Attributes>> FileTable::prepare_writable_open(Call call, Attributes 
   Result<Attributes> current = file;
   if (!options.is_created) current = co_await wait_for_writers(call, file);
   if (!current || !session_.is_feature_active(protocol::Feature::kWriterFences)) co_return current;
-  if (const auto status = co_await acquire_open_fence(call, open(*current), start_time); !status)
-    co_return status.error();
+  const bool follows_lookup = options.start_time && !options.is_created;
+  const auto status = co_await acquire_open_fence(call, open(*current), start_time, follows_lookup);
+  if (!status) co_return status.error();
   co_return current;
 }
 
@@ -216,19 +217,24 @@ Task<Result<void>> FileTable::prepare_truncation(Call call, ObjectId file,
     if (!attributes || attributes->type != ObjectType::kFile) co_return {};
     state = open(*attributes);
   }
-  co_return co_await acquire_open_fence(call, state, start_time);
+  co_return co_await acquire_open_fence(call, state, start_time, /*follows_lookup=*/true);
 }
 
 // No fence has covered the wait, so a rerun may have truncated the file, and renamed it or a
 // directory above it. No attributes are known to precede the wait, except those of a failed open.
+// A lookup may also have found a file that the rerun has created in its published directory.
 Task<Result<void>> FileTable::acquire_open_fence(const Call& call, std::shared_ptr<FileState> state,
-                                                 runtime::MonotonicTime start_time) {
+                                                 runtime::MonotonicTime start_time,
+                                                 bool follows_lookup) {
   if (const auto status = co_await acquire_fence(call, state); !status) co_return status;
   const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
   const Timestamp truncation_time = state->fence.get_last_reply().truncation_time;
-  if (now - start_time < kMaxOpenDuration || truncation_time == Timestamp()) co_return {};
+  if (now - start_time < kMaxOpenDuration || (truncation_time == Timestamp() && !follows_lookup))
+    co_return {};
   if (stale_opens_.size() == kMaxStaleOpenCount) stale_opens_.clear();
-  StaleOpen& earlier_open = stale_opens_[state->cache.get_attributes().id];
+  StaleOpen& earlier_open =
+      stale_opens_.try_emplace(state->cache.get_attributes().id, StaleOpen{truncation_time, now})
+          .first->second;
   if (earlier_open.truncation_time != truncation_time) earlier_open = {truncation_time, now};
   if (earlier_open.reply_time <= start_time) co_return {};
   co_return Error::kStale;
@@ -347,15 +353,7 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
 
 Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
                                                    AttributeChanges changes, Via via) {
-  if (!changes.size) {
-    // Copy programs set the mode and the times just before they close the file.
-    if (const auto state = find(object)) {
-      const auto drained = co_await state->writer.drain(call.deadline, Release::kAfterWrites);
-      if (!drained) co_return drained.error();
-    }
-    co_return co_await mutate(call, object,
-                              client::set_attributes(session_, call, object, changes, via));
-  }
+  if (!changes.size) co_return co_await change_metadata(call, object, changes, via);
   const FileWriter::UnbufferedMutation truncation = [&, lease = get_lock_leases().get_write_lease(
                                                             object)](RerunGuard guard) {
     return resize(
@@ -374,6 +372,30 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
     co_return co_await mutate(call, object, truncation({}));
   co_return co_await mutate(call, object,
                             state->writer.commit_unbuffered(call, change, truncation));
+}
+
+Task<Result<Attributes>> FileTable::change_metadata(const Call& call, ObjectId object,
+                                                    AttributeChanges changes, Via via) {
+  const FileWriter::UnbufferedMutation mutation = [&](RerunGuard guard) {
+    return client::set_attributes(session_, call, object, changes, via, {.fence = guard.fence});
+  };
+  const auto state = find(object);
+  if (!state) co_return co_await mutate(call, object, mutation({}));
+  // The kernel names no descriptor, so the call may be that of any writer on the mount.
+  const bool is_fenced = via == Via::kDescriptor && state->fence.is_held();
+  std::optional<WriterFence::Change> change;
+  if (is_fenced) {
+    change.emplace(state->fence);
+    state->fence.add_user();
+  }
+  const absl::Cleanup finish_use = [&] {
+    if (is_fenced) state->fence.remove_user();
+  };
+  // Copy programs set the mode and the times just before they close the file.
+  const auto drained = co_await state->writer.drain(call.deadline, Release::kAfterWrites);
+  if (!drained) co_return drained.error();
+  co_return co_await mutate(call, object,
+                            change ? state->writer.commit_fenced(*change, mutation) : mutation({}));
 }
 
 Task<Result<Attributes>> FileTable::truncate_empty_file(Call call, ObjectId file) {

@@ -153,7 +153,7 @@ class FileTable {
   };
 
   Task<Result<void>> acquire_open_fence(const Call& call, std::shared_ptr<FileState> state,
-                                        runtime::MonotonicTime start_time);
+                                        runtime::MonotonicTime start_time, bool follows_lookup);
   // Runs `action` on all fences concurrently.
   using FenceAction = Task<Result<void>> (WriterFence::*)(runtime::MonotonicTime);
   Task<Result<void>> run_on_fences(FenceAction action, runtime::MonotonicTime deadline) const;
@@ -165,6 +165,8 @@ class FileTable {
   void restore_writes(runtime::StateStore& store);
   Task<void> release_unknown_creation(EntryOperand entry, Credentials credentials,
                                       proto::WriterUpdate update);
+  Task<Result<Attributes>> change_metadata(const Call& call, ObjectId object,
+                                           AttributeChanges changes, Via via);
   Task<Result<FileChange>> resize(const Call& call, ObjectId file, AttributeChanges changes,
                                   Via via, TruncationOptions options);
 

@@ -248,13 +248,13 @@ Task<Result<FileChange>> set_attributes(Session& session, Call call, ObjectId ob
   request.set_object(to_underlying(object));
   request.set_via_descriptor(via == Via::kDescriptor);
   protocol::encode(changes, request);
+  if (options.fence != nullptr) *request.mutable_fence() = *options.fence;
   if (!changes.size) co_return co_await mutate_metadata(session, call, object, std::move(mutation));
   request.set_lease(options.lease);
   request.set_requires_empty_file(options.requires_empty_file);
   if (options.max_truncation_time)
     request.set_max_truncation_time(protocol::encode_time(*options.max_truncation_time));
   if (options.writer != nullptr) *request.mutable_writer() = *options.writer;
-  if (options.fence != nullptr) *request.mutable_fence() = *options.fence;
   co_return co_await mutate_file(session, call, object, std::move(mutation));
 }
 

@@ -207,7 +207,7 @@ class Validator {
     check_local(request.object());
     check_writer(request);
     check_fence(request, /*may_change_fence=*/false);
-    require(request.has_size() || (!request.has_writer() && !request.has_fence()));
+    require(request.has_size() || !request.has_writer());
     require(request.size() <= kMaxFileBytes, Error::kFileTooLarge);
   }
 

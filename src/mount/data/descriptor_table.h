@@ -2,8 +2,10 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
@@ -67,6 +69,14 @@ class DescriptorTable {
   [[nodiscard]] DatabaseMatch& get_database_match(std::uint64_t descriptor) {
     return descriptors_.at(descriptor).database_match;
   }
+  // Call when a call on `descriptor` fails, with ExtendedClient::get_loss_count and the boot clock.
+  // Returns `time` of the first such call with that count.
+  std::chrono::nanoseconds record_error(std::uint64_t descriptor, std::uint64_t loss_count,
+                                        std::chrono::nanoseconds time) {
+    Descriptor& entry = descriptors_.at(descriptor);
+    if (std::exchange(entry.reported_loss_count, loss_count) != loss_count) entry.error_time = time;
+    return entry.error_time;
+  }
   // `lock_owner` identifies the descriptor table of a writer. 0 stands for
   // an unknown one, and for one that was killed.
   void record_writer(std::uint64_t descriptor, std::uint64_t lock_owner);
@@ -102,6 +112,8 @@ class DescriptorTable {
     std::optional<bool> root_write_access;
     DatabaseMatch database_match;
     absl::btree_set<std::uint64_t> writers;
+    std::uint64_t reported_loss_count = 0;
+    std::chrono::nanoseconds error_time = std::chrono::nanoseconds::max();
     DirectoryStream stream;
   };
 

@@ -1,7 +1,9 @@
 #include "mount/data/worker_pool.h"
 
 #include <algorithm>
+#include <memory>
 #include <system_error>
+#include <tuple>
 #include <utility>
 
 #include <asio/post.hpp>
@@ -32,6 +34,20 @@ runtime::Future<int> WorkerPool::start(Function function, runtime::Callback on_f
         });
   });
   return promise.get_future();
+}
+
+Task<bool> WorkerPool::evaluate_predicate(std::function<bool()> predicate,
+                                          runtime::Duration timeout) {
+  const runtime::Promise<bool> result(loop_);
+  runtime::Timer timer(loop_);
+  timer.start_after(timeout, [result] { result.set_value(false); });
+  const auto is_true = std::make_shared<bool>(false);
+  const auto evaluate = [is_true, predicate = std::move(predicate)] {
+    *is_true = predicate();
+    return 0;
+  };
+  std::ignore = start(evaluate, [=] { result.set_value(*is_true); });
+  co_return co_await result.get_future();
 }
 
 Task<void> WorkerPool::wait_until_idle() {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <thread>
 #include <vector>
 
@@ -28,6 +29,8 @@ class WorkerPool {
 
   // `function` and then, on the event loop, `on_finished` run even if the result is not awaited.
   runtime::Future<int> start(Function function, runtime::Callback on_finished = nullptr);
+  // Runs `predicate` on a worker thread. Returns false after `timeout`.
+  Task<bool> evaluate_predicate(std::function<bool()> predicate, runtime::Duration timeout);
   // Await this before upcalls stop being answered, or the destructor may never return.
   Task<void> wait_until_idle();
 

@@ -8,6 +8,7 @@
 #include "mount/kernel_types.h"
 #include "mount/operations/database_writes.h"
 #include "mount/operations/operations.h"
+#include "mount/threads/process_start.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -71,6 +72,18 @@ Task<Reply> read_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::
   co_return DataReply{std::move(*data)};
 }
 
+// Returns when a call on `descriptor` has first reported the latest loss of its file. That call
+// waits for a clock tick, so that each process which follows it has a later start time.
+Task<std::chrono::nanoseconds> record_error(const Upcall& upcall, std::uint64_t descriptor) {
+  DescriptorTable& descriptors = upcall.get_state().descriptors;
+  const std::uint64_t loss_count =
+      upcall.get_client().get_loss_count(descriptors.get_object(descriptor));
+  const std::chrono::nanoseconds now = read_boot_clock();
+  const std::chrono::nanoseconds error_time = descriptors.record_error(descriptor, loss_count, now);
+  if (error_time == now) co_await runtime::sleep_for(upcall.get_state().loop, get_clock_tick());
+  co_return error_time;
+}
+
 Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
                        std::string data) {
   MountState& state = upcall.get_state();
@@ -108,6 +121,7 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
   if (!file.writepage && replaces_root(upcall, context))
     co_await restore_root_credentials(upcall, file.fh, context);
   const auto status = co_await state.files.write(std::move(context), open_file, std::move(request));
+  if (!status && !file.writepage) co_await record_error(upcall, file.fh);
   if (!status) co_return status.error();
   if (!index_data.empty()) state.wal_indexes.record_write(id, offset, index_data);
   co_return WriteReply{byte_count};
@@ -134,6 +148,12 @@ Task<Reply> close_file(Upcall upcall, ObjectId id, fuse_file_info file) {
                                                         get_open_file(upcall, file.fh));
   if (!is_writer && closed.has_error(Error::kUnavailable)) closed = {};
   std::move(record_kill).Cancel();
+  // A process that has started since the report of a loss has had no write accepted.
+  if (!closed && closed.error() != Error::kUnavailable) {
+    const std::chrono::nanoseconds error_time = co_await record_error(upcall, file.fh);
+    if (co_await has_started_after(upcall.get_state().workers, upcall.get_thread(), error_time))
+      closed = {};
+  }
   co_return make_empty_reply(closed ? unlocked : closed);
 }
 

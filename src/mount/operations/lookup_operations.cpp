@@ -272,7 +272,9 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   if (!reply) co_return to_entry_error(reply.error());
   if (may_open_path && !is_directory) state.operands.record_path_open(object);
   if (upcall.get_thread() != kUnknownThread) {
-    state.threads.record_lookup(upcall.get_thread(), object, reply->ino, start_time);
+    state.threads.record_path_walk(upcall.get_thread(), get_directory(upcall, entry), start_time,
+                                   S_ISLNK(reply->attr.st_mode));
+    state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
   }
   co_return *reply;
 }

@@ -136,16 +136,7 @@ Task<Result<void>> CallerInspector::copy_to_mapped_buffer(pid_t thread, ObjectId
 
 // Those files of /proc wait for an execve(2), whose close(2) may wait for the caller's upcall.
 Task<bool> CallerInspector::evaluate_predicate(std::function<bool()> predicate) {
-  const runtime::Promise<bool> result(loop_);
-  runtime::Timer timeout(loop_);
-  timeout.start_after(kInspectionTimeout, [result] { result.set_value(false); });
-  const auto is_true = std::make_shared<bool>(false);
-  const auto evaluate = [is_true, predicate = std::move(predicate)] {
-    *is_true = predicate();
-    return 0;
-  };
-  std::ignore = workers_.start(evaluate, [=] { result.set_value(*is_true); });
-  co_return co_await result.get_future();
+  return workers_.evaluate_predicate(std::move(predicate), kInspectionTimeout);
 }
 
 }  // namespace tetherfs::mount

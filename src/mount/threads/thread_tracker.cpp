@@ -18,12 +18,19 @@ std::optional<fuse_ino_t> ThreadTracker::start_lookup(pid_t thread, ObjectId dir
   return last->previous_node;
 }
 
-void ThreadTracker::record_lookup(pid_t thread, ObjectId object, fuse_ino_t node,
-                                  runtime::MonotonicTime start_time) {
+void ThreadTracker::record_lookup(pid_t thread, ObjectId object, fuse_ino_t node) {
   Thread& state = threads_[thread];
-  state.lookup_time = start_time;
   state.last_found_object = object;
   if (state.last_lookup) state.last_lookup->node = node;
+}
+
+void ThreadTracker::record_path_walk(pid_t thread, ObjectId directory,
+                                     runtime::MonotonicTime start_time, bool has_found_symlink) {
+  Thread& state = threads_[thread];
+  const bool continues_walk =
+      state.last_found_object == directory || (state.last_found_object && state.has_found_symlink);
+  if (!continues_walk || !state.lookup_time) state.lookup_time = start_time;
+  state.has_found_symlink = has_found_symlink;
 }
 
 std::optional<runtime::MonotonicTime> ThreadTracker::take_lookup_time(pid_t thread,

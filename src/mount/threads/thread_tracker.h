@@ -34,10 +34,12 @@ class ThreadTracker {
   // another node.
   [[nodiscard]] std::optional<fuse_ino_t> start_lookup(pid_t thread, ObjectId directory,
                                                        std::string_view name);
-  void record_lookup(pid_t thread, ObjectId object, fuse_ino_t node,
-                     runtime::MonotonicTime start_time = {});
-  // Returns when the last LOOKUP of `thread` began, if that has found `object`. Each is returned
-  // once.
+  void record_lookup(pid_t thread, ObjectId object, fuse_ino_t node);
+  // Call before record_lookup, with the start of that LOOKUP in `directory`. It continues the path
+  // walk of the previous one if that has found `directory` or a symlink.
+  void record_path_walk(pid_t thread, ObjectId directory, runtime::MonotonicTime start_time,
+                        bool has_found_symlink);
+  // Returns once when the last path walk of `thread` began, if that has found `object`.
   [[nodiscard]] std::optional<runtime::MonotonicTime> take_lookup_time(pid_t thread,
                                                                        ObjectId object);
 
@@ -69,6 +71,7 @@ class ThreadTracker {
     std::optional<Lookup> last_lookup;  // Since the last GETATTR.
     std::optional<ObjectId> last_found_object;
     std::optional<runtime::MonotonicTime> lookup_time;
+    bool has_found_symlink = false;
     bool is_repeating_open = false;
   };
 

@@ -53,24 +53,6 @@ class KnownIssueFalseErrorTest : public MountNameTest {
   KnownIssueFalseErrorTest() : MountNameTest({"--partitions", "1"}) {}
 };
 
-TEST_F(KnownIssueFalseErrorTest, RefusedLogLineFailsALaterCommandThatWritesNothing) {
-  constexpr const char* kScript = R"(
-    log=$1; shift
-    "$@" --bytes 4K >/dev/null || exit 2
-    exec 3>&1 >"$log"
-    sleep 0 || exit 3
-    seq 10000 2>/dev/null && exit 4
-    "$@" --bytes none >/dev/null || exit 5
-    LC_ALL=C sleep 0 2>&3)";
-  Arguments command = make_tetherfs_command(
-      {"quota", "set", "--uid", "0", "--config", cluster->get_admin_config()});
-  command.insert(command.begin(), {"bash", "-c", kScript, "job", a / "log"});
-  const CommandResult result = run_command(command);
-  ASSERT_THAT(result.exit_status, testing::AnyOf(0, 1)) << result;
-  expect_known_issue(result.output == "sleep: write error: Disk quota exceeded\n",
-                     "sleep gets EDQUOT when it closes its standard output");
-}
-
 TEST_F(KnownIssueFalseErrorTest, CrashOfAReaderWithAMappingFailsARenameAboveItsFile) {
   create_directories({"current"});
   write_text_file(b / "current/database", "x");

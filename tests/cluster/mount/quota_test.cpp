@@ -6,6 +6,7 @@
 #include <string>
 #include <tuple>
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
@@ -85,6 +86,21 @@ TEST_F(MountQuotaTest, RefusedWriteBlocksPublicationWithEachOpenFlag) {
     }
     EXPECT_EQ(try_rename(b / name, b / "published"), EIO) << name;
   }
+}
+
+TEST_F(MountQuotaTest, RefusedLineOfALogFailsNoLaterCommand) {
+  ASSERT_THAT(run_as_admin({"quota", "set", "--uid", std::to_string(getuid()), "--bytes", "0"}),
+              has_exit_status(0));
+  const FileDescriptor log = open_file(a / "log", O_CREAT | O_WRONLY | O_APPEND);
+  ASSERT_EQ(try_write(log, "line"), EDQUOT);
+  ASSERT_EQ(get_errno(fcntl(log.get(), F_SETFD, 0)), 0);
+  const auto run_with_log = [&](const std::string& command) {
+    return run_command({"bash", "-c", fmt::format("exec {} >&{}", command, log.get())});
+  };
+  EXPECT_THAT(run_with_log("sleep 0"), has_exit_status(0));
+  EXPECT_THAT(run_with_log("/bin/echo line"), has_exit_status(1));
+  EXPECT_EQ(get_errno(close(dup(log.get()))), EDQUOT);
+  EXPECT_EQ(try_rename(b / "log", b / "published"), EIO);
 }
 
 TEST_F(MountQuotaTest, MvCopiesATreeOutOfAProjectWithAQuotaUnlessAFileIsIncomplete) {

@@ -1,4 +1,5 @@
 // A mapping is modified after a remote truncation, and its write-back meets an outage.
+#include <atomic>
 #include <future>
 #include <thread>
 
@@ -124,6 +125,63 @@ TEST_F(MountUnseenTruncationTest, WriteThatAnOutageBlocksNeitherChangesNorBlocks
   EXPECT_EQ(error.get(), EIO);
   EXPECT_EQ(try_rename(b / "out", b / "done"), 0);
   EXPECT_EQ(read_content(b / "done"), "");
+}
+
+TEST_F(MountUnseenTruncationTest, TruncationByNameThatAnOutageBlocksDoesNotChangeTheRerun) {
+  write_text_file(b / "out", "first");
+  std::atomic<bool> is_blocked = false;
+  proxy->discard_frames([&](const ClusterProxy::Frame& frame) {
+    const proto::Request& request = frame.envelope.request();
+    const bool is_truncation = request.mutation().set_attributes().size() == 1;
+    if (is_truncation) is_blocked = true;
+    return is_truncation || request.has_poll_writer_callbacks();
+  });
+  auto error =
+      std::async(std::launch::async, [&] { return get_errno(truncate((a / "out").c_str(), 1)); });
+  while (!is_blocked) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  write_text_file(b / "out", "rerun");
+  EXPECT_EQ(try_rename(b / "out", b / "done"), 0);
+  proxy->heal();
+  EXPECT_EQ(error.get(), EIO);
+  EXPECT_EQ(read_content(b / "done"), "rerun");
+}
+
+TEST_F(MountUnseenTruncationTest, PathWalkThatAnOutageBlocksDoesNotReachThePublishedRerun) {
+  std::filesystem::create_directories(b / "job/inner");
+  write_text_file(b / "job/inner/out", "rerun");
+  std::atomic<bool> is_blocked = false;
+  proxy->discard_frames([&](const ClusterProxy::Frame& frame) {
+    const bool is_inner_lookup = frame.envelope.request().query().lookup().name() == "inner";
+    if (is_inner_lookup) is_blocked = true;
+    return is_inner_lookup;
+  });
+  auto error = std::async(std::launch::async,
+                          [&] { return try_open(a / "job/inner/out", O_WRONLY | O_TRUNC); });
+  while (!is_blocked) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  EXPECT_EQ(try_rename(b / "job", b / "done"), 0);
+  EXPECT_EQ(error.wait_for(std::chrono::seconds(4)), std::future_status::timeout);
+  proxy->heal();
+  EXPECT_EQ(error.get(), ENOENT);
+  EXPECT_EQ(read_content(b / "done/inner/out"), "rerun");
+}
+
+TEST_F(MountUnseenTruncationTest, OpenThatAnOutageBlocksDoesNotOpenThePublishedRerun) {
+  std::filesystem::create_directory(b / "job");
+  const FileDescriptor rerun = open_file(b / "job/out", O_WRONLY | O_CREAT);
+  std::atomic<bool> is_blocked = false;
+  proxy->discard_frames([&](const ClusterProxy::Frame& frame) {
+    const bool is_acquisition =
+        frame.envelope.request().mutation().write().fence().action() == proto::WriterFence::ACQUIRE;
+    if (is_acquisition) is_blocked = true;
+    return is_acquisition;
+  });
+  auto error = std::async(std::launch::async, [&] { return try_open(a / "job/out", O_RDWR); });
+  while (!is_blocked) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  EXPECT_EQ(get_errno(ftruncate(rerun.get(), 0)), 0);
+  EXPECT_EQ(try_rename(b / "job", b / "done"), 0);
+  EXPECT_EQ(error.wait_for(std::chrono::seconds(4)), std::future_status::timeout);
+  proxy->heal();
+  EXPECT_EQ(error.get(), ENOENT);
 }
 
 }  // namespace

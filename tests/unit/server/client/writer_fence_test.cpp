@@ -514,6 +514,17 @@ TEST_F(WriterFenceTest, LateReplyDoesNotConfirmARevokedRegistration) {
   scope_.cancel_all();
 }
 
+TEST_F(WriterFenceTest, BlockedAttributeChangeDoesNotReachTheRerun) {
+  disconnect_mount();
+  scope_.spawn(
+      record_status(mount_->set_attributes(context_, file_.id, {.mode = 0}, Via::kDescriptor)));
+  run_task(rerun_job());
+  reconnect_mount();
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  EXPECT_EQ(run_task(other_->get_attributes({}, file_.id, Via::kHandle)).value().mode, file_.mode);
+  EXPECT_TRUE(run_task(mount_->set_attributes({}, file_.id, {.mode = 0}, Via::kDescriptor)));
+}
+
 TEST_F(WriterFenceTest, AttributeChangeOfACancelledCallIsNotSentAgain) {
   run_task(change_file("write"));
   disconnect_mount();
