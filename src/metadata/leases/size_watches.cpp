@@ -9,6 +9,9 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr std::chrono::seconds kPollTimeout{1};
+// How long after its deadline a notification is kept for a retry of its mutation.
+constexpr std::chrono::seconds kRetryTimeout{30};
+constexpr std::chrono::milliseconds kMinRetryDelay{100};
 constexpr std::size_t kMaxFileCount = std::size_t{1} << 20;
 
 // Returns 0 unless `mutation` may change the size of a file.
@@ -24,6 +27,9 @@ Task<Result<proto::WatchSizesReply>> SizeWatches::handle_poll(const proto::Reque
   if (is_stopped_) co_return Error::kNotLeader;
   const proto::WatchSizesRequest& poll = request.watch_sizes();
   erase_expired_watchers();
+  std::erase_if(notifications_, [this](const auto& entry) {
+    return entry.second.deadline + kRetryTimeout < loop_.get_monotonic_time();
+  });
   const auto previous = watchers_.find(poll.client());
   if (previous != watchers_.end() && poll.sequence() < previous->second.sequence)
     co_return Error::kOverloaded;
@@ -57,16 +63,14 @@ Task<Result<proto::WatchSizesReply>> SizeWatches::handle_poll(const proto::Reque
 Task<void> SizeWatches::notify_watchers(const proto::Request& request) {
   const std::uint64_t file = get_resized_file(request.mutation());
   if (file == 0) co_return;
-  const std::uint64_t number = ++last_number_;
-  std::vector<std::uint64_t> clients;
-  for (auto& [client, watcher] : watchers_) {
-    const auto entry = watcher.change_numbers.find(file);
-    if (entry == watcher.change_numbers.end() || client == request.size_lease().client()) continue;
-    entry->second = number;
-    clients.push_back(client);
+  const MutationId id(request.mutation().id().client(), request.mutation().id().sequence());
+  auto entry = notifications_.find(id);
+  if (entry == notifications_.end()) {
+    entry =
+        notifications_.emplace(id, start_notification(file, request.size_lease().client())).first;
   }
-  if (!clients.empty()) changed_.notify_all();
-  const runtime::MonotonicTime deadline = loop_.get_monotonic_time() + kTimeout;
+  const Notification notification = entry->second;
+  const auto& [number, deadline, clients] = notification;
   for (const std::uint64_t client : clients) {
     while (!is_stopped_ && !is_acknowledged(client, file, number)) {
       const runtime::MonotonicTime end_time = std::min(deadline, watchers_.at(client).expiry_time);
@@ -77,6 +81,21 @@ Task<void> SizeWatches::notify_watchers(const proto::Request& request) {
       }
     }
   }
+  // The client may have given up a slow attempt.
+  if (loop_.get_monotonic_time() < deadline - kTimeout + kMinRetryDelay) notifications_.erase(id);
+}
+
+auto SizeWatches::start_notification(std::uint64_t file, std::uint64_t changing_client)
+    -> Notification {
+  Notification notification{++last_number_, loop_.get_monotonic_time() + kTimeout};
+  for (auto& [client, watcher] : watchers_) {
+    const auto entry = watcher.change_numbers.find(file);
+    if (entry == watcher.change_numbers.end() || client == changing_client) continue;
+    entry->second = notification.number;
+    notification.clients.push_back(client);
+  }
+  if (!notification.clients.empty()) changed_.notify_all();
+  return notification;
 }
 
 void SizeWatches::stop() {

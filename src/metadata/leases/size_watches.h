@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include <absl/container/btree_map.h>
@@ -26,7 +27,8 @@ class SizeWatches {
   // Fails with Error::kOverloaded if a later poll has overtaken `request`, or at the limit of
   // watched files. `request` must outlive the Task.
   Task<Result<proto::WatchSizesReply>> handle_poll(const proto::Request& request);
-  // Call after the mutation of `request` has been applied. `request` must outlive the Task.
+  // Call after the mutation of `request` has been applied. `request` must outlive the Task. A retry
+  // continues the wait of its earlier attempt, so that attempts that are too short still finish.
   Task<void> notify_watchers(const proto::Request& request);
   [[nodiscard]] bool has_watchers() const { return !watchers_.empty(); }
   // Ends the term and all waits. The state is not used afterwards.
@@ -42,6 +44,14 @@ class SizeWatches {
     absl::btree_map<std::uint64_t, std::uint64_t> change_numbers{};
   };
 
+  struct Notification {
+    std::uint64_t number = 0;
+    runtime::MonotonicTime deadline{};
+    std::vector<std::uint64_t> clients{};  // The watchers that must acknowledge it.
+  };
+  using MutationId = std::pair<std::uint64_t, std::uint64_t>;  // The client and the sequence.
+
+  Notification start_notification(std::uint64_t file, std::uint64_t changing_client);
   void replace_files(Watcher& watcher, const proto::Request& request);
   [[nodiscard]] proto::WatchSizesReply list_changes(const Watcher& watcher) const;
   [[nodiscard]] bool is_acknowledged(std::uint64_t client, std::uint64_t file,
@@ -52,9 +62,10 @@ class SizeWatches {
   runtime::EventLoop& loop_;
   const PartitionState& state_;
   const Term term_;
-  std::map<std::uint64_t, Watcher> watchers_;  // By client.
-  std::size_t file_count_ = 0;                 // Of all watchers.
-  std::uint64_t last_number_ = 0;              // Of a change or an epoch.
+  std::map<std::uint64_t, Watcher> watchers_;         // By client.
+  std::map<MutationId, Notification> notifications_;  // The running and the slow ones.
+  std::size_t file_count_ = 0;                        // Of all watchers.
+  std::uint64_t last_number_ = 0;                     // Of a change or an epoch.
   runtime::Notifier changed_{loop_};
   bool is_stopped_ = false;
 };

@@ -61,6 +61,30 @@ TEST_F(SizeWatchTest, WatcherThatNeverAcknowledgesGetsANewEpoch) {
   EXPECT_NE(send_watch(first).epoch(), first.epoch());
 }
 
+TEST_F(SizeWatchTest, RetriesOfATruncationDoNotRestartTheTimeout) {
+  const proto::WatchSizesReply first = send_watch();
+  const proto::Request truncation = make_truncation(1);
+  std::optional<Reply> reply;
+  for (int attempt_count = 0; !reply; ++attempt_count) {
+    ASSERT_LE(attempt_count, SizeWatches::kTimeout / 500ms);
+    reply = simulation_.try_run_task(call(truncation, runtime::kNoDeadline), 500ms);
+    if (!reply) EXPECT_EQ(send_watch(first).epoch(), first.epoch());
+  }
+  EXPECT_TRUE(*reply);
+  EXPECT_NE(send_watch(first).epoch(), first.epoch());
+}
+
+TEST_F(SizeWatchTest, RetryAfterASlowAcknowledgementDoesNotWaitAgain) {
+  const proto::WatchSizesReply first = send_watch();
+  const proto::Request truncation = make_truncation(1);
+  const Call& attempt = start(truncation);
+  const proto::WatchSizesReply second = send_watch(first);
+  ASSERT_TRUE(is_waiting(attempt, 500ms));
+  start(make_watch(second));
+  ASSERT_FALSE(is_waiting(attempt));
+  EXPECT_FALSE(is_waiting(start(truncation)));
+}
+
 TEST_F(SizeWatchTest, OvertakenPollRemovesNoFile) {
   proto::Request overtaken = make_watch();
   overtaken.mutable_watch_sizes()->clear_files();
