@@ -24,10 +24,10 @@ The daemon cannot avoid the eviction either:
 - After another client's write, an `open` or a lock must replace mapped pages. The only eviction that spares pinned pages is
   `mapping_evict_folio`, which also spares every mapped page, because it tests only the reference count.
 
-**What is done.** If the read is from this file system and `/proc` shows its buffer, the daemon stores the bytes itself. For io_uring it finds the buffer [in the submission queue](bugs/stat-discards-unidentified-read.md). An `open` no longer evicts after
+**What is done.** If the read is from this file system and `/proc` shows its buffer, the daemon stores the bytes itself. An `open` no longer evicts after
 this mount's own writes, because content versions tell them from those of other clients.
 
-**At any cost in speed.** These were decided from the source, and not built.
+**At any cost in speed.** [Finding an io_uring buffer in the submission queue](bugs/stat-discards-unidentified-read.md) was built, and corrupted memory. These were decided from the source, and not built.
 
 | Option | Why it is no fix |
 | --- | --- |
@@ -36,4 +36,4 @@ this mount's own writes, because content versions tell them from those of other 
 | Keep a reference to each mapped page in a pipe, and compare the evicted ones at `msync` | The daemon can take it only once the page is up to date. The faulting thread can then pin the page, and another can map the file, before the daemon runs |
 | Fail every unidentified read while a mapping is written back | In another PID namespace that is every `read` of every process. A read of another file system sends no upcall that could fail |
 
-**Tests.** `DirectReadOfALocalFileIsLostWhenTheOutputIsMappedAgain`.
+**Tests.** `IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain`, `DirectReadOfALocalFileIsLostWhenTheOutputIsMappedAgain`.

@@ -1,6 +1,6 @@
 # A `stat` after a remote append discards an io_uring read into a mapping
 
-Found by reading the code, and reproduced on two mounts.
+Found by reading the code, and reproduced on two mounts. Not fixed.
 
 **Symptom.** The read returns its full length, and the mapping keeps old bytes.
 
@@ -13,10 +13,8 @@ the old bytes of a rewritten file at its new size.
 **Attempt.** Without the deferred eviction of files that have page baselines, the test lost no bytes in its one run. That was undone: the first
 loss above remains, and after a poll such a file would show its old bytes at the new size. Both follow from the code.
 
-**Fix.** An io_uring request stays in the submission queue, which the caller has mapped, until its slot is reused. The daemon reads that queue, and stores the bytes in the mapping as it does for `read`.
-A queue reuses its slots in order, so it cannot have lost the current request and kept an older one. If the entries for that byte disagree, or none is left, the read gives `EIO` if it may be into a mapping of this mount.
-Before Linux 6.10 the queue is mapped with `VM_PFNMAP`, which `process_vm_readv` refuses. That version is from memory of the kernel's history, and was not tested.
+**A second attempt.** In commit 1273552e the daemon read the caller's submission queues, took the only entry for that byte of the file as the request, and stored the bytes in its buffer as it does for `read`. Both tests then lost nothing.
+It was undone, because nothing in a queue shows that an entry is pending. An independent tester (a model) had a second ring reuse its slots during the reads. The daemon then took a finished entry of the first ring for the request, and overwrote
+32 of 64 synced blocks of a mapping. Finished entries also made later reads ambiguous, so 7 of 8 inputs with the same descriptor number gave `EIO`.
 
-**Cost.** Each `READ` of io_uring reads `/proc/PID/maps`, and the queues if the process has another writable shared mapping.
-
-**Tests.** `MountPinnedPageTest`.
+**Test.** `IoUringReadIntoAMappingIsLostAtAStatAfterARemoteAppend`, an expected failure.

@@ -2,10 +2,8 @@
 
 #include <sys/sysmacros.h>
 
-#include <algorithm>
 #include <bit>
 #include <cerrno>
-#include <climits>
 #include <cstdlib>
 #include <fstream>
 #include <string>
@@ -26,13 +24,6 @@ int transfer_bytes(TransferFunction transfer, pid_t thread, AddressRange range, 
   return std::cmp_equal(byte_count, range.length) ? 0 : EFAULT;
 }
 
-std::vector<AddressRange> read_io_vector(pid_t thread, std::uintptr_t address, std::size_t count) {
-  std::vector<AddressRange> buffers(std::min<std::size_t>(count, IOV_MAX));
-  const AddressRange vector{address, buffers.size() * sizeof(iovec)};
-  if (transfer_bytes(process_vm_readv, thread, vector, buffers.data()) != 0) buffers.clear();
-  return buffers;
-}
-
 std::vector<SharedMapping> list_shared_mappings(pid_t thread, std::uintptr_t end_address) {
   std::vector<SharedMapping> mappings;
   std::ifstream maps(fmt::format("/proc/{}/maps", thread));
@@ -43,14 +34,11 @@ std::vector<SharedMapping> list_shared_mappings(pid_t thread, std::uintptr_t end
     const std::uintptr_t end = std::strtoull(rest + 1, &rest, /*base=*/16);
     const std::string_view permissions = std::string_view(rest).substr(0, 5);
     if (permissions.find('w') != std::string_view::npos && permissions.ends_with('s')) {
-      const std::uint64_t offset = std::strtoull(rest + permissions.size(), &rest, /*base=*/16);
+      std::strtoull(rest + permissions.size(), &rest, /*base=*/16);  // Skips the file offset.
       const unsigned major_number = std::strtoul(rest, &rest, /*base=*/16);
       if (*rest != ':') break;
       const unsigned minor_number = std::strtoul(rest + 1, &rest, /*base=*/16);
-      mappings.push_back({{begin, end - begin},
-                          makedev(major_number, minor_number),
-                          offset,
-                          line.ends_with(" anon_inode:[io_uring]")});
+      mappings.push_back({{begin, end - begin}, makedev(major_number, minor_number)});
     }
   }
   return mappings;

@@ -22,8 +22,6 @@ struct AddressRange {
 
 struct SharedMapping : AddressRange {
   dev_t device = 0;
-  std::uint64_t offset = 0;  // In the mapped file.
-  bool is_io_uring = false;
 };
 
 using TransferFunction = decltype(&process_vm_readv);
@@ -31,10 +29,6 @@ using TransferFunction = decltype(&process_vm_readv);
 // Returns 0 or an errno value.
 [[nodiscard]] int transfer_bytes(TransferFunction transfer, pid_t thread, AddressRange range,
                                  const void* bytes);
-
-// Returns no buffers if the array of `count` iovec structures is unreadable.
-[[nodiscard]] std::vector<AddressRange> read_io_vector(pid_t thread, std::uintptr_t address,
-                                                       std::size_t count);
 
 // Returns the writable shared mappings that begin below `end_address`.
 [[nodiscard]] std::vector<SharedMapping> list_shared_mappings(

@@ -19,7 +19,6 @@
 #include <fmt/core.h>
 
 #include "mount/data/caller_memory.h"
-#include "mount/data/io_uring_reads.h"
 #include "mount/threads/thread_progress.h"
 #include "runtime/file_descriptor.h"
 
@@ -40,6 +39,13 @@ struct ReadRequest {
   std::vector<AddressRange> buffers;
   std::optional<std::uint64_t> offset{};
 };
+
+std::vector<AddressRange> read_io_vector(pid_t thread, std::uintptr_t address, std::size_t count) {
+  std::vector<AddressRange> buffers(std::min<std::size_t>(count, IOV_MAX));
+  const AddressRange vector{address, buffers.size() * sizeof(iovec)};
+  if (transfer_bytes(process_vm_readv, thread, vector, buffers.data()) != 0) buffers.clear();
+  return buffers;
+}
 
 std::vector<AddressRange> list_buffers(pid_t thread, const SystemCall& call) {
   const std::uintptr_t address = call.arguments[1];
@@ -151,48 +157,6 @@ std::optional<ReadRequest> find_async_read(pid_t thread, const SystemCall& call,
   return requests.empty() ? ReadRequest{} : to_read_request(thread, requests.back());
 }
 
-// A queue reuses its slots in order, so it keeps no request that is older than an overwritten one.
-// Returns nothing if the request is uncertain, and any reads into a mapping of `mapped_device`.
-std::optional<ReadRequest> find_io_uring_read(pid_t thread, ObjectId file, std::uint64_t offset,
-                                              std::optional<dev_t> mapped_device) {
-  const std::vector<SharedMapping> mappings = list_shared_mappings(thread);
-  if (std::ranges::all_of(mappings, &SharedMapping::is_io_uring)) return ReadRequest{};
-  const auto get_base_address = [](const ReadRequest& read) {
-    return read.buffers.front().address - read.offset.value();
-  };
-  const auto get_end_address = [](const ReadRequest& read) {
-    return read.buffers.front().address + read.buffers.front().length;
-  };
-  std::optional<ReadRequest> request;
-  bool is_ambiguous = false;
-  bool has_mapped_candidate = false;
-  bool has_mapped_read = false;
-  for (const QueuedRead& queued : list_queued_reads(thread, mappings, file, offset)) {
-    const ReadRequest read{queued.buffers, queued.offset};
-    const bool is_mapped = mapped_device && has_buffer_on_device(read, mappings, *mapped_device);
-    has_mapped_read |= is_mapped;
-    if (!queued.may_cover_offset) continue;
-    has_mapped_candidate |= is_mapped;
-    is_ambiguous = is_ambiguous || !read.offset ||
-                   (request && get_base_address(*request) != get_base_address(read));
-    // The bytes of a READ have the same addresses for each, and the last to end covers them.
-    if (!is_ambiguous && (!request || get_end_address(read) > get_end_address(*request)))
-      request = read;
-  }
-  if (request && !is_ambiguous) return request;
-  if (is_ambiguous ? has_mapped_candidate : has_mapped_read) return std::nullopt;
-  return ReadRequest{};
-}
-
-std::optional<ReadRequest> find_read(pid_t thread, const SystemCall& call, ObjectId file,
-                                     std::uint64_t offset, std::optional<dev_t> mapped_device) {
-  if (call.number == SYS_io_submit)
-    return find_async_read(thread, call, file, offset, mapped_device);
-  if (is_io_uring_call(thread, call))
-    return find_io_uring_read(thread, file, offset, mapped_device);
-  return ReadRequest{list_buffers(thread, call)};
-}
-
 int merge_append_flags(std::uintptr_t call_flags, int descriptor_flags) {
   if ((call_flags & RWF_APPEND) != 0) return descriptor_flags | O_APPEND;
   return (call_flags & kNoAppendFlag) != 0 ? descriptor_flags & ~O_APPEND : descriptor_flags;
@@ -258,13 +222,14 @@ bool is_io_uring_call(pid_t thread, const SystemCall& call) {
 }
 
 bool may_have_mapped_buffer(pid_t thread, const SystemCall& call) {
-  return call.number == SYS_io_submit || is_io_uring_call(thread, call) ||
-         !are_buffers_private(thread, list_buffers(thread, call));
+  return call.number == SYS_io_submit || !are_buffers_private(thread, list_buffers(thread, call));
 }
 
 int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file, std::uint64_t offset,
                           std::string_view data, std::optional<dev_t> mapped_device) {
-  const auto request = find_read(thread, call, file, offset, mapped_device);
+  const auto request = call.number == SYS_io_submit
+                           ? find_async_read(thread, call, file, offset, mapped_device)
+                           : ReadRequest{list_buffers(thread, call)};
   if (!request) return EINVAL;
   const std::vector<AddressRange>& buffers = request->buffers;
   if (are_buffers_private(thread, buffers)) return 0;

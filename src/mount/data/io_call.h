@@ -10,7 +10,7 @@
 #include "tetherfs/types.h"
 
 // Takes from /proc what a READ or WRITE with direct I/O omits of its system call. That needs
-// permission to trace the caller, and finds nothing for 32-bit calls and the writes of io_uring.
+// permission to trace the caller, and finds nothing for io_uring and 32-bit calls.
 namespace tetherfs::mount {
 
 // Returns `descriptor_flags` with the RWF_APPEND or RWF_NOAPPEND of `call` applied to O_APPEND.
@@ -35,8 +35,8 @@ namespace tetherfs::mount {
 // `offset`, in the parts of the buffer of `call` that lie in shared mappings. Returns 0 or an errno
 // value. Waits for page faults, so it must not run on the event loop.
 //
-// `mapped_device` is that of the mount if any of its files may be mapped for writing. A read that
-// may be into such a mapping, and whose request is uncertain, then gives EINVAL.
+// `mapped_device` is that of the mount if any of its files may be mapped for writing. Only then are
+// the earlier AIO reads of the same byte considered.
 [[nodiscard]] int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file,
                                         std::uint64_t offset, std::string_view data,
                                         std::optional<dev_t> mapped_device);

@@ -18,7 +18,8 @@ class KnownIssueInodeLockTest : public MountTest {
 TEST_F(KnownIssueInodeLockTest, SetxattrIsDelayedAfterChmodAndARemoteAppend) {
   expect_known_issue_in_any_round("fsetxattr takes 100 ms", [&](const std::string& name) {
     const FileDescriptor appender = open_file(a / name, O_CREAT | O_WRONLY | O_APPEND);
-    const FileDescriptor file = open_file(b / name, O_WRONLY);
+    // Without O_APPEND, a size watch would resize the inode before the append returns.
+    const FileDescriptor file = open_file(b / name, O_WRONLY | O_APPEND);
     EXPECT_EQ(get_errno(fchmod(file.get(), 0644)), 0);
     EXPECT_EQ(try_write(appender, "x"), 0);
     const auto start_time = std::chrono::steady_clock::now();

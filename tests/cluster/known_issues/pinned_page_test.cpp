@@ -3,11 +3,9 @@
 #include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/uio.h>
-#include <sys/utsname.h>
 #include <sys/vfs.h>
 
 #include <array>
-#include <cstring>
 #include <future>
 
 #include "cluster/known_issues/known_issue.h"
@@ -21,11 +19,6 @@ namespace tetherfs::cluster_test {
 namespace {
 
 namespace fs = std::filesystem;
-
-bool has_readable_io_uring_queues() {
-  utsname system{};
-  return uname(&system) == 0 && strverscmp(system.release, "6.10") >= 0;
-}
 
 class KnownIssuePinnedPageTest : public MountTest {
  protected:
@@ -54,24 +47,22 @@ class KnownIssuePinnedPageTest : public MountTest {
     ASSERT_EQ(mapping->sync(), 0);
   }
 
-  void expect_lost_read(const std::function<void()>& read_page) {
-    ASSERT_NO_FATAL_FAILURE(read_during_eviction(read_page, [&] { map_output_again(); }));
+  void expect_lost_read(const std::function<void()>& read_page,
+                        const std::function<void()>& evict_page) {
+    ASSERT_NO_FATAL_FAILURE(read_during_eviction(read_page, evict_page));
     expect_known_issue(read_content(b / "output").starts_with(old_page),
                        "a read into a shared mapping leaves the old bytes");
   }
 
-  void expect_stored_io_uring_read(const std::function<void()>& evict_page) {
-    if (!has_io_uring() || !has_readable_io_uring_queues())
-      GTEST_SKIP() << "requires io_uring and Linux 6.10";
-    const std::string new_page(page_size, 'x');
-    write_text_file(b / "input", new_page);
+  void expect_lost_io_uring_read(const std::function<void()>& evict_page) {
+    if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+    write_text_file(b / "input", std::string(page_size, 'x'));
     const FileDescriptor input = open_file(b / "input", O_RDONLY);
     // The first request on a mount sends a POLL before it pins its buffer.
     ASSERT_EQ(run_io_uring(IORING_OP_READ, input, std::vector<char>(1)), 1);
-    read_during_eviction(
+    expect_lost_read(
         [&] { EXPECT_EQ(run_io_uring(IORING_OP_READ, input, mapping->get_bytes()), page_size); },
         evict_page);
-    EXPECT_TRUE(read_content(b / "output").starts_with(new_page));
   }
 
   void map_output_again() const { const SharedMapping second_mapping(output, 1); }
@@ -82,13 +73,11 @@ class KnownIssuePinnedPageTest : public MountTest {
   std::optional<SharedMapping> mapping;
 };
 
-using MountPinnedPageTest = KnownIssuePinnedPageTest;
-
-TEST_F(MountPinnedPageTest, IoUringReadIntoAMappingSurvivesAnotherMapping) {
-  expect_stored_io_uring_read([&] { map_output_again(); });
+TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostWhenTheFileIsMappedAgain) {
+  expect_lost_io_uring_read([&] { map_output_again(); });
 }
 
-TEST_F(MountPinnedPageTest, IoUringReadIntoAMappingSurvivesAStatAfterARemoteAppend) {
+TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostAtAStatAfterARemoteAppend) {
   ASSERT_EQ(mapping->get_bytes(), old_page);
   ASSERT_EQ(try_write(open_file(b / "output", O_WRONLY | O_APPEND), "b"), 0);
   // A poll raises the size, and defers the eviction.
@@ -96,25 +85,10 @@ TEST_F(MountPinnedPageTest, IoUringReadIntoAMappingSurvivesAStatAfterARemoteAppe
     int byte_count = 0;
     return ioctl(output.get(), FIONREAD, &byte_count) == 0 && byte_count > getpagesize();
   }));
-  expect_stored_io_uring_read([&] { EXPECT_EQ(fs::file_size(a / "output"), page_size + 1); });
+  expect_lost_io_uring_read([&] { EXPECT_EQ(fs::file_size(a / "output"), page_size + 1); });
 }
 
-TEST_F(MountPinnedPageTest, UncertainIoUringReadFailsOnlyIfItMayBeIntoAMapping) {
-  if (!has_io_uring() || !has_readable_io_uring_queues())
-    GTEST_SKIP() << "requires io_uring and Linux 6.10";
-  write_text_file(a / "input", "x");
-  const FileDescriptor input = open_file(a / "input", O_RDONLY);
-  const auto read_vector = [&](char* address) {
-    const iovec part{address, 1};
-    // The length of such a request is the number of buffers.
-    return run_io_uring(IORING_OP_READV, input, {reinterpret_cast<const char*>(&part), 1}, 0, 0,
-                        /*uses_worker=*/true);
-  };
-  ASSERT_EQ(mapping->get_bytes(), old_page);
-  char private_byte = 0;
-  EXPECT_EQ(read_vector(&private_byte), 1);
-  EXPECT_EQ(read_vector(mapping->get_address()), -EIO);
-}
+using MountPinnedPageTest = KnownIssuePinnedPageTest;
 
 TEST_F(MountPinnedPageTest, ReadIntoAMappingBehindPrivateMemorySurvivesAnotherMapping) {
   const std::string new_pages(2 * page_size, 'x');
@@ -143,7 +117,8 @@ TEST_F(KnownIssuePinnedPageTest, DirectReadOfALocalFileIsLostWhenTheOutputIsMapp
   const SharedMapping blocker(open_file(b / "blocker", O_RDWR), page_size);
   const std::array parts{iovec{mapping->get_address(), page_size},
                          iovec{blocker.get_address(), page_size}};
-  expect_lost_read([&] { EXPECT_EQ(readv(input.get(), parts.data(), 2), 2 * page_size); });
+  expect_lost_read([&] { EXPECT_EQ(readv(input.get(), parts.data(), 2), 2 * page_size); },
+                   [&] { map_output_again(); });
 }
 
 }  // namespace
