@@ -83,6 +83,9 @@ std::optional<Task<void>> FileWriter::select_step() {
   if (update_error_) return std::nullopt;
   if (buffer_.is_empty()) {
     if (unreported_loss_) return report_loss();
+    // A RELEASE would not tell a revocation from a truncation that has called this client back.
+    if (state == State::kHeld && registration_.is_expired() && !fence_.is_held())
+      return confirm_registration();
     if (state == State::kHeld ? can_release()
                               : state != State::kAbsent && evictions_.get_task_count() == 0) {
       return release_registration();

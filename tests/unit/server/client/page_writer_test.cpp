@@ -381,6 +381,20 @@ TEST_F(PageWriterTest, OutageOfUnderTenSecondsRevokesAtNoPhaseOfThePoll) {
   }
 }
 
+// A descriptor of the previous release has no fence, and its inherited registration is unconfirmed.
+TEST_F(PageWriterTest, ReleaseOfAnUnconfirmedRegistrationRevokesNothingAfterATruncation) {
+  ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
+  ASSERT_TRUE(run_task(mount_->release_fences({})));
+  rerun_job();
+  const auto plain_descriptor = mount_->open_descriptor(file_, {});
+  mount_.get_process().pause();
+  simulation_.run_for(20s);
+  descriptor_.reset();
+  mount_.get_process().resume();
+  simulation_.run_for(5s);
+  EXPECT_FALSE(plain_descriptor->is_revoked());
+}
+
 TEST_F(PageWriterTest, OutageWithoutAConflictLosesNoStore) {
   modify_page();
   disconnect_mount();
