@@ -28,7 +28,7 @@ struct CallRecorder {
       Credentials credentials, Call call, Task<Result<T>> task,
       std::type_identity_t<Result<Reply> (*)(const Result<T>&)> convert = to_reply<T>) const {
     const std::size_t index =
-        history.record_invocation(client_label, std::move(credentials), std::move(call));
+        history.record_invocation(client_label, std::move(credentials), std::move(call), opened_at);
     Result<T> result = co_await task;
     history.record_return(index, convert(result));
     co_return result;
@@ -36,6 +36,7 @@ struct CallRecorder {
 
   HistoryRecorder& history;
   std::uint32_t client_label = 0;
+  EventIndex opened_at = 0;  // As in Operation.
 };
 
 }  // namespace tetherfs::verify

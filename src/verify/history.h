@@ -216,6 +216,7 @@ struct Operation {
   Result<Reply> result = Error::kOutcomeUnknown;
   EventIndex invoked_at = 0;
   EventIndex returned_at = kNeverReturned;
+  EventIndex opened_at = 0;  // For a call of a File, the first event after its open.
 };
 
 // Every operation since the file system was formatted, in the order of invocation.

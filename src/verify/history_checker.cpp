@@ -149,21 +149,27 @@ bool may_revoke_change(const Operation& other, const Operation& change,
               kMinBlockedChangeDuration);
 }
 
-// A revocation fails each File that its client has open for the object, and changes nothing.
+// A revocation fails each File of the object that its client has opened before it first returns the
+// error. Such a call changes nothing.
 bool may_be_revoked(const History& history, const Operation& operation,
                     const CheckOptions& options) {
   if (!options.get_elapsed_time || !is_revoked_change(operation)) return false;
   const auto has_same_object = [&](const Operation& other) {
     return get_argument_ids(other.call) == get_argument_ids(operation.call);
   };
-  return std::ranges::any_of(history, [&](const Operation& change) {
-    return is_revoked_change(change) && change.client == operation.client &&
-           change.invoked_at < operation.returned_at && has_same_object(change) &&
-           std::ranges::any_of(
-               history,
-               [&](const Operation& other) {
-                 return may_revoke_change(other, change, options) && has_same_object(other);
-               });
+  std::vector<const Operation*> changes;
+  for (const Operation& change : history) {
+    if (is_revoked_change(change) && change.client == operation.client && has_same_object(change))
+      changes.push_back(&change);
+  }
+  std::ranges::sort(changes, {}, &Operation::returned_at);
+  return std::ranges::any_of(history, [&](const Operation& other) {
+    const auto first_change = std::ranges::find_if(changes, [&](const Operation* change) {
+      return may_revoke_change(other, *change, options);
+    });
+    return first_change != changes.end() && has_same_object(other) &&
+           (*first_change)->invoked_at < operation.returned_at &&
+           operation.opened_at <= (*first_change)->returned_at;
   });
 }
 

@@ -5,12 +5,13 @@
 namespace tetherfs::verify {
 
 std::size_t HistoryRecorder::record_invocation(std::uint32_t client, Credentials credentials,
-                                               Call call) {
+                                               Call call, EventIndex opened_at) {
   const std::lock_guard lock(mutex_);
   history_.push_back({.client = client,
                       .credentials = std::move(credentials),
                       .call = std::move(call),
-                      .invoked_at = next_event_++});
+                      .invoked_at = next_event_++,
+                      .opened_at = opened_at});
   if (observer_) observer_(history_.back());
   return history_.size() - 1;
 }
@@ -37,6 +38,11 @@ History HistoryRecorder::get_history() const {
 std::size_t HistoryRecorder::get_operation_count() const {
   const std::lock_guard lock(mutex_);
   return history_.size();
+}
+
+EventIndex HistoryRecorder::get_next_event() const {
+  const std::lock_guard lock(mutex_);
+  return next_event_;
 }
 
 }  // namespace tetherfs::verify

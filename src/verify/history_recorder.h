@@ -21,7 +21,8 @@ class HistoryRecorder {
   explicit HistoryRecorder(EventObserver observer) : observer_(std::move(observer)) {}
 
   // Call before the request is sent. Returns the operation's index in the history.
-  std::size_t record_invocation(std::uint32_t client, Credentials credentials, Call call);
+  std::size_t record_invocation(std::uint32_t client, Credentials credentials, Call call,
+                                EventIndex opened_at = 0);
   // Call after the result has arrived.
   void record_return(std::size_t index, Result<Reply> result);
   // Appends `page` to the listing that the operation has returned.
@@ -30,6 +31,7 @@ class HistoryRecorder {
   // Returns a copy. Calls that are still running have an unknown outcome in it.
   [[nodiscard]] History get_history() const;
   [[nodiscard]] std::size_t get_operation_count() const;
+  [[nodiscard]] EventIndex get_next_event() const;
 
  private:
   EventObserver observer_;

@@ -53,6 +53,7 @@ class RecordingFile final : public File {
 
 std::unique_ptr<File> make_recording_file(CallRecorder recorder, ObjectId id,
                                           std::unique_ptr<File> file) {
+  recorder.opened_at = recorder.history.get_next_event();
   return std::make_unique<RecordingFile>(recorder, id, std::move(file));
 }
 

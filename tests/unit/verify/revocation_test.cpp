@@ -14,6 +14,7 @@ struct RevocationHistory {
   std::uint32_t truncating_client = 2;
   bool is_concurrent = true;
   std::chrono::milliseconds event_interval = 1s;
+  bool reopens_file = false;  // Before a second append, which fails too.
 };
 
 // The append of client 1 fails with Error::kWriterRevoked, during or after a truncation to zero.
@@ -31,6 +32,10 @@ Verdict check_revocation(RevocationHistory options) {
   const auto append = recorder.record_invocation(1, {}, calls::Append{kOutput.id, "late"});
   if (options.is_concurrent) record_truncation();
   recorder.record_return(append, Error::kWriterRevoked);
+  const EventIndex opened_at = options.reopens_file ? recorder.get_next_event() : 0;
+  recorder.record_return(
+      recorder.record_invocation(1, {}, calls::Append{kOutput.id, "later"}, opened_at),
+      Error::kWriterRevoked);
   const auto get_elapsed_time = [&](EventIndex first, EventIndex last) {
     return options.event_interval * (last - first);
   };
@@ -47,6 +52,12 @@ TEST(RevocationTest, LaterChangeMayFailOnlyIfTheTruncationHasWaited) {
   EXPECT_EQ(check_revocation({.is_concurrent = false, .event_interval = 2s}),
             Verdict::kLinearizable);
   EXPECT_EQ(check_revocation({.is_concurrent = false}), Verdict::kViolation);
+}
+
+TEST(RevocationTest, FileThatIsOpenedAfterTheFirstErrorMustNotFail) {
+  EXPECT_EQ(check_revocation({.reopens_file = true}), Verdict::kViolation);
+  EXPECT_EQ(check_revocation({.is_concurrent = false, .event_interval = 2s, .reopens_file = true}),
+            Verdict::kViolation);
 }
 
 }  // namespace
