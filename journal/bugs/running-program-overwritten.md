@@ -21,3 +21,6 @@ the `READ`s of its descriptor from that copy. An overwritten program's inode kee
 It costs one read of the file per version, and memory for the running programs and for 256 MiB of recent ones. The first fix remains for a larger program, for a change during the copy, and after a takeover that follows the change.
 
 **Test.** `MountRunningProgramTest`.
+
+The copies at first had no total limit. An independent tester (a model) took the daemon to 1.8 GB with seven programs, and measured 1 s instead of 23 ms for the first start of one of 200 MiB.
+They now have 1 GiB in all (`ProgramBeyondTheMemoryForCopiesGetsNoNewBytes`).

@@ -13,13 +13,23 @@ namespace {
 
 // For one copy, and for the recent ones together.
 constexpr std::size_t kMaxCopyBytes = 256 * kMebibyte;
+constexpr std::size_t kMaxTotalCopyBytes = 1024 * kMebibyte;
 constexpr std::size_t kMaxRecentCopyCount = 1024;
 constexpr std::uint32_t kReadBytes = 4 * kMebibyte;
 
-// Returns null unless the file has kept the content version of `file`.
+std::size_t count_copy_bytes(Services& services) {
+  std::erase_if(services.program_copies, [](const auto& copy) { return copy.expired(); });
+  std::size_t byte_count = 0;
+  for (const auto& copy : services.program_copies) byte_count += copy.lock()->bytes.capacity();
+  return byte_count;
+}
+
+// Returns null unless the copy fits, and the file has kept the content version of `file`.
 Task<ProgramCopyPointer> read_program(Services& services, Context context, Attributes file) {
+  if (count_copy_bytes(services) + file.size > kMaxTotalCopyBytes) co_return nullptr;
   const auto copy = std::make_shared<ProgramCopy>(ProgramCopy{file.id, file.content_version});
   copy->bytes.reserve(file.size);
+  services.program_copies.emplace_back(copy);
   while (copy->bytes.size() < file.size) {
     const auto content = co_await services.client.read(context, file.id, copy->bytes.size(),
                                                        kReadBytes, Via::kDescriptor);

@@ -13,8 +13,9 @@ namespace tetherfs::vfs {
 void record_program_open(const Services& services, Inode& inode, const Attributes& file, int flags);
 void record_program_release(Inode& inode, int flags);
 
-// Call after record_program_open. The inode gets no copy if the file is too large, or changes
-// first. Inode::program_mutex is locked until then.
+// Call after record_program_open. The inode gets no copy if the file is too large, if the
+// copies would exceed their memory, or if the file changes first. Inode::program_mutex is locked
+// until then.
 void start_program_copy(Services& services, const InodePointer& inode, Context context, int flags);
 
 // Returns whether `inode` belongs to a program that was started with other content than `file` has.

@@ -43,7 +43,8 @@ struct Services {
   std::size_t baseline_bytes = 0;             // Of all inodes.
   bool is_evicting_baselines = false;
   std::uint64_t lock_grant_count = 0;
-  std::list<ProgramCopyPointer> recent_program_copies{};  // The latest first.
+  std::list<ProgramCopyPointer> recent_program_copies{};      // The latest first.
+  std::list<ProgramCopyPointer::weak_type> program_copies{};  // All, also those being read.
   runtime::TaskScope background{};  // For what must finish even if its upcall is cancelled.
 };
 

@@ -4,6 +4,7 @@
 #include <sys/xattr.h>
 
 #include <fstream>
+#include <list>
 
 #include "cluster/mount/support/mount_name_fixture.h"
 
@@ -12,14 +13,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
+bool wait_until_sleeping(const Process& process) {
+  const fs::path wait_channel = fmt::format("/proc/{}/wchan", process.get_pid());
+  return wait_until(
+      [&] { return read_text_file(wait_channel).find("nanosleep") != std::string::npos; });
+}
+
 class MountRunningProgramTest : public MountNameTest {
  protected:
   void start_program() {
     fs::copy_file("/bin/sleep", b / "program");
-    program.emplace(Arguments{a / "program", "200"});
-    const fs::path wait_channel = fmt::format("/proc/{}/wchan", program->get_pid());
-    ASSERT_TRUE(wait_until(
-        [&] { return read_text_file(wait_channel).find("nanosleep") != std::string::npos; }));
+    ASSERT_TRUE(wait_until_sleeping(program.emplace(Arguments{a / "program", "200"})));
     descriptor_ = open_file(a / "program", O_RDONLY);
   }
 
@@ -61,6 +65,20 @@ TEST_F(MountRunningProgramTest, OverwrittenProgramKeepsItsBytesWhileNewProcesses
     EXPECT_EQ(run_command({a / "program"}).output, "new\n");
     EXPECT_EQ(read_header(), kHeader);
   }
+}
+
+TEST_F(MountRunningProgramTest, ProgramBeyondTheMemoryForCopiesGetsNoNewBytes) {
+  std::list<Process> large_programs;
+  for (int index = 0; index < 4; ++index) {
+    const std::string name = fmt::format("large-{}", index);
+    fs::copy_file("/bin/sleep", b / name);
+    // Together they leave less than the size of a fifth.
+    fs::resize_file(b / name, (256 << 20) - 1024);
+    ASSERT_TRUE(wait_until_sleeping(large_programs.emplace_back(Arguments{a / name, "200"})));
+  }
+  ASSERT_NO_FATAL_FAILURE(start_program());
+  write_text_file(b / "program", "#!/bin/sh\necho new\n" + std::string(100'000, '\n'));
+  EXPECT_EQ(fault_in_header(), std::nullopt);
 }
 
 TEST_F(MountRunningProgramTest, TruncatedProgramRunsToItsEnd) {
