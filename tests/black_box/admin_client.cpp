@@ -18,8 +18,7 @@ CommandResult AdminClient::run_command(cluster_test::Arguments arguments) const 
   return cluster_test::run_command(arguments);
 }
 
-void AdminClient::repeat_until_success(cluster_test::Arguments arguments) const {
-  arguments.emplace_back("--timeout-seconds=10");
+void AdminClient::repeat_until_success(const cluster_test::Arguments& arguments) const {
   CommandResult result;
   const bool has_succeeded = cluster_test::wait_until(
       [&] {

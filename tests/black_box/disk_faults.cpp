@@ -34,6 +34,12 @@ DataDisk choose_disk(Fault& fault) {
   return disk;
 }
 
+// A removal continues after its command has timed out, and a repetition may then find no disk. So
+// one attempt gets all the time, and only refusals are repeated.
+void remove_disk(const Fault& fault, const DataDisk& disk) {
+  fault.testbed.admin.repeat_until_success({"disk", "remove", disk.id, "--timeout-seconds=70"});
+}
+
 void swap_device(const Fault& fault, const DataDisk& disk) {
   fs::remove_all(disk.path);
   add_data_disk(fault.testbed.servers.get_cluster(), fault.get_target(), disk.index);
@@ -43,14 +49,14 @@ void swap_device(const Fault& fault, const DataDisk& disk) {
 
 void fail_and_replace_disk(Fault& fault) {
   const DataDisk disk = choose_disk(fault);
-  fault.testbed.admin.repeat_until_success({"disk", "fail", disk.id});
+  fault.testbed.admin.repeat_until_success({"disk", "fail", disk.id, "--timeout-seconds=10"});
   swap_device(fault, disk);
-  fault.testbed.admin.repeat_until_success({"disk", "remove", disk.id});
+  remove_disk(fault, disk);
 }
 
 void remove_and_replace_disk(Fault& fault) {
   const DataDisk disk = choose_disk(fault);
-  fault.testbed.admin.repeat_until_success({"disk", "remove", disk.id});
+  remove_disk(fault, disk);
   swap_device(fault, disk);
 }
 

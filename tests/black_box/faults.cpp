@@ -95,7 +95,7 @@ void drain_server(Fault& fault) {
     start_server(fault, fault.get_target());
   }
   sleep_for(fault.duration);
-  admin.repeat_until_success({"undrain", server});
+  admin.repeat_until_success({"undrain", server, "--timeout-seconds=10"});
 }
 
 void skew_clock(Fault& fault, std::chrono::seconds magnitude) {
