@@ -30,5 +30,10 @@ Independent testers (models) named these, and had no time for them. The fixes th
 - Until the servers have emptied a removed sealed tree, `trash list` of a project omits earlier removals below it (seen twice). The repeat of a killed import once gave "name exists".
 - A repeated `fs seal` skips sealed files, so it may accept an outside hard link. Random partial recoveries left a `link_mismatch` and an `unsealed_entry`.
 - A killed restore's late requests may change its rerun's tree. One unreadable file ends a whole restore.
+- A conversion after a first forced recovery may delete replicas that a better log lists. With 4+2, swapping three servers' disks to a backup and back left files unreadable twice.
+- `server.version` is not updated while a server recovers. A cut of 11 minutes may leave a running mount of 42d504e read-only.
+- `prepare_truncation` skips its check of the wait whenever the mount holds any fence on the file. `fs put` and `fs import` may not count a blocked creation toward that wait.
+- A truncation does not drop the daemon's copies of a database's index pages. pandas' partitioned `to_parquet` sometimes aborts its process after a quota error.
+- An fsspec `mv` onto `a` once forgot the lost output `tmp_a`, and the process exited with 0. A fenced `chmod` resets `unbuffered_truncation_time_`.
 - `/var/tmp` on a device-mapper or NBD disk that the mount backs is not recognized.
 - No mount fix ran with a daemon that is not root, and the autofs map ran with no automounter.

@@ -10,5 +10,6 @@ SQLite with `unix-dotfile` read its change counter that way, kept its old pages,
 **Fix.** Each use of those extents first compares their content version with the file's current attributes, which come from a grant or from the leader.
 
 **Cost.** One query per `read` of a file that has no grant. In an outage, a reader waits even for bytes that it has prefetched.
+Between two measurements that include this fix and others, `awk` went from 0.75 to 2.1 s for 39 MB. The fix was not timed by itself.
 
 **Tests.** `MountUncachedReadTest.ReadAheadDoesNotOutliveARemoteOverwrite` and `ReadBesideBufferedWritesSeesARemoteOverwrite`.
