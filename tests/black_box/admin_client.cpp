@@ -19,6 +19,8 @@ CommandResult AdminClient::run_command(cluster_test::Arguments arguments) const 
 }
 
 void AdminClient::repeat_until_success(const cluster_test::Arguments& arguments) const {
+  // The last attempt may begin just before 70 s.
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(80);
   CommandResult result;
   const bool has_succeeded = cluster_test::wait_until(
       [&] {
@@ -26,9 +28,10 @@ void AdminClient::repeat_until_success(const cluster_test::Arguments& arguments)
         return result.exit_status == 0;
       },
       std::chrono::seconds(70));
-  if (!has_succeeded) {
+  if (!has_succeeded || std::chrono::steady_clock::now() > deadline) {
     throw ViolationError("availability",
-                         fmt::format("{}: {}", fmt::join(arguments, " "), result.error_output));
+                         fmt::format("{} did not succeed in time: {}", fmt::join(arguments, " "),
+                                     result.error_output));
   }
 }
 

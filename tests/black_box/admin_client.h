@@ -29,7 +29,7 @@ class AdminClient {
 
   // `arguments` begins with the name of the command.
   cluster_test::CommandResult run_command(cluster_test::Arguments arguments) const;
-  // Repeats a command that a fault may refuse or delay. Throws ViolationError after 70 s.
+  // Repeats a command that a fault may refuse or delay. Throws ViolationError after 80 s.
   void repeat_until_success(const cluster_test::Arguments& arguments) const;
 
   // Returns the output of `status --json`. Throws std::runtime_error if there is none.
