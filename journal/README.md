@@ -38,6 +38,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [One directory that all clients change](hot-directory.md)
 - [Importing a tree](import.md)
 - [The daemon decides the size of each kernel inode](inode-sizes.md)
+- [Where the main job's time goes](job-profile.md)
 - [What the kernel may cache](kernel-cache.md)
 - [A model of the Linux FUSE client in the simulator](kernel-model.md)
 - [The kernel's page cache: padding, whole-page write-back and shared memory](kernel-page-cache.md)
