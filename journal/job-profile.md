@@ -60,9 +60,13 @@ The leadership moved between three servers, each of which then reported a slow e
 The likely cause is not confirmed. A lease lasts 400 ms. Once 4,000 mounts queue at one leader for about that long, each lease arrives lapsed, and the next path walk queues again. Each change of leader also discards every grant.
 The [root's partition](cold-start.md) is always reached through relays, and others only once they are known to be hot.
 
+The simulator did not reproduce it. 500 library clients on 10 servers, with 0.8 to 1.2 ms per frame at the ancestor's replicas and a sixth of that elsewhere, lost under 20% for a few seconds after a `mkdir` in the ancestor or a drain of its leader.
+With that cost at every server they did collapse, but there the whole cluster is saturated, and the real one was half idle. Extending lapsed leases through relays made calls time out in that variant, so it was not kept.
+The mount's own checks of a path, which the model lacks, may be part of the cause.
+
 ## What stands in the way
 
-1. **Coordination:** the collapse. A lapsed lease should resume through a relay, without the leader, and a leadership should not move for a slowness that follows it.
+1. **Coordination:** the collapse. To try: let a miss wait for its lapsed lease instead of asking the leader, and do not move a leadership for a slowness that follows it.
 2. **The tail** is 44% of the publish phase. A project stays on one server, and nothing moves it off a slow or crowded one within seconds.
 3. **Work per file:** four requests that each wait for a commit, where three suffice, at three times a commit's limit. The client hosts' 7.5 ms per file alone allow no less than 7.5 s.
 
