@@ -76,6 +76,12 @@ Result<Object> View::read_object(const Lock& lock, Via via) {
   if (checks_key_scope_ && !protocol::is_in_scope(caller_, object->project)) {
     return Error::kAccessDenied;
   }
+  // The intent of a first link, which may be committed, does not conflict with the lock of an
+  // entry.
+  if (object->is_linkable_orphan() && lock.scope == Lock::Scope::kEntry &&
+      state_.header.has_feature(protocol::Feature::kUnnamedFileTransfer)) {
+    return read_object({lock.object, Lock::Scope::kLinks, {}}, via);
+  }
   if (object->is_orphan() && via == Via::kHandle) return Error::kStale;
   if (object->has_exclusive_writer && !object->is_exclusivity_suspended &&
       checks_exclusive_writers_) {

@@ -1,4 +1,6 @@
 // A file that is created without a name is an orphan until its first link.
+#include <array>
+
 #include <gmock/gmock.h>
 
 #include "metadata/state/tables.h"
@@ -71,6 +73,19 @@ TEST_F(UnnamedFileTest, IsKeptWhileItsPartitionLacksTheDecisionOfALink) {
   release_requests();
   run_for(5 * kOrphanGrace);
   EXPECT_EQ(resolve_path(file_).value(), "/b/output");
+}
+
+TEST_F(UnnamedFileTest, IsNotStaleAsADirectoryOperandAfterItsLinkHasReturned) {
+  is_held_ = is_decision;
+  ASSERT_TRUE(link_file(b_));
+  proto::Request page = make_listing(file_, 0, /*max_entries=*/1);
+  page.mutable_query()->mutable_read_directory()->set_ignores_version(true);
+  const std::array calls{&start(page), &start(make_lookup(file_, "name")),
+                         &start(make_create(file_, "name")),
+                         &start(make_rename(b_, "output", file_, "name"))};
+  run_for(std::chrono::milliseconds(10));
+  release_requests();
+  for (const Call* call : calls) EXPECT_EQ(wait_for(*call).error(), Error::kNotDirectory);
 }
 
 TEST_F(UnnamedFileTest, RemovalStartsAWholeGracePeriodAndIsFinal) {
