@@ -26,6 +26,10 @@ constexpr runtime::Duration kLeaseResumptionDelay = std::chrono::seconds(1);
 // would slow down the next leader too. A preferred leader that has got its group back does not
 // wait, because its predecessor has carried that load.
 constexpr runtime::Duration kSlowLoopGracePeriod = std::chrono::seconds(5);
+// A successor must have applied the entries that were committed at most this long ago.
+constexpr runtime::Duration kCommitSampleLifetime = std::chrono::seconds(1);
+// A leader that must leave waits this long for that, and then prefers a successor that has.
+constexpr std::uint32_t kMaxReplayWaitTicks = 8;
 
 void remove_unless_all(raft::ServerList& servers, const auto& predicate) {
   if (absl::c_all_of(servers, predicate)) return;
@@ -80,14 +84,7 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
   }
   if (must_leave() || (disk.is_stalled() && has_healthy_majority()) || is_loop_too_slow()) {
     if (!must_leave() && disk.is_stalled()) hit_probe<"replication.leader_left_stalled_disk">();
-    const raft::ServerList successors = list_successors();
-    if (!successors.empty() && lease_.end_leases(state_machine)) {
-      if (disk.is_stalled(DiskRole::kLog) || disk.is_stalled(DiskRole::kSnapshotReader)) {
-        probe_follower_logs();
-      }
-      start_transfer(successors[transfer_count_ % successors.size()]);
-    }
-    return;
+    return leave_leadership(state_machine);
   }
   // No majority is known to be able to store a vote, and reads need a leader.
   if (disk.is_stalled(DiskRole::kLog)) return reset_in_sync_time();
@@ -96,12 +93,49 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
     reset_in_sync_time();
   } else {
     in_sync_time_ += replica_.shard.options.tick_interval;
-    if (in_sync_time_ >= get_return_delay() && lease_.end_leases(state_machine)) {
+    if (in_sync_time_ >= get_return_delay() && poll_applied_index(*find_preferred_leader()) &&
+        lease_.end_leases(state_machine)) {
       return_time_ = replica_.shard.loop.get_monotonic_time();
       start_transfer(*find_preferred_leader());
     }
   }
   resume_leases(state_machine);
+}
+
+void LeadershipPolicy::leave_leadership(StateMachine& state_machine) {
+  raft::ServerList successors = list_successors();
+  if (successors.empty()) return;
+  const ShardContext& shard = replica_.shard;
+  const bool awaits_replay =
+      !poll_applied_index(successors.front()) &&
+      shard.loop.get_monotonic_time() <
+          commit_sample_->time + kMaxReplayWaitTicks * shard.options.tick_interval;
+  if (!lease_.end_leases(state_machine) || awaits_replay) return;
+  remove_unless_all(successors, [&](ServerId server) { return is_replaying(server); });
+  if (shard.disk_monitor.is_stalled(DiskRole::kLog) ||
+      shard.disk_monitor.is_stalled(DiskRole::kSnapshotReader)) {
+    probe_follower_logs();
+  }
+  start_transfer(successors[transfer_count_ % successors.size()]);
+}
+
+// A new leader serves only once it has applied its log. A member that is in sync may need seconds
+// for that, if its entries wait for the store.
+bool LeadershipPolicy::poll_applied_index(ServerId member) {
+  const runtime::MonotonicTime now = replica_.shard.loop.get_monotonic_time();
+  if (!commit_sample_ || now >= commit_sample_->time + kCommitSampleLifetime)
+    commit_sample_ = {replica_.node.get_commit_index(), now};
+  if (!is_replaying(member)) return true;
+  // The members report their applied indexes in the heartbeat responses of that round.
+  std::ignore = replica_.node.request_read_round();
+  return false;
+}
+
+// An idle follower's last report may precede its last batch.
+bool LeadershipPolicy::is_replaying(ServerId member) const {
+  return replica_.node.find_progress(member)->applied_index +
+             replica_.shard.options.follower_apply_batch <
+         commit_sample_->index;
 }
 
 bool LeadershipPolicy::has_ended_leases() const {

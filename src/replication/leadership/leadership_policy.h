@@ -33,6 +33,17 @@ class LeadershipPolicy {
   void tick(StateMachine& state_machine);
 
  private:
+  struct CommitSample {
+    LogIndex index = 0;
+    runtime::MonotonicTime time;
+  };
+
+  void leave_leadership(StateMachine& state_machine);
+  // Renews `commit_sample_` if it is old. Returns whether `member` has applied its entries, and
+  // otherwise requests a new report.
+  [[nodiscard]] bool poll_applied_index(ServerId member);
+  // Requires `commit_sample_`.
+  [[nodiscard]] bool is_replaying(ServerId member) const;
   [[nodiscard]] bool is_being_removed() const;
   [[nodiscard]] bool must_leave() const;
   [[nodiscard]] bool can_take_over(ServerId member) const;
@@ -52,6 +63,7 @@ class LeadershipPolicy {
   ReplicaParts replica_;
   LeadershipLease& lease_;
   runtime::Duration in_sync_time_{};
+  std::optional<CommitSample> commit_sample_;
   // The transfers of `transfer_term_`, all of which have failed if this replica still leads it.
   Term transfer_term_ = 0;
   std::size_t transfer_count_ = 0;
