@@ -217,6 +217,8 @@ struct Operation {
   EventIndex invoked_at = 0;
   EventIndex returned_at = kNeverReturned;
   EventIndex opened_at = 0;  // For a call of a File, the first event after its open.
+  // Set by the checker: the files whose marks can explain the error of this rename or link.
+  std::vector<ObjectId> marked_files{};
 };
 
 // Every operation since the file system was formatted, in the order of invocation.

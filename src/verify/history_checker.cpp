@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include "verify/failed_changes.h"
 #include "verify/history_format.h"
 #include "verify/model/rules.h"
 #include "verify/operation_traits.h"
@@ -126,13 +127,6 @@ bool may_be_fenced(const History& history, const Operation& operation,
 constexpr std::chrono::milliseconds kMinBlockedChangeDuration{2800};
 constexpr std::chrono::milliseconds kMinRevokingTruncationDuration{1800};
 
-bool is_revoked_change(const Operation& operation) {
-  return operation.result.has_error(Error::kWriterRevoked) &&
-         (std::holds_alternative<calls::Append>(operation.call) ||
-          std::holds_alternative<calls::PunchHole>(operation.call) ||
-          std::holds_alternative<calls::Extend>(operation.call));
-}
-
 // True if `other` is another client's truncation to zero that has waited for the client of
 // `change`, or has run while an outage blocked `change`.
 bool may_revoke_change(const Operation& other, const Operation& change,
@@ -188,6 +182,7 @@ History select_significant_operations(const History& history, const CheckOptions
     if (may_be_revoked(history, operation, options)) continue;
     selected.push_back(operation);
     if (is_unknown) selected.back().result = Error::kOutcomeUnknown;
+    selected.back().marked_files = list_marked_files(history, operation);
   }
   std::ranges::sort(selected, {}, &Operation::invoked_at);
   return selected;

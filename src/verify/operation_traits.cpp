@@ -31,6 +31,11 @@ bool reports_change(const Operation& operation) {
   return !create_result || create_result->created;
 }
 
+bool is_revoked_change(const Operation& operation) {
+  return operation.result.has_error(Error::kWriterRevoked) &&
+         holds_any<calls::Append, calls::PunchHole, calls::Extend>(operation.call);
+}
+
 std::optional<ObjectId> get_created_id(const Operation& operation) {
   if (!is_create(operation.call) || !reports_change(operation)) return std::nullopt;
   const ObjectIds ids = get_result_ids(operation.result);

@@ -15,6 +15,8 @@ using ObjectIds = absl::InlinedVector<ObjectId, 4>;
 
 // Returns whether the result reports a change, as opposed to a read or a failure.
 [[nodiscard]] bool reports_change(const Operation& operation);
+// Returns whether a change through a File has failed with Error::kWriterRevoked.
+[[nodiscard]] bool is_revoked_change(const Operation& operation);
 
 // Returns the id of the new object if the result reports one.
 [[nodiscard]] std::optional<ObjectId> get_created_id(const Operation& operation);

@@ -7,6 +7,41 @@
 #include "verify/operation_traits.h"
 
 namespace tetherfs::verify {
+namespace {
+
+// True if a link of `file` is `object` itself, or is below it.
+bool contains_file(const Tree& tree, const Object& object, ObjectId file_id) {
+  const Object* file = tree.find_object(file_id);
+  if (!file) return false;
+  for (const Link& link : file->links) {
+    for (const Object* ancestor = tree.find_object(link.directory); ancestor;
+         ancestor = tree.find_parent(*ancestor)) {
+      if (ancestor == &object) return true;
+    }
+  }
+  return file == &object;
+}
+
+// True if the rename or link of `operation` would publish one of its marked files.
+bool publishes_marked_file(const Tree& tree, const Operation& operation) {
+  const auto is_marked = [&](const Object* object) {
+    return object && std::ranges::any_of(operation.marked_files, [&](ObjectId file) {
+             return contains_file(tree, *object, file);
+           });
+  };
+  const auto is_entry_marked = [&](ObjectId directory, const std::string& name) {
+    const Object* parent = tree.find_object(directory);
+    return parent && is_marked(tree.find_child(*parent, name));
+  };
+  if (const auto* link = std::get_if<calls::CreateLink>(&operation.call))
+    return std::ranges::count(operation.marked_files, link->object) > 0;
+  const auto* rename = std::get_if<calls::Rename>(&operation.call);
+  return rename && (is_entry_marked(rename->source_directory, rename->source_name) ||
+                    (rename->mode == RenameMode::kExchange &&
+                     is_entry_marked(rename->target_directory, rename->target_name)));
+}
+
+}  // namespace
 
 Model::Model(const History& history, const CheckOptions& options)
     : history_(history), options_(options), tree_(options.root_uid, options.root_gid) {
@@ -33,7 +68,8 @@ StepOutcome Model::apply_step(std::size_t index, Cursor& cursor) {
     return StepOutcome::kFinished;
   }
   tree_.undo_to(change_count);
-  if (!operation.result && accept_error(step, operation.call, operation.result.error())) {
+  if (!operation.result && (accept_error(step, operation.call, operation.result.error()) ||
+                            publishes_marked_file(tree_, operation))) {
     return StepOutcome::kFinished;
   }
   if (is_unknown || reply || step.errors.must_fail() || reports_change(operation)) {

@@ -136,6 +136,7 @@ Footprint compute_footprint(const Model& model, const History& history, std::siz
       operation.result && std::holds_alternative<calls::TestLock>(operation.call);
   FootprintBuilder builder(model.get_tree(), cursor, may_change || may_show_expiry);
   std::visit([&builder](const auto& call) { builder.add_call(call); }, operation.call);
+  for (const ObjectId file : operation.marked_files) builder.add_call(calls::ResolvePath{file});
   builder.add_key(KeyKind::kCursor, index, AccessMode::kWrite);
   if (may_change && is_create(operation.call)) {
     builder.add_object(model.get_new_id(index), AccessMode::kWrite);
