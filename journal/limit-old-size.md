@@ -1,4 +1,4 @@
-# Calls that stop at `i_size` can be neither right nor an error
+# Calls that stop at `i_size` can be neither right nor an error after a fault
 
 Source: Debian's Linux 6.12.124.
 
@@ -23,6 +23,8 @@ The same holds for one local case. A caller in another PID namespace can apply a
 [taking the inode's lock](kernel-rules.md), but gives up after 100 ms in a `stat`, whose own caller may hold the lock, and cannot take it in a covered mount.
 `i_size` can then return to the old value until the resize is repeated. No page beyond that size is cached meanwhile, so no byte is lost.
 
-**What is done.** `open`, `stat`, a lock, `fsync` and a `read` past the size update it, and a poll does so within seconds. This is within close-to-open consistency.
+fanotify gives some of these calls an event, but [not a right result](bugs/calls-stop-at-old-size.md#rejected).
+
+**What is done.** An append waits for each such host, for at most 3 s ([size watches](bugs/calls-stop-at-old-size.md)). After a timeout or a change of the leader, the host's next poll updates the size.
 
 **Tests.** `CallsWithoutAnUpcallStopAtAnOldSize`, `AsyncReadEndsBeforeARemoteAppend`, `DelayedCallerOfUtimensatRestoresAnOldSizeInACoveredMount`.

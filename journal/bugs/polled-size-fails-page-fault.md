@@ -1,6 +1,6 @@
 # A page fault fails after a remote truncation and extension
 
-Found by a test of [another fix](late-write-back-overwrites-rerun.md). Not fixed.
+Found by a test of [another fix](late-write-back-overwrites-rerun.md). Fixed by [size watches](calls-stop-at-old-size.md), unless the daemon is stopped or cut off.
 
 **Symptom.** Another mount truncates a mapped file and extends it again. An access within the final size then gives `SIGBUS`.
 
@@ -12,4 +12,4 @@ The next poll or `stat` raises it.
 **Failed attempt.** Polls did not lower the size of a file with page baselines. The test still showed the bug: a mapping has no baseline before its
 first fault, and `mmap` sends no upcall.
 
-**Test.** `PageFaultFailsAfterARemoteTruncationAndExtension`, an expected failure.
+**Tests.** `PageFaultSucceedsAfterARemoteTruncationAndExtension`, and for a stopped daemon the expected failure `PageFaultFailsAfterARemoteTruncationAndExtension`.

@@ -193,7 +193,7 @@ class Session {
   std::size_t listing_byte_count_ = 0;
   bool is_fetching_map_ = false;
   SizeLeaseClient size_leases_{*this};
-  SizeWatchClient size_watches_{*this};
+  SizeWatchClient size_watches_{*this, leases_};
 };
 
 }  // namespace tetherfs::client

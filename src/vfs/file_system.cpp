@@ -152,13 +152,15 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
   }
   if (!is_planted(PlantedBug::kOpenKeepsOldPages))
     co_await refresh_pages(services, inode, file.content_version);
+  start_reader_watch(services, inode, file.content_version);
   if (is_writable && (request.flags & O_APPEND) == 0 &&
       !services.kernel.can_observe(request.thread)) {
     start_size_watch(services, inode);
     std::ignore = co_await confirm_size_watch(services, inode);
-    // The reply to a CREATE must not overtake a resize of the watch.
-    if (inode->is_forgotten) co_await inode->size_mutex.lock();
   }
+  if ((request.flags & O_ACCMODE) != O_WRONLY) co_await wait_for_reader_watch(services, inode);
+  // The reply to a CREATE must not overtake a resize of a watch.
+  while (inode->is_forgotten && inode->size_mutex.is_locked()) co_await inode->size_mutex.lock();
   descriptor->finish_open();
   parts_->size_poller.start_polling();
   OpenFile* const pointer = descriptor.get();
@@ -294,7 +296,8 @@ OpenFile* FileSystem::restore_descriptor(const proto::SavedDescriptor& saved) {
   const std::optional<std::uint64_t> program_version = inode->program_version;
   auto descriptor = std::make_unique<OpenFile>(parts_->services, inode, file, request);
   inode->program_version = program_version;
-  if (inode->had_size_watch && descriptor->is_writable()) start_size_watch(parts_->services, inode);
+  if (parts_->descriptors.empty())
+    parts_->services.background.spawn(restore_watches(parts_->services));
   OpenFile* const pointer = descriptor.get();
   parts_->descriptors.emplace(pointer, std::move(descriptor));
   parts_->size_poller.start_polling();

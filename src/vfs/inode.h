@@ -86,8 +86,9 @@ struct Inode {
   std::uint32_t mappable_descriptor_count = 0;  // Those that can modify pages.
   std::uint32_t cached_descriptor_count = 0;    // Without direct I/O, unless the file was sealed.
   std::uint32_t unsealed_descriptor_count = 0;
-  runtime::MonotonicTime open_time{};  // Of the latest descriptor.
-  bool is_forgotten = false;           // A CREATE holds the only descriptor.
+  std::uint32_t readable_descriptor_count = 0;  // Unless the file was sealed, or is executed.
+  runtime::MonotonicTime open_time{};           // Of the latest descriptor.
+  bool is_forgotten = false;                    // A CREATE holds the only descriptor.
 
   // running_programs
   std::uint32_t program_descriptor_count = 0;
@@ -110,6 +111,7 @@ struct Inode {
   bool is_synchronizing_in_background = false;
 
   // size_watching
+  std::unique_ptr<client::SizeWatch> reader_watch;
   std::unique_ptr<client::SizeWatch> size_watch;
   bool had_size_watch = false;            // In a predecessor.
   bool is_changed_through_alias = false;  // Since the start of the watch, which does not report it.

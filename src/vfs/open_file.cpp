@@ -64,8 +64,11 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
                                        : should_use_direct_io(services, file, request)),
       can_modify_pages_((request.flags & O_ACCMODE) == O_RDWR &&
                         (services.has_direct_mmap() || !uses_direct_io_)),
-      is_sealed_(file.is_sealed) {
+      is_sealed_(file.is_sealed),
+      needs_reader_watch_(!is_sealed_ && (request.flags & O_ACCMODE) != O_WRONLY &&
+                          (request.flags & kOpenForExecution) == 0) {
   ++inode_->descriptor_count;
+  if (needs_reader_watch_) ++inode_->readable_descriptor_count;
   if (!is_sealed_) ++inode_->unsealed_descriptor_count;
   if (!is_sealed_ && !uses_direct_io_) ++inode_->cached_descriptor_count;
   record_program_open(services, *inode_, file, open_flags_);
@@ -114,6 +117,7 @@ OpenFile::~OpenFile() {
     inode_->size.clear_replaced_sizes();
     inode_->size_watch.reset();
   }
+  if (needs_reader_watch_ && --inode_->readable_descriptor_count == 0) inode_->reader_watch.reset();
   std::erase_if(inode_->readers, [this](const auto& entry) { return entry.first.second == this; });
   if (--inode_->descriptor_count == 0) {
     inode_->readers.clear();

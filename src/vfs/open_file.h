@@ -61,6 +61,7 @@ class OpenFile {
   const bool uses_direct_io_;
   const bool can_modify_pages_;
   const bool is_sealed_;  // At the open.
+  const bool needs_reader_watch_;
   std::uint64_t open_sequence_ = 0;
   std::uint64_t write_back_count_ = 0;   // Of those in progress.
   std::uint64_t single_page_count_ = 0;  // Of consecutive write-backs, each alone and of one page.

@@ -8,6 +8,7 @@
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 #include "vfs/revalidation.h"
+#include "vfs/size_watching.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -81,6 +82,8 @@ void SizePoller::compare_size(const InodePointer& inode, const Result<Attributes
                               runtime::TaskScope& refreshes) {
   if (!file || inode->descriptor_count == 0) return;
   inode->evicted_fill_count.reset();  // The outage has ended.
+  // For a descriptor from before the feature's activation.
+  start_reader_watch(services_, inode, /*content_version=*/0);
   if (file->change_time < services_.loop.get_wall_time() - kMinIdleTime)
     idle_nodes_.insert(inode->node);
   // The caller of a pending reply may have restored an old size.

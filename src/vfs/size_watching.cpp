@@ -1,9 +1,12 @@
 #include "vfs/size_watching.h"
 
+#include <tuple>
 #include <utility>
 
+#include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
+#include "vfs/revalidation.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -41,28 +44,63 @@ Task<bool> install_current_size(Services& services, InodePointer inode, bool fol
   co_return is_retired || !follows_gap;
 }
 
+// Does not wait for the inode's lock, whose holder may be an append that waits for another mount.
+Task<bool> apply_change(Services& services, InodePointer inode, Attributes file) {
+  KernelSize& sizes = inode->size;
+  if (file.size != sizes.get_recorded() || !sizes.is_exact() || inode->size_mutex.is_locked()) {
+    if (!co_await wait_for_creation(services, inode)) co_return false;
+    if (!co_await synchronize_size(services, inode, file.size, /*caller=*/0)) co_return false;
+    if (inode->is_forgotten) sizes.clear_replaced_sizes();
+    co_await retire_replaced_sizes(services, inode, /*caller=*/0, services.get_time());
+  }
+  if (has_outdated_pages(*inode, file))
+    co_await refresh_pages(services, inode, file.content_version);
+  co_return true;
+}
+
 Task<void> report_result(Task<bool> task, runtime::Promise<bool> result) {
   result.set_value(co_await task);
 }
 
 // The client's task may outlive `services`.
-Task<bool> refresh_size(Services& services, InodePointer inode, bool follows_gap) {
+Task<bool> run_in_background(Services& services, Task<bool> refresh) {
   const runtime::Promise<bool> result(services.loop);
-  services.background.spawn(
-      report_result(install_current_size(services, std::move(inode), follows_gap), result));
+  services.background.spawn(report_result(std::move(refresh), result));
   co_return co_await result.get_future();
 }
 
 }  // namespace
+
+void start_reader_watch(Services& services, const InodePointer& inode,
+                        std::uint64_t content_version) {
+  if (inode->reader_watch || inode->readable_descriptor_count == 0 ||
+      !services.client.is_feature_active(protocol::Feature::kSizeWatches)) {
+    return;
+  }
+  inode->reader_watch = services.client.watch_size(
+      inode->file, [&services, weak_inode = std::weak_ptr(inode)](Attributes file, bool) {
+        return run_in_background(services, apply_change(services, weak_inode.lock(), file));
+      });
+  // A write of this mount would give up the grant.
+  inode->reader_watch->start(
+      {.content_version = content_version, .may_use_grant = inode->writable_descriptor_count == 0});
+}
+
+Task<void> wait_for_reader_watch(Services& services, InodePointer inode) {
+  if (inode->reader_watch)
+    co_await inode->reader_watch->wait_for_start(services.get_time() + kConfirmationTimeout);
+}
 
 void start_size_watch(Services& services, const InodePointer& inode) {
   if (inode->size_watch || !services.client.is_feature_active(protocol::Feature::kSizeWatches))
     return;
   inode->is_changed_through_alias = false;
   inode->size_watch = services.client.watch_size(
-      inode->file, [&services, weak_inode = std::weak_ptr(inode)](bool follows_gap) {
-        return refresh_size(services, weak_inode.lock(), follows_gap);
+      inode->file, [&services, weak_inode = std::weak_ptr(inode)](Attributes, bool follows_gap) {
+        return run_in_background(services,
+                                 install_current_size(services, weak_inode.lock(), follows_gap));
       });
+  inode->size_watch->start({.detects_gaps = true});
 }
 
 Task<bool> confirm_size_watch(Services& services, InodePointer inode) {
@@ -70,6 +108,16 @@ Task<bool> confirm_size_watch(Services& services, InodePointer inode) {
   const bool is_continuous =
       co_await inode->size_watch->confirm_continuity(services.get_time() + kConfirmationTimeout);
   co_return is_continuous && !inode->is_changed_through_alias;
+}
+
+Task<void> restore_watches(Services& services) {
+  // Loads the cluster map.
+  std::ignore = co_await services.client.get_space_usage({.timeout = std::nullopt});
+  for (const auto& [node, inode] : services.inodes.get_open_inodes()) {
+    start_reader_watch(services, inode, /*content_version=*/0);
+    if (inode->had_size_watch && inode->writable_descriptor_count > 0)
+      start_size_watch(services, inode);
+  }
 }
 
 }  // namespace tetherfs::vfs

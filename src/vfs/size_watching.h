@@ -1,17 +1,32 @@
 #pragma once
 
+#include <cstdint>
+
 #include "vfs/services.h"
 
-// Keeps the i_size of an inode with unidentified writers current, for rule K9 of
-// journal/kernel-rules.md. Another client's change of the size then returns only after the resize,
-// so a write that has read an older size is concurrent with that change.
+// Keeps the i_size of an open inode current. Another client's change of the size returns only after
+// the resize, so a call that has read an older size is concurrent with that change.
 namespace tetherfs::vfs {
 
-// Does nothing if `inode` has a watch. That ends with its last writable descriptor.
+// For the calls that stop at i_size without an upcall: sendfile(2), splice(2), copy_file_range(2),
+// FIONREAD, asynchronous reads and page faults. The inode must be at least as new as
+// `content_version`. Does nothing unless it has a readable descriptor and lacks this watch, which
+// ends with the last such descriptor.
+void start_reader_watch(Services& services, const InodePointer& inode,
+                        std::uint64_t content_version);
+// Await this before the reply to an open, and keep its descriptor meanwhile.
+Task<void> wait_for_reader_watch(Services& services, InodePointer inode);
+
+// For unidentified writers: rule K9 of journal/kernel-rules.md. Does nothing if `inode` has this
+// watch, which ends with its last writable descriptor.
 void start_size_watch(Services& services, const InodePointer& inode);
 
 // Returns whether each change of the file's size that this inode has missed so far is concurrent
 // with the calls that have read its i_size. The caller must keep a writable descriptor open.
 Task<bool> confirm_size_watch(Services& services, InodePointer inode);
+
+// Start it at a takeover. Once the client knows the active features, it starts both watches for the
+// descriptors that have been restored by then.
+Task<void> restore_watches(Services& services);
 
 }  // namespace tetherfs::vfs

@@ -152,6 +152,9 @@ Task<Result<void>> write_directly(Services& services, Context context, OpenFile&
     co_await evict_range(services, inode->file, offset, last_page_offset - offset);
   }
   co_await extend_directly(services, inode, offset + length, thread);
+  // This append has followed another client's, and no watch reports it.
+  if (inode->reader_watch && file_size > std::max(offset + length, inode->size.get_recorded()))
+    std::ignore = co_await synchronize_size(services, inode, *file_size, thread);
   // The writer will wait for these pages, and their READs may find a truncation by another client.
   while (inode->has_page_read(services.get_pages(offset, length))) co_await inode->changed.wait();
   if (const std::uint64_t new_size = inode->size.get_recorded(); new_size < offset + length)

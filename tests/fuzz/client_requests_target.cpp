@@ -177,7 +177,7 @@ class RequestDriver {
       fill_message(input_, values_, *request.mutable_poll_writer_callbacks());
     } else if (choice == 6) {
       fill_message(input_, values_, *request.mutable_watch_sizes());
-      request.mutable_watch_sizes()->add_files(to_underlying(file));
+      request.mutable_watch_sizes()->add_updates()->set_file(to_underlying(file));
     } else if (choice == 1) {
       fill_message(input_, values_, *request.mutable_flush_writers());
       request.mutable_flush_writers()->set_file(to_underlying(file));

@@ -56,6 +56,11 @@ Task<Result<proto::Response>> LeaseClient::send_mutation(proto::Request request,
   return release_and_mutate(std::move(request), deadline);
 }
 
+void LeaseClient::resume_acknowledgements(GroupId partition) {
+  if (acknowledgement_limits_.erase(partition) > 0)
+    scope_.spawn(send_acknowledgement(make_lease_request(partition)));
+}
+
 Task<void> LeaseClient::close_sessions() {
   const runtime::MonotonicTime deadline = loop_.get_monotonic_time() + kLeaseRequestTimeout;
   std::vector<Task<Result<proto::Response>>> calls;
@@ -108,6 +113,12 @@ Task<Result<proto::Response>> LeaseClient::call_and_apply(proto::Request request
                                                           runtime::MonotonicTime deadline) {
   LeaseTime send_time = LeaseTime::read_clocks(loop_);
   extender_.add_extensions(request, send_time.monotonic);
+  for (proto::LeaseRequest& lease : *request.mutable_lease_extensions())
+    apply_acknowledgement_limit(lease);
+  for (proto::LeaseRequest& lease : *request.mutable_leases()) {
+    apply_acknowledgement_limit(lease);
+    for (const proto::LeaseItem& item : lease.released_items()) report_grant_end(item);
+  }
   auto response = co_await router_.call(std::move(request), deadline);
   if (is_planted(PlantedBug::kLeaseCountedFromReply)) send_time = LeaseTime::read_clocks(loop_);
   if (!response) co_return response;
@@ -134,8 +145,27 @@ Task<Result<proto::Response>> LeaseClient::release_and_mutate(proto::Request req
   co_return response;
 }
 
+void LeaseClient::apply_acknowledgement_limit(proto::LeaseRequest& lease) const {
+  const auto limit = acknowledgement_limits_.find(GroupId{lease.partition()});
+  if (limit != acknowledgement_limits_.end() &&
+      limit->second.session == LeaseSession::decode_id(lease.session())) {
+    lease.set_applied_sequence(std::min(lease.applied_sequence(), limit->second.sequence));
+  }
+}
+
+bool LeaseClient::report_grant_end(const proto::LeaseItem& item) {
+  return item.part() == protocol::LeaseItem::kAttributes && on_grant_end_ &&
+         on_grant_end_(ObjectId{item.object()});
+}
+
 void LeaseClient::apply_update(const proto::LeaseUpdate& update,
                                std::optional<LeaseTime> send_time) {
+  for (const proto::Recall& recall : update.recalls()) {
+    if (!report_grant_end(recall.item())) continue;
+    acknowledgement_limits_.try_emplace(
+        GroupId{update.partition()},
+        Notification{LeaseSession::decode_id(update.session()), recall.sequence() - 1});
+  }
   cache_.apply_update(update, send_time, router_.get_cluster_map()->parameters().name_hash_seed());
   if (!cache_.is_enabled() || update.lease_microseconds() == 0) return;
   const GroupId partition{update.partition()};
@@ -165,11 +195,15 @@ Task<void> LeaseClient::acknowledge_notifications(GroupId partition) {
         LeaseSession::decode_id(lease.session()),
         lease.closes_session() ? kClosingSequence : lease.applied_sequence()};
     if (std::exchange(acknowledged, applied) == applied) break;
-    ++acknowledgement_count_;
-    std::ignore = co_await call_and_apply(std::move(request),
-                                          loop_.get_monotonic_time() + kLeaseRequestTimeout);
+    co_await send_acknowledgement(std::move(request));
   }
   notifications_.erase(partition);
+}
+
+Task<void> LeaseClient::send_acknowledgement(proto::Request request) {
+  ++acknowledgement_count_;
+  std::ignore = co_await call_and_apply(std::move(request),
+                                        loop_.get_monotonic_time() + kLeaseRequestTimeout);
 }
 
 void LeaseClient::start_renewal(GroupId partition) { scope_.spawn(renew_lease(partition)); }

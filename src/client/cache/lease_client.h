@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string_view>
 
@@ -18,6 +19,10 @@ namespace tetherfs::client {
 // responses and notifications, acknowledges recalls and renews leases.
 class LeaseClient {
  public:
+  // Gets each object whose attributes are recalled or released. If it returns true for a recall,
+  // no request acknowledges that until resume_acknowledgements. It must not call the LeaseClient.
+  using GrantEndHandler = std::function<bool(ObjectId object)>;
+
   // Construct it before `pool` connects. `max_cache_bytes` 0 leaves all requests unchanged.
   LeaseClient(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
               std::uint64_t client_id, std::size_t max_cache_bytes);
@@ -31,6 +36,9 @@ class LeaseClient {
   Task<Result<proto::Response>> send_query(proto::Request request, runtime::MonotonicTime deadline);
   Task<Result<proto::Response>> send_mutation(proto::Request request,
                                               runtime::MonotonicTime deadline);
+
+  void set_grant_end_handler(GrantEndHandler handler) { on_grant_end_ = std::move(handler); }
+  void resume_acknowledgements(GroupId partition);
 
   // Implements Client::close_cache.
   Task<void> close_sessions();
@@ -53,10 +61,13 @@ class LeaseClient {
                                                runtime::MonotonicTime deadline);
   Task<Result<proto::Response>> release_and_mutate(proto::Request request,
                                                    runtime::MonotonicTime deadline);
+  void apply_acknowledgement_limit(proto::LeaseRequest& lease) const;
+  bool report_grant_end(const proto::LeaseItem& item);
   void apply_update(const proto::LeaseUpdate& update, std::optional<LeaseTime> send_time);
 
   void handle_notification(std::string_view payload);
   Task<void> acknowledge_notifications(GroupId partition);
+  Task<void> send_acknowledgement(proto::Request request);
   void start_renewal(GroupId partition);
   Task<void> renew_lease(GroupId partition);
   Task<void> request_extensions(GroupId hot_partition);
@@ -67,6 +78,8 @@ class LeaseClient {
   MetadataCache cache_;
   LeaseExtender extender_;
   absl::flat_hash_map<GroupId, Notification> notifications_;  // Each has a task that acknowledges.
+  GrantEndHandler on_grant_end_;
+  absl::flat_hash_map<GroupId, Notification> acknowledgement_limits_;
   // When the last request that asks for grants was sent to each partition.
   absl::flat_hash_map<GroupId, runtime::MonotonicTime> request_times_;
   std::uint64_t renewal_count_ = 0;

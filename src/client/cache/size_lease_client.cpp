@@ -40,6 +40,7 @@ void SizeLeaseClient::add_lease_id(proto::Request& request) {
   const proto::SetAttributesRequest& truncation = request.mutation().set_attributes();
   if (!request.mutation().has_write() && !truncation.has_size()) return;
   request.mutable_size_lease()->set_client(session_.get_instance_id());
+  request.mutable_size_lease()->set_first_client(session_.get_client_id());
   const auto entry = truncation_leases_.find(ObjectId{truncation.object()});
   if (entry != truncation_leases_.end()) request.mutable_size_lease()->set_number(entry->second);
 }

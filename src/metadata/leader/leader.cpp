@@ -334,7 +334,7 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   *response.mutable_mutation() = std::move(*record->mutable_reply());
   if (status && term_.size_watches.has_watchers()) {
     coordinator.reset();  // Releases its claims.
-    co_await term_.size_watches.notify_watchers(request);
+    co_await term_.size_watches.notify_watchers(request, response.mutation());
   }
   co_return status;
 }

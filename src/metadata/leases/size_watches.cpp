@@ -2,22 +2,22 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
+#include "protocol/conversions.h"
 #include "protocol/key_scope.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 constexpr std::chrono::seconds kPollTimeout{1};
-// How long after its deadline a notification is kept for a retry of its mutation.
-constexpr std::chrono::seconds kRetryTimeout{30};
-constexpr std::chrono::milliseconds kMinRetryDelay{100};
-constexpr std::size_t kMaxFileCount = std::size_t{1} << 20;
+constexpr std::size_t kMaxWatchCount = std::size_t{1} << 20;
 
 // Returns 0 unless `mutation` may change the size of a file.
 std::uint64_t get_resized_file(const proto::Mutation& mutation) {
   if (mutation.set_attributes().has_size()) return mutation.set_attributes().object();
   const proto::WriteRequest& write = mutation.write();
+  if (write.attribute_changes().has_size()) return write.object();
   return write.extents().empty() || write.keeps_size() ? 0 : write.object();
 }
 
@@ -27,126 +27,146 @@ Task<Result<proto::WatchSizesReply>> SizeWatches::handle_poll(const proto::Reque
   if (is_stopped_) co_return Error::kNotLeader;
   const proto::WatchSizesRequest& poll = request.watch_sizes();
   erase_expired_watchers();
-  std::erase_if(notifications_, [this](const auto& entry) {
-    return entry.second.deadline + kRetryTimeout < loop_.get_monotonic_time();
-  });
-  const auto previous = watchers_.find(poll.client());
-  if (previous != watchers_.end() && poll.sequence() < previous->second.sequence)
-    co_return Error::kOverloaded;
-  if (poll.files().empty()) {
-    erase_watcher(poll.client());
-    co_return proto::WatchSizesReply();
-  }
-  if (file_count_ + poll.files().size() > kMaxFileCount) co_return Error::kOverloaded;
-  const auto [entry, is_new] = watchers_.try_emplace(poll.client());
+  const auto [entry, is_new] =
+      watchers_.try_emplace(poll.client(), Watcher{runtime::Notifier(loop_)});
   Watcher& watcher = entry->second;
+  if (poll.sequence() < watcher.sequence) co_return Error::kOverloaded;
   if (is_new) watcher.epoch = ++last_number_;
-  const bool is_known = poll.term() == term_ && poll.epoch() == watcher.epoch;
-  if (is_known) watcher.acknowledged_number = poll.acknowledged_number();
+  watcher.first_client = poll.first_client();
   watcher.sequence = poll.sequence();
   watcher.expiry_time = loop_.get_monotonic_time() + kTimeout;
-  replace_files(watcher, request);
-  changed_.notify_all();
+  const bool is_known = poll.term() == term_ && poll.epoch() == watcher.epoch;
+  if (is_known) {
+    watcher.changes.erase(watcher.changes.begin(),
+                          watcher.changes.upper_bound(poll.received_number()));
+  }
+  proto::WatchSizesReply reply;
+  reply.set_term(term_);
+  reply.set_epoch(watcher.epoch);
+  for (const std::uint64_t id : poll.ended_watches()) erase_watch(poll.client(), id);
+  for (const proto::SizeWatchUpdate& update : poll.updates()) {
+    if (!apply_update(watcher, request, update)) reply.add_refused_watches(update.id());
+  }
+  watcher.changed.notify_all();
 
   const runtime::MonotonicTime deadline = loop_.get_monotonic_time() + kPollTimeout;
   for (bool can_wait = poll.waits() && is_known; !is_stopped_;) {
     const auto current = watchers_.find(poll.client());
-    if (current == watchers_.end()) co_return Error::kOverloaded;
-    proto::WatchSizesReply reply = list_changes(current->second);
-    if (!can_wait || !reply.changed_files().empty() || current->second.sequence != poll.sequence())
+    if (current == watchers_.end() || current->second.epoch != reply.epoch())
+      co_return Error::kOverloaded;
+    if (!can_wait || !current->second.changes.empty() ||
+        current->second.sequence != poll.sequence()) {
+      list_changes(current->second, reply);
       co_return reply;
-    can_wait = co_await changed_.wait(deadline);
+    }
+    can_wait = co_await current->second.changed.wait(deadline);
   }
   co_return Error::kNotLeader;
 }
 
-Task<void> SizeWatches::notify_watchers(const proto::Request& request) {
-  const std::uint64_t file = get_resized_file(request.mutation());
-  if (file == 0) co_return;
-  const MutationId id(request.mutation().id().client(), request.mutation().id().sequence());
-  auto entry = notifications_.find(id);
-  if (entry == notifications_.end()) {
-    entry =
-        notifications_.emplace(id, start_notification(file, request.size_lease().client())).first;
+Task<void> SizeWatches::notify_watchers(const proto::Request& request,
+                                        const proto::MutationReply& reply) {
+  const ObjectId file{get_resized_file(request.mutation())};
+  if (file == ObjectId{}) co_return;
+  const std::uint64_t version = protocol::decode(reply.attributes()).content_version;
+  std::vector<WatchKey> keys;
+  for (auto key = watches_by_file_.lower_bound({file});
+       key != watches_by_file_.end() && key->file == file; ++key) {
+    Watcher& watcher = watchers_.at(key->client);
+    if (watcher.first_client == request.size_lease().first_client()) continue;
+    const Watch& watch = watcher.watches.at(key->id);
+    if (version > std::max(watch.acknowledged_version, watch.required_version))
+      record_change(watcher, key->id, version);
+    keys.push_back(*key);
   }
-  const Notification notification = entry->second;
-  const auto& [number, deadline, clients] = notification;
-  for (const std::uint64_t client : clients) {
-    while (!is_stopped_ && !is_acknowledged(client, file, number)) {
-      const runtime::MonotonicTime end_time = std::min(deadline, watchers_.at(client).expiry_time);
-      if (loop_.get_monotonic_time() < end_time) {
-        co_await changed_.wait(end_time);
+  const runtime::MonotonicTime max_deadline = loop_.get_monotonic_time() + kTimeout;
+  for (const WatchKey& key : keys) {
+    while (const auto watch_deadline = find_deadline(key, version)) {
+      const runtime::MonotonicTime deadline = std::min(*watch_deadline, max_deadline);
+      if (loop_.get_monotonic_time() < deadline) {
+        co_await watchers_.at(key.client).changed.wait(deadline);
       } else {
-        erase_watcher(client);
+        erase_watcher(key.client);
       }
     }
   }
-  // The client may have given up a slow attempt.
-  if (loop_.get_monotonic_time() < deadline - kTimeout + kMinRetryDelay) notifications_.erase(id);
-}
-
-auto SizeWatches::start_notification(std::uint64_t file, std::uint64_t changing_client)
-    -> Notification {
-  Notification notification{++last_number_, loop_.get_monotonic_time() + kTimeout};
-  for (auto& [client, watcher] : watchers_) {
-    const auto entry = watcher.change_numbers.find(file);
-    if (entry == watcher.change_numbers.end() || client == changing_client) continue;
-    entry->second = notification.number;
-    notification.clients.push_back(client);
-  }
-  if (!notification.clients.empty()) changed_.notify_all();
-  return notification;
 }
 
 void SizeWatches::stop() {
   is_stopped_ = true;
-  changed_.notify_all();
+  for (auto& [client, watcher] : watchers_) watcher.changed.notify_all();
 }
 
-void SizeWatches::replace_files(Watcher& watcher, const proto::Request& request) {
-  absl::btree_map<std::uint64_t, std::uint64_t> change_numbers;
-  for (const std::uint64_t id : request.watch_sizes().files()) {
-    if (const auto entry = watcher.change_numbers.find(id); entry != watcher.change_numbers.end()) {
-      change_numbers.insert(*entry);
-    } else if (const auto file = state_.objects.find(ObjectId{id});
-               file && protocol::is_in_scope(request.key_scope(), file->project)) {
-      change_numbers.emplace(id, 0);
-    }
+bool SizeWatches::apply_update(Watcher& watcher, const proto::Request& request,
+                               const proto::SizeWatchUpdate& update) {
+  const std::uint64_t version = update.content_version();
+  if (const auto entry = watcher.watches.find(update.id()); entry != watcher.watches.end()) {
+    if (std::exchange(entry->second.acknowledged_version, version) < version)
+      entry->second.deadline = loop_.get_monotonic_time() + kTimeout;
+    return true;
   }
-  file_count_ += change_numbers.size() - watcher.change_numbers.size();
-  watcher.change_numbers = std::move(change_numbers);
+  if (watches_by_file_.size() == kMaxWatchCount) return false;
+  const auto file = state_.objects.find(ObjectId{update.file()});
+  if (!file || !protocol::is_in_scope(request.key_scope(), file->project)) return false;
+  // A forced recovery can restore an earlier version.
+  watcher.watches[update.id()] = {file->id, version <= file->content_version ? version : 0};
+  watches_by_file_.insert({file->id, request.watch_sizes().client(), update.id()});
+  if (version != file->content_version) record_change(watcher, update.id(), file->content_version);
+  return true;
 }
 
-proto::WatchSizesReply SizeWatches::list_changes(const Watcher& watcher) const {
-  proto::WatchSizesReply reply;
-  reply.set_term(term_);
-  reply.set_epoch(watcher.epoch);
-  reply.set_change_number(last_number_);
-  for (const auto& [file, number] : watcher.change_numbers) {
-    if (number > watcher.acknowledged_number) reply.add_changed_files(file);
+void SizeWatches::record_change(Watcher& watcher, std::uint64_t id, std::uint64_t version) {
+  Watch& watch = watcher.watches.at(id);
+  if (watch.acknowledged_version >= watch.required_version)
+    watch.deadline = loop_.get_monotonic_time() + kTimeout;
+  watch.required_version = version;
+  watcher.changes.erase(std::exchange(watch.change_number, ++last_number_));
+  watcher.changes.emplace(watch.change_number, id);
+  watcher.changed.notify_all();
+}
+
+void SizeWatches::list_changes(const Watcher& watcher, proto::WatchSizesReply& reply) const {
+  for (const auto& [number, id] : watcher.changes) {
+    if (std::cmp_equal(reply.changes_size(), kMaxOpenReportBatch)) break;
+    const Watch& watch = watcher.watches.at(id);
+    const auto file = state_.objects.find(watch.file);
+    proto::SizeChange& change = *reply.add_changes();
+    change.set_watch(id);
+    change.set_size(file ? file->size : 0);
+    change.set_content_version(file ? file->content_version : watch.required_version);
+    reply.set_change_number(number);
   }
-  return reply;
 }
 
-// The next epoch tells a client that it may have missed a change.
-bool SizeWatches::is_acknowledged(std::uint64_t client, std::uint64_t file,
-                                  std::uint64_t number) const {
-  const auto entry = watchers_.find(client);
-  if (entry == watchers_.end()) return true;
-  const Watcher& watcher = entry->second;
-  return watcher.epoch > number || watcher.acknowledged_number >= number ||
-         !watcher.change_numbers.contains(file);
+std::optional<runtime::MonotonicTime> SizeWatches::find_deadline(const WatchKey& key,
+                                                                 std::uint64_t version) const {
+  if (is_stopped_ || !watches_by_file_.contains(key)) return std::nullopt;
+  const Watcher& watcher = watchers_.at(key.client);
+  const Watch& watch = watcher.watches.at(key.id);
+  if (watch.acknowledged_version >= version) return std::nullopt;
+  return std::min(watch.deadline, watcher.expiry_time);
 }
 
+void SizeWatches::erase_watch(std::uint64_t client, std::uint64_t id) {
+  Watcher& watcher = watchers_.at(client);
+  const auto watch = watcher.watches.extract(id);
+  if (!watch) return;
+  watcher.changes.erase(watch.mapped().change_number);
+  watches_by_file_.erase({watch.mapped().file, client, id});
+}
+
+// The next epoch tells the client that it may have missed a change.
 void SizeWatches::erase_watcher(std::uint64_t client) {
   const auto entry = watchers_.extract(client);
-  if (!entry) return;
-  file_count_ -= entry.mapped().change_numbers.size();
-  changed_.notify_all();
+  for (const auto& [id, watch] : entry.mapped().watches)
+    watches_by_file_.erase({watch.file, client, id});
+  entry.mapped().changed.notify_all();
 }
 
 void SizeWatches::erase_expired_watchers() {
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  if (now < next_expiry_check_time_) return;
+  next_expiry_check_time_ = now + kPollTimeout;
   for (auto entry = watchers_.begin(); entry != watchers_.end();) {
     const auto& [client, watcher] = *entry++;
     if (watcher.expiry_time <= now) erase_watcher(client);

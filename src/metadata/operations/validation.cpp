@@ -42,7 +42,10 @@ class Validator {
       check_local(request.update_size_lease().file());
       require(request.size_lease().number() != 0);
     }
-    check_batch(request.watch_sizes().files(), kMaxOpenReportBatch);
+    const proto::WatchSizesRequest& watches = request.watch_sizes();
+    require(std::cmp_less_equal(watches.updates_size() + watches.ended_watches_size(),
+                                kMaxOpenReportBatch));
+    for (const proto::SizeWatchUpdate& update : watches.updates()) check_local(update.file());
     if (request.has_prepare()) check_local(request.prepare().step().object());
     if (request.has_flush_writers()) {
       check_local(request.flush_writers().file());

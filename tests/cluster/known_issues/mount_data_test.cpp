@@ -30,7 +30,7 @@ std::size_t get_kernel_size(const FileDescriptor& file) {
   return byte_count;
 }
 
-// A stopped daemon cannot poll the size, and shows that a call sends no upcall.
+// A stopped daemon loses its size watches, and shows that a call sends no upcall.
 using KnownIssueMountDataTest = MountTest;
 
 TEST_F(KnownIssueMountDataTest, CallsWithoutAnUpcallStopAtAnOldSize) {
@@ -40,9 +40,10 @@ TEST_F(KnownIssueMountDataTest, CallsWithoutAnUpcallStopAtAnOldSize) {
   const auto pause = pause_daemon(mount_b->get_pid());
   ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
   off_t offset = 1;
-  expect_known_issue(get_kernel_size(file) == 1 &&
-                         copy_file_range(file.get(), &offset, copy.get(), nullptr, 1, 0) == 0,
-                     "FIONREAD and copy_file_range miss a remote append");
+  expect_known_issue(
+      get_kernel_size(file) == 1 &&
+          copy_file_range(file.get(), &offset, copy.get(), nullptr, 1, 0) == 0,
+      "FIONREAD and copy_file_range miss a remote append while the daemon is stopped");
 }
 
 TEST_F(KnownIssueMountDataTest, AsyncReadEndsBeforeARemoteAppend) {
@@ -53,7 +54,7 @@ TEST_F(KnownIssueMountDataTest, AsyncReadEndsBeforeARemoteAppend) {
   ASSERT_EQ(try_write(open_file(a / "f", O_WRONLY | O_APPEND), "b"), 0);
   std::vector<char> buffer(1);
   expect_known_issue(run_async_io(IOCB_CMD_PREAD, file, buffer, {1}).at(0) == 0,
-                     "an AIO read misses a remote append");
+                     "an AIO read misses a remote append while the daemon is stopped");
 }
 
 TEST_F(KnownIssueMountDataTest, PageFaultFailsAfterARemoteTruncationAndExtension) {
@@ -66,7 +67,7 @@ TEST_F(KnownIssueMountDataTest, PageFaultFailsAfterARemoteTruncationAndExtension
   fs::resize_file(b / "f", 1);
   // A system call gets EFAULT where a store gets SIGBUS.
   expect_known_issue(get_errno(syscall(SYS_getrandom, mapping.get_address(), 1, 0)) == EFAULT,
-                     "a mapping ends at the size that the last poll has seen");
+                     "a mapping ends at the last size that a stopped daemon has seen");
 }
 
 using MountConcurrentResizeTest = MountTest;

@@ -30,8 +30,11 @@ class CachedReadRaceTest : public ModelMountTest {
       const ObjectId id{file->inode->node};
       ASSERT_FALSE(file->uses_direct_io);
       if (!is_truncation_local) {
+        // A running daemon would lower i_size before the truncation returns.
+        host.get_daemon_process().pause();
         ASSERT_TRUE(
             run_task(client_->set_attributes({}, id, {.size = kTruncatedSize}, Via::kHandle)));
+        host.get_daemon_process().resume();
       }
       std::optional<Result<void>> truncation;
       std::optional<Result<std::uint64_t>> size;
@@ -48,7 +51,7 @@ class CachedReadRaceTest : public ModelMountTest {
       calls.spawn(store_result(
           client_->write({}, id, std::nullopt, std::string(kAppendedSize, 'y'), Via::kHandle),
           append));
-      simulation_.run_for(1s);
+      simulation_.run_for(3500ms);  // Outlasts a size watch, but not a size lease.
       host.get_daemon_process().resume();
       bool has_appended_bytes = false;
       bool has_lost_appended_bytes = false;
