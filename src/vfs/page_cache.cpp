@@ -6,6 +6,7 @@
 
 #include "base/planted_bug.h"
 #include "vfs/padding.h"
+#include "vfs/running_programs.h"
 #include "vfs/saved_inodes.h"
 
 namespace tetherfs::vfs {
@@ -147,13 +148,18 @@ void advance_page_version(Inode& inode, std::optional<std::uint64_t> previous_ve
                           std::uint64_t version) {
   if (!previous_version) {
     reset_page_version(inode);
-  } else if (inode.page_version == previous_version) {
+  } else if (inode.page_version == previous_version &&
+             !is_overwritten_program(inode, {.content_version = version})) {
     inode.page_version = version;
   }
 }
 
 Task<void> refresh_pages(Services& services, InodePointer inode, std::uint64_t version) {
-  if (inode->page_version == version) co_return;
+  // The pages of an overwritten program are filled with its old bytes.
+  if (inode->page_version == version ||
+      is_overwritten_program(*inode, {.content_version = version})) {
+    co_return;
+  }
   const std::uint64_t reset_count = inode->version_reset_count;
   if (inode->may_have_pages) co_await evict_all_pages(services, inode);
   if (inode->version_reset_count == reset_count) inode->page_version = version;

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <list>
 
+#include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 
 namespace tetherfs::cluster_test {
@@ -24,19 +25,19 @@ class MountRunningProgramTest : public MountNameTest {
   void start_program() {
     fs::copy_file("/bin/sleep", b / "program");
     ASSERT_TRUE(wait_until_sleeping(program.emplace(Arguments{a / "program", "200"})));
-    descriptor_ = open_file(a / "program", O_RDONLY);
+    descriptor = open_file(a / "program", O_RDONLY);
   }
 
   void TearDown() override {
     program.reset();
-    descriptor_ = {};
+    descriptor = {};
     MountNameTest::TearDown();
   }
 
   // Evicts the program's pages. Returns the first bytes of its mapping, or nothing for SIGBUS.
   [[nodiscard]] std::optional<std::string> fault_in_header() const {
-    EXPECT_EQ(get_errno(flock(descriptor_.get(), LOCK_SH)), 0);
-    EXPECT_EQ(get_errno(flock(descriptor_.get(), LOCK_UN)), 0);
+    EXPECT_EQ(get_errno(flock(descriptor.get(), LOCK_SH)), 0);
+    EXPECT_EQ(get_errno(flock(descriptor.get(), LOCK_UN)), 0);
     return read_header();
   }
 
@@ -52,9 +53,7 @@ class MountRunningProgramTest : public MountNameTest {
 
   static constexpr std::string_view kHeader = "\177ELF";
   std::optional<Process> program;
-
- private:
-  FileDescriptor descriptor_;
+  FileDescriptor descriptor;
 };
 
 TEST_F(MountRunningProgramTest, OverwrittenProgramKeepsItsBytesWhileNewProcessesGetNewOnes) {
@@ -65,6 +64,19 @@ TEST_F(MountRunningProgramTest, OverwrittenProgramKeepsItsBytesWhileNewProcesses
     EXPECT_EQ(run_command({a / "program"}).output, "new\n");
     EXPECT_EQ(read_header(), kHeader);
   }
+}
+
+TEST_F(MountRunningProgramTest, FsyncDuringAnOverwrittenProgramLeavesNoOldPage) {
+  ASSERT_NO_FATAL_FAILURE(start_program());
+  const FileDescriptor reader = open_cached_reader(a / "program");
+  write_text_file(b / "program", std::string(fs::file_size("/bin/sleep"), 'n'));
+  ASSERT_EQ(get_errno(fsync(descriptor.get())), 0);
+  ASSERT_EQ(read_header(), kHeader);
+  program.reset();
+  // A writable open ends the program's state even before the RELEASE of its descriptor.
+  const std::string link = fmt::format("/proc/self/fd/{}", descriptor.get());
+  ASSERT_EQ(try_open(link, O_WRONLY), 0);
+  EXPECT_EQ(read_content(reader).substr(0, 4), "nnnn");
 }
 
 TEST_F(MountRunningProgramTest, ProgramBeyondTheMemoryForCopiesGetsNoNewBytes) {
