@@ -53,9 +53,7 @@ The reaper holds its descriptors too, so a call keeps waiting through a crash. T
 | Case | Reason |
 | --- | --- |
 | A daemon without the marker does not wait for stores to mappings | The call sends it no upcall |
-| `syncfs` returns 0 after the daemon and its reaper were both killed, or after `umount -f` | The kernel discards the error of an inode's write-back |
-| After a takeover, `syncfs` reports a loss again until its file is rewritten or truncated | The saved state has the loss, but not whether `syncfs` has reported it. Found by an independent tester (a model) |
-| `syncfs` misses stores to mappings if every mount is unbindable and the daemon's own is read-only | An independent tester (a model) lost 23 to 28 of 200. `marker_mount.cpp` keeps its first candidate, and should prefer a writable one |
+| `syncfs` returns 0 after the daemon and its reaper were both killed, or after `umount -f` | The kernel discards the error of an inode's write-back. It keeps that of a page, but only a living process's mapping makes a page dirty, and a `WRITE` that is held until the end would block each wait for write-backs. Neither was built |
 | On Linux 7.3, `syncfs` can skip the marker | Its only pass of the flusher ends after as many pages as the host had dirty pages and used inodes at the start of the call. A mapping must modify that many more before the pass reaches it. Read in the source, and not reproduced |
 
 **Tests.** `MountSyncTest`, `MountSyncSetupTest`, `MountSyncOutageTest`. They call `sync` itself only in a guest with Linux 6.1. Elsewhere they call `syncfs` on the sync device.

@@ -75,6 +75,14 @@ void LostWrites::record_loss(ObjectId file, Error error,
   set_failure_mark(file, false);
 }
 
+void LostWrites::record_sync_report(std::uint64_t loss_count) {
+  if (loss_count <= synced_loss_count_) return;
+  for (const auto& [file, record] : records_) {
+    if (record.number > synced_loss_count_) saved_.mark_changed(to_underlying(file));
+  }
+  synced_loss_count_ = loss_count;
+}
+
 void LostWrites::record_revocation(ObjectId file, Timestamp truncation_time,
                                    bool has_failure_mark) {
   const bool is_new =

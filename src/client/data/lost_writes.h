@@ -35,6 +35,9 @@ class LostWrites {
   // Returns how often writes to any file were lost.
   [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
 
+  // Call when syncfs(2) reports the losses up to that count. A successor then omits them from it.
+  void record_sync_report(std::uint64_t loss_count);
+
   // `ranges` had been accepted, and may be empty.
   void record_loss(ObjectId file, Error error, std::span<const WriteBlock::Range> ranges);
   // Call when the servers know of the loss. A truncation to zero after `truncation_time`, which is
@@ -98,6 +101,7 @@ class LostWrites {
   std::set<ObjectId> unmarked_files_;  // Those records for which no server has a failure mark.
   std::deque<ObjectId> marked_files_;  // In the order of their marks. Some may have lost theirs.
   std::uint64_t loss_count_ = 0;
+  std::uint64_t synced_loss_count_ = 0;  // That of record_sync_report.
   runtime::SavedTable saved_;
 };
 

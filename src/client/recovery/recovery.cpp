@@ -97,6 +97,11 @@ Task<void> Recovery::recover_operation(std::uint64_t operation_id) {
   }
 }
 
+void Recovery::record_sync_report(std::uint64_t lost_write_count) {
+  files_.get_lost_writes().record_sync_report(lost_write_count);
+  store_->commit();
+}
+
 void Recovery::finish_operation(std::uint64_t operation_id) {
   session_.finish_operation(operation_id);
 }

@@ -43,6 +43,9 @@ class Recovery {
   [[nodiscard]] bool has_inherited_result(std::uint64_t operation_id) const;
   // Returns how many bytes at the start of a repeated write must be skipped.
   [[nodiscard]] std::uint64_t get_written_byte_count(std::uint64_t operation_id) const;
+  // Call once the kernel has the error for the lost writes up to that
+  // ExtendedClient::get_lost_write_count. A successor's count then omits them. Commits.
+  void record_sync_report(std::uint64_t lost_write_count);
   [[nodiscard]] bool has_locks(ObjectId file) const;
 
  private:

@@ -212,6 +212,7 @@ void LostWrites::attach_store(runtime::StateStore& store) {
                                            record.missing_ranges.end());
     saved.set_has_failed_write(record.has_failed_write);
     saved.set_has_failure_mark(!unmarked_files_.contains(entry->first));
+    saved.set_is_reported_by_sync(record.number <= synced_loss_count_);
     return true;
   };
   const auto restore = [this](std::uint64_t file, const proto::SavedLoss& saved) {
@@ -221,8 +222,9 @@ void LostWrites::attach_store(runtime::StateStore& store) {
     record.missing_ranges.insert(saved.missing_ranges().begin(), saved.missing_ranges().end());
     record.has_failed_write = saved.has_failed_write();
     set_failure_mark(ObjectId{file}, saved.has_failure_mark());
-    // The next syncfs(2) reports a loss that no fsync(2) has.
-    if (!record.missing_ranges.empty()) record.number = ++loss_count_;
+    // The next syncfs(2) reports a loss that neither it nor fsync(2) has.
+    if (!record.missing_ranges.empty() && !saved.is_reported_by_sync())
+      record.number = ++loss_count_;
   };
   saved_.attach<proto::SavedLoss>(store, proto::SAVED_LOSS, encode, restore);
 }

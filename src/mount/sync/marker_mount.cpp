@@ -45,12 +45,16 @@ int open_marker_mount(const SyscallThreadPool& threads) try {
   FileDescriptor original(threads.open_root());
   if (const int clone = clone_writable_mount(original); clone >= 0 || clone == -EPERM) return clone;
   const dev_t device = threads.get_mount_device().value_or(0);
+  FileDescriptor writable;
   for (const MountPath& mount : list_mounts_of_all_namespaces(device)) {
     FileDescriptor file(open_anchor(mount.path, device));
     if (!file.is_open()) continue;
     if (const int clone = clone_in_namespace(file, mount.process); clone >= 0) return clone;
-    if (!original.is_open()) original = std::move(file);
+    FileDescriptor& candidate = mount.is_writable ? writable : original;
+    if (!candidate.is_open()) candidate = std::move(file);
   }
+  // A marker cannot be modified through a read-only mount.
+  if (writable.is_open()) original = std::move(writable);
   if (!original.is_open()) original = FileDescriptor(open_through_any_process(device));
   if (!original.is_open()) return -ENOENT;
   const int clone = clone_writable_mount(original);  // For a covered mount.

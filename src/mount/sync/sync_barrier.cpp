@@ -11,6 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
+#include "client/recovery/recovery.h"
 #include "mount/kernel_version.h"
 #include "mount/sync/marker_mount.h"
 #include "runtime/file_descriptor.h"
@@ -184,6 +185,7 @@ Task<void> SyncBarrier::report_lost_writes(bool has_unstored_writes) {
   if (const int error = co_await thread->run(record_error); error != 0)
     co_return spdlog::error("syncfs cannot report lost writes: {}", std::strerror(error));
   reported_lost_write_count_ = lost_write_count;
+  client_.get_recovery().record_sync_report(lost_write_count);
 }
 
 // The buffered writes of a killed process outlive its descriptor.

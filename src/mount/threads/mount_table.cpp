@@ -160,8 +160,8 @@ std::vector<MountPath> list_mounts_of_all_namespaces(dev_t device) {
     const std::map<int, MountRecord> mounts = read_mount_table(device, process);
     for (const auto& [id, mount] : mounts) {
       if (mount.has_device && !is_inside_tetherfs(mounts, mount)) {
-        paths.push_back(
-            {process, (process / "root").string() + mount.mountpoint, mount.root != "/"});
+        paths.push_back({process, (process / "root").string() + mount.mountpoint, mount.root != "/",
+                         mount.is_writable});
       }
     }
   }

@@ -25,6 +25,7 @@ struct MountPath {
   std::filesystem::path process;  // The directory in /proc of a process in the mount's namespace.
   std::string path;               // Through `process`.
   bool is_partial = false;        // Its root is not that of `device`.
+  bool is_writable = false;
 };
 
 // Returns each mount of `device` in every mount namespace, with the omissions of list_bind_mounts.

@@ -215,6 +215,10 @@ TEST_F(MountSyncSetupTest, SyncfsReportsALostWriteOnce) {
   }
   EXPECT_EQ(get_errno(syncfs(directory.get())), EIO);
   EXPECT_EQ(get_errno(syncfs(directory.get())), 0);
+  // A successor must not report it again.
+  mount_a->restart_daemon();
+  const FileDescriptor other_file = open_file(a / "other", O_CREAT | O_WRONLY);
+  EXPECT_EQ(get_errno(syncfs(directory.get())), 0);
 }
 
 TEST_F(MountSyncSetupTest, DaemonThatCannotOpenItsMarkerStoresEachWrite) {
@@ -274,6 +278,17 @@ TEST_F(MountSyncLayoutTest, SyncfsWaitsOnAWritableBindMountOfAReadOnlyOne) {
   fs::create_directory(target);
   ASSERT_EQ(get_errno(::mount(a.c_str(), target.c_str(), nullptr, MS_BIND, nullptr)), 0);
   change_mount_of_a(MS_REMOUNT | MS_BIND | MS_RDONLY);
+  expect_syncfs_waits_for_mapping(target / "f");
+  EXPECT_EQ(get_errno(umount2(target.c_str(), MNT_DETACH)), 0);
+}
+
+TEST_F(MountSyncLayoutTest, SyncfsWaitsIfAllMountsAreUnbindableAndOnlyABindMountIsWritable) {
+  const fs::path target = cluster->get_scratch_directory() / "writable";
+  fs::create_directory(target);
+  ASSERT_EQ(get_errno(::mount(a.c_str(), target.c_str(), nullptr, MS_BIND, nullptr)), 0);
+  ASSERT_EQ(get_errno(::mount(nullptr, target.c_str(), nullptr, MS_UNBINDABLE, nullptr)), 0);
+  change_mount_of_a(MS_REMOUNT | MS_BIND | MS_RDONLY);
+  change_mount_of_a(MS_UNBINDABLE);
   expect_syncfs_waits_for_mapping(target / "f");
   EXPECT_EQ(get_errno(umount2(target.c_str(), MNT_DETACH)), 0);
 }
