@@ -16,7 +16,7 @@ Refusing the database now remains only for an index that a daemon of 0.2.0 has d
 
 SQLite reads its index before it requests a lock, so it died of `SIGBUS` after an expiry, when page fills fail. A failed fill of that index now returns the copy, and the lock gives `EIO`.
 LMDB gets no such copy: its readers request no lock, and would read an old snapshot without an error.
-`SIGBUS` remains possible for a page without a copy, as after a takeover, or if another mount has meanwhile made the index shorter.
+`SIGBUS` remains possible for a page without a copy, as after a takeover. A shorter index [no longer causes it](wal-index-truncated-after-expiry.md).
 
 **Tests.** `FullDiskLmdbTest`, `WalIndexKeepsARefusedStoreUntilItIsClosed`, `WalIndexStaysMappedAndGrantsNoLock`. The refusal after a takeover from 0.2.0 has none.
 

@@ -241,6 +241,10 @@ Task<void> FileSystem::refresh_size(Attributes file) {
   return synchronize_open_inodes(parts_->services, file);
 }
 
+void FileSystem::set_size_retention(std::function<bool(ObjectId)> keeps_size) {
+  parts_->services.keeps_size = std::move(keeps_size);
+}
+
 bool FileSystem::contains(NodeId node) const {
   return parts_->services.inodes.find_inode(node) != nullptr;
 }

@@ -105,6 +105,9 @@ class FileSystem {
   Task<void> evict_pages(ObjectId file);
   // Gives each open inode of `file` the current size.
   Task<void> refresh_size(Attributes file);
+  // While `keeps_size` is true for a file, another client's truncation does not lower its i_size.
+  // Its READs beyond the end then fail. The function may be empty.
+  void set_size_retention(std::function<bool(ObjectId file)> keeps_size);
   // Returns whether a LOOKUP of `file` must not return `node`. See running_programs.h.
   [[nodiscard]] bool needs_new_inode(NodeId node, const Attributes& file) const;
   // Returns whether `node` is a regular file that a reply has named.

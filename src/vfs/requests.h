@@ -49,6 +49,8 @@ struct WriteRequest {
   int flags = 0;               // As in ReadRequest. RWF_DSYNC appears here, RWF_APPEND does not.
   bool is_write_back = false;  // FUSE_WRITE_CACHE: whole modified pages, cut at i_size.
   bool fills_pages = false;    // The kernel has copied `data` into its cache before this upcall.
+  // It is stored at once. Its failure is no loss, and an earlier loss does not fail it.
+  bool ignores_losses = false;
 };
 
 struct AllocateRequest {

@@ -143,7 +143,9 @@ Task<Result<LeasedSize>> query_size(Services& services, InodePointer inode) {
     // A smaller size would also drop the private pages of the program.
     if (inode->program_copy && is_overwritten_program(*inode, *file))
       co_return LeasedSize{inode->size.get_recorded()};
-    const std::uint64_t size = std::max(file->size, inode->cached_write_end_offset);
+    std::uint64_t size = std::max(file->size, inode->cached_write_end_offset);
+    if (services.keeps_size && services.keeps_size(inode->file))
+      size = std::max(size, inode->size.get_recorded());
     if (!needs_size_lease(services, *inode, size) ||
         is_planted(PlantedBug::kLoweringWithoutSizeLease)) {
       co_return LeasedSize{size};

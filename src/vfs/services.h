@@ -38,6 +38,7 @@ struct Services {
   // As in FileSystem::attach_store.
   runtime::StateStore* store = nullptr;
   std::function<void(NodeId)> commit_inode{};
+  std::function<bool(ObjectId)> keeps_size{};  // As in FileSystem::set_size_retention.
   InodeTable inodes{loop, kernel};
   std::size_t mappable_descriptor_count = 0;  // Of all inodes.
   std::size_t baseline_bytes = 0;             // Of all inodes.

@@ -19,6 +19,14 @@ bool is_synchronous(const WriteRequest& request) {
   return (request.flags & (O_DSYNC | O_DIRECT)) != 0;
 }
 
+Task<Result<void>> store_without_descriptor(Services& services, Context context, ObjectId file,
+                                            WriteRequest request) {
+  const auto written = co_await services.client.write(std::move(context), file, request.offset,
+                                                      std::move(request.data), Via::kDescriptor);
+  if (!written) co_return written.error();
+  co_return {};
+}
+
 Task<Result<void>> store_at_offset(Context context, OpenFile& descriptor, WriteRequest request) {
   client::ExtendedFile& file = descriptor.get_file();
   if (is_synchronous(request))
@@ -112,6 +120,10 @@ Task<Result<void>> store_write(Services& services, Context context, OpenFile& de
     return descriptor.get_file().append(std::move(context), std::move(request.data));
   if (position == WritePosition::kAmbiguous)
     return store_at_end(services, std::move(context), descriptor, std::move(request));
+  if (request.ignores_losses) {
+    return store_without_descriptor(services, std::move(context), descriptor.get_inode()->file,
+                                    std::move(request));
+  }
   return store_at_offset(std::move(context), descriptor, std::move(request));
 }
 

@@ -63,6 +63,17 @@ std::optional<ObjectId> find_cached_directory(NodeTable& nodes, const std::strin
 
 }  // namespace
 
+// After an expiry, the first user on another mount truncates the index. A user on this one reads
+// its mapping before it requests the lock that reports the expiry.
+WalIndexGuard::WalIndexGuard(runtime::EventLoop& loop, client::ExtendedClient& client,
+                             vfs::FileSystem& files, NodeTable& nodes)
+    : loop_(loop), client_(client), file_system_(files), nodes_(nodes) {
+  file_system_.set_size_retention(
+      [this](ObjectId file) { return is_sqlite_index(file) && has_page_copies(file); });
+}
+
+WalIndexGuard::~WalIndexGuard() { file_system_.set_size_retention(nullptr); }
+
 bool WalIndexGuard::is_user_lock(const LockRange& range) {
   return range.mode != LockMode::kUnlocked && range.first_byte == kUserLockByte &&
          range.last_byte == kUserLockByte;

@@ -33,8 +33,10 @@ namespace tetherfs::mount {
 class WalIndexGuard {
  public:
   WalIndexGuard(runtime::EventLoop& loop, client::ExtendedClient& client, vfs::FileSystem& files,
-                NodeTable& nodes)
-      : loop_(loop), client_(client), file_system_(files), nodes_(nodes) {}
+                NodeTable& nodes);
+  WalIndexGuard(const WalIndexGuard&) = delete;
+  WalIndexGuard& operator=(const WalIndexGuard&) = delete;
+  ~WalIndexGuard();
 
   // Returns whether an fcntl lock on `range` must first await admit_lock.
   [[nodiscard]] static bool is_user_lock(const LockRange& range);
@@ -56,6 +58,8 @@ class WalIndexGuard {
   [[nodiscard]] bool is_refused(std::uint64_t descriptor) const {
     return refused_descriptors_.contains(descriptor);
   }
+  // Returns whether a user of this mount has asked for the lock of that index, and keeps it open.
+  [[nodiscard]] bool is_sqlite_index(ObjectId file) const;
   // Returns whether `file` is an index in use, or its database or log, and a predecessor of release
   // 0.2.0 has lost a write to that index. It may lack commits until its users have closed it, so
   // they must get no further lock.
@@ -97,7 +101,6 @@ class WalIndexGuard {
   // Maps the name of an index to the names of its database files, and any other name to none.
   using NameFunction = std::vector<std::string> (*)(std::string_view index_name);
 
-  [[nodiscard]] bool is_sqlite_index(ObjectId file) const;
   // Does nothing unless has_lost_pages.
   void apply_page_copies(ObjectId file, std::uint64_t offset, std::string& data) const;
   Task<Result<void>> lock_lmdb_files(Context context, ObjectId file, std::uint64_t descriptor,

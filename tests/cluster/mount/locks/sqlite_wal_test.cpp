@@ -113,5 +113,41 @@ TEST_F(MountExpiredLockTest, WalIndexStaysMappedAndGrantsNoLock) {
   EXPECT_EQ(try_lock_index(index), EIO);
 }
 
+TEST_F(MountExpiredLockTest, WalIndexStaysMappedWhenAnotherMountTruncatesIt) {
+  write_text_file(a / "db", "");
+  write_text_file(a / "db-shm", std::string(32 * kKibibyte, 'o'));
+  const FileDescriptor index = open_file(a / "db-shm", O_RDWR);
+  ASSERT_EQ(try_lock_index(index), 0);
+  const SharedMapping mapping(index, 32 * kKibibyte);
+  ASSERT_EQ(mapping.get_bytes(), std::string(32 * kKibibyte, 'o'));
+  expire_lock_of_a("db-shm");
+  fs::resize_file(b / "db-shm", 3);
+  ASSERT_EQ(fs::file_size(a / "db-shm"), 3);
+  // An access by this process would raise SIGBUS.
+  const FileDescriptor output(memfd_create("output", 0));
+  EXPECT_EQ(try_write(output, mapping.get_bytes()), 0);
+  EXPECT_EQ(try_lock_index(index), EIO);
+}
+
+TEST_F(MountSqliteWalTest, IndexGrowsOnceAQuotaNoLongerRefusesIt) {
+  const auto run_as_admin = [&](Arguments arguments) {
+    arguments.insert(arguments.end(), {"--config", cluster->get_admin_config()});
+    return run_tetherfs(arguments).exit_status;
+  };
+  fs::create_directory(a / "lab");
+  write_text_file(a / "lab/db", std::string(2 * kMebibyte, 'd'));
+  ASSERT_EQ(run_as_admin({"project", "create", "/lab", "lab", "--wait"}), 0);
+  const FileDescriptor index = open_file(a / "lab/db-shm", O_RDWR | O_CREAT);
+  ASSERT_EQ(try_lock_index(index), 0);
+  ASSERT_EQ(run_as_admin({"quota", "set", "--project", "lab", "--bytes", "1M"}), 0);
+  // SQLite writes the last byte of each new page.
+  off_t offset = -1;
+  const auto add_page = [&] { return get_errno(pwrite(index.get(), "", 1, offset += 4096)); };
+  ASSERT_TRUE(wait_until([&] { return add_page() == EDQUOT; }));
+  ASSERT_EQ(run_as_admin({"quota", "set", "--project", "lab", "--bytes", "none"}), 0);
+  ASSERT_TRUE(wait_until([&] { return add_page() == 0; }));
+  EXPECT_EQ(fs::file_size(b / "lab/db-shm"), offset + 1);
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test
