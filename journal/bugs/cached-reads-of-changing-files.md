@@ -22,5 +22,6 @@ without `O_DIRECT` [stops at the size that the mount last saw](../limit-old-size
 
 One trigger of `EIO` on those kernels had no truncation. A `READ` waited for the proof that an unidentified `link` or `chmod` had returned, while the next holder of the inode's lock, a `write`, waited
 for that `READ`. The daemon now takes the lock itself right after such a reply. A `write` that gets the lock first still causes the error.
+The tester's script waits for feature version 5. A copy that waits for version 6 had no failed read in 137 rounds.
 
 **Tests.** `MountUncachedReadTest`.
