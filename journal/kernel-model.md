@@ -59,8 +59,10 @@ If a further `WRITE` arrives instead, the kernel has sent its whole queue, which
 | Case | Why no rule can prevent it |
 | --- | --- |
 | Padding, if an unidentified reader had a reference to a page that a truncation dropped, and the file then grew | [Proof](limit-cached-zeros.md) |
-| Zeros after the new end, if the read overlaps a truncation on its mount while an `O_RDWR` descriptor is open | The same for a modified page. For a clean one this is a choice: an attempt to evict it would delay every such truncation of a modified page by a timeout. On ext4, a loop of truncations and writes gave zeros in 17 of 4.3 million reads |
-| A partial file that its own host publishes after a reboot | Intended, as on a local file system |
+| `EIO` from a cached read or a page fault, if another host has truncated the file | [Proof](limit-read-error.md) |
+| The refusal of a rerun on a host that was silent for 10 s since its own last open of the file | [Failure marks](../docs/writers.md#failure-marks) |
+
+Zeros after a truncation on the reader's own mount were accepted until [the daemon detached that page](bugs/truncation-zeroes-page-of-reader.md). `EIO` was accepted after any truncation, also from direct reads, and the refusal after any earlier silence.
 
 ## Open
 

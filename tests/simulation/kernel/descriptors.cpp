@@ -29,11 +29,7 @@ Result<void> take_unseen_write_back_error(File& file) {
 Task<Result<std::shared_ptr<File>>> open_inode(Thread& thread, Inode& inode, int flags) {
   Request request{
       .opcode = Opcode::kOpen, .node = inode.node, .flags = flags & ~(O_CREAT | O_EXCL | O_TRUNC)};
-  // The daemon counts the descriptor before its reply, however late the caller resumes.
-  const bool is_read_write = (flags & O_ACCMODE) == O_RDWR;
-  if (is_read_write) ++inode.read_write_file_count;
   const auto reply = co_await inode.connection.send(thread, std::move(request));
-  if (is_read_write) --inode.read_write_file_count;
   if (!reply) co_return reply.error();
   co_return co_await finish_open(thread, inode, flags, *reply);
 }

@@ -9,15 +9,12 @@ namespace tetherfs::simulation::kernel {
 namespace {
 
 // truncate_inode_partial_folio. `page` must be locked.
-void truncate_page(const Thread& thread, Inode& inode, Page& page, std::uint64_t begin,
-                   std::uint64_t end) {
+void truncate_page(Inode& inode, Page& page, std::uint64_t begin, std::uint64_t end) {
   const std::uint64_t page_offset = page.index * inode.get_page_size();
   const std::uint64_t first = std::max(begin, page_offset) - page_offset;
   const std::uint64_t length = std::min(end - page_offset, inode.get_page_size()) - first;
   if (length < inode.get_page_size()) {
     page.bytes.replace(first, length, length, '\0');
-    if (end == kEndOfFile && !thread.is_daemon() && inode.read_write_file_count > 0)
-      page.is_zeroed_by_application = true;
     return;
   }
   if (end == kEndOfFile) page.size_at_truncation = begin;
@@ -29,7 +26,7 @@ Task<void> lock_and_truncate_page(Thread& thread, Inode& inode, PagePointer page
                                   std::uint64_t begin, std::uint64_t end) {
   co_await lock_page(thread, *page);
   co_await wait_for_page_write_back(thread, *page);
-  if (page->is_attached) truncate_page(thread, inode, *page, begin, end);
+  if (page->is_attached) truncate_page(inode, *page, begin, end);
   unlock_page(*page);
 }
 
@@ -52,7 +49,7 @@ Task<void> truncate_pages(Thread& thread, Inode& inode, std::uint64_t begin, std
        page = find_whole_page(page->index + 1)) {
     co_await thread.allow_preemption(PreemptionPoint::kEvictionStep);
     if (page->is_attached && !page->is_locked && !page->is_under_write_back)
-      truncate_page(thread, inode, *page, begin, end);
+      truncate_page(inode, *page, begin, end);
   }
   for (const std::uint64_t offset : {begin, end}) {
     if (offset == kEndOfFile || offset % page_size == 0) continue;

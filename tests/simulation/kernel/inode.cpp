@@ -43,13 +43,10 @@ File::File(std::shared_ptr<Inode> file_inode, int open_flags, const Reply& reply
       descriptor(reply.descriptor),
       uses_direct_io(reply.uses_direct_io),
       skips_flush(reply.skips_flush),
-      seen_write_back_error_count(inode->write_back_error_count) {
-  if ((flags & O_ACCMODE) == O_RDWR) ++inode->read_write_file_count;
-}
+      seen_write_back_error_count(inode->write_back_error_count) {}
 
 // The request keeps a reference to the inode, so FORGET follows its reply.
 File::~File() {
-  if ((flags & O_ACCMODE) == O_RDWR) --inode->read_write_file_count;
   inode->connection.send_in_background(nullptr, make_request(Opcode::kRelease),
                                        [reference = inode](const Result<Reply>&) {});
 }

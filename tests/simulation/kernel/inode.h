@@ -38,7 +38,6 @@ struct Page {
 
   // The remaining fields are not kernel state. They explain the zeros that a reader gets.
   std::optional<std::uint64_t> size_at_truncation;  // At which a truncation removed the page.
-  bool is_zeroed_by_application = false;  // Through a truncation, with an O_RDWR descriptor open.
 };
 using PagePointer = std::shared_ptr<Page>;
 
@@ -78,7 +77,6 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool is_size_unstable = false;  // FUSE_I_SIZE_UNSTABLE.
   InodeLock lock;
   std::map<std::uint64_t, PagePointer> pages;
-  std::uint64_t read_write_file_count = 0;
   std::uint64_t mapping_count = 0;  // Gives each mapping its id.
 
   std::vector<std::weak_ptr<File>> mapped_writable_files;  // write_files.

@@ -120,7 +120,6 @@ Task<Result<ReadResult>> read_pages(Thread& thread, File& file, std::uint64_t of
     for (const PagePointer& page : *batch) {
       const std::uint64_t copy_end = std::min({end_offset, size, (page->index + 1) * page_size});
       if (offset >= copy_end) break;
-      if (page->is_zeroed_by_application) result.has_crossed_local_truncation = true;
       result.data.append(page->bytes, offset % page_size, copy_end - offset);
       offset = copy_end;
     }

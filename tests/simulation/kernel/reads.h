@@ -10,7 +10,6 @@ struct ReadResult {
   // The remaining fields are not visible to the caller. Each tells what happened to a page while
   // the reader had a reference to it.
   bool has_crossed_truncation_and_growth = false;  // It was dropped, and the size then rose.
-  bool has_crossed_local_truncation = false;       // See Page::is_zeroed_by_application.
 };
 
 // fuse_file_read_iter.

@@ -117,7 +117,7 @@ Task<void> LogScenario::follow_file(Application application) {
 Task<void> LogScenario::truncate_file(Application application) {
   ++started_truncation_count_;
   ++running_truncation_count_;
-  record_truncation();
+  record_truncation(application);
   const auto file = co_await application.open_file(get_name(), O_WRONLY | O_CREAT | O_TRUNC);
   if (!check_status(application, "truncating_open", file)) co_return;
   --running_truncation_count_;

@@ -86,13 +86,14 @@ Task<void> PublicationScenario::write_file(Application application, Output& outp
       file.mapper_opens.empty() ? opened_at : *file.mapper_opens.begin();
   file = {.suffix = file.suffix,
           .mapper_opens = std::move(file.mapper_opens),
-          .writer_host_indexes = std::move(file.writer_host_indexes),
+          .open_times = std::move(file.open_times),
+          .host_index = application.get_host_index(),
           .content = generate_data(random.generate_between<std::uint64_t>(1, 4 * get_page_size())),
           .opened_at = opened_at,
           .first_open_at = first_open_at,
           .is_truncating = true,
           .is_writing = true};
-  file.writer_host_indexes.push_back(application.get_host_index());
+  file.open_times[file.host_index] = get_fault_log().get_time();
   absl::Cleanup finish_writing = [&file] { file.is_writing = false; };
   const bool uses_mapping = random.generate_bool(0.4);
   if (uses_mapping) file.mapper_opens.insert(opened_at);
@@ -177,8 +178,11 @@ Task<void> PublicationScenario::publish_output(Application application, Output& 
   };
   const auto may_have_failure_mark = [&](const OutputFile& file) {
     const std::size_t host_index = application.get_host_index();
-    return may_be_revoked(application) && file.writer_host_indexes.back() != host_index &&
-           std::ranges::count(file.writer_host_indexes, host_index) > 0;
+    const auto open_time = file.open_times.find(host_index);
+    return status.has_error(Error::kWriteLost) && file.host_index != host_index &&
+           open_time != file.open_times.end() &&
+           get_fault_log().may_be_revoked(host_index,
+                                          {open_time->second, get_fault_log().get_time()});
   };
   if (is_closed && std::ranges::all_of(output.files, follows_faults) &&
       std::ranges::none_of(output.files, may_have_failure_mark)) {

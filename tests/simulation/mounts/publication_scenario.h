@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -15,7 +16,8 @@ namespace tetherfs::simulation::mounts {
 // A published file must have every byte that its last writer had written when the call began, even
 // if that writer's daemon has been killed, and no byte of an earlier writer. The call may refuse an
 // output only if one of its files is open or has failed, or if a host has had a fault since the
-// file's last open. It may also refuse a revoked writer's host the output of another host's rerun.
+// file's last open. It may also refuse the output of another host's rerun to a host that
+// may have been revoked since its own last open of the file.
 class PublicationScenario final : public Scenario {
  public:
   using Scenario::Scenario;
@@ -29,8 +31,9 @@ class PublicationScenario final : public Scenario {
     // The opens of the writers that use a mapping and have not yet closed it. A store that
     // one of them loses may follow a later truncation, and marks the file.
     std::set<EventIndex> mapper_opens{};
-    std::vector<std::size_t> writer_host_indexes{};  // Of all writers, in order.
+    std::map<std::size_t, Duration> open_times{};  // By host, that of its last writer.
     // The remaining fields are those of the last writer.
+    std::size_t host_index = 0;
     std::string content{};
     EventIndex opened_at = 0;
     EventIndex first_open_at = 0;  // Also of `mapper_opens` at that time.

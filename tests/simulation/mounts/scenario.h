@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -56,10 +57,6 @@ class Scenario {
   [[nodiscard]] std::uint64_t get_page_size() const { return environment_.page_size; }
   [[nodiscard]] bool are_faults_active() const { return environment_.are_faults_active; }
   [[nodiscard]] FaultLog& get_fault_log() const { return environment_.fault_log; }
-  [[nodiscard]] bool may_be_revoked(const Application& application) const {
-    return get_fault_log().may_be_revoked(application.get_host_index(),
-                                          {start_time_, get_fault_log().get_time()});
-  }
   [[nodiscard]] EventIndex record_event() const { return ++environment_.event_count; }
   [[nodiscard]] EventIndex get_last_host_fault() const { return environment_.last_host_fault_at; }
   void record_unstored_write(const Application& application) const {
@@ -77,16 +74,20 @@ class Scenario {
     return result.has_value();
   }
   // For a call that may fill pages. Rule K5 fails a READ if the kernel does not accept a smaller
-  // size in time, which requires that the file has been truncated.
+  // size in time, which requires that another host has truncated the file.
   template <typename T>
   bool check_read_status(const Application& application, std::string_view call_name,
                          const Result<T>& result) {
-    if (!result.has_error(Error::kUnavailable) || !is_truncated_)
+    if (!result.has_error(Error::kUnavailable) || call_name == "direct_read" ||
+        truncating_host_indexes_.size() ==
+            truncating_host_indexes_.count(application.get_host_index()))
       return check_status(application, call_name, result);
     count_refusal(call_name);
     return false;
   }
-  void record_truncation() { is_truncated_ = true; }
+  void record_truncation(const Application& application) {
+    truncating_host_indexes_.insert(application.get_host_index());
+  }
   // For an error that the scenario expects, and that has no effect.
   void count_refusal(std::string_view call_name);
   void report_violation(const Application& application, std::string_view message);
@@ -112,7 +113,7 @@ class Scenario {
   const std::string name_;
   const Duration start_time_;
   Duration phase_start_time_;
-  bool is_truncated_ = false;
+  std::set<std::size_t> truncating_host_indexes_;
   std::optional<std::string> first_violation_;
   std::vector<CallError> errors_;
 };

@@ -70,7 +70,7 @@ Task<void> SharedFileScenario::truncate_file(Descriptor& descriptor) {
                 .has_barrier = descriptor.application.is_identified(),
                 .content = history_.get_content()};
   change.content.resize(size);
-  record_truncation();
+  record_truncation(descriptor.application);
   co_await run_change(descriptor, "truncate", std::move(change), Storage::kImmediate,
                       descriptor.application.truncate_file(*descriptor.file, size));
 }
