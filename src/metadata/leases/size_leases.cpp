@@ -50,7 +50,8 @@ SizeLeases::Admission::Admission(SizeLeases& owner, const proto::Request& reques
     lease_key_ = owner.add_lease(file, request.size_lease());
     is_refused_ = !lease_key_;
   }
-  if (!request.has_mutation()) return;
+  // The retry of an applied mutation changes nothing, and a later lease may wait for its reply.
+  if (!request.has_mutation() || owner.state_.sessions.find_reply(request.mutation().id())) return;
   change_key_ = {file, ++owner.sequence_};
   owner.changes_[*change_key_] = {.client = request.size_lease().client(),
                                   .is_truncation = request.mutation().has_set_attributes()};

@@ -108,6 +108,16 @@ TEST_F(SizeLeaseTest, RepeatedTruncationDoesNotWaitForItsOwnLease) {
   EXPECT_FALSE(is_waiting(repetition));
 }
 
+TEST_F(SizeLeaseTest, RetryOfAnAppliedTruncationDoesNotWaitForALaterLease) {
+  const proto::Request truncation = add_lease(make_truncation(1));
+  ASSERT_TRUE(send(truncation));
+  const Call& later_truncation = start(add_lease(make_truncation(), kOtherHolder));
+  ASSERT_TRUE(is_waiting(later_truncation));
+  EXPECT_FALSE(is_waiting(start(truncation)));
+  release_lease();
+  EXPECT_FALSE(is_waiting(later_truncation));
+}
+
 TEST_F(SizeLeaseTest, LeadershipTransferWaitsForTheRelease) {
   Partition& partition = *partitions_[to_underlying(get_partition(file_))];
   ASSERT_TRUE(send(make_lease_request()));
