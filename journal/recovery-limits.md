@@ -104,10 +104,10 @@ Server 1 is cut off from all others. A client with key K connects to it.
 | A | The other servers are destroyed |
 | B | The other servers revoke K |
 
-In A, server 1 must accept an admin's K, or nobody could run `status` and `force-recovery`. (For a client's key there is only a [failed attempt](bugs/cut-off-server-accepts-revoked-key.md).) It has the same disk and messages in B. A key that
+In A, server 1 must accept an admin's K, or nobody could run `status` and `force-recovery`. (A client's key [needs a lease](bugs/cut-off-server-accepts-revoked-key.md).) It has the same disk and messages in B. A key that
 expires unless the control group renews it would fail A instead. In B the holder of K gets only the map, the status and chunks whose ids it
 already has, because everything else needs a majority. `key revoke` names each server that has not confirmed it.
 
 The same holds if every disk and every `server.backup` returns to a time before the revocation: all servers then equal those of a run without it.
 That run may also not have added a server, so its id is issued again. Another copy of the revocations only moves the argument to the restore of that
-copy. `KnownIssueServerTest`, `KnownIssueRevocationTest` and `KnownIssueRestoreTest` show the cases.
+copy. `KnownIssueMissedRevocationTest`, `KnownIssueRevocationTest` and `KnownIssueRestoreTest` show the cases.

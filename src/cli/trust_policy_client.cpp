@@ -4,16 +4,47 @@
 #include <thread>
 #include <utility>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/cluster_health.h"
 #include "cli/membership.h"
 #include "cli/options.h"
+#include "control/trust_policy.h"
+#include "protocol/cluster_map.h"
 
 namespace tetherfs::cli {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{100};
+// Covers a difference in the rates of the clocks.
+constexpr std::chrono::seconds kTrustLeaseMargin{1};
+
+std::set<std::uint32_t> list_silent_servers(const ClusterHealth& health) {
+  std::set<std::uint32_t> ids;
+  for (const ServerHealth& server : health.servers) {
+    if (server.error) ids.insert(server.info.id());
+  }
+  return ids;
+}
+
+// The other servers of `health` have stored a revocation. Returns once the silent ones have either
+// learned it or lost their trust leases.
+void wait_for_silent_servers(const ClusterHealth& health) {
+  const std::set<std::uint32_t> ids = list_silent_servers(health);
+  if (ids.empty()) return;
+  const std::string names = fmt::format("server {}", fmt::join(ids, " and server "));
+  if (protocol::has_majority_of_any_group(*health.map, ids)) {
+    throw UnavailableError(fmt::format(
+        "the revocation is stored, but {} did not confirm it and may still accept the key; repeat "
+        "the command when every group has its majority",
+        names));
+  }
+  constexpr std::chrono::seconds kWaitTime = control::kTrustLeaseDuration + kTrustLeaseMargin;
+  print_error(fmt::format(
+      "{} did not confirm the change; waiting {} s, until a cut-off server refuses client keys",
+      names, kWaitTime.count()));
+  std::this_thread::sleep_for(kWaitTime);
+}
 
 }  // namespace
 
@@ -73,7 +104,9 @@ void TrustPolicyClient::require_clients_to_trust_authority(
 void TrustPolicyClient::add_authority(const runtime::Certificate& authority) const {
   proto::Request request;
   request.mutable_add_trust_policy()->add_authorities(authority.encode_pem());
-  wait_for_servers(call_control_group(std::move(request)).version());
+  const ClusterHealth health = wait_for_servers(call_control_group(std::move(request)).version());
+  for (const std::uint32_t server : list_silent_servers(health))
+    print_error(fmt::format("warning: server {} did not confirm the change", server));
 }
 
 void TrustPolicyClient::revoke_keys(const runtime::KeyAuthority& authority,
@@ -81,7 +114,7 @@ void TrustPolicyClient::revoke_keys(const runtime::KeyAuthority& authority,
   proto::Request request;
   proto::TrustPolicy& policy = *request.mutable_add_trust_policy();
   for (const runtime::KeyId key : keys) policy.add_revoked_keys(to_underlying(key));
-  wait_for_servers(call_control_group(std::move(request)).version());
+  wait_for_silent_servers(wait_for_servers(call_control_group(std::move(request)).version()));
   for (const runtime::KeyId key : keys) authority.record_revocation(key);
 }
 
@@ -90,7 +123,7 @@ proto::ClusterMap TrustPolicyClient::call_control_group(proto::Request request) 
   return cli::call_control_group(config_, std::move(request), timeout_seconds).cluster_map();
 }
 
-void TrustPolicyClient::wait_for_servers(std::uint64_t map_version) const {
+ClusterHealth TrustPolicyClient::wait_for_servers(std::uint64_t map_version) const {
   const auto is_behind = [map_version](const ServerHealth& server) {
     return !server.error && server.status.map_version() < map_version;
   };
@@ -104,10 +137,7 @@ void TrustPolicyClient::wait_for_servers(std::uint64_t map_version) const {
     std::this_thread::sleep_for(kPollInterval);
     health = collect_cluster_health(config_);
   }
-  for (const ServerHealth& server : health.servers) {
-    if (!server.error) continue;
-    print_error(fmt::format("warning: server {} did not confirm the change", server.info.id()));
-  }
+  return health;
 }
 
 }  // namespace tetherfs::cli

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/cluster_health.h"
 #include "client/config.h"
 #include "protocol/cluster.pb.h"
 #include "runtime/tls/certificate.h"
@@ -28,15 +29,16 @@ class TrustPolicyClient {
   // Call before issuing a server's key, which a client key from an earlier authority would refuse.
   void require_clients_to_trust_authority(const runtime::KeyAuthority& authority) const;
 
-  // Both return once every server that answers enforces the change. They warn of the other servers,
-  // which learn it when they next reach the control group.
+  // Returns once every server that answers trusts `authority`, and warns of the other servers.
   void add_authority(const runtime::Certificate& authority) const;
+  // Returns once every server refuses `keys`, or has lost its trust lease.
   void revoke_keys(const runtime::KeyAuthority& authority,
                    const std::vector<runtime::KeyId>& keys) const;
 
  private:
   [[nodiscard]] proto::ClusterMap call_control_group(proto::Request request) const;
-  void wait_for_servers(std::uint64_t map_version) const;
+  // Returns once every server that answers has that map.
+  [[nodiscard]] ClusterHealth wait_for_servers(std::uint64_t map_version) const;
 
   client::ClientConfig config_;
   runtime::Duration timeout_;

@@ -25,6 +25,7 @@ void merge_status(const proto::ShardStatus& shard, proto::ShardStatus& total) {
   total.set_is_recovering(shard.is_recovering() || total.is_recovering());
   total.set_loop_delay_percent(std::max(shard.loop_delay_percent(), total.loop_delay_percent()));
   if (shard.has_unregistered_writers()) total.set_has_unregistered_writers(true);
+  if (shard.inventory_id() != 0) total.set_inventory_id(shard.inventory_id());
   if (shard.is_disk_stalled()) total.set_is_disk_stalled(true);
   if (shard.has_chunk_repair())
     protocol::add_progress(shard.chunk_repair(), *total.mutable_chunk_repair());
@@ -180,6 +181,17 @@ bool ClusterHealth::is_fully_replicated() const {
          std::ranges::all_of(servers, [](const auto& server) {
            return server.lost_chunk_count == 0 && !server.status.has_store_corruption();
          });
+}
+
+bool ClusterHealth::awaits_fragment_listing(const GroupHealth& group) const {
+  const auto is_outdated = [this](const proto::CodingStatus::ListedInventory& listed) {
+    const ServerHealth* server = find_server(ServerId{listed.server()});
+    // A server of an earlier release reports no id.
+    return server != nullptr && server->status.inventory_id() != 0 &&
+           server->status.inventory_id() != listed.inventory_id();
+  };
+  return group.leader &&
+         std::ranges::any_of(group.leader->coding().listed_inventories(), is_outdated);
 }
 
 bool ClusterHealth::is_awaiting_election() const {

@@ -98,6 +98,9 @@ struct ClusterHealth {
   // Gives each such group its state of the `earlier` poll, if it was available then.
   void keep_recent_leaders(const ClusterHealth& earlier);
   // Returns null if the map has no such server.
+  // True until the leader has compared its catalog with the current files of each server that
+  // answers. Until then, lacks_fragments may be false although a disk is empty.
+  [[nodiscard]] bool awaits_fragment_listing(const GroupHealth& group) const;
   [[nodiscard]] const ServerHealth* find_server(ServerId id) const;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 #include "protocol/cluster.pb.h"
 #include "tetherfs/result.h"
 
@@ -8,6 +10,9 @@ namespace tetherfs::control {
 // These bound the size of the map, which every client fetches.
 inline constexpr int kMaxAuthorityCount = 64;
 inline constexpr int kMaxRevokedKeyCount = 16384;
+
+// A server that is cut off serves clients for this long. See server/trust_lease.h.
+inline constexpr std::chrono::seconds kTrustLeaseDuration(40);
 
 // Adds what is new in `addition` to the trust policy of `map`, and then raises its version. Changes
 // nothing on an error: Error::kNoSpace above a limit, Error::kInvalidArgument for an oversized

@@ -36,6 +36,18 @@ std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& m
   return groups;
 }
 
+bool has_majority_of_any_group(const proto::ClusterMap& map,
+                               const std::set<std::uint32_t>& servers) {
+  const auto has_majority = [&](const auto& voters) {
+    const auto is_included = [&](std::uint32_t voter) { return servers.contains(voter); };
+    return 2 * std::ranges::count_if(voters, is_included) > std::ssize(voters);
+  };
+  return std::ranges::any_of(list_groups(map), [&](const proto::GroupPlacement* group) {
+    return has_majority(group->servers()) ||
+           (group->has_move() && has_majority(get_target_servers(*group)));
+  });
+}
+
 bool lacks_groups_of(const proto::ClusterMap& map, const proto::ClusterMap& other) {
   return map.partitions_size() < other.partitions_size() ||
          map.chunk_groups_size() < other.chunk_groups_size();

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -22,6 +24,10 @@ inline constexpr std::chrono::seconds kDefaultLockLeasePeriod{15};
 
 // Returns every group in ascending order: the partitions, the control group, the chunk groups.
 [[nodiscard]] std::vector<const proto::GroupPlacement*> list_groups(const proto::ClusterMap& map);
+
+// True if `servers` has a majority of some group's voters, before or after its pending move.
+[[nodiscard]] bool has_majority_of_any_group(const proto::ClusterMap& map,
+                                             const std::set<std::uint32_t>& servers);
 
 // True if `other` has a group that `map` lacks. For a later map, that takes a forced recovery.
 [[nodiscard]] bool lacks_groups_of(const proto::ClusterMap& map, const proto::ClusterMap& other);

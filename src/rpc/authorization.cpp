@@ -141,6 +141,26 @@ bool is_authorized(const runtime::Principal& sender, const Request& request) {
          (!sender.is_read_only || is_permitted_read_only(request));
 }
 
+bool is_permitted_without_trust_lease(const runtime::Principal& sender, const Request& request) {
+  // A forced recovery needs these keys on a server that reaches no other.
+  if (get_privilege(sender) >= Privilege::kAdmin) return true;
+  switch (request.body_case()) {
+    // They diagnose an outage, and return no names or file data.
+    case Request::kGetClusterMap:
+    case Request::kGetShardStatus:
+    // A leader would take a refusal for the client's crash, and end its locks, open files or
+    // registrations.
+    case Request::kRenewLease:
+    case Request::kReportOpen:
+    case Request::kReportOpenBatch:
+    case Request::kPollWriterCallbacks:
+    case Request::kWatchSizes:
+      return true;
+    default:
+      return false;
+  }
+}
+
 void apply_key_restrictions(const runtime::Principal& sender, Request& request) {
   if (sender.role == runtime::Role::kServer) return;
   if (sender.squashes_root) squash_root(request);

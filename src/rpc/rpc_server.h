@@ -48,6 +48,10 @@ class InboundHandler {
   // get_cluster_map, get_shard_status, offer_chunks and restore_chunk.
   [[nodiscard]] virtual bool is_server_removed(ServerId /*server*/) const { return false; }
 
+  // While this is false, a client's key may have been revoked. The handler then receives only the
+  // requests for which is_permitted_without_trust_lease is true.
+  [[nodiscard]] virtual bool is_trust_current(runtime::MonotonicTime /*now*/) const { return true; }
+
   // While this is true, a client from before protocol::Feature::kRegisteredWriters can only read.
   [[nodiscard]] virtual bool refuses_unregistered_writers() const { return false; }
 };

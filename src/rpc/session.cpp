@@ -244,6 +244,10 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   }
   highest_call_id_ = call_id;
   if (!is_authorized(peer_, request)) return send_error(call_id, Error::kNotPermitted);
+  if (!server_.handler_.is_trust_current(frame_time_) &&
+      !is_permitted_without_trust_lease(peer_, request)) {
+    return send_error(call_id, Error::kNotLeader);
+  }
   if (is_unregistered_writer_ && !limit_unregistered_writer(request))
     return send_error(call_id, Error::kNotPermitted);
   // The sender may be forwarding for a client, which retries at another server after this error.

@@ -64,6 +64,7 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       disk_state_,
       executors_,
       batch_renewals_,
+      trust_lease_,
       std::bind_front(&Server::send_notifications, this),
       [this](ShardIndex shard) -> rpc::ShardRelay& { return shards_[shard]->get_relay(); },
       std::bind_front(&Server::adopt_cluster_map, this)};

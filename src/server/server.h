@@ -24,6 +24,7 @@
 #include "server/relay/batch_renewal_cache.h"
 #include "server/relay/offload_policy.h"
 #include "server/space/disk_executors.h"
+#include "server/trust_lease.h"
 #include "storage/log/write_ahead_log.h"
 #include "storage/row_store.h"
 #include "storage/store/key_value_store.h"
@@ -139,6 +140,7 @@ class Server {
   replication::SnapshotLimiters snapshot_limiters_;
   chunk::FetchWindow fetch_window_;
   BatchRenewalCache batch_renewals_;
+  TrustLease trust_lease_;
   // These two are used only on the log's executor.
   std::uint64_t stored_map_version_;
   proto::History stored_history_;

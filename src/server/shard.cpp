@@ -72,9 +72,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                     {.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
                     router_, options.bulk_pool),
       transfer_loop_(runtime.shards[identity.endpoint.shard].transfer_loop != nullptr
-                         ? std::make_unique<TransferLoop>(runtime.shards[identity.endpoint.shard],
-                                                          identity, shared.find_relay,
-                                                          router_.get_cluster_map(), options)
+                         ? std::make_unique<TransferLoop>(
+                               runtime.shards[identity.endpoint.shard], identity, shared.find_relay,
+                               shared.trust_lease, router_.get_cluster_map(), options)
                          : nullptr),
       dispatcher_(loop_, pool_, router_, identity, options.forward_timeout,
                   OffloadPolicy(loop_, shared.request_counts, identity.endpoint.shard,
@@ -141,6 +141,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   if (identity.endpoint.shard == 0) {
     tasks_.spawn(watch_disks(loop_, shared.disks, runtime));
     tasks_.spawn(watch_cluster_map(loop_, router_, identity.endpoint.server));
+    tasks_.spawn(shared.trust_lease.renew_periodically(
+        {loop_, pool_, router_, cluster_map_, identity.endpoint.server}));
     if (runtime.is_store_verifiable) {
       tasks_.spawn(
           restart_after_latent_corruption(loop_, pool_, router_, identity.endpoint.server));
@@ -399,6 +401,8 @@ proto::ShardStatus Shard::get_status() const {
   status.set_is_recovering(shared_.disk_state.is_old());
   *status.mutable_disk_space() = runtime_.get_disk_space();
   disk_maintenance_.fill_status(status);
+  if (replicas_.is_on_shard(kFirstChunkGroup))
+    status.set_inventory_id(fragments_.get_inventory_id());
   status.set_last_recovery_term(runtime_.backup.last_recovery_term());
   *status.mutable_backup_history_ids() = runtime_.backup.history_ids();
   *status.mutable_history() = cluster_map_.history();

@@ -49,6 +49,7 @@ struct SharedServices {
   DiskStateFile& disk_state;
   const DiskExecutors& executors;
   BatchRenewalCache& batch_renewals;
+  TrustLease& trust_lease;
   NotificationRouter::ShardSender send_notifications;
   rpc::ShardRelay::RelayFinder find_relay;
   // Stores a map that a shard has learned and passes it to every shard, if it is the newest.
@@ -67,6 +68,9 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   Task<proto::Response> handle_request(proto::Request& request) override;
   [[nodiscard]] bool handle_peer_batch(rpc::Endpoint sender, std::string_view payload) override;
   [[nodiscard]] bool is_server_removed(ServerId server) const override;
+  [[nodiscard]] bool is_trust_current(runtime::MonotonicTime now) const override {
+    return shared_.trust_lease.is_valid(now);
+  }
   [[nodiscard]] bool refuses_unregistered_writers() const override;
   [[nodiscard]] std::vector<ServerId> list_silent_servers() const override {
     return pool_.list_silent_servers();

@@ -7,9 +7,10 @@
 namespace tetherfs::server {
 
 TransferLoop::TransferLoop(const ShardRuntime& shard, const rpc::ServerIdentity& identity,
-                           rpc::ShardRelay::RelayFinder find_relay,
+                           rpc::ShardRelay::RelayFinder find_relay, const TrustLease& trust_lease,
                            rpc::SharedClusterMap cluster_map, const ServerOptions& options)
     : loop_(*shard.transfer_loop),
+      trust_lease_(trust_lease),
       shard_count_(identity.shard_count),
       identity_{.file_system_id = identity.file_system_id, .endpoint = identity.endpoint},
       cluster_map_(std::move(cluster_map)),

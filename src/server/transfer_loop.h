@@ -20,8 +20,8 @@ class TransferLoop final : private rpc::InboundHandler {
  public:
   // `shard` has a transfer loop.
   TransferLoop(const ShardRuntime& shard, const rpc::ServerIdentity& identity,
-               rpc::ShardRelay::RelayFinder find_relay, rpc::SharedClusterMap cluster_map,
-               const ServerOptions& options);
+               rpc::ShardRelay::RelayFinder find_relay, const TrustLease& trust_lease,
+               rpc::SharedClusterMap cluster_map, const ServerOptions& options);
 
   // As ClusterChunkClient::call_replica. The caller may only read the body of `request` from now
   // on.
@@ -38,9 +38,13 @@ class TransferLoop final : private rpc::InboundHandler {
     return false;
   }
   [[nodiscard]] bool is_server_removed(ServerId server) const override;
+  [[nodiscard]] bool is_trust_current(runtime::MonotonicTime now) const override {
+    return trust_lease_.is_valid(now);
+  }
   [[nodiscard]] std::uint64_t get_map_version() const override { return cluster_map_->version(); }
 
   runtime::EventLoop& loop_;
+  const TrustLease& trust_lease_;
   std::uint32_t shard_count_;
   rpc::Identity identity_;
   rpc::SharedClusterMap cluster_map_;  // The stored one. That of `router_` may be newer.

@@ -95,6 +95,18 @@ bool FragmentReconciler::is_pending(const OnlineDisk& disk) const {
          !state->second.released_keys.empty() || state->second.task.get_task_count() > 0;
 }
 
+std::map<ServerId, std::uint64_t> FragmentReconciler::get_listed_inventory_ids() const {
+  std::map<ServerId, std::uint64_t> ids;
+  for (const auto& [address, count] : group_.stripes.get_fragment_counts()) {
+    if (address == kCorruptFragments) continue;
+    const auto state = disks_.find(address);
+    const std::uint64_t id = state == disks_.end() ? 0 : state->second.listed_inventory_id;
+    std::uint64_t& common_id = ids.try_emplace(address.server, id).first->second;
+    if (common_id != id) common_id = 0;
+  }
+  return ids;
+}
+
 std::uint32_t FragmentReconciler::count_pending_disks() const {
   return std::ranges::count_if(group_.shard.cluster_disks.list_online_disks(),
                                [this](const OnlineDisk& disk) { return is_pending(disk); });
@@ -153,6 +165,7 @@ Task<void> FragmentReconciler::reconcile_disk(OnlineDisk disk) {
     ++active_listing_count_;
     status = co_await compare_files(disk.address);
     --active_listing_count_;
+    if (status) state.listed_inventory_id = disk.inventory_id;
   }
   if (status) status = co_await delete_released_files(disk.address);
   if (status) {

@@ -52,6 +52,8 @@ class FragmentReconciler {
   // As CodingStatus.degraded_servers.
   [[nodiscard]] std::set<ServerId> list_degraded_servers() const;
 
+  // As CodingStatus.listed_inventories.
+  [[nodiscard]] std::map<ServerId, std::uint64_t> get_listed_inventory_ids() const;
   // Returns how many online disks await a listing or a deletion.
   [[nodiscard]] std::uint32_t count_pending_disks() const;
   // As CodingStatus.retained_fragment_count.
@@ -69,6 +71,7 @@ class FragmentReconciler {
 
   struct DiskState {
     std::optional<ListingVersion> listing_version;
+    std::uint64_t listed_inventory_id = 0;  // Of the last listing that has finished.
     // With a log index at which each was no longer listed. That entry may not exist yet.
     absl::btree_map<ChunkKey, LogIndex> released_keys;
     std::uint64_t completed_request_count = 0;

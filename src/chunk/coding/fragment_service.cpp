@@ -104,7 +104,7 @@ Task<Result<void>> read_fragment(FragmentDirectory directory, const ReadFragment
   const bool is_cached =
       request.purpose() == ReadFragmentRequest::CLIENT && shard.read_history.record_read(range);
   DiskCall call = directory.make_call(Queue::kRead);
-  call.fails_on_stall = true;
+  call.is_directory_stalled = &shard.is_data_directory_stalled;
   Result<ChunkFileRead> read = co_await call_disk(call, [range, is_cached](runtime::Disk& files) {
     return read_chunk_file(files, range, is_cached ? CacheMode::kUse : CacheMode::kBypass);
   });
@@ -201,7 +201,7 @@ Task<Result<void>> FragmentService::run_operation(proto::Request& request,
 
 proto::GetDisksReply FragmentService::report_disks() const {
   proto::GetDisksReply reply;
-  reply.set_inventory_id(start_id_ + shard_.disks.get_generation());
+  reply.set_inventory_id(get_inventory_id());
   proto::ShardStatus status;
   shard_.disks.fill_status(shard_.cluster_map, shard_.server, status);
   *reply.mutable_disks() = std::move(*status.mutable_disks());

@@ -19,6 +19,10 @@ class FragmentService {
   // Answers a fragment, read_fragment or get_disks request, and takes its data. `request` is
   // untrusted, and must outlive the Task.
   Task<proto::Response> handle_request(proto::Request& request);
+  // As in GetDisksReply.
+  [[nodiscard]] std::uint64_t get_inventory_id() const {
+    return start_id_ + shard_.disks.get_generation();
+  }
 
  private:
   Task<Result<void>> run_operation(proto::Request& request, proto::Response& response);

@@ -178,6 +178,11 @@ void StripeManager::fill_status(proto::ReplicaStatus& status) const {
   coding.set_lacks_conversion_targets(leader_tasks_->converter.lacks_targets());
   for (const ServerId server : reconciler.list_degraded_servers())
     coding.add_degraded_servers(to_underlying(server));
+  for (const auto [server, inventory_id] : reconciler.get_listed_inventory_ids()) {
+    auto& listed = *coding.add_listed_inventories();
+    listed.set_server(to_underlying(server));
+    listed.set_inventory_id(inventory_id);
+  }
   leader_tasks_->repairer.fill_status(coding);
 }
 

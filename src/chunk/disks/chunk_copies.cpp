@@ -196,7 +196,7 @@ Task<Result<ChunkFileRead>> read_copy(LocalChunk chunk, proto::ReadChunkRequest 
   bool has_skipped_disk = false;
   for (DataDisk* disk : rank_disks(chunk)) {
     DiskCall call = make_call(chunk, *disk, Queue::kRead);
-    call.fails_on_stall = true;
+    call.is_directory_stalled = &chunk.shard.is_data_directory_stalled;
     Result<ChunkFileRead> read =
         co_await call_disk(call, [range, cache_mode](runtime::Disk& directory) {
           return read_chunk_file(directory, range, cache_mode);

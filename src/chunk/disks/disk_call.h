@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <type_traits>
 #include <utility>
 
@@ -19,7 +20,14 @@ struct DiskCall {
   DataDisk::Queue queue;
   FileKind file_kind = FileKind::kChunk;
   DataDisk::DirectoryMode directory_mode = DataDisk::DirectoryMode::kOpen;
-  bool fails_on_stall = false;  // With Error::kUnavailable. Only for a call without effects.
+  // If set, a stall fails the call with Error::kUnavailable, so it must have no effects. This is
+  // ShardContext::is_data_directory_stalled, which covers the built-in disk.
+  const std::function<bool()>* is_directory_stalled = nullptr;
+
+  [[nodiscard]] bool fails_on_stall() const { return is_directory_stalled != nullptr; }
+  [[nodiscard]] bool is_stalled() const {
+    return disk.is_stalled() || (disk.is_builtin() && (*is_directory_stalled)());
+  }
 };
 
 namespace detail {
@@ -28,7 +36,7 @@ template <typename Outcome>
 Task<void> abandon_blocked_call(DiskCall call, runtime::Promise<Outcome> promise) {
   do {
     co_await runtime::sleep_for(call.loop, kDiskTickInterval);
-  } while (!call.disk.is_detached() && !(call.fails_on_stall && call.disk.is_stalled()));
+  } while (!call.disk.is_detached() && !(call.fails_on_stall() && call.is_stalled()));
   promise.set_value(call.disk.is_detached() ? Error::kNotFound : Error::kUnavailable);
 }
 
@@ -40,7 +48,7 @@ Task<void> abandon_blocked_call(DiskCall call, runtime::Promise<Outcome> promise
 template <typename Function, typename Outcome = std::invoke_result_t<Function, runtime::Disk&>>
 Task<Outcome> call_disk(DiskCall call, Function function) {
   if (call.disk.is_detached()) co_return Error::kNotFound;
-  if (call.fails_on_stall && call.disk.is_stalled()) co_return Error::kUnavailable;
+  if (call.fails_on_stall() && call.disk.is_stalled()) co_return Error::kUnavailable;
   const runtime::Promise<Outcome> promise(call.loop);
   call.disk.post_callback(call.queue,
                           [call, promise = promise, function = std::move(function)]() mutable {
@@ -52,7 +60,8 @@ Task<Outcome> call_disk(DiskCall call, Function function) {
                             storage::post_result(call.loop, std::move(promise), std::move(outcome));
                           });
   runtime::TaskScope watchdog;
-  if (!call.disk.is_builtin()) watchdog.spawn(detail::abandon_blocked_call(call, promise));
+  if (!call.disk.is_builtin() || call.fails_on_stall())
+    watchdog.spawn(detail::abandon_blocked_call(call, promise));
   co_return co_await promise.get_future();
 }
 

@@ -214,7 +214,12 @@ std::string describe_progress(const ClusterHealth& health) {
   });
   if (health.groups.empty()) return "no server supplied the cluster map";
   if (health.has_pending_feature_version()) return "the feature version is pending";
-  if (degraded_count == 0 && changing_count == 0 && count_moves(health) == 0) return "";
+  if (degraded_count == 0 && changing_count == 0 && count_moves(health) == 0) {
+    const auto unlisted_count = std::ranges::count_if(
+        health.groups, std::bind_front(&ClusterHealth::awaits_fragment_listing, &health));
+    if (unlisted_count == 0) return "";
+    return fmt::format("{} groups are comparing their fragments with the disks", unlisted_count);
+  }
   if (std::string shortage = describe_space_shortage(health); !shortage.empty()) return shortage;
   return fmt::format(
       "{} groups lack a replica or a fragment, {} moves are in progress, {} servers are joining or "

@@ -1,10 +1,12 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <optional>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/security/key_commands.h"
 #include "cluster/server/linearizability_load.h"
@@ -211,19 +213,84 @@ TEST(KeyRevocationTest, ServerThatWasDownLearnsTheRevocationAndKeepsIt) {
   EXPECT_THAT(get_root_handle(config, 3), has_failure(1, "has been revoked"));
 }
 
-TEST(KeyRevocationTest, KeyThatARestoredAuthorityLacksIsRevoked) {
-  const TestCluster cluster;
+fs::path issue_key_and_restore_authority(const TestCluster& cluster) {
   const fs::path authority_path = cluster.get_directory() / "authority";
   const fs::path backup_path = cluster.get_scratch_directory() / "backup";
   fs::copy(authority_path, backup_path);
-  const fs::path key = issue_key(cluster, "guest.key");
+  fs::path key = issue_key(cluster, "guest.key");
   fs::remove_all(authority_path);
   fs::rename(backup_path, authority_path);
+  return key;
+}
 
+TEST(KeyRevocationTest, KeyThatARestoredAuthorityLacksIsRevoked) {
+  const TestCluster cluster;
+  const fs::path key = issue_key_and_restore_authority(cluster);
   EXPECT_THAT(run_key_command(cluster, {"revoke", get_key_id(key)}),
               has_failure(1, "The id is revoked all the same"));
   EXPECT_THAT(get_root_handle(write_config_for_key(cluster, key), 1),
               has_failure(1, "has been revoked"));
+}
+
+TEST(KnownIssueRestoredAuthorityTest, ListOmitsAKeyThatWasIssuedAfterTheBackup) {
+  const TestCluster cluster;
+  const fs::path key = issue_key_and_restore_authority(cluster);
+  ASSERT_THAT(get_root_handle(write_config_for_key(cluster, key), 1), has_exit_status(0));
+  const CommandResult listing = run_key_command(cluster, {"list"});
+  ASSERT_THAT(listing, has_exit_status(0));
+  expect_known_issue(listing.output.find(get_key_id(key)) == std::string::npos,
+                     "key list omits a key that works");
+}
+
+// Server 1 runs alone, and has missed the revocation of `key_`.
+class MissedRevocationTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.kill_server(1);
+    // The command would go on to wait for the trust lease of server 1.
+    const Process revocation(make_tetherfs_command(
+        {"key", "revoke", get_key_id(key_), "--config", cluster_.get_admin_config()}));
+    ASSERT_TRUE(wait_until([&] {
+      return run_key_command(cluster_, {"list"}).output.find("revoked") != std::string::npos;
+    }));
+    cluster_.stop();
+    server_.emplace(make_server_command(cluster_, 1));
+    ASSERT_TRUE(wait_until([&] { return is_server_up(cluster_.get_admin_config()); }));
+  }
+
+  static bool is_server_up(const fs::path& config) {
+    return run_tetherfs({"status", "--json", "--config", config}).output.find("\"up\"") !=
+           std::string::npos;
+  }
+
+  const TestCluster cluster_;
+  const fs::path key_ = issue_key(cluster_, "guest.key");
+  std::optional<Process> server_;
+};
+
+TEST_F(MissedRevocationTest, IsolatedServerRefusesTheKey) {
+  RawConnection connection(cluster_, load_key(cluster_, key_));
+  ASSERT_EQ(connection.send_hello(), "");
+  proto::Request request;
+  request.mutable_get_activity();
+  EXPECT_EQ(connection.send_request(request).value().error(), to_underlying(Error::kNotLeader));
+}
+
+using KnownIssueMissedRevocationTest = MissedRevocationTest;
+
+TEST_F(KnownIssueMissedRevocationTest, IsolatedServerShowsItsStatusToTheKey) {
+  expect_known_issue(is_server_up(write_config_for_key(cluster_, key_)),
+                     "a server that reaches no peer shows its status to a revoked key");
+}
+
+TEST(KeyRevocationTest, RevocationFailsIfTheSilentServersAreAMajorityOfAGroup) {
+  const TestCluster cluster(2, {"--replicas", "1"});
+  const fs::path key = issue_key(cluster, "guest.key");
+  for (const nlohmann::json status = get_status(cluster); const auto& group : status.at("groups")) {
+    if (group.at("kind") == "control") cluster.kill_server(3 - group.at("servers")[0].get<int>());
+  }
+  EXPECT_THAT(run_key_command(cluster, {"revoke", get_key_id(key)}),
+              has_failure(4, "did not confirm it and may still accept the key"));
 }
 
 // The parameter is whether one server is down.

@@ -14,17 +14,31 @@ std::size_t get_block_offset(std::size_t block_index) {
 
 class ChunkRepairTest : public testing::Test {
  protected:
-  Result<proto::Response> read_from(std::uint32_t server) {
+  [[nodiscard]] proto::Request make_read_request() const {
     proto::Request request;
     *request.mutable_read_chunk()->mutable_chunk() = chunk_.id();
     request.mutable_read_chunk()->set_length(kLength);
-    return cluster_.call_replica(server, request);
+    return request;
+  }
+
+  Result<proto::Response> read_from(std::uint32_t server) {
+    return cluster_.call_replica(server, make_read_request());
   }
 
   ChunkCluster cluster_;
   const std::string data_ = make_data(kLength);
   const proto::ChunkReference chunk_ = cluster_.append_chunk(data_);
 };
+
+TEST_F(ChunkRepairTest, LastReplicaRefusesClientsAfterItsTrustLease) {
+  cluster_.stop_server(1);
+  cluster_.stop_server(2);
+  cluster_.run_for(control::kTrustLeaseDuration);
+  EXPECT_TRUE(read_from(3).has_error(Error::kNotLeader));
+  cluster_.restart_server(2);
+  cluster_.run_for(5s);
+  EXPECT_EQ(read_from(3).value().read_chunk().data(), data_);
+}
 
 TEST_F(ChunkRepairTest, LastReplicaServesReadsWithoutALeader) {
   cluster_.stop_server(1);
@@ -131,7 +145,9 @@ TEST_F(ChunkRepairTest, RestartedReplicaKeepsTheFilesThatItsStateDoesNotListYet)
   cluster_.restart_server(3);
   cluster_.run_for(3 * kGracePeriod);
   ASSERT_EQ(cluster_.get_status(3).chunk_count(), 0);
-  EXPECT_EQ(read_from(3).value().read_chunk().data(), data_);
+  // The isolated server has no trust lease, so it refuses a client's key.
+  EXPECT_EQ(cluster_.call_replica_as_server(3, make_read_request()).value().read_chunk().data(),
+            data_);
 
   cluster_.get_simulation().get_network().heal_partitions();
   cluster_.run_for(5s);
