@@ -80,6 +80,8 @@ Task<Result<ReadChunkReply>> StripeReader::read_chunk(const proto::StripeRecord&
     if (reply || reply.error() == Error::kOverloaded) co_return reply;
   }
 
+  // Decoding needs a thread of the data directory. The reader tries another replica at once.
+  if (shard_.is_data_directory_stalled()) co_return Error::kUnavailable;
   const auto reservation =
       shard_.decode_budget.try_reserve(std::size_t{part.length} * stripe.code().data_count());
   if (!reservation) co_return Error::kOverloaded;

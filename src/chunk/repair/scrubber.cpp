@@ -19,12 +19,11 @@ constexpr runtime::Duration kMaxStepInterval = 5s;
 constexpr int kMinStepsPerCycle = 16;
 constexpr std::uint64_t kSkipBatch = 512;
 constexpr runtime::Duration kSkipPause = 2ms;
+constexpr std::size_t kMaxSkippedItemCount = 65536;
 
 double divide_durations(runtime::Duration part, runtime::Duration whole) {
   return std::chrono::duration<double>(part) / whole;
 }
-
-Task<void> discard_result(Task<ScrubCounts> task) { co_await task; }
 
 }  // namespace
 
@@ -80,13 +79,32 @@ Task<void> Scrubber::run_cycle() {
       if (keys.empty()) break;
       ++cursor_index;
       cursor = keys.front().get_successor();
-      batch.push_back(discard_result(target_.scrub_item(keys.front())));
+      batch.push_back(scrub_due_item(keys.front()));
       if (batch.size() >= get_worker_count()) {
         co_await runtime::when_all(loop, std::exchange(batch, {}));
       }
     }
     co_await runtime::when_all(loop, std::move(batch));
+    co_await retry_skipped_items(loop.get_monotonic_time() + step_interval);
     co_await runtime::sleep_for(loop, step_interval);
+  }
+}
+
+Task<void> Scrubber::scrub_due_item(ChunkKey key) {
+  if ((co_await target_.scrub_item(key)).skipped_count == 0) {
+    skipped_items_.erase(key);
+  } else if (skipped_items_.size() < kMaxSkippedItemCount) {
+    skipped_items_.insert(key);
+  }
+}
+
+// While a disk is absent this reads one item per step, each time the next one.
+Task<void> Scrubber::retry_skipped_items(runtime::MonotonicTime deadline) {
+  while (!skipped_items_.empty() && shard_.loop.get_monotonic_time() < deadline) {
+    const auto next = skipped_items_.upper_bound(last_retried_item_);
+    last_retried_item_ = next != skipped_items_.end() ? *next : *skipped_items_.begin();
+    co_await scrub_due_item(last_retried_item_);
+    if (skipped_items_.contains(last_retried_item_)) break;
   }
 }
 

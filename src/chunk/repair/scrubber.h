@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -42,7 +43,8 @@ class Scrubber {
   Scrubber(ShardContext& shard, ScrubTarget target) : shard_(shard), target_(std::move(target)) {}
 
   // Cycles through the items once per ServiceOptions::scrub_period. The position in the cycle
-  // follows from the wall clock, so a restart continues it. Call after each Catalog::load.
+  // follows from the wall clock, so a restart continues it. An item with a skipped file is repeated
+  // until none is skipped. Call after each Catalog::load.
   void start_cycle();
   void stop_cycle() { cycle_.cancel_all(); }
   // Verifies every item as fast as the rate limit permits, in place of any unfinished pass.
@@ -63,6 +65,8 @@ class Scrubber {
     return std::min(shard_.disks.get_pipeline_depth(), target_.max_concurrent_count);
   }
   Task<void> run_cycle();
+  Task<void> scrub_due_item(ChunkKey key);
+  Task<void> retry_skipped_items(runtime::MonotonicTime deadline);
   Task<void> run_pass();
   Task<void> scrub_from(PassCursor& cursor);
   // Returns the lowest key that follows the first `item_count` items.
@@ -71,6 +75,8 @@ class Scrubber {
   ShardContext& shard_;
   ScrubTarget target_;
   ScrubCounts pass_counts_;
+  std::set<ChunkKey> skipped_items_;  // The cycle has yet to verify a file of each.
+  ChunkKey last_retried_item_;
   runtime::TaskScope cycle_;
   runtime::TaskScope pass_;
 };

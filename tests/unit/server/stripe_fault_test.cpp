@@ -8,6 +8,7 @@
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
+#include "control/cluster_health.h"
 #include "unit/server/client/tree_check.h"
 #include "unit/server/simulated_cluster.h"
 
@@ -24,8 +25,9 @@ class StripeFaultTest : public testing::Test {
   }
   void run_for(runtime::Duration duration) { cluster_->get_simulation().run_for(duration); }
 
-  void start_cluster(std::uint32_t server_count, const GroupLayout& layout = {.replica_count = 3}) {
-    cluster_ = std::make_unique<SimulatedCluster>(1, ServerOptions(), server_count, layout);
+  void start_cluster(std::uint32_t server_count, const GroupLayout& layout = {.replica_count = 3},
+                     const ServerOptions& options = {}) {
+    cluster_ = std::make_unique<SimulatedCluster>(1, options, server_count, layout);
     client_ = cluster_->create_client();
   }
   void change_membership(const proto::MembershipRequest& change) {
@@ -186,6 +188,52 @@ TEST_F(StripeFaultTest, ScrubWaitsForABriefOutageAndCountsWhatItSkips) {
   }
 }
 
+TEST_F(StripeFaultTest, PeriodicScrubRepeatsWhatAnOutageMadeItSkip) {
+  constexpr runtime::Duration kScrubPeriod = 20min;
+  ServerOptions options;
+  options.chunk.scrub_period = kScrubPeriod;
+  start_cluster(4, {.replica_count = 3}, options);
+  set_lost_server_seconds(24h / 1s);
+  write_files(32);
+  enable_coding();
+  // No leadership returns to a drained server.
+  cluster_->drain_server(4);
+  run_for(10s);
+  simulation::SimulatedNetwork& network = cluster_->get_simulation().get_network();
+  network.partition_hosts({SimulatedCluster::get_address(4)},
+                          {SimulatedCluster::get_address(1), SimulatedCluster::get_address(2),
+                           SimulatedCluster::get_address(3)});
+  run_for(kScrubPeriod + 1min);
+  const std::uint64_t initial_count = sum_counters("fragments_scrubbed");
+  network.heal_partitions();
+  run_for(1min);
+  EXPECT_GE(sum_counters("fragments_scrubbed") - initial_count, count_listed_fragments());
+}
+
+TEST_F(StripeFaultTest, HealthAwaitsTheListingOfARestartedServer) {
+  start_cluster(4);
+  write_files(32);
+  enable_coding();
+  simulation::Process admin(cluster_->get_simulation(), "admin:2");
+  rpc::ConnectionPool pool(admin.get_loop(), admin.get_network(), {});
+  const auto is_complete = [&] {
+    const control::ClusterHealth health = run_task(control::query_cluster_health(
+        admin.get_loop(), pool, std::make_shared<const proto::ClusterMap>(cluster_->get_map()),
+        admin.get_loop().get_monotonic_time() + 1s));
+    return health.is_fully_replicated() &&
+           std::ranges::none_of(health.groups, [&](const control::GroupHealth& group) {
+             return health.awaits_fragment_listing(group);
+           });
+  };
+  for (const std::uint32_t server : cluster_->list_running_servers()) {
+    cluster_->stop_server(server);
+    const std::uint64_t file_count = visit_fragment_files(server, /*removes_files=*/true);
+    cluster_->restart_server(server);
+    for (int poll_count = 0; !is_complete(); run_for(10ms)) ASSERT_LT(++poll_count, 6000);
+    ASSERT_EQ(visit_fragment_files(server), file_count) << server;
+  }
+}
+
 TEST_F(StripeFaultTest, LostStripeIsDroppedWithItsUnreadableFiles) {
   start_cluster(4);
   write_files(64);
@@ -231,6 +279,15 @@ TEST_F(StripeFaultTest, StalledDataDirectoryIsBypassedAndThenReplaced) {
   run_for(2min);
   EXPECT_EQ(cluster_->get_map().servers(4).state(), proto::ServerInfo::ACTIVE);
   expect_complete_stripes();
+}
+
+TEST_F(StripeFaultTest, ReadThatFindsAStalledDataDirectoryContinuesOnAnotherServer) {
+  start_cluster(3);
+  write_files(8);
+  cluster_->set_chunk_executors_paused(3, true);
+  expect_readable_files();
+  EXPECT_TRUE(cluster_->get_server(3).get_shard_status(0).is_disk_stalled());
+  cluster_->set_chunk_executors_paused(3, false);
 }
 
 TEST_F(StripeFaultTest, LostStripeDoesNotKeepOtherFragmentsOnALeavingServer) {
