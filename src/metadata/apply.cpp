@@ -34,6 +34,7 @@ class Applier {
   void recover(const proto::InitializeCommand& command) {
     if (!state_.is_initialized()) return initialize(command);
     skip_lost_identifiers(command.recovery_epoch());
+    revoke_all_writers(state_, point_.index);
     if (!command.defers_lock_erasure()) return state_.file_locks.expire_all();
     state_.header.update([&](proto::PartitionHeader& header) {
       header.set_min_lease(header.lease_offset() + point_.index);

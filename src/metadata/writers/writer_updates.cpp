@@ -1,5 +1,7 @@
 #include "metadata/writers/writer_updates.h"
 
+#include <map>
+
 #include "base/limits.h"
 #include "base/planted_bug.h"
 #include "metadata/operations/permissions.h"
@@ -118,8 +120,9 @@ Result<void> check_writer_fence(const PartitionState& state, const Object& file,
                                 const Fence& fence) {
   if (fence.number() == 0) return {};
   const auto record = state.writers.find_fence(file, fence.session());
-  if (fence.action() == Fence::CHECK && (!record || record->registration() != fence.number()) &&
-      !is_planted(PlantedBug::kRevokedFencePasses))
+  const bool is_held =
+      record && record->registration() == fence.number() && !predates_recovery(state, *record);
+  if (fence.action() == Fence::CHECK && !is_held && !is_planted(PlantedBug::kRevokedFencePasses))
     return Error::kWriterRevoked;
   // The holder has made no change since the revocation, and needs it to explain its failure mark.
   if (fence.action() == Fence::RELEASE && !record &&
@@ -142,6 +145,9 @@ void apply_writer_fence(const LocalMutation& mutation, Object& file, const Fence
     record.set_index(mutation.point.index);
     record.set_truncation_version(earlier ? earlier->truncation_version()
                                           : get_truncation_version(file));
+    // put_fence would keep its index.
+    if (earlier && predates_recovery(mutation.state, *earlier))
+      writers.erase_fence(file, fence.session());
     writers.put_fence(file, fence.session(), std::move(record));
   } else if (earlier) {
     writers.erase_fence(file, fence.session());
@@ -239,6 +245,32 @@ bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& 
   }
   state.writers.put_file(*file);
   return true;
+}
+
+void revoke_all_writers(PartitionState& state, LogIndex index) {
+  if (!state.header.has_feature(protocol::Feature::kWriterFences)) return;
+  state.header.update([&](proto::PartitionHeader& header) { header.set_recovery_index(index); });
+  WriterTable& writers = state.writers;
+  for (const auto ids = writers.get_indexed_files(); const ObjectId id : ids) {
+    auto file = state.objects.find(id);
+    if (!file || file->registration_count == 0) continue;
+    std::map<std::uint64_t, proto::WriterHost> hosts;
+    writers.visit_registrations(*file, [&](std::uint64_t session, const auto& record) {
+      hosts.emplace(session, record.host());
+      return true;
+    });
+    for (const auto& [session, host] : hosts) {
+      writers.erase_registration(*file, session);
+      // The result of a staged attempt must not change.
+      if (!state.intents.is_locked({id, Lock::Scope::kObject, {}}, std::nullopt))
+        writers.mark_incomplete(*file, host);
+    }
+    writers.put_file(*file);
+  }
+}
+
+bool predates_recovery(const PartitionState& state, const proto::WriterRecord& fence) {
+  return fence.index() < state.header->recovery_index();
 }
 
 }  // namespace tetherfs::metadata

@@ -38,13 +38,15 @@ Task<control::ClusterHealth> query_health(runtime::EventLoop& loop, rpc::Connect
                                        control::Counters::kOmit);
 }
 
-// After a forced recovery, the quarantine may have the only copy of the discarded entries.
+// Until a forced recovery is final, the quarantine may have the only copy of the discarded entries.
 bool is_quarantine_redundant(const control::ClusterHealth& health, ServerId server) {
+  const Term final_term = health.map->coding().collectable_recovery_term();
   const auto is_intact = [&](const control::GroupHealth& group) {
-    return group.leader && group.leader->membership().recovery_term() == 0 &&
-           group.placement.recovery_term() == 0 && can_rebuild_replica(health, group, server);
+    return group.leader && group.leader->membership().recovery_term() <= final_term &&
+           group.placement.recovery_term() <= final_term &&
+           can_rebuild_replica(health, group, server);
   };
-  return !health.groups.empty() && health.map->recovery_epoch() == 0 &&
+  return !health.groups.empty() && (health.map->recovery_epoch() == 0 || final_term != 0) &&
          std::ranges::all_of(health.groups, is_intact) &&
          std::ranges::none_of(health.servers, [](const control::ServerHealth& peer) {
            return peer.status.has_store_corruption();

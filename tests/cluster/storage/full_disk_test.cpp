@@ -569,7 +569,7 @@ TEST_F(LargeStoreFullDiskTest, SnapshotThatFitsOnlyCompressedRefillsAnEmptyDisk)
       << get_status(*cluster)["problems"];
 }
 
-TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantineBlocksARecoveryAfterAForcedRecovery) {
+TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantineBlocksARecoveryUntilAForcedRecoveryIsFinal) {
   cluster->stop();
   std::list<Process> servers;
   for (int server = 1; server <= 3; ++server) {
@@ -585,8 +585,12 @@ TEST_F(KnownIssueLargeStoreFullDiskTest, QuarantineBlocksARecoveryAfterAForcedRe
   ASSERT_NO_FATAL_FAILURE(restart_with_corrupt_log());
   const auto is_recovered = [&] { return get_status(*cluster)["servers"][2]["state"] == "up"; };
   const bool is_blocked = !wait_until(is_recovered, std::chrono::seconds(20));
-  const bool is_kept = fs::remove_all(cluster->get_server_directory(3) / "data/damaged-1") > 0;
-  expect_known_issue(is_blocked && is_kept, "server 3 keeps damaged-1 and does not recover");
+  const fs::path quarantine = cluster->get_server_directory(3) / "data/damaged-1";
+  expect_known_issue(is_blocked && fs::exists(quarantine),
+                     "server 3 keeps damaged-1 and does not recover");
+  ASSERT_THAT(run_admin_command(*cluster, {"configure", "--fragment-collection=on"}),
+              has_exit_status(0));
+  EXPECT_TRUE(wait_until([&] { return !fs::exists(quarantine); }));
   EXPECT_TRUE(wait_until(is_recovered)) << run_command({"du", "-ak", disk_}).output;
 }
 

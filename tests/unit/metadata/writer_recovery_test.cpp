@@ -1,0 +1,56 @@
+// Writers whose commits a forced recovery may have lost.
+#include "protocol/history.h"
+#include "unit/metadata/writer_fixture.h"
+
+namespace tetherfs::metadata {
+namespace {
+
+using Fence = proto::WriterFence;
+
+class WriterRecoveryTest : public WriterTest {
+ protected:
+  FakeReplica& get_replica() { return replicas_[to_underlying(get_partition(file_))]; }
+
+  void force_recovery(const FakeReplica::Image& image) {
+    get_replica().force_recovery(
+        image, protocol::make_history_id(0, process_.get_loop().generate_random()));
+  }
+
+  Reply send_fenced_write(Fence::Action action, std::uint64_t number,
+                          const std::string& data = "") {
+    proto::Request request = make_write({}, data);
+    proto::WriteRequest& write = *request.mutable_mutation()->mutable_write();
+    write.clear_writer();
+    write.mutable_fence()->set_action(action);
+    write.mutable_fence()->set_session(kSession);
+    write.mutable_fence()->set_number(number);
+    return send(request);
+  }
+};
+
+TEST_F(WriterRecoveryTest, RegisteredWriterCommitsNothingBehindItsLostBytes) {
+  ASSERT_TRUE(send_update(Update::REGISTER, "kept"));
+  const FakeReplica::Image image = get_replica().capture_image();
+  ASSERT_TRUE(send_update(Update::KEEP, "lost"));
+  force_recovery(image);
+
+  EXPECT_TRUE(send_update(Update::KEEP, "later").has_error(Error::kWriterRevoked));
+  ASSERT_TRUE(send_update(Update::RELEASE));
+  EXPECT_TRUE(send(make_publication()).has_error(Error::kWriteLost));
+  ASSERT_TRUE(send(make_acceptance()));
+  EXPECT_TRUE(send(make_publication()));
+}
+
+TEST_F(WriterRecoveryTest, EarlierFenceIsRefusedAndANewOneOfItsSessionIsAccepted) {
+  ASSERT_TRUE(send_fenced_write(Fence::ACQUIRE, 1));
+  const FakeReplica::Image image = get_replica().capture_image();
+  ASSERT_TRUE(send_fenced_write(Fence::CHECK, 1, "lost"));
+  force_recovery(image);
+
+  EXPECT_TRUE(send_fenced_write(Fence::CHECK, 1, "later").has_error(Error::kWriterRevoked));
+  ASSERT_TRUE(send_fenced_write(Fence::ACQUIRE, 2));
+  EXPECT_TRUE(send_fenced_write(Fence::CHECK, 2, "rerun"));
+}
+
+}  // namespace
+}  // namespace tetherfs::metadata
