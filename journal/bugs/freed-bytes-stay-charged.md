@@ -6,8 +6,8 @@ Found by an independent tester (a model).
 
 **Cause.** The mount stored its buffer after the `unlink`, and that write charged the orphan again. A truncation erases 256 extents at once, and the others later.
 
-**Fix.** From feature version 6 on, the release of an orphan's last fence ends its charge. A write that would exceed a quota first erases the dead extents of its partition's files with the same project or owner, one batch per attempt.
+**Fix.** From feature version 6 on, the release of an orphan's last fence ends its charge. A write or a creation with content that would exceed a quota first erases the dead extents of its partition's files with the same project or owner, one batch per attempt.
 
-**What remains.** Only the first 64 objects of the queue are examined, and a creation with content or a move does not examine them. Other partitions learn of freed space with the next report.
+**What remains.** Only the first 64 objects of the queue are examined, and a move does not examine them, because its check may change no state. The leader starts to erase them within a second. Other partitions learn of freed space with the next report.
 
-**Tests.** `WrittenOrphanStopsCountingWithItsLastFence`, `TruncationOfManyExtentsFreesTheQuotaAtOnce`.
+**Tests.** `WrittenOrphanStopsCountingWithItsLastFence`, `TruncationQuotaTest`, `KnownIssueTruncationQuotaTest`.

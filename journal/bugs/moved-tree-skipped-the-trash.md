@@ -21,6 +21,9 @@ A removal also kept the outdated project if its directory moved again before the
 So a directory now remembers the parents, and the projects whose root it was, before its last 32 changes, with their times. The check follows the ancestors of the removal's time.
 That costs 24 bytes per move of a directory to another parent, only if a project keeps trash.
 
-A removal still keeps the outdated project if one ancestor moves 32 more times before the check, which takes about a second. A longer history needs to know when no partition has an older unverified removal.
+If one ancestor moves 32 more times before the check, the project is in doubt. The entry then goes to the first of these that keeps trash: the stored project, that of the oldest remembered links, and the current one.
+That can show a removed file to the keys of a project which its directory entered only afterwards. A project that the directory has never been in is no candidate, for that reason.
 
-Tests: `MovedTreeTrashTest`, `RemovalBeforeASecondMoveTest`, `UsageAggregatorTest.ProjectsAreCurrentOnlyLongAfterARetagOrALateReport`.
+The removal still misses the trash if the directory left its project in a forgotten move, and is in none that keeps trash. An exact history needs to know when no partition has an older unverified removal, and would grow without a bound while one is down.
+
+Tests: `MovedTreeTrashTest`, `RemovalBeforeASecondMoveTest`, `ForgottenLinkTrashTest`, `KnownIssueForgottenLinkTest`, `UsageAggregatorTest.ProjectsAreCurrentOnlyLongAfterARetagOrALateReport`.

@@ -132,6 +132,7 @@ Task<void> TrashScanner::renew_partition_holds(GroupId partition) {
 
 Task<Result<std::vector<TrashItem>>> TrashScanner::scan_entries(bool holds_entries) {
   directories_.clear();
+  interior_directories_.clear();
   ancestries_.clear();
   anchor_paths_.clear();
   sealed_ = {};
@@ -153,6 +154,8 @@ Task<Result<std::vector<TrashItem>>> TrashScanner::scan_entries(bool holds_entri
 
   // A stale anchor may have been removed after the directories were read.
   while (status && std::exchange(has_new_stale_anchor_, false)) {
+    directories_.merge(interior_directories_);
+    ancestries_.clear();
     status = co_await scan_partitions(directory_request);
     if (status) status = co_await select_items(std::exchange(items_with_stale_anchor_, {}));
   }
@@ -256,7 +259,10 @@ Task<Result<void>> TrashScanner::resolve_anchors(const Items& items) {
 Task<Result<void>> TrashScanner::add_anchor(ObjectId id, Result<std::string> path) {
   if (path.has_error(Error::kNameTooLong)) path = co_await abbreviate_path(id);
   // Such a directory is in a removed sealed tree that the servers have yet to empty.
-  if (path.has_error(Error::kNotFound)) path = Error::kStale;
+  if (path.has_error(Error::kNotFound)) {
+    const auto status = co_await read_interior_directories(id);
+    path = status ? Error::kStale : status.error();
+  }
   if (path && *path == "/") path->clear();
   if (path && !are_on_one_branch(*path, selection_.path)) path = Error::kAccessDenied;
   if (path && session_.get_effective_uid(context_.credentials) != 0) {
@@ -266,6 +272,31 @@ Task<Result<void>> TrashScanner::add_anchor(ObjectId id, Result<std::string> pat
     co_return path.error();
   has_new_stale_anchor_ |= path.has_error(Error::kStale);
   anchor_paths_.try_emplace(id, std::move(path));
+  co_return {};
+}
+
+Task<Result<void>> TrashScanner::read_interior_directories(ObjectId directory) {
+  while (!directories_.contains(directory) && !interior_directories_.contains(directory)) {
+    proto::Request request;
+    request.mutable_get_project()->set_object(to_underlying(directory));
+    request.mutable_get_project()->set_includes_name(true);
+    const auto response = co_await session_.send_request(get_partition(directory),
+                                                         std::move(request), start_call().deadline);
+    if (!response) co_return response.error();
+    if (response->project().name().empty()) break;
+    const auto attributes = co_await get_attributes(session_, start_call(), directory,
+                                                    Via::kDescriptor, kAccessExecute);
+    // The chain then ends here, so the caller sees nothing below.
+    if (attributes.has_error(Error::kAccessDenied)) break;
+    if (!attributes) co_return attributes.error();
+    if (!attributes->is_sealed) break;  // A forced recovery has lost an ancestor.
+    TrashItem& item = interior_directories_[directory];
+    item.attributes.id = directory;
+    item.parent = ObjectId{response->project().last_parent()};
+    item.name = response->project().name();
+    item.is_linked = true;
+    directory = item.parent;
+  }
   co_return {};
 }
 
@@ -330,7 +361,8 @@ const TrashScanner::Ancestry& TrashScanner::trace_ancestry(ObjectId directory) {
                       parent,
                       parent->path_length + 1 + item->name.size(),
                       parent->path_prefix,
-                      parent->sealed_tree_time};
+                      parent->sealed_tree_time,
+                      parent->has_linked_directory || item->is_linked};
     if (ancestry.path_prefix.size() <= selection_.path.size())
       ancestry.path_prefix += "/" + item->name;
     if (item->attributes.is_sealed && !ancestry.sealed_tree_time)
@@ -358,6 +390,8 @@ void TrashScanner::add_if_selected(TrashItem item, const std::string& anchor_pat
     ++sealed_.count;
     if (item.attributes.size != 0) sealed_.unfinished_path = item.path;
   }
+  if (ancestry.has_linked_directory && sealed_.unfinished_path.empty())
+    sealed_.unfinished_path = item.path;
   if (!item.status.has_error(Error::kNotPermitted)) selected_items_.push_back(std::move(item));
 }
 

@@ -20,6 +20,7 @@ struct TrashItem : TrashEntry {
   ObjectId parent{};
   std::string name;
   std::uint64_t directory_version = 0;  // As in TrashRecord.
+  bool is_linked = false;               // It is in a removed sealed tree, and has no entry yet.
   std::string access_acl;
   // Why the file may be incomplete, or Error::kNotPermitted for a directory of another user.
   Result<void> status;
@@ -38,7 +39,7 @@ class TrashScanner {
   // Those of the selection, including the ones that the caller does not own.
   struct SealedDirectories {
     std::size_t count = 0;
-    std::string unfinished_path;  // Of one that still has entries, or empty.
+    std::string unfinished_path;  // Of one that still has entries, or of an item below one.
   };
 
   TrashScanner(Session& session, Context context, TrashSelection selection);
@@ -68,6 +69,7 @@ class TrashScanner {
     std::size_t path_length = 0;  // From the anchor.
     std::string path_prefix{};    // Of that path. It suffices to compare it with the selection.
     std::optional<Timestamp> sealed_tree_time{};  // The removal of the highest sealed ancestor.
+    bool has_linked_directory = false;
   };
 
   [[nodiscard]] Call start_call() const { return session_.start_call(context_); }
@@ -77,6 +79,9 @@ class TrashScanner {
   Task<Result<void>> select_items(Items items);
   Task<Result<void>> resolve_anchors(const Items& items);
   Task<Result<void>> add_anchor(ObjectId id, Result<std::string> path);
+  // For a directory without a path: adds it and its ancestors below the top of their removed sealed
+  // tree to `interior_directories_`.
+  Task<Result<void>> read_interior_directories(ObjectId directory);
   Task<Result<void>> fetch_current_map();
   // Also checks the ancestors of `directory`.
   Task<Result<void>> check_searchable(ObjectId directory);
@@ -90,6 +95,9 @@ class TrashScanner {
   TrashSelection selection_;
   proto::ListTrashRequest base_request_;
   std::map<ObjectId, TrashItem> directories_;
+  // The directories of removed sealed trees that the servers have yet to move to the trash. Each
+  // has only its id, parent and name. They join `directories_` before the next selection.
+  std::map<ObjectId, TrashItem> interior_directories_;
   std::map<ObjectId, Ancestry> ancestries_;  // Follows from `directories_`.
   // By directory whose path is too long: the path of its nearest ancestor that has one.
   std::map<ObjectId, std::string> long_path_prefixes_;

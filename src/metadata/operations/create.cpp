@@ -92,7 +92,12 @@ MutationResult apply_create(const proto::CreateRequest& request, const LocalMuta
   }
   const auto admitted =
       state.usage.check_growth(get_usage_scope(object), {request.content().size(), 1});
-  if (!admitted && !request.is_repair()) return admitted.error();
+  if (!admitted && !request.is_repair()) {
+    const bool has_freed_bytes = !request.content().empty() &&
+                                 state.header.has_feature(protocol::Feature::kPromptQuotaRelease) &&
+                                 state.trims.trim_related_file(object, mutation.point.index);
+    return has_freed_bytes ? Error::kConflict : admitted.error();
+  }
   const auto naming = static_cast<FileNaming>(request.naming());
   if (naming == FileNaming::kNamed && !check_entries_recalled(execution.get_plan()))
     return Error::kConflict;

@@ -179,6 +179,7 @@ Task<Result<void>> UsageReporter::handle_get_project(const proto::GetProjectRequ
     const auto object = view.read_object(lock, Via::kDescriptor);
     if (!object) return object.error();
     reply = describe_project(state, *object);
+    if (request.includes_name() && !object->is_orphan()) reply.set_name(object->first_link.name);
     reply.set_is_retag_pending(state.intents.is_locked(lock, std::nullopt) ||
                                state.retags.contains({object->project, object->id}) ||
                                state.retags.contains({RetagQueue::kParentProject, object->id}));

@@ -30,6 +30,8 @@ struct Period {
   std::uint64_t project = 0;
   // 0 at the end of a chain: for a project root, the root, and a directory that no longer exists.
   ObjectId parent{};
+  // The directory has forgotten this time, so the values are those of its oldest known link.
+  bool is_estimated = false;
 
   [[nodiscard]] bool contains(Timestamp time) const {
     return begin_time <= time && time < end_time;
@@ -57,9 +59,10 @@ Directory make_directory(ObjectId id, const proto::GetProjectReply& reply) {
         {begin_time, link.end_time, link.root_project, has_parent ? link.parent : ObjectId{}});
   };
   const std::vector<FormerLink> links = decode_former_links(reply.former_links());
-  Timestamp time = links.size() < kMaxFormerLinkCount ? Timestamp::min() : links.front().end_time;
+  Timestamp time = Timestamp::min();
   for (const FormerLink& link : links)
     add_period(std::exchange(time, std::max(time, link.end_time)), link);
+  if (links.size() >= kMaxFormerLinkCount) directory.periods.front().is_estimated = true;
   // A partition without a trash policy records only the time of a change.
   add_period(std::max(time, protocol::decode_time(reply.project_change_time())),
              {Timestamp::max(), ObjectId{reply.last_parent()},
@@ -129,12 +132,12 @@ Task<Result<void>> read_ancestors(LeaderTerm& term, const Removals& removals,
   co_return {};
 }
 
-// Returns the project that the directory was in at the removal, or 0 for none or an unknown one.
-std::uint64_t find_project(const TrashTable::UnverifiedRemoval& removal, Directories& directories) {
-  const Timestamp time = removal.key.removal_time;
+// Returns the project that the directory was in at `time`, or 0 for none or an unknown one.
+Period find_project(ObjectId directory_id, Timestamp time, Directories& directories) {
   std::vector<std::pair<Directory*, Period>> chain;
-  for (ObjectId id = removal.directory; id != ObjectId{}; id = chain.back().second.parent) {
-    if (chain.size() > directories.size()) return 0;  // A forced recovery has left a cycle.
+  for (ObjectId id = directory_id; id != ObjectId{}; id = chain.back().second.parent) {
+    // A forced recovery or an estimate has made a cycle.
+    if (chain.size() > directories.size()) return {.is_estimated = true};
     Directory& directory = directories.at(id);
     const std::optional<Period>& result = directory.last_result;
     chain.emplace_back(&directory,
@@ -142,12 +145,27 @@ std::uint64_t find_project(const TrashTable::UnverifiedRemoval& removal, Directo
   }
   Period result;
   for (const auto& [directory, period] : std::views::reverse(chain)) {
-    result = {std::max(result.begin_time, period.begin_time),
-              std::min(result.end_time, period.end_time),
-              period.project != 0 ? period.project : result.project};
+    result = {.begin_time = std::max(result.begin_time, period.begin_time),
+              .end_time = std::min(result.end_time, period.end_time),
+              .project = period.project != 0 ? period.project : result.project,
+              .is_estimated = result.is_estimated || period.is_estimated};
     directory->last_result = result;
   }
-  return result.project;
+  return result;
+}
+
+// While the project is in doubt, this prefers one that keeps the entry: the stored one, that of the
+// oldest known links, or the current one.
+std::uint64_t choose_project(const TrashTable& trash, const TrashTable::UnverifiedRemoval& removal,
+                             Directories& directories) {
+  const Period result = find_project(removal.directory, removal.key.removal_time, directories);
+  if (!result.is_estimated) return result.project;
+  for (const std::uint64_t project : {removal.key.project, result.project}) {
+    const auto policy = trash.find_policy(project);
+    if (policy && policy->retention.count() > 0) return project;
+  }
+  constexpr Timestamp kLatestTime = Timestamp::max() - Timestamp::duration(1);
+  return find_project(removal.directory, kLatestTime, directories).project;
 }
 
 // Without `directories`, each removal keeps its project.
@@ -171,7 +189,8 @@ Task<Result<void>> end_removals(LeaderTerm& term, LogIndex max_index, Directorie
       auto& item = *command.mutable_verify_removals()->add_items();
       item.set_index(removal.index);
       item.set_object(to_underlying(removal.key.object));
-      if (directories != nullptr) item.set_project(find_project(removal, *directories));
+      if (directories != nullptr)
+        item.set_project(choose_project(term.state.trash, removal, *directories));
     }
     if (const auto applied = co_await term.propose(command); !applied) co_return applied.error();
   }

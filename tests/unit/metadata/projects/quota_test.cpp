@@ -203,18 +203,45 @@ TEST_F(QuotaTest, WrittenOrphanStopsCountingWithItsLastFence) {
   EXPECT_TRUE(send(make_write(file, 0, 10)));
 }
 
-TEST_F(QuotaTest, TruncationOfManyExtentsFreesTheQuotaAtOnce) {
-  constexpr std::uint32_t kExtentCount = 4 * kMaxTrimmedCells;
-  set_quota(scope_, kExtentCount, {});
-  const ObjectId old_file = create(make_create(root_, "old"));
-  const ObjectId new_file = create(make_create(root_, "new"));
-  for (std::uint64_t index = 0; index < kExtentCount; ++index)
-    ASSERT_TRUE(send(make_write(old_file, index * kMebibyte, 1)));
-  proto::Request truncation = make_chmod(old_file, 0644);
-  truncation.mutable_mutation()->mutable_set_attributes()->set_size(0);
-  ASSERT_GT(send(truncation).value().mutation().attributes().allocated_bytes(), 0);
-  EXPECT_TRUE(send(make_write(new_file, 0, kExtentCount)));
-  EXPECT_TRUE(is_refused(make_write(new_file, kExtentCount, 1)));
+// A file that filled the quota was just truncated, and has extents that are not erased yet.
+class TruncationQuotaTest : public QuotaTest {
+ protected:
+  static constexpr std::uint32_t kExtentCount = 4 * kMaxTrimmedCells;
+
+  void SetUp() override {
+    set_quota(scope_, kExtentCount, {});
+    ASSERT_TRUE(send(make_write(outside_file_, 0, kExtentCount)));
+    const ObjectId old_file = create(make_create(root_, "old"));
+    for (std::uint64_t index = 0; index < kExtentCount; ++index)
+      ASSERT_TRUE(send(make_write(old_file, index * kMebibyte, 1)));
+    proto::Request truncation = make_chmod(old_file, 0644);
+    truncation.mutable_mutation()->mutable_set_attributes()->set_size(0);
+    ASSERT_GT(send(truncation).value().mutation().attributes().allocated_bytes(), 0);
+  }
+
+  const ObjectId new_file_ = create(make_create(root_, "new"));
+  const ObjectId outside_ = create(make_mkdir(kRootId, "outside", 1));
+  const ObjectId outside_file_ = create(make_create(outside_, "file"));
+};
+
+TEST_F(TruncationQuotaTest, TruncationOfManyExtentsFreesTheQuotaAtOnce) {
+  EXPECT_TRUE(send(make_write(new_file_, 0, kExtentCount)));
+  EXPECT_TRUE(is_refused(make_write(new_file_, kExtentCount, 1)));
+}
+
+TEST_F(TruncationQuotaTest, CreationWithContentUsesTheFreedBytes) {
+  proto::Request creation = make_create(root_, "created");
+  creation.mutable_mutation()->mutable_create()->set_content(std::string(kExtentCount, 'x'));
+  EXPECT_TRUE(send(creation));
+}
+
+using KnownIssueTruncationQuotaTest = TruncationQuotaTest;
+
+TEST_F(KnownIssueTruncationQuotaTest, MoveIsRefusedUntilTheExtentsAreErased) {
+  EXPECT_TRUE(is_refused(make_rename(outside_, "file", root_, "file")))
+      << "the known issue is gone: replace this test and its README entry";
+  run_for(5s);
+  EXPECT_TRUE(send(make_rename(outside_, "file", root_, "file")));
 }
 
 TEST_F(QuotaTest, NewLeaderNeedsNoControlGroupForAKnownProjectWithoutTrash) {

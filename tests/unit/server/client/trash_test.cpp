@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "metadata/projects/link_history.h"
 #include "protocol/usage.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
@@ -777,6 +778,64 @@ TEST_P(RemovalBeforeASecondMoveTest, EntryIsInTheProjectOfItsRemoval) {
   check_tree(cluster_);
 }
 
+// The directory of a removal moves more often than it can remember. The periodic verification may
+// come first, so each test runs at several phases of its timer.
+class ForgottenLinkScenario final : public MovedTreeTrashTest {
+ public:
+  // Returns the number of phases at which the removal is kept.
+  static int count_kept_removals(bool leaves_project, bool returns_to_project) {
+    int kept_count = 0;
+    for (int phase = 0; phase < kPhaseCount; ++phase) {
+      ForgottenLinkScenario scenario;
+      scenario.run_for(phase * 1000ms / kPhaseCount);
+      kept_count += scenario.is_removal_kept(leaves_project, returns_to_project) ? 1 : 0;
+    }
+    return kept_count;
+  }
+
+  static constexpr int kPhaseCount = 8;
+
+ private:
+  void TestBody() override {}
+
+  bool is_removal_kept(bool leaves_project, bool returns_to_project) {
+    const ObjectId sample = run(client_->lookup_entry({}, leaf_, "sample")).value().id;
+    const ObjectId outer = leaves_project ? scratch_ : lab_;
+    const ObjectId inner = create_directory(outer, "inner", 0);
+    move_tree(scratch_);
+    remove_tree(sample, "result");
+    EXPECT_NE(run(client_->get_quotas({}, sample)).value().project_id, project_);
+    ObjectId parent = leaf_;
+    const auto move_sample = [&](ObjectId target) {
+      EXPECT_TRUE(run(client_->rename({}, std::exchange(parent, target), "sample", target, "sample",
+                                      RenameMode::kReplace)));
+    };
+    for (std::size_t count = 0; count < metadata::kMaxFormerLinkCount + 4; ++count)
+      move_sample(count % 2 == 0 ? outer : inner);
+    if (returns_to_project) move_sample(lab_);
+    return !list_paths({"/"}).empty();
+  }
+};
+
+TEST(ForgottenLinkTrashTest, RemovalIsKeptIfTheDirectoryStaysInItsProject) {
+  EXPECT_EQ(ForgottenLinkScenario::count_kept_removals(/*leaves_project=*/false,
+                                                       /*returns_to_project=*/false),
+            ForgottenLinkScenario::kPhaseCount);
+}
+
+TEST(ForgottenLinkTrashTest, RemovalIsKeptIfTheDirectoryReturnsToItsProject) {
+  EXPECT_EQ(ForgottenLinkScenario::count_kept_removals(/*leaves_project=*/true,
+                                                       /*returns_to_project=*/true),
+            ForgottenLinkScenario::kPhaseCount);
+}
+
+TEST(KnownIssueForgottenLinkTest, RemovalMissesTheTrashOfAProjectThatTheDirectoryHasLeft) {
+  EXPECT_LT(ForgottenLinkScenario::count_kept_removals(/*leaves_project=*/true,
+                                                       /*returns_to_project=*/false),
+            ForgottenLinkScenario::kPhaseCount)
+      << "the known issue is gone: replace this test and its README entry";
+}
+
 TEST_F(MovedTreeTrashTest, EntryLeavesTheTrashOfTheFormerProject) {
   create_project(scratch_, "scratch");
   wait_for_collection();
@@ -807,6 +866,32 @@ TEST_F(TrashTest, SealedTreeIsRestoredOnlyOnceItIsCompletelyInTheTrash) {
     run_for(grace_period_ / 2);
   EXPECT_GT(refusal_count, 1);
   EXPECT_EQ(read_path("/lab/run/deep/file"), "content");
+}
+
+TEST_F(TrashTest, EarlierRemovalStaysListedWhileItsSealedTreeIsEmptied) {
+  const ObjectId deepest = create_directory(deep_, "deepest", 0);
+  create_file(deepest, "draft", "content", kOwner);
+  remove_tree(deepest, "draft");
+  ASSERT_TRUE(run(client_->seal_tree({}, run_, nullptr)));
+  ASSERT_TRUE(run(client_->remove_sealed_tree({}, lab_, "run")));
+  const std::string path = "/lab/run/deep/deepest/draft";
+  EXPECT_TRUE(restore_paths({path}).has_error(Error::kNotEmpty));
+  for (int round = 0; round < 40; ++round, run_for(grace_period_ / 4)) {
+    for (const std::uint32_t uid : {0U, kOwner})
+      ASSERT_THAT(list_paths({"/lab"}, uid), testing::Contains(path)) << round;
+  }
+  ASSERT_TRUE(restore_paths({path}));
+  EXPECT_EQ(read_path(path), "content");
+}
+
+TEST_F(TrashTest, PrivateDirectoryOfARemovedSealedTreeHidesEarlierRemovals) {
+  const ObjectId deepest = create_directory(deep_, "deepest", 0);
+  create_file(deepest, "draft", "content", kOwner);
+  remove_tree(deepest, "draft");
+  ASSERT_TRUE(run(client_->set_attributes({}, deep_, {.mode = 0700}, Via::kHandle)));
+  ASSERT_TRUE(run(client_->seal_tree({}, run_, nullptr)));
+  ASSERT_TRUE(run(client_->remove_sealed_tree({}, lab_, "run")));
+  EXPECT_THAT(list_paths({"/lab"}, kOwner), IsEmpty());
 }
 
 TEST_F(TrashTest, UnfinishedRemovalOfASealedTreeDoesNotConcernOtherPaths) {
