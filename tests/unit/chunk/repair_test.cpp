@@ -2,6 +2,7 @@
 
 #include "chunk/files/chunk_file.h"
 #include "chunk_fixture.h"
+#include "control/trust_policy.h"
 
 namespace tetherfs::chunk {
 namespace {
