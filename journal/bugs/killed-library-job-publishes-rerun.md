@@ -8,6 +8,6 @@
 
 A late `link` or rename of a directory had the same effect, and no condition can cover a directory's files. During those two calls the client therefore takes the fences of its last 4,096 outputs again, if the call publishes them.
 The rerun's truncation then waits 12 s for the dead process. That costs two log entries per file, and a rename of a directory also resolves the paths of those outputs. A `File`'s late write is covered by its [own fence](library-file-had-no-fence.md).
-`Client::write` has no open, and so no fence.
+Calls without a fence [carry a condition](unfenced-call-reaches-rerun.md) instead.
 
 **Tests.** `LateRenameOfALibraryJobDoesNotPublishItsRerun`, `LatePublicationTest`.

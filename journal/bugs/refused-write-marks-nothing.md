@@ -12,6 +12,8 @@ A `write` that an expired lock refuses is reported too, but its descriptor works
 The cost: a file that any process of the mount tries to write under an expired lock needs `accept` or a rerun before its rename.
 
 A tester found the same for a write that fails with `EPROTO` under a revoked key. That is now a loss too, as is a refusal in the steps before a write is buffered.
-The report is repeated each second until the client has a new key. Before that it can tell no server, so another client's rename does not see the mark.
+The report is repeated each second until the client has a new key. Before that it can tell no server, so a job that ignored the error exited with 0, and another client published its file.
+Such a write now returns only after the report, unless the file has a registration, which the servers count as abandoned. The cost: the job waits for a new key or a fatal signal, as in an outage.
+A library call with a timeout still fails at once. Closing that too would need the servers to find every fence of a revoked key, for which they have no index, and to tell it from one whose holder is about to reconnect with a rotated key.
 
-**Tests.** `RefusedWriteBlocksPublication`, `WriteBackThroughADescriptorWithAnOldErrorIsStored`, `RefusedSessionCanReleaseAndReport`, `FailedWriteOfARevokedMountThatHadLostNothingBlocksPublication`, `WriteThatAnExpiredLockRefusesBlocksPublication`, `WriteThatAnExpiredLockRefusesDoesNotBlockALaterRerun`.
+**Tests.** `RefusedWriteBlocksPublication`, `MountRevokedKeyWriteTest`, `WriteBackThroughADescriptorWithAnOldErrorIsStored`, `RefusedSessionCanReleaseAndReport`, `FailedWriteOfARevokedMountThatHadLostNothingBlocksPublication`, `WriteThatAnExpiredLockRefusesBlocksPublication`, `WriteThatAnExpiredLockRefusesDoesNotBlockALaterRerun`.

@@ -58,9 +58,8 @@ Task<Status> open_existing(Connection& connection, ObjectId object, int flags, V
 }
 
 Task<Status> open_path(Connection& connection, const char* path, int flags, std::uint32_t mode,
-                       TetherfsFile& file) {
+                       runtime::MonotonicTime start_time, TetherfsFile& file) {
   if (const Status status = check_flags(flags, O_CREAT | O_EXCL); !status) co_return status;
-  const runtime::MonotonicTime start_time = runtime::BootClock::now();
   const bool may_create = (flags & O_CREAT) != 0;
   const bool is_exclusive = may_create && (flags & O_EXCL) != 0;
   auto resolved = co_await walk_path(
@@ -91,13 +90,13 @@ Task<Status> open_path(Connection& connection, const char* path, int flags, std:
                                    start_time, file);
 }
 
-Task<Status> open_handle(Connection& connection, const char* text, int flags, TetherfsFile& file) {
+Task<Status> open_handle(Connection& connection, const char* text, int flags,
+                         runtime::MonotonicTime start_time, TetherfsFile& file) {
   if (const Status status = check_flags(flags, 0); !status) co_return status;
   const auto handle = decode_handle(text);
   if (!handle) co_return handle.error();
   if (*handle != connection.get_client().get_handle(handle->id)) co_return Error::kStale;
-  co_return co_await open_existing(connection, handle->id, flags, Via::kHandle,
-                                   runtime::BootClock::now(), file);
+  co_return co_await open_existing(connection, handle->id, flags, Via::kHandle, start_time, file);
 }
 
 Task<Status> close_file(Connection& connection, TetherfsFile& file) {
@@ -120,8 +119,9 @@ extern "C" {
 int tetherfs_open_file(TetherfsClient* client, const char* path, int flags, std::uint32_t mode,
                        TetherfsFile** file) {
   auto result = std::make_unique<TetherfsFile>(client->connection);
+  const runtime::MonotonicTime start_time = runtime::BootClock::now();
   const int error_number =
-      client->connection->run_path_operation(open_path, path, flags, mode, *result);
+      client->connection->run_path_operation(open_path, path, flags, mode, start_time, *result);
   if (error_number == 0) *file = result.release();
   return error_number;
 }
@@ -129,10 +129,13 @@ int tetherfs_open_file(TetherfsClient* client, const char* path, int flags, std:
 int tetherfs_open_handle(TetherfsClient* client, const char* handle, int flags,
                          TetherfsFile** file) {
   auto result = std::make_unique<TetherfsFile>(client->connection);
-  int error_number = client->connection->run_operation(open_handle, handle, flags, *result);
+  const runtime::MonotonicTime start_time = runtime::BootClock::now();
+  int error_number =
+      client->connection->run_operation(open_handle, handle, flags, start_time, *result);
   // A writable open that has waited long asks for another lookup, which a handle does not need.
   if (error_number == ESTALE && (flags & O_ACCMODE) != O_RDONLY)
-    error_number = client->connection->run_operation(open_handle, handle, flags, *result);
+    error_number =
+        client->connection->run_operation(open_handle, handle, flags, start_time, *result);
   if (error_number == 0) *file = result.release();
   return error_number;
 }

@@ -29,7 +29,7 @@ struct EntryOperand {
 
 struct WritableOpen {
   bool is_created = false;  // By this open.
-  // When the lookup of the file's name began, if that precedes the call.
+  // When the caller began to wait, if that precedes the call.
   std::optional<runtime::MonotonicTime> start_time{};
 };
 
@@ -56,13 +56,29 @@ class ExtendedClient : public Client {
   // Await this in a writable open, with attributes that were read during it, and call
   // open_descriptor before the event loop continues. Acquires the file's fence, and runs
   // wait_for_writers unless the open has created it. Fails with Error::kStale if a rerun may have
-  // published the file during a long wait. The caller must then look its name up again.
+  // published the file during a long wait. The caller must then look its name up again, and
+  // repeat the call with the same start time. That fails with Error::kWriterRevoked if another
+  // client has truncated the file to zero since that time.
   virtual Task<Result<Attributes>> prepare_writable_open(Context context, Attributes file,
                                                          WritableOpen open) = 0;
   // The same for a truncation without a descriptor, and without wait_for_writers. Call
   // set_attributes before the event loop continues.
   virtual Task<Result<void>> prepare_truncation(Context context, ObjectId file,
                                                 runtime::MonotonicTime start_time) = 0;
+  // Call if the call that began at `start_time` is repeated for another reason, and cannot be
+  // again.
+  virtual void record_stale_call(runtime::MonotonicTime start_time) = 0;
+  // For run_with_truncation_guard: the operation's caller has waited since `time`. An empty `time`
+  // must follow at the operation's end.
+  virtual void set_start_time(std::uint64_t operation_id,
+                              std::optional<runtime::MonotonicTime> time) = 0;
+  // While this is set, a truncation's callback first waits up to 5 s for changes that have yet to
+  // reach this client.
+  virtual void set_pending_changes(bool has_pending_changes) = 0;
+  // Unless the timeout passes, a revocation of the fence on `file` has afterwards failed the
+  // descriptors, and fails no other change. Sends no request while the fence is certain to be
+  // valid.
+  virtual Task<void> confirm_fence(Context context, ObjectId file) = 0;
   // For an unmount. Otherwise the next truncation of each open file waits for a timeout.
   virtual Task<Result<void>> release_fences(Context context) = 0;
   // Returns the attributes after each other client has stored its earlier writes, or has been

@@ -8,6 +8,7 @@
 #include "client/data/content_reader.h"
 #include "client/data/file_table.h"
 #include "client/data/publication.h"
+#include "client/data/truncation_guard.h"
 #include "client/locks/lock_manager.h"
 #include "client/open_reporter.h"
 #include "client/operations/handle_batches.h"
@@ -167,12 +168,17 @@ class ClusterClient final : public ExtendedClient {
                                  std::optional<std::uint64_t> offset, std::string data,
                                  Via via) override {
     const Call call = start_call(context);
-    const WriteTarget target{.file = file,
-                             .via = via,
-                             .lease = files_.get_lock_leases().get_write_lease(file),
-                             .appends = !offset};
-    co_return co_await files_.mutate(
-        call, file, client::write(session_, call, target, offset.value_or(0), std::move(data)));
+    WriteTarget target{.file = file,
+                       .via = via,
+                       .lease = files_.get_lock_leases().get_write_lease(file),
+                       .appends = !offset};
+    const auto send_write = [&](TruncationLimit limit) {
+      target.truncation_limit = limit;
+      return files_.mutate(call, file,
+                           client::write(session_, call, target, offset.value_or(0), data));
+    };
+    co_return co_await run_with_truncation_guard<Attributes>(
+        session_, call, session_.get_loop().get_monotonic_time(), send_write);
   }
   Task<Result<Attributes>> truncate_empty_file(Context context, ObjectId file) override {
     return files_.truncate_empty_file(start_call(context), file);
@@ -240,17 +246,13 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<void>> set_xattr(Context context, ObjectId object, std::string name,
                                std::string value, XattrCondition condition, Via via) override {
-    const Call call = start_call(context);
-    return run_after_writes(call, object,
-                            client::set_xattr(session_, call, object, std::move(name),
-                                              std::move(value), condition, via));
+    return files_.set_xattr(start_call(context), object, std::move(name), std::move(value),
+                            condition, via);
   }
   Task<Result<void>> remove_xattr(Context context, ObjectId object, std::string name,
                                   Via via) override {
-    const Call call = start_call(context);
-    return run_after_writes(call, object,
-                            client::set_xattr(session_, call, object, std::move(name), std::nullopt,
-                                              XattrCondition::kNone, via));
+    return files_.set_xattr(start_call(context), object, std::move(name), std::nullopt,
+                            XattrCondition::kNone, via);
   }
 
   Task<Result<void>> set_lock(Context context, ObjectId file, LockOwner owner, LockRange range,
@@ -293,6 +295,19 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<void>> prepare_truncation(Context context, ObjectId file,
                                         runtime::MonotonicTime start_time) override {
     return files_.prepare_truncation(start_call(context), file, start_time);
+  }
+  void record_stale_call(runtime::MonotonicTime start_time) override {
+    files_.record_stale_call(start_time);
+  }
+  void set_start_time(std::uint64_t operation_id,
+                      std::optional<runtime::MonotonicTime> time) override {
+    files_.set_start_time(operation_id, time);
+  }
+  void set_pending_changes(bool has_pending_changes) override {
+    files_.get_poller().set_pending_changes(has_pending_changes);
+  }
+  Task<void> confirm_fence(Context context, ObjectId file) override {
+    return files_.confirm_fence(start_call(context).deadline, file);
   }
   Task<Result<void>> release_fences(Context context) override {
     return files_.release_fences(start_call(context));
@@ -376,12 +391,6 @@ class ClusterClient final : public ExtendedClient {
     auto attributes = co_await query;
     if (attributes) files_.merge_attributes(*attributes, sequence);
     co_return attributes;
-  }
-
-  Task<Result<void>> run_after_writes(Call call, ObjectId object,
-                                      Task<Result<void>> mutation) const {
-    if (const auto drained = co_await files_.drain(call, object); !drained) co_return drained;
-    co_return co_await mutation;
   }
 
   Session session_;

@@ -18,6 +18,9 @@ namespace tetherfs::client {
 namespace {
 
 constexpr std::uint64_t kHitsPerYield = 1024;
+// No condition covers the files below a directory, so the request of a dead process must expire
+// before its rerun starts. A caller that is alive repeats it with a longer lifetime.
+constexpr std::uint32_t kDirectoryRenameLifetimeMilliseconds = 100;
 
 std::vector<SeedServer> load_seeds(const ClientConfig& config) {
   if (config.source_path.empty()) return config.servers;
@@ -49,6 +52,12 @@ proto::WriterHost encode_host(const HostIdentity& host) {
   message.set_boot_id(host.boot_id);
   message.set_has_asynchronous_unmap(host.has_asynchronous_unmap);
   return message;
+}
+
+// A library job's rename requires its source, and also the change time if that is a file.
+bool is_conditional_directory_rename(const proto::Mutation& mutation) {
+  return mutation.has_max_truncation_time() && mutation.rename().expected_source() != 0 &&
+         !mutation.rename().has_source_change_time();
 }
 
 bool uses_lock_lease(const proto::Mutation& mutation) {
@@ -203,6 +212,8 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   proto::Request request;
   request.set_group(to_underlying(partition));
   request.set_accepts_quota_error(true);
+  if (is_conditional_directory_rename(mutation))
+    request.set_lifetime_milliseconds(kDirectoryRenameLifetimeMilliseconds);
   *request.mutable_mutation() = std::move(mutation);
   size_leases_.add_lease_id(request);
   auto response = co_await (fence_.has_dependency(call.sequence)

@@ -106,8 +106,14 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
   if (upcall.get_header().opcode == FUSE_GETATTR && has_saved_state(upcall)) {
     co_await discard_state_of_earlier_call(upcall);
   }
+  const std::uint64_t id = upcall.get_header().id;
+  if (CallTimer::needs_start_time(upcall))
+    state.client.set_start_time(id, co_await state.call_timer.find_start_time(upcall));
+  const absl::Cleanup clear_start_time = [&] { state.client.set_start_time(id, std::nullopt); };
   Reply reply = co_await handler;
   save_unrepeatable_result(upcall, reply);
+  if (state.call_timer.record_reply(upcall, reply))
+    co_await state.call_timer.record_wait(upcall, reply);
   if (const auto* error = std::get_if<Error>(&reply); error != nullptr && to_errno(*error) == EIO)
     co_await log_io_error(upcall, std::move(operand), *error);
   // The handle of a removed FIFO is stale, and its open sends only a GETATTR.

@@ -29,6 +29,7 @@
 #include "mount/sync/sync_barrier.h"
 #include "mount/takeover/inherited_timeouts.h"
 #include "mount/takeover/saved_mount.h"
+#include "mount/threads/call_timer.h"
 #include "mount/threads/killed_callers.h"
 #include "mount/threads/operand_tracker.h"
 #include "mount/threads/orphan_open_filter.h"
@@ -49,7 +50,7 @@ struct UpcallHeader {
   std::uint32_t opcode = 0;
   fuse_ino_t node = 0;
   std::uint64_t id = 0;                   // As in UpcallLog.
-  runtime::MonotonicTime arrival_time{};  // Set only with an UpcallRecorder.
+  runtime::MonotonicTime arrival_time{};  // At this daemon or a predecessor.
 };
 
 // What all upcalls of one mount share.
@@ -85,6 +86,7 @@ struct MountState {
   WalIndexGuard wal_indexes{loop, client, files, nodes};
   KilledCallers killed_callers{loop, client};
   ThreadTracker threads{};
+  CallTimer call_timer{};
   OperandTracker operands{};
   OrphanOpenFilter orphan_opens{loop};
   BindSources bind_sources{loop, client, syscall_threads};

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include "verify/blocked_calls.h"
 #include "verify/failed_changes.h"
 #include "verify/history_format.h"
 #include "verify/model/rules.h"
@@ -123,8 +124,7 @@ bool may_be_fenced(const History& history, const Operation& operation,
   });
 }
 
-// The 3 s of the client and the 2 s of the leader, less the drift of their clocks.
-constexpr std::chrono::milliseconds kMinBlockedChangeDuration{2800};
+// The 2 s of the leader, less the drift of its clock.
 constexpr std::chrono::milliseconds kMinRevokingTruncationDuration{1800};
 
 // True if `other` is another client's truncation to zero that has waited for the client of
@@ -180,6 +180,7 @@ History select_significant_operations(const History& history, const CheckOptions
     if (may_be_blocked_by_expired_attempt(history, operation, possible_grants)) continue;
     if (may_be_fenced(history, operation, possible_grants, options)) continue;
     if (may_be_revoked(history, operation, options)) continue;
+    if (has_waited_through_truncation(history, operation, options)) continue;
     selected.push_back(operation);
     if (is_unknown) selected.back().result = Error::kOutcomeUnknown;
     selected.back().marked_files = list_marked_files(history, operation);

@@ -103,10 +103,12 @@ void create_file(BlockingClient& client, const FsArguments& arguments) {
   const std::string& path = arguments.path;
   validate_trailing_slash(path, ObjectType::kFile);
   const auto [parent, name] = resolve_parent(client, path);
+  std::string content = read_input(kMaxInlineBytes);
   const Attributes attributes =
       get_value(path, client.create_file(parent, name,
                                          {.mode = DEFFILEMODE,
-                                          .content = read_input(kMaxInlineBytes),
+                                          .content = std::move(content),
+                                          .prepares_writes = std::feof(stdin) == 0,
                                           .umask = read_umask()}))
           .attributes;
   BlockingFile file = client.open_file(attributes);

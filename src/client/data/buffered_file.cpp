@@ -379,7 +379,8 @@ class BufferedFile final : public ExtendedFile {
   Task<Result<FileChange>> commit_write(const Call& call, Task<Result<FileChange>> commit) {
     if (const auto prepared = co_await prepare_mutation(call); !prepared)
       co_return co_await fail_write(call, prepared.error());
-    if (const auto status = get_status(); !status) co_return status.error();
+    if (const auto status = get_status(); !status)
+      co_return co_await fail_write(call, status.error());
     const auto change = co_await files_.apply_change(call, id_, std::move(commit));
     if (change || change.has_error(Error::kWouldBlock)) co_return change;
     co_return co_await fail_write(call, change.error());

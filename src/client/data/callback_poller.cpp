@@ -18,6 +18,8 @@ constexpr std::chrono::milliseconds kRetryDelay{100};
 constexpr std::chrono::seconds kMaxSilence{9};
 // The leader waits 60 s, which include the delivery of the callback.
 constexpr std::chrono::seconds kCallbackTimeout{30};
+// A pending change may itself wait for the truncation that has caused the callback.
+constexpr std::chrono::seconds kPendingChangeTimeout{5};
 
 }  // namespace
 
@@ -79,6 +81,12 @@ void CallbackPoller::suspend_callbacks(std::set<GroupId> partitions) {
 void CallbackPoller::resume_callbacks() {
   for (const GroupId partition : std::exchange(suspended_partitions_, {}))
     remove_registration(partition);
+  resumed_.notify_all();
+}
+
+void CallbackPoller::set_pending_changes(bool has_pending_changes) {
+  pending_change_deadline_.reset();
+  if (has_pending_changes) pending_change_deadline_ = runtime::kNoDeadline;
   resumed_.notify_all();
 }
 
@@ -150,6 +158,12 @@ Task<void> CallbackPoller::run_callback(Partition& partition, CallbackId id,
     if (overdue_entry != overdue_files_.end()) overdue_files_.erase(overdue_entry);
   };
   while (!suspended_partitions_.empty()) co_await resumed_.wait();
+  while (callback.awaits_changes() && pending_change_deadline_) {
+    pending_change_deadline_ =
+        std::min(*pending_change_deadline_,
+                 session_.get_loop().get_monotonic_time() + kPendingChangeTimeout);
+    if (!co_await resumed_.wait(*pending_change_deadline_)) break;
+  }
   if (is_planted(PlantedBug::kCallbackSkipsPages)) callback.set_includes_pages(false);
   if (!is_planted(PlantedBug::kCallbackStoresNothing)) co_await handler_(callback);
   partition.finished_callbacks.insert(partition.running_callbacks.extract(id));

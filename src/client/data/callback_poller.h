@@ -74,6 +74,8 @@ class CallbackPoller {
   // another one.
   void suspend_callbacks(std::set<GroupId> partitions);
   void resume_callbacks();
+  // Implements ExtendedClient::set_pending_changes.
+  void set_pending_changes(bool has_pending_changes);
 
   // Call when bytes are uploaded, committed or written back. A callback that runs for long without
   // progress gets its registration revoked.
@@ -108,6 +110,8 @@ class CallbackPoller {
   std::map<GroupId, Partition> partitions_;
   std::multiset<ObjectId> overdue_files_;
   std::set<GroupId> suspended_partitions_;
+  // While changes are pending. It is runtime::kNoDeadline until a callback waits for them.
+  std::optional<runtime::MonotonicTime> pending_change_deadline_;
   Notifier resumed_{session_.get_loop()};
   runtime::TaskScope scope_;
 };

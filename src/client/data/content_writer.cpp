@@ -38,6 +38,7 @@ proto::Mutation make_write(const WriteTarget& target) {
   }
   if (target.writer != nullptr) *request.mutable_writer() = *target.writer;
   if (target.fence != nullptr) *request.mutable_fence() = *target.fence;
+  set_truncation_limit(target.truncation_limit, mutation);
   return mutation;
 }
 
@@ -160,7 +161,7 @@ Task<Result<FileChange>> commit_blocks(Session& session, const Call& call, Write
 }
 
 Task<Result<FileChange>> write(Session& session, const Call& call, WriteTarget target,
-                               std::uint64_t offset, std::string data) {
+                               std::uint64_t offset, std::string_view data) {
   if (data.size() > kMaxAtomicWriteBytes || !is_valid_range(offset, data.size())) {
     co_return Error::kFileTooLarge;
   }
@@ -168,7 +169,7 @@ Task<Result<FileChange>> write(Session& session, const Call& call, WriteTarget t
   std::vector<WriteBlock*> pointers;
   for (WriteBlock& block : blocks) {
     const std::size_t data_offset = pointers.size() * kMaxChunkBytes;
-    block.data = SharedBytes(data.substr(data_offset, kMaxChunkBytes));
+    block.data = SharedBytes(std::string(data.substr(data_offset, kMaxChunkBytes)));
     block.ranges = {{offset + data_offset, static_cast<std::uint32_t>(block.data.size())}};
     pointers.push_back(&block);
   }

@@ -3,13 +3,14 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/limits.h"
 #include "base/shared_bytes.h"
 #include "client/data/file_change.h"
 #include "client/session.h"
+#include "client/truncation_limit.h"
 
 namespace tetherfs::client {
 
@@ -25,6 +26,7 @@ struct WriteTarget {
   const proto::WriterUpdate* writer = nullptr;
   std::optional<Timestamp> max_truncation_time{};
   const proto::WriterFence* fence = nullptr;
+  TruncationLimit truncation_limit{};
 };
 
 // Ranges of one file whose bytes are stored together: inline, or as one chunk.
@@ -61,7 +63,7 @@ Task<Result<FileChange>> commit_blocks(Session& session, const Call& call, Write
 
 // Implement the methods of Client and File that have the same names, without regard to buffers.
 Task<Result<FileChange>> write(Session& session, const Call& call, WriteTarget target,
-                               std::uint64_t offset, std::string data);
+                               std::uint64_t offset, std::string_view data);
 Task<Result<FileChange>> punch_hole(Session& session, const Call& call, WriteTarget target,
                                     std::uint64_t offset, std::uint64_t length);
 Task<Result<FileChange>> extend(Session& session, const Call& call, WriteTarget target,

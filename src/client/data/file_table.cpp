@@ -10,10 +10,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/planted_bug.h"
+#include "client/data/truncation_guard.h"
 #include "client/data/writer_requests.h"
 #include "client/operations/lookups.h"
 #include "client/operations/mutations.h"
 #include "client/operations/queries.h"
+#include "client/operations/xattrs.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::client {
@@ -25,9 +27,10 @@ using DrainTasks = std::vector<Task<Result<void>>>;
 
 // The release of an unused registration costs a commit, which a run of empty files must not pay.
 constexpr std::size_t kMaxUnusedRegistrationCount = 2;
-// A faster open is ordered against a rename as on a local file system.
-constexpr std::chrono::seconds kMaxOpenDuration{3};
-constexpr std::size_t kMaxStaleOpenCount = 65536;
+// For a caller whose retry has another start time: an open of the same file that soon is that
+// retry. Without any start time, the next open is.
+constexpr std::chrono::seconds kMaxRetryDelay{1};
+constexpr std::size_t kMaxRecordCount = 65536;
 
 Task<void> run_fence(std::shared_ptr<FileState> state) { co_await state->fence.run(); }
 
@@ -194,7 +197,9 @@ Task<Result<Attributes>> FileTable::prepare_writable_open(Call call, Attributes 
   if (!options.is_created) current = co_await wait_for_writers(call, file);
   if (!current || !session_.is_feature_active(protocol::Feature::kWriterFences)) co_return current;
   const bool follows_lookup = options.start_time && !options.is_created;
-  const auto status = co_await acquire_open_fence(call, open(*current), start_time, follows_lookup);
+  const auto state = open(*current);
+  auto status = co_await acquire_fence(call, state);
+  if (status) status = check_open_duration(*state, start_time, follows_lookup);
   if (!status) co_return status.error();
   co_return current;
 }
@@ -210,34 +215,73 @@ Task<Result<void>> FileTable::prepare_truncation(Call call, ObjectId file,
     co_return {};
   auto state = find(file);
   // That may be the fence of an open with O_TRUNC, whose revocation must refuse the truncation.
-  if (state && state->fence.is_held()) co_return {};
+  if (state && state->fence.is_held())
+    co_return check_open_duration(*state, start_time, /*follows_lookup=*/true);
   if (!state) {
     // The truncation itself reports an error.
     const auto attributes = co_await get_attributes(session_, call, file, Via::kDescriptor);
     if (!attributes || attributes->type != ObjectType::kFile) co_return {};
     state = open(*attributes);
   }
-  co_return co_await acquire_open_fence(call, state, start_time, /*follows_lookup=*/true);
+  if (const auto status = co_await acquire_fence(call, state); !status) co_return status;
+  co_return check_open_duration(*state, start_time,
+                                /*follows_lookup=*/true);
+}
+
+Task<void> FileTable::confirm_fence(runtime::MonotonicTime deadline, ObjectId file) const {
+  const auto state = find(file);
+  if (state && state->fence.is_held())
+    std::ignore = co_await state->fence.detect_revocation(deadline);
 }
 
 // No fence has covered the wait, so a rerun may have truncated the file, and renamed it or a
-// directory above it. No attributes are known to precede the wait, except those of a failed open.
-// A lookup may also have found a file that the rerun has created in its published directory.
-Task<Result<void>> FileTable::acquire_open_fence(const Call& call, std::shared_ptr<FileState> state,
-                                                 runtime::MonotonicTime start_time,
-                                                 bool follows_lookup) {
-  if (const auto status = co_await acquire_fence(call, state); !status) co_return status;
+// directory above it. A lookup may also have found a file that the rerun has created in its
+// published directory. The retry can still find the rerun's file, and is the last attempt.
+Result<void> FileTable::check_open_duration(const FileState& state,
+                                            runtime::MonotonicTime start_time,
+                                            bool follows_lookup) {
+  const ObjectId file = state.cache.get_attributes().id;
   const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
-  const Timestamp truncation_time = state->fence.get_last_reply().truncation_time;
-  if (now - start_time < kMaxOpenDuration || (truncation_time == Timestamp() && !follows_lookup))
-    co_return {};
-  if (stale_opens_.size() == kMaxStaleOpenCount) stale_opens_.clear();
-  StaleOpen& earlier_open =
-      stale_opens_.try_emplace(state->cache.get_attributes().id, StaleOpen{truncation_time, now})
-          .first->second;
-  if (earlier_open.truncation_time != truncation_time) earlier_open = {truncation_time, now};
-  if (earlier_open.reply_time <= start_time) co_return {};
-  co_return Error::kStale;
+  if (const auto earlier = stale_opens_.find(file); earlier != stale_opens_.end()) {
+    const runtime::Duration delay = start_time - earlier->second.reply_time;
+    if (delay >= runtime::Duration() && (delay < kMaxRetryDelay || !follows_lookup))
+      start_time = earlier->second.start_time;
+    if (start_time == earlier->second.start_time) stale_opens_.erase(earlier);
+  }
+  if (now - start_time < kMinOutageDuration) return {};
+  const Timestamp truncation_time = state.fence.get_last_reply().truncation_time;
+  if (!stale_start_times_.contains(start_time.time_since_epoch().count())) {
+    if (truncation_time == Timestamp() && !follows_lookup) return {};
+    record_stale_call(start_time);
+    if (stale_opens_.size() == kMaxRecordCount) stale_opens_.clear();
+    stale_opens_[file] = {start_time, now};
+    return Error::kStale;
+  }
+  const auto own_time = own_truncation_times_.find(file);
+  const bool is_own =
+      own_time != own_truncation_times_.end() && own_time->second == truncation_time;
+  if (!is_own && truncation_time > estimate_start_time(session_, now - start_time))
+    return Error::kWriterRevoked;
+  return {};
+}
+
+void FileTable::record_stale_call(runtime::MonotonicTime start_time) {
+  if (stale_start_times_.size() == kMaxRecordCount) stale_start_times_.clear();
+  stale_start_times_.insert(start_time.time_since_epoch().count());
+}
+
+void FileTable::set_start_time(std::uint64_t operation_id,
+                               std::optional<runtime::MonotonicTime> time) {
+  if (time) {
+    start_times_[operation_id] = *time;
+  } else {
+    start_times_.erase(operation_id);
+  }
+}
+
+runtime::MonotonicTime FileTable::get_start_time(const Call& call) const {
+  const auto time = start_times_.find(call.operation_id);
+  return time != start_times_.end() ? time->second : session_.get_loop().get_monotonic_time();
 }
 
 Task<Result<void>> FileTable::release_fences(const Call& call) const {
@@ -351,18 +395,71 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
   co_return result;
 }
 
+template <typename T, typename Send>
+Task<Result<T>> FileTable::change_metadata(const Call& call, ObjectId object, Via via,
+                                           Release release, Send send) {
+  const runtime::MonotonicTime start_time = get_start_time(call);
+  const auto state = find(object);
+  // The kernel names no descriptor, so the call may be that of any writer on the mount.
+  const bool is_fenced = state && via == Via::kDescriptor && state->fence.is_held();
+  std::optional<WriterFence::Change> change;
+  if (is_fenced) {
+    change.emplace(state->fence);
+    state->fence.add_user();
+  }
+  const absl::Cleanup finish_use = [&] {
+    if (is_fenced) state->fence.remove_user();
+  };
+  if (state) {
+    if (const auto drained = co_await state->writer.drain(call.deadline, release); !drained)
+      co_return drained.error();
+  }
+  if (!change) {
+    const auto send_unfenced = [&](TruncationLimit limit) { return send(nullptr, limit); };
+    co_return co_await run_with_truncation_guard<T>(session_, call, start_time, send_unfenced);
+  }
+  const proto::WriterFence fence = poller_.make_fence(change->get_fence_number());
+  const Result<T> result = co_await send(&fence, std::nullopt);
+  if (result.has_error(Error::kWriterRevoked)) state->fence.record_revocation(fence.number());
+  co_return result;
+}
+
 Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
                                                    AttributeChanges changes, Via via) {
-  if (!changes.size) co_return co_await change_metadata(call, object, changes, via);
-  const FileWriter::UnbufferedMutation truncation = [&, lease = get_lock_leases().get_write_lease(
-                                                            object)](RerunGuard guard) {
+  if (!changes.size) {
+    const auto send_change = [&](const proto::WriterFence* fence, TruncationLimit limit) {
+      return mutate(call, object,
+                    client::set_attributes(session_, call, object, changes, via,
+                                           {.fence = fence, .truncation_limit = limit}));
+    };
+    // Copy programs set the mode and the times just before they close the file.
+    co_return co_await change_metadata<Attributes>(call, object, via, Release::kAfterWrites,
+                                                   send_change);
+  }
+  const std::uint64_t lease = get_lock_leases().get_write_lease(object);
+  const FileWriter::UnbufferedMutation truncation = [&](RerunGuard guard) {
     return resize(
         call, object, changes, via,
         {.lease = lease, .max_truncation_time = guard.max_truncation_time, .fence = guard.fence});
   };
   const auto state = find(object);
-  if (!state || (via != Via::kDescriptor && !(is_mount() && state->fence.is_held())))
-    co_return co_await mutate(call, object, truncation({}));
+  if (!state || (via != Via::kDescriptor && !(is_mount() && state->fence.is_held()))) {
+    const auto send_truncation = [&](TruncationLimit limit) {
+      return mutate(
+          call, object,
+          resize(call, object, changes, via, {.lease = lease, .truncation_limit = limit}));
+    };
+    auto file = co_await run_with_truncation_guard<Attributes>(session_, call, get_start_time(call),
+                                                               send_truncation);
+    if (changes.size != 0 || !file.has_error(Error::kWriterRevoked)) co_return file;
+    // This truncation may have waited for that one, and destroys nothing if the file is still
+    // empty.
+    file = co_await mutate(
+        call, object,
+        resize(call, object, changes, via, {.lease = lease, .requires_empty_file = true}));
+    if (file.has_error(Error::kWouldBlock)) co_return Error::kWriterRevoked;
+    co_return file;
+  }
   state->fence.add_user();
   const absl::Cleanup finish_use = [&state] { state->fence.remove_user(); };
   const WriterFence::Change change(state->fence, /*may_await_truncation=*/changes.size == 0);
@@ -374,28 +471,13 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
                             state->writer.commit_unbuffered(call, change, truncation));
 }
 
-Task<Result<Attributes>> FileTable::change_metadata(const Call& call, ObjectId object,
-                                                    AttributeChanges changes, Via via) {
-  const FileWriter::UnbufferedMutation mutation = [&](RerunGuard guard) {
-    return client::set_attributes(session_, call, object, changes, via, {.fence = guard.fence});
+Task<Result<void>> FileTable::set_xattr(Call call, ObjectId object, std::string name,
+                                        std::optional<std::string> value, XattrCondition condition,
+                                        Via via) {
+  const auto send_change = [&](const proto::WriterFence* fence, TruncationLimit limit) {
+    return client::set_xattr(session_, call, object, name, value, condition, via, fence, limit);
   };
-  const auto state = find(object);
-  if (!state) co_return co_await mutate(call, object, mutation({}));
-  // The kernel names no descriptor, so the call may be that of any writer on the mount.
-  const bool is_fenced = via == Via::kDescriptor && state->fence.is_held();
-  std::optional<WriterFence::Change> change;
-  if (is_fenced) {
-    change.emplace(state->fence);
-    state->fence.add_user();
-  }
-  const absl::Cleanup finish_use = [&] {
-    if (is_fenced) state->fence.remove_user();
-  };
-  // Copy programs set the mode and the times just before they close the file.
-  const auto drained = co_await state->writer.drain(call.deadline, Release::kAfterWrites);
-  if (!drained) co_return drained.error();
-  co_return co_await mutate(call, object,
-                            change ? state->writer.commit_fenced(*change, mutation) : mutation({}));
+  co_return co_await change_metadata<void>(call, object, via, Release::kNever, send_change);
 }
 
 Task<Result<Attributes>> FileTable::truncate_empty_file(Call call, ObjectId file) {
@@ -436,6 +518,10 @@ Task<Result<FileChange>> FileTable::resize(const Call& call, ObjectId file,
   if (update) options.writer = &*update;
   change = co_await client::set_attributes(session_, call, file, changes, via, options);
   if (change) session_.get_size_leases().finish_truncation(file);
+  if (change && size == 0) {
+    if (own_truncation_times_.size() == kMaxRecordCount) own_truncation_times_.clear();
+    own_truncation_times_[file] = change->truncation_time;
+  }
   if (change && size == 0 && state) {
     state->writer.record_truncation(*change, error_count);
   } else if (change) {

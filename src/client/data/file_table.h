@@ -9,6 +9,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "client/data/file_writer.h"
 #include "client/data/recent_outputs.h"
@@ -121,6 +122,13 @@ class FileTable {
   // Implements ExtendedClient::prepare_truncation.
   Task<Result<void>> prepare_truncation(Call call, ObjectId file,
                                         runtime::MonotonicTime start_time);
+  // Each implements the method of ExtendedClient with that name.
+  void record_stale_call(runtime::MonotonicTime start_time);
+  void set_start_time(std::uint64_t operation_id, std::optional<runtime::MonotonicTime> time);
+  // Returns that time for the operation of `call`, or else the present one.
+  [[nodiscard]] runtime::MonotonicTime get_start_time(const Call& call) const;
+  // Implements ExtendedClient::confirm_fence.
+  Task<void> confirm_fence(runtime::MonotonicTime deadline, ObjectId file) const;
   // Implements ExtendedClient::release_fences.
   Task<Result<void>> release_fences(const Call& call) const;
   // Makes LostWrites know of each fence that was revoked unnoticed. Fails only at the deadline.
@@ -144,16 +152,20 @@ class FileTable {
   Task<Result<Attributes>> set_attributes(Call call, ObjectId object, AttributeChanges changes,
                                           Via via);
   Task<Result<Attributes>> truncate_empty_file(Call call, ObjectId file);
+  // An empty `value` implements remove_xattr.
+  Task<Result<void>> set_xattr(Call call, ObjectId object, std::string name,
+                               std::optional<std::string> value, XattrCondition condition, Via via);
 
  private:
-  // What an open has seen that has failed with Error::kStale.
+  // An open that has failed with Error::kStale, and has not been repeated.
   struct StaleOpen {
-    Timestamp truncation_time;
+    runtime::MonotonicTime start_time;
     runtime::MonotonicTime reply_time;
   };
 
-  Task<Result<void>> acquire_open_fence(const Call& call, std::shared_ptr<FileState> state,
-                                        runtime::MonotonicTime start_time, bool follows_lookup);
+  // Call once the fence is acquired.
+  Result<void> check_open_duration(const FileState& state, runtime::MonotonicTime start_time,
+                                   bool follows_lookup);
   // Runs `action` on all fences concurrently.
   using FenceAction = Task<Result<void>> (WriterFence::*)(runtime::MonotonicTime);
   Task<Result<void>> run_on_fences(FenceAction action, runtime::MonotonicTime deadline) const;
@@ -165,8 +177,10 @@ class FileTable {
   void restore_writes(runtime::StateStore& store);
   Task<void> release_unknown_creation(EntryOperand entry, Credentials credentials,
                                       proto::WriterUpdate update);
-  Task<Result<Attributes>> change_metadata(const Call& call, ObjectId object,
-                                           AttributeChanges changes, Via via);
+  // Runs `send`, which takes either a fence or a TruncationLimit, after a drain with `release`.
+  template <typename T, typename Send>
+  Task<Result<T>> change_metadata(const Call& call, ObjectId object, Via via,
+                                  FileWriter::Release release, Send send);
   Task<Result<FileChange>> resize(const Call& call, ObjectId file, AttributeChanges changes,
                                   Via via, TruncationOptions options);
 
@@ -177,6 +191,9 @@ class FileTable {
   // stored.
   absl::btree_map<ObjectId, std::weak_ptr<FileState>> running_files_;
   absl::flat_hash_map<ObjectId, StaleOpen> stale_opens_;
+  absl::flat_hash_set<runtime::Duration::rep> stale_start_times_;  // See record_stale_call.
+  absl::flat_hash_map<ObjectId, Timestamp> own_truncation_times_;  // Of the latest to zero.
+  absl::flat_hash_map<std::uint64_t, runtime::MonotonicTime> start_times_;  // By operation id.
   bool is_mount_ = false;  // It has opened a descriptor.
   std::uint64_t descriptor_count_ = 0;
   std::uint64_t revalidation_count_ = 0;

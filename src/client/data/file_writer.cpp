@@ -9,14 +9,12 @@
 #include "base/planted_bug.h"
 #include "base/probe.h"
 #include "client/data/change_merger.h"
+#include "client/data/truncation_guard.h"
 #include "client/operations/queries.h"
 
 namespace tetherfs::client {
 namespace {
 
-// For a change without a fence: a job that is blocked for this long may have been run again
-// elsewhere.
-constexpr std::chrono::seconds kMinOutageDuration{3};
 // A repeated mutation permits truncations for this long, so that a loop of them cannot starve it.
 constexpr std::chrono::seconds kTruncationTolerance{1};
 
@@ -47,7 +45,13 @@ Task<void> FileWriter::handle_failed_write(const Call& call, Descriptor descript
     record_refused_write(error);
   if (!errors_.get_status(descriptor.error_count_at_open))
     services_.lost_writes.record_failed_write(file_);
-  while (unreported_loss_ && !update_error_) {
+  // Under a refused key only a registration keeps another client from publishing the file. Without
+  // one the write waits for a new key, as it would for the end of an outage.
+  const auto needs_new_key = [&] {
+    return update_error_ == Error::kIncompatible && !registration_.is_held() &&
+           call.deadline == runtime::kNoDeadline;
+  };
+  while (unreported_loss_ && (!update_error_ || needs_new_key())) {
     if (!co_await changed_.wait(call.deadline)) break;
   }
 }

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "client/data/output_fences.h"
+#include "client/data/truncated_files.h"
+#include "client/data/truncation_guard.h"
 #include "client/operations/lookups.h"
 #include "client/operations/mutations.h"
 #include "client/operations/queries.h"
@@ -24,13 +26,14 @@ constexpr int kMaxConditionalRenameCount = 2;
 // Before Feature::kRegisteredWriters, a publication fails instead of waiting while a client of an
 // earlier release reports buffered writes.
 template <typename T>
-Task<Result<T>> publish(Session& session, const Call& call,
-                        std::function<Task<Result<T>>()> send_mutation) {
+Task<Result<T>> publish(Session& session, const Call& call, runtime::MonotonicTime start_time,
+                        std::function<Task<Result<T>>(TruncationLimit)> send_mutation) {
   runtime::EventLoop& loop = session.get_loop();
   for (runtime::Duration wait_duration{};; wait_duration += kReportPollInterval) {
     // The feature may become active before the reply.
     const bool has_barrier = session.is_feature_active(protocol::Feature::kRegisteredWriters);
-    const Result<T> result = co_await send_mutation();
+    const Result<T> result =
+        co_await run_with_truncation_guard<T>(session, call, start_time, send_mutation);
     if (!result.has_error(Error::kWritesPending) && !result.has_error(Error::kWritesOverdue))
       co_return result;
     if (has_barrier || wait_duration >= kReportTimeout ||
@@ -63,7 +66,8 @@ Task<Result<std::vector<DirectoryEntry>>> find_objects(Session& session, const C
 // caller that is alive repeats it.
 Task<Result<void>> rename_current_source(Session& session, FileTable& files, const Call& call,
                                          const EntryOperand& source, const EntryOperand& target,
-                                         RenameMode mode, OutputFences& fences) {
+                                         RenameMode mode, OutputFences& fences,
+                                         TruncationLimit limit) {
   const std::uint64_t publisher_session = files.get_poller().get_marked_session();
   for (int count = 0;
        files.is_library_job() && !target.required_object && count < kMaxConditionalRenameCount;
@@ -71,7 +75,8 @@ Task<Result<void>> rename_current_source(Session& session, FileTable& files, con
     const auto object = co_await lookup(session, call, source.directory, source.name);
     if (object.has_error(Error::kUnavailable)) co_return object.error();
     RenameConditions conditions{.publisher_session = publisher_session,
-                                .expected_source = object ? object->id : ObjectId{}};
+                                .expected_source = object ? object->id : ObjectId{},
+                                .truncation_limit = limit};
     if (object && object->type == ObjectType::kFile)
       conditions.source_change_time = object->change_time;
     if (object && object->type == ObjectType::kDirectory) {
@@ -82,13 +87,14 @@ Task<Result<void>> rename_current_source(Session& session, FileTable& files, con
     if (!status.has_error(Error::kWouldBlock)) co_return status;
   }
   co_return co_await rename(session, call, source, target, mode,
-                            {.publisher_session = publisher_session});
+                            {.publisher_session = publisher_session, .truncation_limit = limit});
 }
 
 }  // namespace
 
 Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call call,
                                      EntryOperand source, EntryOperand target, RenameMode mode) {
+  const runtime::MonotonicTime start_time = files.get_start_time(call);
   LostWrites& lost_writes = files.get_lost_writes();
   const auto find_moved_objects = [&] {
     std::vector entries{source};
@@ -107,9 +113,26 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
     }
   }
   OutputFences fences(session, files);
-  const auto status = co_await publish<void>(session, call, [&] {
-    return rename_current_source(session, files, call, source, target, mode, fences);
-  });
+  // The servers apply no limit below a directory, and refuse its rename if the limit is old. After
+  // a refusal, the client therefore makes the check itself.
+  bool is_refused = false;
+  const auto send_rename = [&](TruncationLimit limit) -> Task<Result<void>> {
+    if (is_refused && limit) {
+      const auto objects = co_await find_moved_objects();
+      if (!objects) co_return objects.error();
+      for (const DirectoryEntry& object : *objects) {
+        const auto status =
+            co_await check_truncations(session, files.get_poller(), call, object.id, *limit);
+        if (!status) co_return status;
+      }
+      limit.reset();
+    }
+    const auto status =
+        co_await rename_current_source(session, files, call, source, target, mode, fences, limit);
+    is_refused = status.has_error(Error::kWriterRevoked);
+    co_return status;
+  };
+  const auto status = co_await publish<void>(session, call, start_time, std::ref(send_rename));
   co_await fences.release_all();
   if (!status.has_error(Error::kWriteLost)) co_return status;
   // The cause may be the failure mark of an idle writer.
@@ -131,6 +154,7 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
 
 Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Call call,
                                          ObjectId object, EntryOperand entry) {
+  const runtime::MonotonicTime start_time = files.get_start_time(call);
   if (!is_already_published(session, call)) {
     if (const auto status = co_await files.prepare_publication(call, object); !status)
       co_return status.error();
@@ -138,10 +162,11 @@ Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Cal
   OutputFences fences(session, files);
   if (const auto status = co_await fences.acquire_for_file(call, object); !status)
     co_return status.error();
-  const auto linked = co_await publish<Attributes>(session, call, [&] {
-    return create_link(session, call, object, entry.directory, entry.name,
-                       files.get_poller().get_marked_session());
-  });
+  const auto linked =
+      co_await publish<Attributes>(session, call, start_time, [&](TruncationLimit limit) {
+        return create_link(session, call, object, entry.directory, entry.name,
+                           files.get_poller().get_marked_session(), limit);
+      });
   co_await fences.release_all();
   if (!linked) co_return files.get_lost_writes().explain_error(object, linked.error());
   co_return linked;

@@ -178,9 +178,10 @@ Task<Result<Attributes>> create_special_file(Session& session, Call call, Object
 
 Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
                                      ObjectId directory, std::string name,
-                                     std::uint64_t publisher_session) {
+                                     std::uint64_t publisher_session, TruncationLimit limit) {
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
   proto::Mutation mutation;
+  set_truncation_limit(limit, mutation);
   proto::LinkRequest& request = *mutation.mutable_link();
   request.set_directory(to_underlying(directory));
   request.set_name(std::move(name));
@@ -224,6 +225,7 @@ Task<Result<void>> rename(Session& session, Call call, EntryOperand source, Entr
   if (leaves_whiteout(mode) && !session.is_feature_active(protocol::Feature::kOverlayLayers))
     co_return Error::kInvalidArgument;  // As renameat2(2) reports an unsupported flag.
   set_publisher(session, conditions.publisher_session, request);
+  set_truncation_limit(conditions.truncation_limit, mutation);
   if (conditions.expected_source)
     request.set_expected_source(to_underlying(*conditions.expected_source));
   if (conditions.source_change_time)
@@ -248,6 +250,7 @@ Task<Result<FileChange>> set_attributes(Session& session, Call call, ObjectId ob
   request.set_object(to_underlying(object));
   request.set_via_descriptor(via == Via::kDescriptor);
   protocol::encode(changes, request);
+  set_truncation_limit(options.truncation_limit, mutation);
   if (options.fence != nullptr) *request.mutable_fence() = *options.fence;
   if (!changes.size) co_return co_await mutate_metadata(session, call, object, std::move(mutation));
   request.set_lease(options.lease);

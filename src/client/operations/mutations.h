@@ -7,6 +7,7 @@
 #include "client/data/file_change.h"
 #include "client/extended_client.h"
 #include "client/session.h"
+#include "client/truncation_limit.h"
 
 // Implement the methods of Client that have the same names. Oversized input is refused without a
 // request.
@@ -25,7 +26,8 @@ Task<Result<Attributes>> create_special_file(Session& session, Call call, Object
 // `publisher_session` is as in WriterHost.
 Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId object,
                                      ObjectId directory, std::string name,
-                                     std::uint64_t publisher_session = 0);
+                                     std::uint64_t publisher_session = 0,
+                                     TruncationLimit limit = {});
 // Implements unlink and remove_directory.
 Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry, bool is_directory);
 // Returns the object whose last name `entry` was, or 0 if there is none or the reply does not say.
@@ -35,17 +37,19 @@ struct RenameConditions {
   std::uint64_t publisher_session = 0;
   std::optional<ObjectId> expected_source{};
   std::optional<Timestamp> source_change_time{};
+  TruncationLimit truncation_limit{};
 };
 Task<Result<void>> rename(Session& session, Call call, EntryOperand source, EntryOperand target,
                           RenameMode mode, RenameConditions conditions = {});
 Task<Result<FileChange>> clear_privilege_bits(Session& session, Call call, ObjectId object);
-// The fields of a SetAttributesRequest that only a truncation has.
+// The conditions of a SetAttributesRequest. All but the last two are only for a truncation.
 struct TruncationOptions {
   std::uint64_t lease = 0;
   const proto::WriterUpdate* writer = nullptr;
   bool requires_empty_file = false;
   std::optional<Timestamp> max_truncation_time{};
   const proto::WriterFence* fence = nullptr;
+  TruncationLimit truncation_limit{};
 };
 Task<Result<FileChange>> set_attributes(Session& session, Call call, ObjectId object,
                                         AttributeChanges changes, Via via,

@@ -82,7 +82,8 @@ Task<Result<std::vector<std::string>>> list_xattrs(Session& session, Call call, 
 }
 
 Task<Result<void>> set_xattr(Session& session, Call call, ObjectId object, std::string name,
-                             std::optional<std::string> value, XattrCondition condition, Via via) {
+                             std::optional<std::string> value, XattrCondition condition, Via via,
+                             const proto::WriterFence* fence, TruncationLimit limit) {
   if (const auto status = check_name(name); !status) co_return status;
   if (value && value->size() > kMaxXattrValueBytes) co_return Error::kNoSpace;
   proto::Mutation mutation;
@@ -92,6 +93,8 @@ Task<Result<void>> set_xattr(Session& session, Call call, ObjectId object, std::
   request.set_name(std::move(name));
   if (value) request.set_value(std::move(*value));
   request.set_condition(static_cast<proto::SetXattrRequest::Condition>(condition));
+  if (fence != nullptr) *request.mutable_fence() = *fence;
+  set_truncation_limit(limit, mutation);
   const auto reply =
       co_await session.send_mutation(call, get_partition(object), std::move(mutation));
   if (!reply) co_return reply.error();

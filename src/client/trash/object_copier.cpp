@@ -131,8 +131,8 @@ Task<Result<void>> ObjectCopier::visit_block(const TrashItem& source, const prot
 Task<Result<void>> ObjectCopier::write_block(ObjectId file, std::uint64_t offset,
                                              std::string data) {
   const std::size_t byte_count = data.size();
-  const auto change = co_await write(session_, start_call(), {.file = file, .via = Via::kHandle},
-                                     offset, std::move(data));
+  const auto change =
+      co_await write(session_, start_call(), {.file = file, .via = Via::kHandle}, offset, data);
   if (!change) co_return change.error();
   copied_byte_count_ += byte_count;
   co_return {};

@@ -68,6 +68,7 @@ bool needs_feature_version_5(const proto::Request& request) {
 
 bool needs_writer_fences(const proto::Mutation& mutation) {
   return mutation.write().has_fence() || mutation.set_attributes().has_fence() ||
+         mutation.set_xattr().has_fence() || mutation.has_max_truncation_time() ||
          mutation.create().writer().includes_fence() ||
          mutation.write().writer().includes_fence() ||
          mutation.set_attributes().writer().includes_fence();

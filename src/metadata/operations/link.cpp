@@ -3,7 +3,8 @@
 
 namespace tetherfs::metadata {
 
-MutationResult plan_link(const proto::LinkRequest& request, Execution& execution, Timestamp time) {
+MutationResult plan_link(const proto::Mutation& mutation, Execution& execution, Timestamp time) {
+  const proto::LinkRequest& request = mutation.link();
   const Link link{ObjectId{request.directory()}, request.name()};
   const auto entry = execution.inspect_entry(link);
   if (!entry) return entry.error();
@@ -13,7 +14,8 @@ MutationResult plan_link(const proto::LinkRequest& request, Execution& execution
 
   const auto added =
       execution.run_step({ObjectId{request.object()},
-                          Step::AddLink{link, get_step_barrier_time(request), entry->project}});
+                          Step::AddLink{link, get_step_barrier_time(request), entry->project,
+                                        get_max_truncation_time(mutation)}});
   if (!added) return added.error();
 
   // The object is locked until its step is applied, so these will be its attributes.

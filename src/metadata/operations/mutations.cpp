@@ -1,5 +1,6 @@
 #include "metadata/operations/mutations.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error_table.h"
@@ -10,12 +11,25 @@
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
+namespace {
+
+// The steps of a link or a rename check Mutation.max_truncation_time themselves.
+bool is_operand_truncated(const proto::Mutation& mutation, const PartitionState& state) {
+  const std::uint64_t id = std::max({mutation.write().object(), mutation.set_attributes().object(),
+                                     mutation.set_xattr().object()});
+  if (id == 0 || !mutation.has_max_truncation_time()) return false;
+  const auto object = state.objects.find(ObjectId{id});
+  return object &&
+         object->is_truncated_after(protocol::decode_time(mutation.max_truncation_time()));
+}
+
+}  // namespace
 
 std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation, Execution& execution,
                                             Timestamp time) {
-  if (mutation.has_link()) return plan_link(mutation.link(), execution, time);
+  if (mutation.has_link()) return plan_link(mutation, execution, time);
   if (mutation.has_remove()) return plan_remove(mutation.remove(), execution);
-  if (mutation.has_rename()) return plan_rename(mutation.rename(), execution);
+  if (mutation.has_rename()) return plan_rename(mutation, execution);
   if (mutation.has_repair_entry()) return plan_repair_entry(mutation.repair_entry(), execution);
   if (mutation.has_retag()) return plan_retag(mutation.retag(), execution);
   if (mutation.has_purge_entry()) return plan_purge(mutation.purge_entry(), execution);
@@ -35,6 +49,7 @@ MutationResult run_mutation(const proto::Mutation& mutation, Execution& executio
     if (operand.error() != 0) return decode_error(operand.error());
   }
   if (find_exclusive_operand(state, mutation)) return Error::kConflict;
+  if (is_operand_truncated(mutation, state)) return Error::kWriterRevoked;
   const LocalMutation local{execution, state, point, mutation.id().client()};
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate:

@@ -8,9 +8,9 @@ namespace tetherfs::metadata {
 using MutationResult = Result<proto::MutationReply>;
 
 // These may involve other partitions. They consist of steps and change nothing themselves.
-MutationResult plan_link(const proto::LinkRequest& request, Execution& execution, Timestamp time);
+MutationResult plan_link(const proto::Mutation& mutation, Execution& execution, Timestamp time);
 MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execution);
-MutationResult plan_rename(const proto::RenameRequest& request, Execution& execution);
+MutationResult plan_rename(const proto::Mutation& mutation, Execution& execution);
 MutationResult plan_repair_entry(const proto::RepairEntryRequest& request, Execution& execution);
 MutationResult plan_retag(const proto::RetagRequest& request, Execution& execution);
 // Creates a directory in the plan's directory_partition.

@@ -13,11 +13,13 @@ class LinkMove {
  public:
   LinkMove(Execution& execution, const EntryState& entry, const Link& old_link,
            const Link& new_link, std::optional<std::int64_t> write_barrier_time,
-           std::optional<std::int64_t> expected_change_time = std::nullopt, bool is_repair = false)
+           std::optional<std::int64_t> expected_change_time = std::nullopt, bool is_repair = false,
+           std::optional<std::int64_t> max_truncation_time = std::nullopt)
       : execution_(execution), entry_(entry), old_link_(old_link), new_link_(new_link) {
     const EntryTarget moved = *entry.target;
-    Step step{moved.id, Step::MoveLink{old_link, new_link, entry.requires_owner,
-                                       expected_change_time, write_barrier_time, is_repair}};
+    Step step{moved.id,
+              Step::MoveLink{old_link, new_link, entry.requires_owner, expected_change_time,
+                             write_barrier_time, is_repair, max_truncation_time}};
     if (moved.is_directory() && old_link.directory != new_link.directory) {
       directory_move_ = {moved.id, new_link.directory};
       result_ = execution.mark_directory(std::move(step));
@@ -103,7 +105,8 @@ Result<std::optional<EntryTarget>> plan_source_target(const proto::RenameRequest
 
 }  // namespace
 
-MutationResult plan_rename(const proto::RenameRequest& request, Execution& execution) {
+MutationResult plan_rename(const proto::Mutation& mutation, Execution& execution) {
+  const proto::RenameRequest& request = mutation.rename();
   const Link source{ObjectId{request.source_directory()}, request.source_name()};
   const Link target{ObjectId{request.target_directory()}, request.target_name()};
   const RenameMode mode = remove_whiteout_flag(static_cast<RenameMode>(request.mode()));
@@ -130,7 +133,7 @@ MutationResult plan_rename(const proto::RenameRequest& request, Execution& execu
   const LinkMove move(
       execution, *source_entry, source, target, get_step_barrier_time(request),
       request.has_source_change_time() ? std::optional(request.source_change_time()) : std::nullopt,
-      request.is_repair());
+      request.is_repair(), get_max_truncation_time(mutation));
   const auto source_target = plan_source_target(request, source, *source_entry, execution);
   if (!target_step) return target_step.error();
   const EntryState& target_entry = target_step->entry;

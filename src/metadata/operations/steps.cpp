@@ -34,6 +34,10 @@ Result<StepResult> check_entry(View& view, ObjectId directory_id, const std::str
   return result;
 }
 
+bool is_truncated_after(const Object& object, std::optional<std::int64_t> time) {
+  return time && object.is_truncated_after(protocol::decode_time(*time));
+}
+
 Result<StepResult> check_add_link(View& view, const Step& step) {
   const auto object = view.read_object(step.get_lock(), Via::kDescriptor);
   if (!object) return object.error();
@@ -41,6 +45,8 @@ Result<StepResult> check_add_link(View& view, const Step& step) {
   if (object->is_directory()) return Error::kNotPermitted;
   if (object->is_sealed) return Error::kSealedLinkSource;
   if (object->link_count >= kMaxLinkCount) return Error::kTooManyLinks;
+  if (is_truncated_after(*object, step.get_if<Step::AddLink>()->max_truncation_time))
+    return Error::kWriterRevoked;
   const auto stored = check_writes_stored(*object, view.get_command_time(),
                                           step.get_if<Step::AddLink>()->write_barrier_time);
   if (!stored) return stored.error();
@@ -103,6 +109,7 @@ Result<StepResult> check_move_link(View& view, const Step& step, const Step::Mov
     return Error::kAccessDenied;
   }
   if (move.is_repair) return {};
+  if (is_truncated_after(*object, move.max_truncation_time)) return Error::kWriterRevoked;
   const auto stored =
       check_writes_stored(*object, view.get_command_time(), move.write_barrier_time);
   if (!stored) return stored.error();

@@ -223,6 +223,7 @@ class Validator {
   void check_set_xattr(const proto::SetXattrRequest& request) {
     check_local(request.object());
     check_xattr_name(request.name());
+    require(request.fence().action() == proto::WriterFence::CHECK);
     require(request.value().size() <= kMaxXattrValueBytes, Error::kNoSpace);
     require(proto::SetXattrRequest::Condition_IsValid(request.condition()));
   }

@@ -8,6 +8,7 @@
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/operations/queries.h"
+#include "metadata/writers/writer_updates.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -58,6 +59,8 @@ MutationResult apply_set_xattr(const proto::SetXattrRequest& request,
   auto object = mutation.execution.read_object(ObjectId{request.object()}, get_via(request));
   if (!object) return object.error();
   if (object->is_sealed && !is_planted(PlantedBug::kXattrIgnoresSeal)) return Error::kSealed;
+  if (const auto status = check_writer_fence(mutation.state, *object, request.fence()); !status)
+    return status.error();
   if (is_acl_name(request.name())) {
     if (const auto status = change_acl(request, mutation.execution, *object); !status)
       return status.error();

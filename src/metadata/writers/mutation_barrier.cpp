@@ -4,11 +4,15 @@
 #include "metadata/operations/mutations.h"
 #include "metadata/writers/buffer_reports.h"
 #include "metadata/writers/writer_updates.h"
+#include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 using Barrier = proto::WriterBarrier;
+
+// The sender of an older rename must itself compare Mutation.max_truncation_time with the files.
+constexpr std::chrono::seconds kMaxDirectoryRenameAge{3};
 
 bool has_host(const proto::Mutation& mutation) {
   return mutation.rename().has_host() || mutation.link().has_host();
@@ -82,8 +86,14 @@ Task<Result<void>> MutationBarrier::flush_operand() {
 Task<Result<void>> MutationBarrier::flush_object(EntryTarget object,
                                                  runtime::MonotonicTime deadline) {
   Barrier barrier = make_barrier(Barrier::PUBLICATION);
-  if (object.is_directory()) return subtrees_.flush_directory(object.id, std::move(barrier));
-  return monitor_.flush_any_file(object.id, std::move(barrier), deadline);
+  if (!object.is_directory())
+    co_return co_await monitor_.flush_any_file(object.id, std::move(barrier), deadline);
+  if (mutation_.has_max_truncation_time() &&
+      protocol::decode_time(mutation_.max_truncation_time()) <
+          term_.shard.clock.get_time() - kMaxDirectoryRenameAge) {
+    co_return Error::kWriterRevoked;
+  }
+  co_return co_await subtrees_.flush_directory(object.id, std::move(barrier));
 }
 
 Result<void> MutationBarrier::convert_verdict(Result<void> verdict) const {

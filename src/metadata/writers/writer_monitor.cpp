@@ -74,7 +74,8 @@ void WriterMonitor::record_mutation(const proto::Mutation& mutation) {
   for (const std::uint64_t session :
        {mutation.create().writer().session(), mutation.set_attributes().writer().session(),
         mutation.write().writer().session(), mutation.write().buffer_report().client(),
-        mutation.write().fence().session(), mutation.set_attributes().fence().session()}) {
+        mutation.write().fence().session(), mutation.set_attributes().fence().session(),
+        mutation.set_xattr().fence().session()}) {
     if (session != 0) activity_.record_message(session);
   }
 }

@@ -1,5 +1,6 @@
 #include "mount/data/caller_memory.h"
 
+#include <fcntl.h>
 #include <sys/sysmacros.h>
 
 #include <bit>
@@ -42,6 +43,15 @@ std::vector<SharedMapping> list_shared_mappings(pid_t thread, std::uintptr_t end
     }
   }
   return mappings;
+}
+
+bool is_read_only_descriptor(pid_t thread, int descriptor) {
+  std::ifstream fields(fmt::format("/proc/{}/fdinfo/{}", thread, descriptor));
+  int flags = O_RDWR;
+  for (std::string name; fields >> name;) {
+    if (name == "flags:") fields >> std::oct >> flags;
+  }
+  return (flags & O_ACCMODE) == O_RDONLY;
 }
 
 std::optional<std::uint64_t> read_position(pid_t thread, int descriptor, ObjectId file) {

@@ -34,6 +34,9 @@ using TransferFunction = decltype(&process_vm_readv);
 [[nodiscard]] std::vector<SharedMapping> list_shared_mappings(
     pid_t thread, std::uintptr_t end_address = UINTPTR_MAX);
 
+// Returns false unless /proc shows that `descriptor` is not open for writing.
+[[nodiscard]] bool is_read_only_descriptor(pid_t thread, int descriptor);
+
 // Returns nothing unless `descriptor` is of `file`: it may be of a file system that is stacked on
 // the mount.
 [[nodiscard]] std::optional<std::uint64_t> read_position(pid_t thread, int descriptor,

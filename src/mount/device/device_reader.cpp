@@ -22,6 +22,14 @@ constexpr std::size_t kMaxBytesPerWakeUp = 4 * kMebibyte;
 // Changes of the caller among upcalls that are read without a pause.
 constexpr int kMinBacklogCallerCount = 3;
 
+constexpr std::chrono::milliseconds kChangePollInterval{10};
+
+bool is_part_of_change(const fuse_in_header& header) {
+  return header.opcode == FUSE_WRITE || header.opcode == FUSE_SETATTR ||
+         header.opcode == FUSE_FALLOCATE || header.opcode == FUSE_SETXATTR ||
+         header.opcode == FUSE_REMOVEXATTR || header.opcode == FUSE_GETXATTR;
+}
+
 bool has_waiting_caller(const fuse_in_header& header) {
   return header.opcode != FUSE_RELEASE && header.opcode != FUSE_RELEASEDIR &&
          header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET;
@@ -46,6 +54,29 @@ DeviceReader::DeviceReader(runtime::EpollEventLoop& loop, MountState& state,
   fcntl(fuse_session_fd(&state.session), F_SETFL, O_NONBLOCK);
   for (const std::uint64_t id : state.saved.get_upcalls().list_ids())
     state.upcalls.spawn(repeat_upcall(id));
+  state.upcalls.spawn(wait_for_inherited_changes());
+}
+
+// A predecessor would have finished these changes before it let another client truncate their file.
+Task<void> DeviceReader::wait_for_inherited_changes() {
+  UpcallLog& upcalls = state_.saved.get_upcalls();
+  // The first round includes what the kernel has queued during the handover. The second is for the
+  // change that follows the GETXATTR of a file's capabilities.
+  for (int round = 0; round < 2; ++round) {
+    co_await runtime::sleep_for(state_.loop, kChangePollInterval);
+    std::vector<std::uint64_t> ids = upcalls.list_ids();
+    std::erase_if(ids, [&](std::uint64_t id) {
+      return !is_part_of_change(
+          *reinterpret_cast<const fuse_in_header*>(upcalls.get_bytes(id).data()));
+    });
+    for (const std::uint64_t id : ids) {
+      while (upcalls.contains(id)) {
+        co_await runtime::sleep_for(state_.loop, kChangePollInterval);
+        state_.saved.remove_answered_upcalls();
+      }
+    }
+  }
+  state_.client.set_pending_changes(false);
 }
 
 Task<void> DeviceReader::repeat_upcall(std::uint64_t id) {
@@ -57,7 +88,8 @@ Task<void> DeviceReader::repeat_upcall(std::uint64_t id) {
   co_await state_.client.get_recovery().recover_operation(id);
   const std::span<const char> saved = upcalls.get_bytes(id);
   std::vector<char> bytes(saved.begin(), saved.end());
-  dispatch_upcall({.size = bytes.size(), .mem = bytes.data()});
+  dispatch_upcall({.size = bytes.size(), .mem = bytes.data()},
+                  upcalls.find_arrival_time(id).value_or(state_.loop.get_monotonic_time()));
 }
 
 void DeviceReader::read_upcalls() {
@@ -78,7 +110,8 @@ void DeviceReader::read_upcalls() {
       on_unmount_();  // First, so that the shutdown counts this loss.
       return state_.files.record_lost_pages();
     }
-    state_.saved.get_upcalls().save_upcall();
+    const runtime::MonotonicTime arrival_time = state_.loop.get_monotonic_time();
+    state_.saved.get_upcalls().save_upcall(arrival_time);
     byte_count += result;
     load_.record_upcall();
     state_.poller.record_upcall();
@@ -88,11 +121,11 @@ void DeviceReader::read_upcalls() {
         ++caller_count >= kMinBacklogCallerCount) {
       state_.replies.record_backlog();
     }
-    dispatch_upcall(upcall);
+    dispatch_upcall(upcall, arrival_time);
   }
 }
 
-void DeviceReader::dispatch_upcall(const fuse_buf& upcall) {
+void DeviceReader::dispatch_upcall(const fuse_buf& upcall, runtime::MonotonicTime arrival_time) {
   const auto& header = *static_cast<const fuse_in_header*>(upcall.mem);
   const bool is_refused = state_.saved.get_predecessors().must_refuse(header);
   if (MarkerInodes::is_marker(header.nodeid))
@@ -103,9 +136,7 @@ void DeviceReader::dispatch_upcall(const fuse_buf& upcall) {
     return state_.saved.get_upcalls().record_reply(header.unique);
   }
   if (header.opcode == FUSE_SYNCFS) return state_.upcalls.spawn(serve_syncfs(state_, header));
-  state_.current_header = {header.opcode, header.nodeid, header.unique};
-  if (state_.upcall_recorder != nullptr)
-    state_.current_header.arrival_time = state_.loop.get_monotonic_time();
+  state_.current_header = {header.opcode, header.nodeid, header.unique, arrival_time};
   state_.current_upcall = {static_cast<const char*>(upcall.mem), header.len};
   // libfuse 3.14 lacks TMPFILE, which has the arguments and the reply of CREATE.
   if (header.opcode == FUSE_TMPFILE) {

@@ -20,7 +20,8 @@ class DeviceReader {
  private:
   void read_upcalls();
   Task<void> repeat_upcall(std::uint64_t id);
-  void dispatch_upcall(const fuse_buf& upcall);
+  Task<void> wait_for_inherited_changes();
+  void dispatch_upcall(const fuse_buf& upcall, runtime::MonotonicTime arrival_time);
 
   MountState& state_;
   runtime::Callback on_unmount_;

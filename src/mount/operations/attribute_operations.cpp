@@ -1,3 +1,5 @@
+#include <sys/syscall.h>
+
 #include <absl/algorithm/container.h>
 
 #include "base/access.h"
@@ -7,6 +9,7 @@
 #include "mount/kernel_types.h"
 #include "mount/operations/directory_getattr.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/revoked_descriptors.h"
 #include "mount/threads/current_call.h"
 #include "mount/threads/thread_progress.h"
 #include "mount/unchecked_access.h"
@@ -131,8 +134,7 @@ Task<Result<Attributes>> clear_privilege_bits(const Upcall& upcall, Context cont
 }
 
 Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object,
-                                           AttributeChanges changes, bool has_descriptor,
-                                           runtime::MonotonicTime start_time) {
+                                           AttributeChanges changes, bool has_descriptor) {
   client::ExtendedClient& client = upcall.get_client();
   if (changes.gid) upcall.get_state().permissions.get_recent_groups().record_use(*changes.gid);
   Context context = upcall.get_context();
@@ -149,6 +151,12 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
   // Via::kDescriptor would skip the write permission that truncate(2) requires.
   if (changes.size && !has_descriptor) {
     const Context permitted_context = upcall.get_permitted_context(object, kAccessWrite);
+    const auto start_time = co_await upcall.get_state().call_timer.find_start_time(upcall);
+    // The truncation of an open with O_TRUNC must fail with the fence of that open.
+    if (upcall.get_state().descriptors.is_open(object) &&
+        (co_await wait_for_system_call(upcall)).number == SYS_truncate) {
+      co_await detect_revocation(upcall, object);
+    }
     auto prepared = co_await client.prepare_truncation(context, object, start_time);
     if (!prepared) co_return prepared.error();
     auto file = co_await client.set_attributes(context, object, changes, Via::kHandle);
@@ -158,6 +166,9 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
     if (!file) co_return file;
     prepared = co_await client.prepare_truncation(context, object, start_time);
     if (!prepared) co_return prepared.error();
+  } else if (!changes.size) {
+    if (const auto status = co_await check_caller_descriptor(upcall, object); !status)
+      co_return status.error();
   }
   co_return co_await client.set_attributes(context, object, changes, Via::kDescriptor);
 }
@@ -174,10 +185,8 @@ Task<Reply> set_attributes(Upcall upcall, fuse_ino_t node, AttributeChanges chan
     co_return Error::kNotPermitted;
   }
   const ObjectId object = state.nodes.get_object(node);
-  const runtime::MonotonicTime start_time =
-      state.threads.take_lookup_time(thread, object).value_or(state.loop.get_monotonic_time());
   Task<Result<Attributes>> change =
-      change_attributes(upcall, object, changes, descriptor.has_value(), start_time);
+      change_attributes(upcall, object, changes, descriptor.has_value());
   auto attributes = co_await state.files.set_attributes(
       upcall.get_context_without_groups(), thread, node, changes,
       find_open_file(upcall, descriptor), std::move(change));

@@ -55,6 +55,20 @@ Task<bool> is_orphan_refused(const Upcall& upcall, Attributes orphan) {
   co_return !state.bind_sources.contains(orphan.id);
 }
 
+// Returns `error`. After Error::kStale the kernel has no retry left for a replaced file.
+Task<Error> fail_open(const Upcall& upcall, Error error) {
+  MountState& state = upcall.get_state();
+  if (error != Error::kStale) co_return error;
+  if (upcall.get_thread() == kUnknownThread) {
+    state.orphan_opens.record_refusal(upcall.get_header().node,
+                                      fuse_req_ctx(upcall.get_request())->uid);
+  } else {
+    bind_saved_state(upcall, co_await wait_for_system_call(upcall));
+    state.threads.record_stale_open(upcall.get_thread());
+  }
+  co_return error;
+}
+
 // A store to a mapping sends no upcall, so the barrier must be armed before the reply to the open.
 Task<SyncBarrier::Reference> arm_sync_barrier(const Upcall& upcall, int flags) {
   if ((flags & O_ACCMODE) == O_RDONLY) co_return nullptr;
@@ -67,8 +81,7 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
   const std::uint32_t access_mask = to_access_mask(flags);
-  const runtime::MonotonicTime start_time = state.threads.take_lookup_time(upcall.get_thread(), id)
-                                                .value_or(state.loop.get_monotonic_time());
+  const runtime::MonotonicTime start_time = co_await state.call_timer.find_start_time(upcall);
   Context context = upcall.get_permitted_context(id, access_mask);
   DatabaseMatch database_match;
   if ((flags & O_ACCMODE) == O_RDWR)
@@ -93,7 +106,7 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   vfs::OpenRequest request{upcall.get_thread(), flags, std::move(context.credentials)};
   request.start_time = start_time;
   const auto descriptor = co_await state.files.open(node, *object, std::move(request));
-  if (!descriptor) co_return descriptor.error();
+  if (!descriptor) co_return co_await fail_open(upcall, descriptor.error());
   const fuse_file_info reply = add_file_descriptor(upcall, *object, **descriptor);
   state.descriptors.get_database_match(reply.fh) = database_match;
   co_return reply;
@@ -191,7 +204,7 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
   const Context context = upcall.get_context();
   const FileNaming naming = get_naming(upcall, flags);
   const bool is_named = naming == FileNaming::kNamed;
-  const runtime::MonotonicTime start_time = state.loop.get_monotonic_time();
+  const runtime::MonotonicTime start_time = co_await state.call_timer.find_start_time(upcall);
   if (is_named)
     state.prefetcher.record_creation(context.credentials, upcall.get_thread(), directory,
                                      name.name);
@@ -205,13 +218,13 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
   if (!result) co_return to_entry_error(result.error());
   Result<Attributes> file = result->attributes;
   if (!result->created) file = co_await open_existing(upcall, directory, *file, flags, start_time);
-  if (!file) co_return file.error();
+  if (!file) co_return co_await fail_open(upcall, file.error());
   fuse_entry_param entry = upcall.make_entry(*file);
   vfs::OpenRequest request{upcall.get_thread(), flags, context.credentials, result->created};
   // The truncation of an existing file has had a fence.
   if (result->created || (flags & O_TRUNC) == 0) request.start_time = start_time;
   const auto descriptor = co_await state.files.open(entry.ino, *file, std::move(request));
-  if (!descriptor) co_return descriptor.error();
+  if (!descriptor) co_return co_await fail_open(upcall, descriptor.error());
   if (result->created) state.descriptors.record_creation(upcall.get_thread(), *file);
   // The file's other entries then get aliases, which this reply cannot resize.
   if (is_named && upcall.get_thread() == kUnknownThread && !state.nodes.contains(entry.ino))

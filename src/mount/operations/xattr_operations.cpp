@@ -11,6 +11,7 @@
 #include "mount/operations/accept_xattr.h"
 #include "mount/operations/acl_operations.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/revoked_descriptors.h"
 #include "mount/unchecked_access.h"
 #include "mount/upcall.h"
 
@@ -74,6 +75,8 @@ Task<Reply> set_xattr(Upcall upcall, ObjectId object, std::string name, std::str
     if (!value.empty()) co_return Error::kInvalidArgument;
     co_return make_empty_reply(co_await accept_file(upcall, object));
   }
+  if (const auto status = co_await check_caller_descriptor(upcall, object); !status)
+    co_return status.error();
   XattrCondition condition = XattrCondition::kNone;
   if (flags == XATTR_CREATE) condition = XattrCondition::kMustBeAbsent;
   if (flags == XATTR_REPLACE) condition = XattrCondition::kMustExist;
@@ -83,6 +86,8 @@ Task<Reply> set_xattr(Upcall upcall, ObjectId object, std::string name, std::str
 }
 
 Task<Reply> remove_xattr(Upcall upcall, ObjectId object, std::string name) {
+  if (const auto status = co_await check_caller_descriptor(upcall, object); !status)
+    co_return status.error();
   co_return make_empty_reply(co_await upcall.get_client().remove_xattr(
       upcall.get_context(), object, std::move(name), Via::kDescriptor));
 }

@@ -31,6 +31,7 @@ void SavedMount::attach_store(runtime::StateStore& store) {
 }
 
 Task<void> SavedMount::recover() {
+  state_.client.set_pending_changes(true);  // Until the DeviceReader has served them.
   co_await attach_nodes();
   co_await state_.client.get_recovery().recover();
   attach_descriptors();

@@ -56,7 +56,7 @@ void UpcallLog::attach_store(runtime::StateStore& store, int device) {
   allocate_read_buffer();
 }
 
-void UpcallLog::save_upcall() {
+void UpcallLog::save_upcall(runtime::MonotonicTime arrival_time) {
   const fuse_in_header& header = get_header(read_buffer_);
   if (!has_reply(header)) return store_->commit();
   Record& record = upcalls_[header.unique];
@@ -64,8 +64,9 @@ void UpcallLog::save_upcall() {
     record = std::move(read_buffer_);
     return allocate_read_buffer();
   }
-  record = store_->add_record(proto::SAVED_UPCALL, kCopyKey, header.len);
+  record = store_->add_record(proto::SAVED_UPCALL, kCopyKey, header.len + sizeof arrival_time);
   std::memcpy(record.get_bytes().data(), &header, header.len);
+  std::memcpy(record.get_bytes().subspan(header.len).data(), &arrival_time, sizeof arrival_time);
   store_->commit();
 }
 
@@ -109,6 +110,15 @@ std::vector<std::uint64_t> UpcallLog::list_ids() const {
 std::span<const char> UpcallLog::get_bytes(std::uint64_t id) const {
   const Record& record = upcalls_.at(id);
   return record.get_bytes().first(get_header(record).len);
+}
+
+std::optional<runtime::MonotonicTime> UpcallLog::find_arrival_time(std::uint64_t id) const {
+  const Record& record = upcalls_.at(id);
+  const std::span<char> suffix = record.get_bytes().subspan(get_header(record).len);
+  runtime::MonotonicTime time;
+  if (record.get_key() != kCopyKey || suffix.size() != sizeof time) return std::nullopt;
+  std::memcpy(&time, suffix.data(), sizeof time);
+  return time;
 }
 
 // After a SIGKILL the kernel faults no page in, and would fail the upcall that it is copying.

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include "runtime/event_loop.h"
 #include "runtime/state/state_store.h"
 
 namespace tetherfs::mount {
@@ -25,7 +26,7 @@ class UpcallLog {
   [[nodiscard]] void* get_read_buffer() const { return read_buffer_.get_bytes().data(); }
   // Call after each successful read, before the upcall is changed. Commits the store. The memory of
   // that read stays valid until remove_answered_upcalls.
-  void save_upcall();
+  void save_upcall(runtime::MonotonicTime arrival_time);
   // For an upcall whose reply is only `error`, which may be 0. After the next commit, a successor
   // sends that reply instead of running the handler again.
   void save_result(std::uint64_t id, int error);
@@ -39,6 +40,8 @@ class UpcallLog {
   [[nodiscard]] std::vector<std::uint64_t> list_ids() const;
   // Requires `contains`.
   [[nodiscard]] std::span<const char> get_bytes(std::uint64_t id) const;
+  // Requires `contains`. A large WRITE, and an upcall from an earlier release, have no such time.
+  [[nodiscard]] std::optional<runtime::MonotonicTime> find_arrival_time(std::uint64_t id) const;
 
  private:
   void allocate_read_buffer();

@@ -23,13 +23,19 @@ void OrphanOpenFilter::record_lookup(fuse_ino_t node, std::string_view name, uid
 }
 
 bool OrphanOpenFilter::record_open(fuse_ino_t node, uid_t uid) {
+  const auto lookup = lookups_.find(node);
+  if (lookup != lookups_.end() && loop_.get_monotonic_time() < lookup->second.open_deadline)
+    return false;
+  record_refusal(node, uid);
+  return true;
+}
+
+void OrphanOpenFilter::record_refusal(fuse_ino_t node, uid_t uid) {
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   const auto lookup = lookups_.find(node);
-  if (lookup == lookups_.end()) return true;
-  if (now < lookup->second.open_deadline) return false;
+  if (lookup == lookups_.end()) return;
   absl::erase_if(repetition_deadlines_, [now](const auto& name) { return name.second <= now; });
   repetition_deadlines_[{lookup->second.name_hash, uid}] = now + kRepetitionTimeout;
-  return true;
 }
 
 }  // namespace tetherfs::mount

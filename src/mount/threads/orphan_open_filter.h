@@ -24,6 +24,8 @@ class OrphanOpenFilter {
   void record_lookup(fuse_ino_t node, std::string_view name, uid_t uid);
   // Call for each of its OPENs of a removed file. Returns true if it must fail with ESTALE.
   [[nodiscard]] bool record_open(fuse_ino_t node, uid_t uid);
+  // Call when an OPEN of `node` fails with ESTALE for another reason.
+  void record_refusal(fuse_ino_t node, uid_t uid);
   void remove_node(fuse_ino_t node) { lookups_.erase(node); }
 
  private:

@@ -49,4 +49,10 @@ bool ThreadTracker::record_open(pid_t thread, ObjectId object, bool is_orphan) {
   return is_stale;
 }
 
+void ThreadTracker::record_stale_open(pid_t thread) {
+  Thread& state = threads_[thread];
+  state.is_repeating_open = true;
+  state.last_found_object.reset();
+}
+
 }  // namespace tetherfs::mount

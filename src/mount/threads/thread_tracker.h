@@ -49,6 +49,8 @@ class ThreadTracker {
   // before the unlink. The kernel repeats either call once after ESTALE, and only open(2) repeats a
   // lookup. An orphan is therefore refused unless a lookup has found it since the last refusal.
   [[nodiscard]] bool record_open(pid_t thread, ObjectId object, bool is_orphan);
+  // Call when an OPEN or a CREATE fails with ESTALE. The kernel repeats that call only once.
+  void record_stale_open(pid_t thread);
   [[nodiscard]] bool has_refusal(pid_t thread) { return threads_[thread].is_repeating_open; }
   // Call when `thread` is known to be in another system call.
   void finish_call(pid_t thread) { threads_[thread] = {}; }

@@ -139,7 +139,9 @@ void Channel::transmit(PendingCall& call, MonotonicTime now) {
       const auto extension = std::max<runtime::Duration>(
           lifetime_extension_,
           std::chrono::milliseconds(call.request.refusal_latency_milliseconds()));
-      call.expiry_time = std::min(call.deadline, now + kMutationLifetime + extension);
+      runtime::Duration lifetime = std::chrono::milliseconds(call.request.lifetime_milliseconds());
+      if (lifetime == runtime::Duration()) lifetime = kMutationLifetime;
+      call.expiry_time = std::min(call.deadline, now + lifetime + extension);
     }
     call.request.set_expiry_milliseconds(server_clock_.encode_deadline(call.expiry_time));
   }

@@ -114,12 +114,16 @@ Task<void> Round::open_all_handles() {
 Task<void> Round::check_history() {
   auto check = [history = recorder_.get_history(), event_times = event_times_,
                 &context = checker_.get_context()] {
+    const auto get_elapsed_time = [&](verify::EventIndex first, verify::EventIndex last) {
+      return event_times.at(last) - event_times.at(first);
+    };
     const auto has_lease_elapsed = [&](verify::EventIndex first, verify::EventIndex last) {
-      return event_times.at(last) - event_times.at(first) >= context.lock_lease;
+      return get_elapsed_time(first, last) >= context.lock_lease;
     };
     const verify::CheckOptions options{.allow_no_space = true,
                                        .allow_lock_expiry = true,
                                        .has_lease_elapsed = has_lease_elapsed,
+                                       .get_elapsed_time = get_elapsed_time,
                                        .max_step_count = kMaxStepCount};
     return CheckedHistory{verify::check_history(history, options),
                           count_operations(history, event_times, context.faults)};

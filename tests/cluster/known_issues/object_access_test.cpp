@@ -46,16 +46,14 @@ TEST_F(KnownIssueObjectAccessTest, GuessedIdReadsAFileInAPrivateDirectory) {
   expect_known_issue(content && content->data == "secret", "a guessed id reads the file");
 }
 
-TEST_F(KnownIssueObjectAccessTest, FileIsPublishedAfterAWriteHasFailedUnderARevokedKey) {
+TEST_F(KnownIssueObjectAccessTest, FileIsPublishedAfterALibraryWriteHasFailedUnderARevokedKey) {
   const fs::path key = issue_key(*cluster, "writer.key");
-  mount_a.emplace(*cluster, "a", Arguments{"--config", write_config_for_key(*cluster, key)});
-  const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY | O_CREAT | O_APPEND);
-  ASSERT_EQ(try_write(file, "first"), 0);
-  const auto client = create_client(*cluster);
-  ASSERT_TRUE(
-      wait_until([&] { return !get_value(client->lookup(kRootId, "out.tmp")).has_writers; }));
+  BlockingClient writer(write_config_for_key(*cluster, key));
+  BlockingFile file =
+      writer.open_file(get_value(writer.create_file(kRootId, "out.tmp")).attributes);
+  ASSERT_TRUE(file.append("first"));
   require_key_command(*cluster, {"revoke", get_key_id(key)});
-  ASSERT_TRUE(wait_until([&] { return try_write(file, "more") != 0; }));
+  ASSERT_TRUE(wait_until([&] { return file.append("more").has_error(Error::kIncompatible); }));
   expect_known_issue(try_rename(b / "out.tmp", b / "out") == 0, "the file is renamed");
 }
 

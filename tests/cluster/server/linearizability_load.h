@@ -27,6 +27,11 @@ class RecordedLoad {
   void add_workers(ConcurrentLoad& load);
 
   [[nodiscard]] verify::History get_history() const { return recorder_.get_history(); }
+  // For CheckOptions. Call after the load has stopped.
+  [[nodiscard]] runtime::Duration get_elapsed_time(verify::EventIndex first,
+                                                   verify::EventIndex last) const {
+    return event_times_.at(last) - event_times_.at(first);
+  }
 
  private:
   struct RecordedClient {
@@ -46,7 +51,9 @@ class RecordedLoad {
   runtime::TcpNetwork network_;
   simulation::Random random_{1};
   simulation::Workload workload_;
-  verify::HistoryRecorder recorder_;
+  std::deque<runtime::MonotonicTime> event_times_;
+  verify::HistoryRecorder recorder_{
+      [this](const verify::Operation&) { event_times_.push_back(loop_.get_monotonic_time()); }};
   std::deque<RecordedClient> clients_;  // Indexed by the pinned server, or kAnyServer.
   runtime::TaskScope scope_;
 };

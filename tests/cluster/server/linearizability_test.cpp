@@ -27,7 +27,11 @@ TEST_P(FaultTest, ConflictingOperationsAreLinearizable) {
 
   const verify::History history = recorded_load.get_history();
   const verify::CheckResult result = verify::check_history(
-      history, {.root_uid = geteuid(), .root_gid = getegid(), .allow_no_space = true});
+      history,
+      {.root_uid = geteuid(),
+       .root_gid = getegid(),
+       .allow_no_space = true,
+       .get_elapsed_time = std::bind_front(&RecordedLoad::get_elapsed_time, &recorded_load)});
   EXPECT_EQ(result.verdict, verify::Verdict::kLinearizable) << result.explanation;
   EXPECT_GT(std::ranges::count_if(history, verify::reports_change), 100);
 

@@ -266,7 +266,8 @@ Task<Result<void>> Coordinator::satisfy_prerequisites(Prerequisites prerequisite
 Task<Result<void>> Coordinator::flush_object(EntryTarget object) {
   if (const auto status = co_await abort_attempt(); !status) co_return status;
   const auto status = co_await barrier_.flush_object(object, deadline_);
-  if (!status && !is_publication_error(status.error())) co_return status;
+  if (!status && !is_publication_error(status.error()) && status.error() != Error::kWriterRevoked)
+    co_return status;
   proto::Plan::FlushedObject& flushed = *plan_.add_flushed_objects();
   flushed.set_object(to_underlying(object.id));
   flushed.set_error(encode_status(barrier_.convert_verdict(status)));

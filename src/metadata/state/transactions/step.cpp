@@ -34,6 +34,7 @@ struct StepEncoder {
     encode(addition.link, *body.mutable_link());
     body.set_project(addition.project);
     if (addition.write_barrier_time) body.set_write_barrier_time(*addition.write_barrier_time);
+    if (addition.max_truncation_time) body.set_max_truncation_time(*addition.max_truncation_time);
   }
   void operator()(const Step::RemoveLink& removal) const {
     encode(removal.link, *message.mutable_remove_link()->mutable_link());
@@ -52,6 +53,7 @@ struct StepEncoder {
     body.set_is_repair(move.is_repair);
     if (move.expected_change_time) body.set_expected_change_time(*move.expected_change_time);
     if (move.write_barrier_time) body.set_write_barrier_time(*move.write_barrier_time);
+    if (move.max_truncation_time) body.set_max_truncation_time(*move.max_truncation_time);
   }
   void operator()(const Step::CreateObject& creation) const {
     proto::Step::CreateObject& body = *message.mutable_create_object();
@@ -94,7 +96,8 @@ Step::MoveLink decode_move(const proto::Step::MoveLink& body) {
       body.requires_owner(),
       body.has_expected_change_time() ? std::optional(body.expected_change_time()) : std::nullopt,
       get_write_barrier_time(body),
-      body.is_repair()};
+      body.is_repair(),
+      get_max_truncation_time(body)};
 }
 
 }  // namespace
@@ -129,7 +132,8 @@ Step decode(const proto::Step& message) {
     case proto::Step::kAddLink:
       return {object, Step::AddLink{decode(message.add_link().link()),
                                     get_write_barrier_time(message.add_link()),
-                                    message.add_link().project()}};
+                                    message.add_link().project(),
+                                    get_max_truncation_time(message.add_link())}};
     case proto::Step::kRemoveLink:
       return {object, decode_removal(message.remove_link())};
     case proto::Step::kMoveLink:

@@ -15,6 +15,13 @@
 
 namespace tetherfs::metadata {
 
+// For a proto::Mutation, or the body of a step.
+template <typename Message>
+[[nodiscard]] std::optional<std::int64_t> get_max_truncation_time(const Message& message) {
+  return message.has_max_truncation_time() ? std::optional(message.max_truncation_time())
+                                           : std::nullopt;
+}
+
 // The part of a mutation that concerns one object. proto::Step describes the kinds and their
 // fields.
 struct Step {
@@ -33,6 +40,7 @@ struct Step {
     Link link;
     std::optional<std::int64_t> write_barrier_time{};
     std::uint64_t project = 0;
+    std::optional<std::int64_t> max_truncation_time{};
 
     bool operator==(const AddLink&) const = default;
   };
@@ -60,6 +68,7 @@ struct Step {
     std::optional<std::int64_t> expected_change_time;
     std::optional<std::int64_t> write_barrier_time{};
     bool is_repair = false;
+    std::optional<std::int64_t> max_truncation_time{};
 
     bool operator==(const MoveLink&) const = default;
   };

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <future>
 #include <optional>
 
 #include <gmock/gmock.h>
@@ -9,6 +10,8 @@
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/security/key_commands.h"
+#include "cluster/support/cluster_access.h"
+#include "cluster/support/command_matchers.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -29,7 +32,8 @@ class MountRevokedKeyTest : public MountTest {
     if (IsSkipped()) return;
     key_path_ = issue_key(*cluster, "job.key", {});
     mount_a.emplace(*cluster, "job",
-                    Arguments{"--config", write_config_for_key(*cluster, key_path_)});
+                    Arguments{"--config", write_config_for_key(*cluster, key_path_)},
+                    pid_namespace);
     a = mount_a->get_path();
   }
 
@@ -86,26 +90,41 @@ TEST_F(MountRevokedKeyTest, UnlockAfterTheLeasePeriodReachesTheServers) {
 class MountRevokedKeyWriteTest : public MountRevokedKeyTest,
                                  public testing::WithParamInterface<int> {
  protected:
-  // The output has neither buffered bytes nor a registration when its second write fails.
-  void fail_second_write() const {
-    const FileDescriptor file = open_file(a / "output", O_WRONLY | O_CREAT | GetParam());
-    ASSERT_EQ(try_write(file, "first"), 0);
-    ASSERT_EQ(get_errno(fsync(file.get())), 0);
+  MountRevokedKeyWriteTest() { pid_namespace = PidNamespace::kShared; }
+
+  // The output has neither buffered bytes nor a registration when the key is revoked.
+  [[nodiscard]] FileDescriptor open_output() const {
+    FileDescriptor file = open_file(a / "output", O_WRONLY | O_CREAT | GetParam());
+    EXPECT_EQ(try_write(file, "first"), 0);
+    EXPECT_EQ(get_errno(fsync(file.get())), 0);
+    const auto client = create_client(*cluster);
+    EXPECT_TRUE(
+        wait_until([&] { return !get_value(client->lookup(kRootId, "output")).has_writers; }));
     revoke_key();
-    ASSERT_EQ(try_write(file, "second"), EPROTO);
-    EXPECT_EQ(get_errno(fsync(file.get())), EPROTO);
+    return file;
   }
 };
 
-TEST_P(MountRevokedKeyWriteTest, RefusedWriteBlocksPublication) {
-  ASSERT_NO_FATAL_FAILURE(fail_second_write());
+TEST_P(MountRevokedKeyWriteTest, RefusedWriteBlocksPublicationBeforeItReturns) {
+  const FileDescriptor file = open_output();
+  auto error = std::async(std::launch::async, [&] { return try_write(file, "second"); });
+  EXPECT_EQ(error.wait_for(std::chrono::seconds(3)), std::future_status::timeout);
   replace_key();
-  EXPECT_NE(try_rename(a / "output", a / "published"), 0);
-  EXPECT_TRUE(wait_until([&] {
-    return run_tetherfs({"fs", "incomplete", "list", "--config", cluster->get_admin_config()})
-               .output.find("/output") != std::string::npos;
-  }));
+  EXPECT_EQ(error.get(), EPROTO);
   EXPECT_EQ(try_rename(b / "output", b / "published"), EIO);
+  EXPECT_NE(try_rename(a / "output", a / "published"), 0);
+  EXPECT_EQ(get_errno(fsync(file.get())), EPROTO);
+  EXPECT_THAT(
+      run_tetherfs({"fs", "incomplete", "list", "--config", cluster->get_admin_config()}).output,
+      testing::HasSubstr("/output"));
+}
+
+TEST_P(MountRevokedKeyWriteTest, SignalEndsTheWaitOfARefusedWrite) {
+  const FileDescriptor file = open_output();
+  ASSERT_EQ(get_errno(fcntl(file.get(), F_SETFD, 0)), 0);
+  const std::string script = "exec /bin/echo second >&" + std::to_string(file.get());
+  EXPECT_THAT(run_command({"timeout", "2", "bash", "-c", script}), has_exit_status(124));
+  EXPECT_EQ(get_errno(fsync(file.get())), EPROTO);
 }
 
 INSTANTIATE_TEST_SUITE_P(OpenFlags, MountRevokedKeyWriteTest, testing::Values(0, O_APPEND, O_SYNC));

@@ -73,6 +73,41 @@ TEST_F(LateMutationTest, LateRenameOfALibraryJobDoesNotPublishItsRerun) {
   EXPECT_TRUE(lookup_target().has_error(Error::kNotFound));
 }
 
+class LateDirectoryRenameTest : public LateMutationTest {
+ protected:
+  // Another process has written the output. Returns whether the rename has followed the rerun.
+  bool is_rerun_published() {
+    const auto rerun = cluster_.create_client();
+    const ObjectId directory = create_directory(source_, "out.tmp", 0);
+    const ObjectId output =
+        simulation_.run_task(rerun->create_file({}, directory, "part", {})).value().attributes.id;
+    simulation_.run_for(5s);
+    // The source is then cached, so the first request is the rename.
+    for (int count = 0; count < 10; ++count)
+      EXPECT_TRUE(simulation_.run_task(caller_->lookup({}, source_, "out.tmp")));
+    network_.partition_hosts({process_.get_address()}, servers_);
+    start_and_cancel_rename();
+    simulation_.run_for(200ms);
+    EXPECT_TRUE(simulation_.run_task(rerun->set_attributes({}, output, {.size = 0}, Via::kHandle)));
+    EXPECT_FALSE(simulation_.run_task(rerun->lookup({}, target_, "out")));
+    network_.heal_partitions();
+    simulation_.run_for(5s);
+    return lookup_target().has_value();
+  }
+};
+using KnownIssueLateDirectoryRenameTest = LateDirectoryRenameTest;
+
+TEST_F(LateDirectoryRenameTest, LibraryJobDoesNotPublishTheRerunOfAFileThatItHasNotWritten) {
+  const auto log = simulation_.run_task(caller_->create_file({}, kRootId, "log", {}));
+  ASSERT_TRUE(
+      simulation_.run_task(caller_->open_file(log.value().attributes, std::nullopt)->flush({})));
+  EXPECT_FALSE(is_rerun_published());
+}
+
+TEST_F(KnownIssueLateDirectoryRenameTest, ClientThatHasOpenedNoFilePublishesTheRerun) {
+  EXPECT_TRUE(is_rerun_published());
+}
+
 // The parameter is the call that publishes "out.tmp/part".
 class LatePublicationTest : public LateMutationTest,
                             public testing::WithParamInterface<std::string_view> {

@@ -671,11 +671,12 @@ TEST_F(UnstoredWritesTest, IdleLibraryFileDoesNotChangeItsRerunAfterAnOutage) {
   EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
 }
 
-TEST_F(KnownIssueUnstoredWritesTest, BlockedWriteWithoutAFileChangesTheRerun) {
+TEST_F(KnownIssueUnstoredWritesTest, FirstWriteThatFollowsAnUnseenTruncationFailsInAnOutage) {
   disconnect_writer();
-  scope_.spawn(rerun_and_heal());
-  ASSERT_TRUE(run_task(writer_->write({}, attributes_.id, 0, "stale", Via::kHandle)));
-  EXPECT_EQ(read_stored_file(attributes_.id).data, "stale");
+  ASSERT_TRUE(truncate_file());
+  runtime::Timer outage(cluster_.get_client_loop());
+  outage.start_after(5s, [this] { simulation_.get_network().heal_partitions(); });
+  EXPECT_TRUE(run_task(file_->write({}, 0, "later")).has_error(Error::kWriterRevoked));
 }
 
 TEST_F(KnownIssueUnstoredWritesTest, FirstWriteThatWaitsBrieflyChangesTheRerun) {
@@ -713,6 +714,21 @@ TEST_F(UnstoredWritesTest, WriteThatAnExpiredLockRefusesBlocksPublication) {
   EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
   ASSERT_TRUE(run_task(writer_->release_all_locks({})));
   EXPECT_TRUE(run_task(file_->write({}, 5, "second")) && run_task(file_->flush({})));
+}
+
+TEST_F(UnstoredWritesTest, WriteThatAnExpiredLockRefusesAfterAChangeOfTheModeBlocksPublication) {
+  ASSERT_TRUE(run_task(writer_->set_lock({}, attributes_.id, {}, {.mode = LockMode::kExclusive},
+                                         OnLockConflict::kFail)));
+  ASSERT_TRUE(run_task(file_->append({}, "earlier")) && truncate_file());
+  ASSERT_TRUE(run_task(file_->append({}, "first")));
+  ASSERT_TRUE(
+      run_task(writer_->set_attributes({}, attributes_.id, {.mode = 0600}, Via::kDescriptor)));
+  disconnect_writer();
+  simulation_.run_for(20s);
+  expire_lock();
+  simulation_.get_network().heal_partitions();
+  ASSERT_TRUE(run_task(file_->write({}, 5, "second")).has_error(Error::kLockLost));
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
 }
 
 TEST_F(UnstoredWritesTest, WriteThatAnExpiredLockRefusesDoesNotBlockALaterRerun) {

@@ -1,0 +1,32 @@
+# A call without a fence changed or published a rerun's output
+
+**Found by** independent testers (models).
+
+**Symptom.** An outage blocked a call of a job that had no file open, and the job was run again elsewhere. When the outage ended, a `rename` or `link` published half of the rerun's output, and `O_TRUNC` or `truncate` zeroed its start.
+`Client::write`, `set_attributes` and changes of extended attributes reached it too. The late request of a process that had died did the same.
+
+**Cause.** Only an open file has a fence. A slow `open` resolved its path again, but accepted whatever it then found. A library's `rename` required the source that its own lookup had seen, but that lookup could be the request that waited.
+
+**Fix.** Each such mutation carries the servers' time at the start of its call, and fails if the file was truncated to zero later. A call that is under 3 s old is then repeated without the condition, which a dead process cannot do.
+An older one is repeated with a fresh estimate of that time, and its second refusal is final. The retry of a slow `open` compares the same time with the reply that gives it its fence.
+A refused truncation to zero still succeeds if the file is empty, because the other one may be the change of a fence holder for which it has waited.
+On a mount the call starts with its [first slow upcall](slow-open-uses-the-retry.md).
+
+The servers refuse a directory's rename if that time is 3 s old. After any refusal of a slow rename, its client lists what it moves, and asks for the truncation time of each file that has changed since.
+A library job's directory rename also expires after 0.1 s instead of 2 s, and a living caller repeats it with a longer lifetime.
+
+| Option | Finding |
+| --- | --- |
+| Acquire a fence for the call | Three log entries, and the acquisition is then the request that waits. It also needs write permission, which the `link` of a finished output may lack |
+| Compare with the change time that the client last saw | The client may never have seen the file, and an old truncation would fail each call that an outage blocks |
+| Compare with the servers' time at the start | Chosen. It depends on their clocks, but an error there only moves the boundary between "before" and "during" the call |
+| Ignore a truncation in the last seconds of the wait | Not built. It would spare two mounts that truncate one file after the same outage, and would miss a rerun that starts then |
+| A short lifetime for every directory rename | Not built. Under overload, most moves would be refused once after their validation |
+
+**Cost.** Counted, not measured: 9 bytes per mutation and step, a second log entry for a call that overlaps a truncation to zero, and a listing of the subtree for a directory rename that takes 3 s.
+Of two mounts whose `O_TRUNC` of one file has waited 3 s, the later can get `EIO`.
+
+**What remains.** A call reaches the rerun if it waits under 3 s, waits in the kernel for a stopped daemon, or begins after the truncation. A rerun that creates or resumes its file truncates nothing, so it is not noticed.
+The late directory rename of a library client that has opened no `File` still publishes it (`KnownIssueLateDirectoryRenameTest`).
+
+**Tests.** `TruncationGuardTest`, `BlockedNameCallTest`, `RelativeOpenDoesNotEmptyThePublishedRerun`, `LateDirectoryRenameTest`. The history checker permits the error only beside such a truncation (`verify/blocked_calls.h`).

@@ -1,0 +1,78 @@
+#include "mount/threads/call_timer.h"
+
+#include <linux/fuse.h>
+
+#include <chrono>
+#include <variant>
+
+#include "mount/threads/current_call.h"
+#include "mount/upcall.h"
+
+namespace tetherfs::mount {
+namespace {
+
+constexpr std::chrono::milliseconds kMinWaitDuration{100};
+// An upcall that arrives this long after a wait is of another call, even if its registers are
+// equal.
+constexpr std::chrono::seconds kMaxUpcallGap{3};
+
+bool is_stale(const Reply& reply) {
+  const auto* error = std::get_if<Error>(&reply);
+  return error != nullptr && *error == Error::kStale;
+}
+
+}  // namespace
+
+bool CallTimer::needs_start_time(const Upcall& upcall) {
+  const std::uint32_t opcode = upcall.get_header().opcode;
+  return opcode == FUSE_OPEN || opcode == FUSE_CREATE || opcode == FUSE_SETATTR ||
+         opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR || opcode == FUSE_LINK ||
+         opcode == FUSE_RENAME || opcode == FUSE_RENAME2;
+}
+
+Task<runtime::MonotonicTime> CallTimer::find_start_time(const Upcall& upcall) {
+  if (!waits_.contains(upcall.get_thread())) co_return upcall.get_header().arrival_time;
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  co_return get_start_time(upcall, call.signature);
+}
+
+bool CallTimer::record_reply(const Upcall& upcall, const Reply& reply) {
+  if (upcall.get_thread() == kUnknownThread) return false;
+  if (is_stale(reply)) return !upcall.get_caller().is_daemon;
+  if (needs_start_time(upcall)) {
+    waits_.erase(upcall.get_thread());
+    return false;
+  }
+  const UpcallHeader& header = upcall.get_header();
+  const bool is_of_path_walk = header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||
+                               header.opcode == FUSE_GETXATTR || header.opcode == FUSE_READLINK;
+  return is_of_path_walk &&
+         upcall.get_state().loop.get_monotonic_time() - header.arrival_time >= kMinWaitDuration &&
+         !upcall.get_caller().is_daemon;
+}
+
+Task<void> CallTimer::record_wait(const Upcall& upcall, const Reply& reply) {
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  const runtime::MonotonicTime start_time = get_start_time(upcall, call.signature);
+  const runtime::MonotonicTime now = upcall.get_state().loop.get_monotonic_time();
+  if (now >= prune_time_) {
+    // The thread of an old wait may be blocked in the next upcall of the same call.
+    constexpr std::chrono::hours kRetention{1};
+    absl::erase_if(waits_,
+                   [&](const auto& entry) { return now - entry.second.end_time > kRetention; });
+    prune_time_ = now + kRetention;
+  }
+  waits_[upcall.get_thread()] = {call.signature, start_time, now};
+  if (is_stale(reply)) upcall.get_client().record_stale_call(start_time);
+}
+
+runtime::MonotonicTime CallTimer::get_start_time(const Upcall& upcall,
+                                                 std::size_t signature) const {
+  const runtime::MonotonicTime arrival_time = upcall.get_header().arrival_time;
+  const auto wait = waits_.find(upcall.get_thread());
+  const bool is_same_call = wait != waits_.end() && wait->second.signature == signature &&
+                            arrival_time - wait->second.end_time < kMaxUpcallGap;
+  return is_same_call ? wait->second.start_time : arrival_time;
+}
+
+}  // namespace tetherfs::mount

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstddef>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "mount/reply.h"
+#include "runtime/event_loop.h"
+#include "tetherfs/task.h"
+
+namespace tetherfs::mount {
+
+class Upcall;
+
+// Finds when the system call of an upcall began to wait for this mount, which may have been in an
+// earlier upcall or before the kernel's retry. A change that has waited long must not reach a
+// rerun. /proc is read only for a thread whose upcall was slow or has failed with ESTALE.
+class CallTimer {
+ public:
+  // Returns whether `upcall` opens, changes or publishes a file by its name or its inode.
+  [[nodiscard]] static bool needs_start_time(const Upcall& upcall);
+  // For kUnknownThread this is the arrival of `upcall`.
+  Task<runtime::MonotonicTime> find_start_time(const Upcall& upcall);
+
+  // Call with the reply to each upcall. If this returns true, await record_wait before that is
+  // sent.
+  [[nodiscard]] bool record_reply(const Upcall& upcall, const Reply& reply);
+  Task<void> record_wait(const Upcall& upcall, const Reply& reply);
+
+ private:
+  struct Wait {
+    std::size_t signature = 0;  // As in SystemCall.
+    runtime::MonotonicTime start_time;
+    runtime::MonotonicTime end_time;
+  };
+
+  [[nodiscard]] runtime::MonotonicTime get_start_time(const Upcall& upcall,
+                                                      std::size_t signature) const;
+
+  absl::flat_hash_map<pid_t, Wait> waits_;
+  runtime::MonotonicTime prune_time_;
+};
+
+}  // namespace tetherfs::mount

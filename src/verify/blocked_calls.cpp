@@ -1,0 +1,35 @@
+#include "verify/blocked_calls.h"
+
+#include <algorithm>
+#include <variant>
+
+#include "verify/operation_traits.h"
+
+namespace tetherfs::verify {
+
+bool has_waited_through_truncation(const History& history, const Operation& operation,
+                                   const CheckOptions& options) {
+  const Call& call = operation.call;
+  // The arguments of a rename do not show its file.
+  const bool is_rename = std::holds_alternative<calls::Rename>(call);
+  const bool is_guarded = is_rename || std::holds_alternative<calls::CreateLink>(call) ||
+                          std::holds_alternative<calls::Write>(call) ||
+                          std::holds_alternative<calls::SetAttributes>(call) ||
+                          std::holds_alternative<calls::SetXattr>(call);
+  if (!is_guarded || !operation.result.has_error(Error::kWriterRevoked) ||
+      !options.get_elapsed_time ||
+      options.get_elapsed_time(operation.invoked_at, operation.returned_at) <
+          kMinBlockedChangeDuration) {
+    return false;
+  }
+  return std::ranges::any_of(history, [&](const Operation& other) {
+    const auto* truncation = std::get_if<calls::SetAttributes>(&other.call);
+    return truncation != nullptr && truncation->changes.size == 0 &&
+           (is_rename || truncation->object == get_argument_ids(call).front()) &&
+           other.invoked_at < operation.returned_at &&
+           (other.result ? other.returned_at > operation.invoked_at
+                         : other.result.has_error(Error::kOutcomeUnknown));
+  });
+}
+
+}  // namespace tetherfs::verify

@@ -1,0 +1,151 @@
+// A call by name waits in a mount that is cut off, while another mount runs its job again.
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include <gmock/gmock.h>
+
+#include "cluster/mount/support/mount_calls.h"
+#include "cluster/mount/support/proxied_mount_fixture.h"
+
+namespace tetherfs::cluster_test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The job has written and closed "job/out".
+class BlockedCallTest : public ProxiedMountTest {
+ protected:
+  BlockedCallTest() { pid_namespace = PidNamespace::kShared; }
+
+  void SetUp() override {
+    ProxiedMountTest::SetUp();
+    if (IsSkipped() || HasFatalFailure()) return;
+    mount_a.emplace(*cluster, "job", Arguments{"--config", proxy->add_client_host()},
+                    pid_namespace);
+    a = mount_a->get_path();
+    std::filesystem::create_directory(b / "job");
+    write_text_file(b / "job/out", "first");
+  }
+
+  // Returns once `call` has waited for 4 s. With `only_fences`, it waits in its last upcall.
+  std::future<int> start_blocked_call(std::function<int()> call, bool only_fences = false) {
+    proxy->discard_frames([this, only_fences](const ClusterProxy::Frame& frame) {
+      const proto::Request& request = frame.envelope.request();
+      const bool is_discarded =
+          frame.host_index && (!only_fences || request.mutation().write().fence().action() ==
+                                                   proto::WriterFence::ACQUIRE);
+      if (is_discarded && (request.has_query() || request.has_mutation())) is_blocked_ = true;
+      return is_discarded;
+    });
+    is_blocked_ = false;
+    auto error = std::async(std::launch::async, std::move(call));
+    EXPECT_TRUE(wait_until([this] { return is_blocked_.load(); }));
+    EXPECT_EQ(error.wait_for(4s), std::future_status::timeout);
+    return error;
+  }
+
+  int finish_call(std::future<int> error) {
+    proxy->heal();
+    return error.get();
+  }
+
+ private:
+  std::atomic<bool> is_blocked_ = false;
+};
+
+class BlockedNameCallTest : public BlockedCallTest,
+                            public testing::WithParamInterface<std::string_view> {
+ protected:
+  [[nodiscard]] int make_call() const {
+    const std::filesystem::path path = a / "job/out";
+    const std::string_view call = GetParam();
+    if (call == "rename") return try_rename(path, a / "done");
+    if (call == "directory_rename") return try_rename(a / "job", a / "done");
+    if (call == "link") return get_errno(link(path.c_str(), (a / "done").c_str()));
+    if (call == "truncate") return get_errno(truncate(path.c_str(), 0));
+    if (call == "chmod") return get_errno(chmod(path.c_str(), 0400));
+    return try_open(path, O_WRONLY | O_CREAT | O_TRUNC);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Calls, BlockedNameCallTest,
+                         testing::Values("rename", "directory_rename", "link", "truncate", "chmod",
+                                         "open"));
+
+TEST_P(BlockedNameCallTest, FailsOnlyIfARerunHasBegun) {
+  auto error = start_blocked_call([this] { return make_call(); });
+  write_text_file(b / "job/out", "rerun");
+  const timespec change_time = get_stat(b / "job/out").st_ctim;
+  EXPECT_EQ(finish_call(std::move(error)), EIO);
+  EXPECT_EQ(get_stat(b / "job/out").st_ctim.tv_nsec, change_time.tv_nsec);
+  EXPECT_EQ(try_stat(b / "done"), ENOENT);
+
+  error = start_blocked_call([this] { return make_call(); });
+  EXPECT_EQ(try_write(open_file(b / "job/out", O_WRONLY | O_APPEND), "line"), 0);
+  EXPECT_EQ(finish_call(std::move(error)), 0);
+}
+
+TEST_F(BlockedCallTest, RelativeOpenDoesNotEmptyThePublishedRerun) {
+  const FileDescriptor directory = open_file(a / "job", O_PATH);
+  auto error = start_blocked_call([&] {
+    const FileDescriptor file(openat(directory.get(), "out", O_WRONLY | O_TRUNC | O_CLOEXEC));
+    return get_errno(file.get());
+  });
+  write_text_file(b / "job/out", "rerun");
+  EXPECT_EQ(try_rename(b / "job", b / "done"), 0);
+  EXPECT_EQ(finish_call(std::move(error)), EIO);
+  EXPECT_EQ(read_content(b / "done/out"), "rerun");
+}
+
+TEST_F(BlockedCallTest, SecondSlowOpenOfAFileResolvesItsPathAgain) {
+  const auto open_output = [this] { return try_open(a / "job/out", O_WRONLY | O_APPEND); };
+  ASSERT_EQ(finish_call(start_blocked_call(open_output, /*only_fences=*/true)), 0);
+  std::this_thread::sleep_for(1s);  // The release of its fence follows the close.
+  auto error = start_blocked_call(open_output, /*only_fences=*/true);
+  EXPECT_EQ(try_rename(b / "job/out", b / "done"), 0);
+  EXPECT_EQ(finish_call(std::move(error)), ENOENT);
+}
+
+TEST_F(BlockedCallTest, SuccessorCountsTheWaitOfAnInheritedOpen) {
+  auto error = start_blocked_call([this] { return try_open(a / "job/out", O_WRONLY | O_TRUNC); },
+                                  /*only_fences=*/true);
+  write_text_file(b / "job/out", "rerun");
+  EXPECT_EQ(try_rename(b / "job/out", b / "done"), 0);
+  mount_a->restart_daemon();
+  EXPECT_EQ(finish_call(std::move(error)), ENOENT);
+  EXPECT_EQ(read_content(b / "done"), "rerun");
+}
+
+TEST_F(BlockedCallTest, InheritedWritesPrecedeTheTruncationsThatWaitForThem) {
+  constexpr int kFileCount = 16;
+  const auto get_name = [](int index) { return "job/" + std::to_string(index); };
+  std::vector<FileDescriptor> files;
+  for (int index = 0; index < kFileCount; ++index) {
+    write_text_file(b / get_name(index), "first");
+    files.push_back(open_file(a / get_name(index), O_WRONLY));
+    ASSERT_EQ(lseek(files.back().get(), 1, SEEK_SET), 1);
+  }
+  auto writes = start_blocked_call([&] {
+    run_concurrently(kFileCount, [&](int index) { std::ignore = try_write(files[index], "old"); });
+    return 0;
+  });
+  auto reruns = std::async(std::launch::async, [&] {
+    run_concurrently(kFileCount, [&](int index) { write_text_file(b / get_name(index), "rerun"); });
+  });
+  std::ignore = reruns.wait_for(500ms);
+  kill(mount_a->get_pid(), SIGSTOP);
+  proxy->heal();
+  mount_a->restart_daemon();
+  writes.get();
+  reruns.get();
+  files.clear();
+  for (int index = 0; index < kFileCount; ++index)
+    EXPECT_EQ(read_content(b / get_name(index)), "rerun") << index;
+}
+
+}  // namespace
+}  // namespace tetherfs::cluster_test

@@ -1,0 +1,51 @@
+#include <gtest/gtest.h>
+
+#include "verify/history_checker.h"
+#include "verify/history_recorder.h"
+
+namespace tetherfs::verify {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Attributes kOutput{.id = ObjectId{2}, .mode = 0644, .link_count = 1};
+constexpr Attributes kOtherFile{.id = ObjectId{3}, .mode = 0644, .link_count = 1};
+
+struct BlockedCallHistory {
+  Attributes truncated_file = kOutput;
+  bool is_concurrent = true;
+  std::chrono::milliseconds event_interval = 1s;
+};
+
+// A change of the mode fails with Error::kWriterRevoked, during or after a truncation to zero.
+Verdict check_blocked_call(BlockedCallHistory options) {
+  HistoryRecorder recorder;
+  recorder.record_return(recorder.record_invocation(0, {}, calls::CreateFile{kRootId, "a", {}}),
+                         CreateResult{kOutput, true});
+  recorder.record_return(recorder.record_invocation(0, {}, calls::CreateFile{kRootId, "b", {}}),
+                         CreateResult{kOtherFile, true});
+  const auto record_truncation = [&] {
+    const calls::SetAttributes truncation{options.truncated_file.id, {.size = 0}};
+    recorder.record_return(recorder.record_invocation(0, {}, truncation), options.truncated_file);
+  };
+  if (!options.is_concurrent) record_truncation();
+  const auto change =
+      recorder.record_invocation(1, {}, calls::SetAttributes{kOutput.id, {.mode = 0600}});
+  if (options.is_concurrent) record_truncation();
+  recorder.record_return(change, Error::kWriterRevoked);
+  const auto get_elapsed_time = [&](EventIndex first, EventIndex last) {
+    return options.event_interval * (last - first);
+  };
+  return check_history(recorder.get_history(), {.get_elapsed_time = get_elapsed_time}).verdict;
+}
+
+TEST(BlockedCallHistoryTest, MayFailOnlyAfterALongWaitBesideATruncationOfItsFile) {
+  EXPECT_EQ(check_blocked_call({}), Verdict::kLinearizable);
+  EXPECT_EQ(check_blocked_call({.truncated_file = kOtherFile}), Verdict::kViolation);
+  EXPECT_EQ(check_blocked_call({.event_interval = 500ms}), Verdict::kViolation);
+  EXPECT_EQ(check_blocked_call({.is_concurrent = false, .event_interval = 5s}),
+            Verdict::kViolation);
+}
+
+}  // namespace
+}  // namespace tetherfs::verify
