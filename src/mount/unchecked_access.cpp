@@ -7,6 +7,7 @@
 
 #include "base/acl.h"
 #include "base/limits.h"
+#include "client/cache/cache_view.h"
 #include "mount/threads/current_call.h"
 #include "mount/threads/thread_progress.h"
 #include "mount/threads/user_namespace.h"
@@ -44,17 +45,26 @@ bool is_squashed_root(const Upcall& upcall) {
 
 Task<Result<void>> check_squashed_access(const Upcall& upcall, ObjectId object) {
   const SystemCall call = co_await wait_for_system_call(upcall);
-  if (!call.is_permission_query()) co_return {};
-  std::uint32_t access_mask = get_queried_access(call);
-  // Only the kernel's stack tells a directory on the path from the last one.
-  if (access_mask != kAccessExecute &&
-      upcall.get_state().nodes.is_connected_directory(upcall.get_header().node)) {
+  std::optional<std::uint32_t> access_mask;
+  if (call.is_permission_query()) access_mask = get_queried_access(call);
+  const Context context = upcall.get_context();
+  if (upcall.get_state().nodes.is_connected_directory(upcall.get_header().node)) {
+    const bool is_searchable =
+        client::CacheView(upcall.get_client().get_cache(), context.credentials)
+            .find_permissions(object, kAccessExecute)
+            .has_value();
+    if (is_searchable && access_mask.value_or(kAccessExecute) == kAccessExecute) co_return {};
+    // Only the kernel's stack tells a directory on the path from the last one.
     const auto stack = read_kernel_stack(upcall.get_thread());
-    if (!stack || stack->is_32_bit_call) co_return {};
-    if (stack->is_path_walk) access_mask = kAccessExecute;
+    if (stack && stack->is_path_walk) {
+      if (is_searchable) co_return {};
+      access_mask = kAccessExecute;
+    } else if (access_mask != kAccessExecute && (!stack || stack->is_32_bit_call)) {
+      co_return {};
+    }
   }
-  const auto checked =
-      co_await upcall.get_client().check_access(upcall.get_context(), object, access_mask);
+  if (!access_mask) co_return {};
+  const auto checked = co_await upcall.get_client().check_access(context, object, *access_mask);
   if (checked.has_error(Error::kAccessDenied)) co_return checked.error();
   co_return {};
 }

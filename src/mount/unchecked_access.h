@@ -18,7 +18,8 @@ Task<Result<bool>> confirm_unchecked_access(const Upcall& upcall, Attributes obj
 [[nodiscard]] bool is_squashed_root(const Upcall& upcall);
 
 // For the GETATTR of `object` by such a caller. No other upcall follows the kernel's own check in
-// access(2) and chdir(2), so this fails if the servers would refuse what that call asks for.
+// access(2) and chdir(2), or before "." and "..", so this fails if the servers would refuse what
+// that call asks for.
 Task<Result<void>> check_squashed_access(const Upcall& upcall, ObjectId object);
 
 }  // namespace tetherfs::mount

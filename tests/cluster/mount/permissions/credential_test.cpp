@@ -64,6 +64,21 @@ TEST_F(MountCredentialTest, PermissionQueriesOfSquashedRootAreThoseOfNobody) {
   EXPECT_EQ(get_stat(a / "search/private").st_mode, S_IFDIR | 0700);
 }
 
+TEST_F(MountCredentialTest, DotAndDotDotOfSquashedRootNeedSearchPermission) {
+  remount_a_with_root_squash();
+  create_directories({"private", "public"});
+  write_text_file(b / "file", "");
+  fs::permissions(b / "private", fs::perms{0704});
+  for (const std::string suffix : {"/.", "/..", "/../file"}) {
+    SCOPED_TRACE(suffix);
+    EXPECT_EQ(try_stat(a / ("private" + suffix)), EACCES);
+    EXPECT_EQ(try_open(a / ("private" + suffix), O_RDONLY), EACCES);
+    EXPECT_EQ(try_stat(a / ("public" + suffix)), 0);
+  }
+  EXPECT_EQ(try_stat(a / "private/"), 0);
+  EXPECT_EQ(try_fstat(open_file(a / "private", O_RDONLY)), 0);
+}
+
 TEST_F(MountCredentialTest, ExecuteOnlyProgramOfRootRunsWithRootSquash) {
   remount_a_with_root_squash();
   fs::copy_file("/bin/true", b / "true");
