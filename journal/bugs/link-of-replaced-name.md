@@ -11,8 +11,11 @@ each dentry above it, and links that object. A moved ancestor gives `ESTALE`. A 
 
 The reply names the old inode, whose lock the caller holds and whose type the kernel expects. It has no timeout, so the next use of the new name replaces it.
 
-With flags the source may be a descriptor, whose replacement must not be linked. The daemon then reads the path from the caller's memory, and requires that it ends in the name that was looked up, which must not be a number.
+With flags the source may be a descriptor, whose replacement must not be linked. The daemon then reads the path from the caller's memory, and requires that it ends in a name that the repetition has looked up.
+The first version also refused numeric names, symbolic links and callers with another root directory, because a lookup by a later `open` could count for the repetition. The recorded lookups are now bound to the
+registers of the refused call, so those three work. That costs a read of `/proc` for each `GETATTR` of the repetition.
 
-**Still open.** A call gets `ESTALE` after two replacements if it has no thread id. One with flags does too if its source is a symbolic link or has only digits, or if its root directory is not the daemon's.
+**Still open.** A call gets `ESTALE` after two replacements if it has no thread id: its upcalls equal those of `open(O_PATH)` and a `linkat` of that descriptor. One with `AT_SYMLINK_FOLLOW` does too if the replacement is a symbolic link,
+or if its source is a symbolic link on another file system. Only the kernel can resolve those.
 
-**Tests.** `LinkSucceedsWhileItsSourceIsReplacedWithOtherFileTypes`, `LinkThatFollowsSymlinksSucceedsWhileItsSourceIsReplaced`, `LinkOfAReplacedNameIsStaleOnlyWithoutAThreadId`.
+**Tests.** `MountFlaggedLinkTest`, `LinkSucceedsWhileItsSourceIsReplacedWithOtherFileTypes`, `LinkThatFollowsSymlinksSucceedsWhileItsSourceIsReplaced`, `LinkOfAReplacedNameIsStaleOnlyWithoutAThreadId`.

@@ -280,13 +280,17 @@ std::optional<KernelStack> read_kernel_stack(pid_t thread) {
   return parse_kernel_stack(read_stack(thread));
 }
 
-std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address) {
-  const auto root = identify_directory(fmt::format("/proc/{}/root", thread));
-  if (!root || root != identify_directory("/")) return std::nullopt;
+std::optional<std::string> read_string_argument(pid_t thread, std::uintptr_t address) {
   const std::string bytes =
       read_bytes(open_proc_file(thread, "mem"), PATH_MAX, static_cast<off_t>(address));
   const std::size_t length = bytes.find('\0');
   return length != std::string::npos ? std::optional(bytes.substr(0, length)) : std::nullopt;
+}
+
+std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address) {
+  const auto root = identify_directory(fmt::format("/proc/{}/root", thread));
+  if (!root || root != identify_directory("/")) return std::nullopt;
+  return read_string_argument(thread, address);
 }
 
 bool is_path_below(std::string_view path, std::string_view directory) {

@@ -74,8 +74,10 @@ struct KernelStack {
 // Has the conditions of read_permission_check.
 [[nodiscard]] std::optional<KernelStack> read_kernel_stack(pid_t thread);
 
-// Returns the string at `address`, if absolute paths mean to `thread` what they mean to the daemon.
-// May wait for a page fault on the mount, so call it on a SyscallThread.
+// Returns the string at `address` in the memory of `thread`. May wait for a page fault on the
+// mount, so call it on a SyscallThread.
+[[nodiscard]] std::optional<std::string> read_string_argument(pid_t thread, std::uintptr_t address);
+// The same, but only if absolute paths mean to `thread` what they mean to the daemon.
 [[nodiscard]] std::optional<std::string> read_path_argument(pid_t thread, std::uintptr_t address);
 
 // Returns whether `path` consists of `directory` and then only of names, at least one.

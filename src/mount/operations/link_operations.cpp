@@ -1,12 +1,12 @@
 #include <linux/capability.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <string>
 #include <utility>
+#include <vector>
 
-#include <absl/strings/ascii.h>
+#include <absl/algorithm/container.h>
 
 #include "base/access.h"
 #include "client/recovery/recovery.h"
@@ -139,15 +139,17 @@ Task<Reply> serve_replaced_link(const Upcall& upcall, fuse_ino_t node, const Nod
   co_return upcall.make_mutation_reply(orphan, node);
 }
 
-// With flags, a link's source can be a descriptor, whose path is empty or ends in its number.
-Task<bool> is_flagged_link_of_name(const Upcall& upcall, SystemCall call, std::string name) {
+// With flags, a link's source can be a descriptor, which needs no lookup. `names` were looked up by
+// a call with the registers of `call`, and include that of a symbolic link which it has followed.
+Task<bool> is_flagged_link_of_name(const Upcall& upcall, SystemCall call,
+                                   std::vector<std::string> names) {
   const auto address = call.find_flagged_link_source();
-  if (!address || std::ranges::all_of(name, absl::ascii_isdigit)) co_return false;
+  if (!address) co_return false;
   const SyscallThreadPool::Handle thread = co_await upcall.get_state().syscall_threads.acquire();
   if (!thread) co_return false;
-  const auto compare_name = [caller = upcall.get_thread(), address, name] {
-    const std::filesystem::path path = read_path_argument(caller, *address).value_or("");
-    return path.filename() == name ? 1 : 0;
+  const auto compare_name = [caller = upcall.get_thread(), address, names] {
+    const std::filesystem::path path = read_string_argument(caller, *address).value_or("");
+    return absl::c_linear_search(names, path.filename().native()) ? 1 : 0;
   };
   co_return co_await thread->run(compare_name) == 1;
 }
@@ -157,6 +159,7 @@ Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std:
   MountState& state = upcall.get_state();
   const ObjectId object = state.nodes.get_object(node);
   const auto source_entry = state.operands.find_link_source(upcall.get_thread(), object);
+  const auto source_names = state.operands.list_link_source_names(upcall.get_thread());
   const bool was_refused = state.operands.start_link(upcall.get_thread()) == object;
   state.files.start_link(upcall.get_caller(), node);
   const auto linked = co_await link_node(upcall, node, directory, name);
@@ -173,14 +176,15 @@ Task<Reply> create_link(Upcall upcall, fuse_ino_t node, ObjectId directory, std:
                                                            object, Via::kHandle);
   if (source) co_return Error::kNotFound;  // `directory` was removed.
   if (!source.has_error(Error::kStale)) co_return source.error();
+  const SystemCall call = co_await wait_for_system_call(upcall);
   if (source_entry) {
-    const SystemCall call = co_await wait_for_system_call(upcall);
     const bool has_flags = !call.is_link_of_name();
-    if (!has_flags || co_await is_flagged_link_of_name(upcall, call, source_entry->name))
+    if (!has_flags || co_await is_flagged_link_of_name(upcall, call, source_names))
       co_return co_await serve_replaced_link(upcall, node, *source_entry, directory, name,
                                              has_flags);
   }
   state.operands.record_link_refusal(upcall.get_thread(), object);
+  bind_saved_state(upcall, call);
   co_return Error::kStale;
 }
 

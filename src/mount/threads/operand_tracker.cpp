@@ -61,6 +61,12 @@ std::optional<NodeEntry> OperandTracker::find_link_source(pid_t thread, ObjectId
   return std::nullopt;
 }
 
+std::vector<std::string> OperandTracker::list_link_source_names(pid_t thread) {
+  std::vector<std::string> names;
+  for (const auto& [source, entry] : threads_[thread].link_sources) names.push_back(entry.name);
+  return names;
+}
+
 std::optional<ObjectId> OperandTracker::start_link(pid_t thread) {
   return std::exchange(threads_[thread], {}).refused_link_source;
 }
@@ -70,7 +76,8 @@ void OperandTracker::record_link_refusal(pid_t thread, ObjectId object) {
 }
 
 bool OperandTracker::has_refusal(pid_t thread) {
-  return threads_[thread].refused_entry.has_value();
+  const Thread& state = threads_[thread];
+  return state.refused_entry || (state.refused_link_source && thread != kUnknownThread);
 }
 
 }  // namespace tetherfs::mount

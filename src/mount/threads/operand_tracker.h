@@ -47,6 +47,8 @@ class OperandTracker {
 
   // Returns where `thread` has found `object` since its last LINK, if that was refused.
   [[nodiscard]] std::optional<NodeEntry> find_link_source(pid_t thread, ObjectId object);
+  // Returns the names of all non-directories that `thread` has found since then.
+  [[nodiscard]] std::vector<std::string> list_link_source_names(pid_t thread);
   // Call for each LINK. Returns the source of the thread's previous one, if that was refused.
   [[nodiscard]] std::optional<ObjectId> start_link(pid_t thread);
   // Call before that upcall is answered with ESTALE.

@@ -76,6 +76,64 @@ TEST_F(MountCallStateTest, LinkThatFollowsSymlinksSucceedsWhileItsSourceIsReplac
     ASSERT_EQ(try_link(a / "source", a / std::to_string(round), AT_SYMLINK_FOLLOW), 0) << round;
 }
 
+// Two clients keep replacing the file "7", whose name is also that of a descriptor in /proc.
+class MountFlaggedLinkTest : public MountCallStateTest {
+ protected:
+  // Links `source` repeatedly in `directory`, which is the root of mount a.
+  void link_during_replacements(const fs::path& directory, const char* source) {
+    const auto replace_source = [&](const char* name) {
+      EXPECT_TRUE(client->create_file(kRootId, name));
+      EXPECT_TRUE(client->rename(kRootId, name, kRootId, "7"));
+    };
+    replace_source("first");
+    const std::jthread first_writer = start_loop([&] { replace_source("first"); });
+    const std::jthread second_writer = start_loop([&] { replace_source("second"); });
+    for (int round = 0; round < 100; ++round) {
+      const fs::path target = directory / fmt::format("link-{}", round);
+      ASSERT_EQ(try_link(directory / source, target, AT_SYMLINK_FOLLOW), 0) << round;
+      ASSERT_TRUE(fs::is_regular_file(fs::symlink_status(target))) << round;
+    }
+  }
+
+  void SetUp() override {
+    MountCallStateTest::SetUp();
+    if (!IsSkipped()) client = create_client(*cluster);
+  }
+
+  std::unique_ptr<BlockingClient> client;
+};
+
+TEST_F(MountFlaggedLinkTest, SucceedsForANumericName) { link_during_replacements(a, "7"); }
+
+TEST_F(MountFlaggedLinkTest, SucceedsThroughASymbolicLink) {
+  fs::create_symlink("7", b / "latest");
+  link_during_replacements(a, "latest");
+}
+
+TEST_F(MountFlaggedLinkTest, SucceedsInAChroot) {
+  std::jthread([&] {
+    ASSERT_EQ(get_errno(unshare(CLONE_FS)), 0);
+    ASSERT_EQ(get_errno(chroot(a.c_str())), 0);
+    link_during_replacements("/", "7");
+  }).join();
+}
+
+// The refusal of the first call must not make the lookup of the open(2) count for the second.
+TEST_F(MountFlaggedLinkTest, DescriptorWithTheNumberOfItsNameLinksNoOtherFile) {
+  constexpr int kDescriptor = 700;
+  const std::string name = std::to_string(kDescriptor);
+  write_text_file(b / name, "");
+  run_with_overtaking_change(
+      [&] { EXPECT_EQ(try_link(a / name, a / "locked/target", AT_SYMLINK_FOLLOW), ENOENT); },
+      [&] { fs::remove(b / name); });
+  for (const fs::path& path : {b / name, b / "replacement"}) write_text_file(path, "");
+  const FileDescriptor file(fcntl(open_file(a / name, O_PATH).get(), F_DUPFD_CLOEXEC, kDescriptor));
+  ASSERT_EQ(file.get(), kDescriptor);
+  fs::rename(b / "replacement", b / name);
+
+  EXPECT_EQ(try_link(file, a / "locked/target"), ENOENT);
+}
+
 using KnownIssueExchangeTest = MountCallStateTest;
 
 TEST_F(KnownIssueExchangeTest, ConcurrentLookupMarksAnExchangedDirectoryAsDeleted) {
