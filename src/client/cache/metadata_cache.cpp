@@ -117,9 +117,12 @@ void MetadataCache::install_grants(const proto::LeaseUpdate& update, std::uint64
 
 void MetadataCache::prepare_sealed_query(proto::Request& request) {
   if (!accepts_sealed_grants_) return;
-  request.set_accepts_sealed_grants(true);
   const CachedObject* object = find_object(ObjectId{get_first_object(request.query())});
-  if (object == nullptr || object->epoch != kSealedEpoch) return;
+  const bool is_cached = object != nullptr && object->epoch == kSealedEpoch;
+  // A handle can name an object of another tree, whose removal the mount does not watch for.
+  request.set_accepts_sealed_grants(is_cached || request.query().has_lookup() ||
+                                    request.query().has_read_directory());
+  if (!is_cached) return;
   request.set_is_sealed_read(true);
   if (request.query().has_read()) request.mutable_query()->mutable_read()->clear_starts_snapshot();
 }

@@ -64,7 +64,8 @@ class MetadataCache {
     accepts_sealed_grants_ = false;
     drop_sealed_grants();
   }
-  // Asks for such grants, and lets any replica answer a query about an object that has them.
+  // Asks for such grants on the objects that a lookup or a listing finds, and lets any replica
+  // answer a query about an object that has them.
   void prepare_sealed_query(proto::Request& request);
   // Makes all such grants usable for one lease duration from `send_time`, because a server has
   // accepted the client's key since then.

@@ -5,6 +5,7 @@
 
 #include "client/cache/cache_view.h"
 #include "mount/kernel_types.h"
+#include "mount/mount_paths.h"
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
 #include "mount/tree/path_check.h"
@@ -44,6 +45,13 @@ Task<Reply> lookup_parent(Upcall upcall, fuse_ino_t node) {
   if (co_await state.reconnector.connect_handle(node, upcall.get_thread())) {
     co_return upcall.make_entry({.id = kRootId, .type = ObjectType::kDirectory},
                                 state.nodes.add_alias(kRootId));
+  }
+  // The kernel's search would give sealed grants on the entries of a directory outside the mount.
+  if (state.sealed_inodes.is_caching_enabled()) {
+    const std::vector handles{state.client.get_handle(state.nodes.get_object(node))};
+    const auto paths = co_await resolve_mount_paths(
+        state.client, upcall.get_context_without_groups(), state.nodes.get_root_object(), handles);
+    if (paths.front().has_error(Error::kStale)) co_return Error::kStale;
   }
   const auto parent = co_await state.client.get_parent(upcall.get_context_without_groups(),
                                                        state.nodes.get_object(node));

@@ -311,25 +311,25 @@ TEST_F(MountRemovedSealedTreeTest, HandleOfAFreedFileBecomesStaleOnItsOwnMount) 
   EXPECT_TRUE(wait_until([&] { return is_stale() && is_stale() && is_stale(); }));
 }
 
-using KnownIssueSealedTreeTest = MountRemovedSealedTreeTest;
-
 // Each read of the mounted tree renews all sealed grants.
-TEST_F(KnownIssueSealedTreeTest, HandleOfAFreedFileOpensOnTheMountOfAnotherTree) {
-  create_directories({"other"});
-  write_text_file(b / "other/file", "other");
+TEST_F(MountRemovedSealedTreeTest, HandleOfAFreedFileIsStaleOnTheMountOfAnotherTree) {
+  create_directories({"other/inner"});
+  write_text_file(b / "other/inner/file", "other");
   for (const char* path : {"/top", "/other"}) seal_tree(path);
-  KernelHandle handle(b / "other/file");
-  const ObjectId id{get_stat(b / "other/file").st_ino};
+  KernelHandle handle(b / "other/inner/file");
+  KernelHandle directory_handle(b / "other/inner");
+  const ObjectId id{get_stat(b / "other/inner/file").st_ino};
   const TestMount mount(*cluster, "sealed", {"--read-only", "--subdir", "/top"});
   ASSERT_EQ(read_content(mount.get_path() / "inner/file"), "content");
+  ASSERT_EQ(get_errno(directory_handle.open_on(mount.get_path()).get()), ESTALE);
   ASSERT_EQ(read_content(handle.open_on(mount.get_path())), "other");
   ASSERT_EQ(run_fs_command({"rm", "--sealed-tree", "/other"}).exit_status, 0);
   const auto client = create_client(*cluster);
   ASSERT_TRUE(wait_until([&] { return client->get_attributes(id).has_error(Error::kStale); }));
-  expect_known_issue_in_any_round("the handle of a freed file opens", [&](const std::string&) {
+  for (int round = 0; round < 5; ++round) {
     EXPECT_EQ(read_content(mount.get_path() / "inner/file"), "content");
-    return handle.open_on(mount.get_path()).is_open();
-  });
+    EXPECT_EQ(get_errno(handle.open_on(mount.get_path()).get()), ESTALE);
+  }
 }
 
 }  // namespace
