@@ -1,12 +1,13 @@
 #include "mount/takeover/child_process.h"
 
 #include <fcntl.h>
+#include <link.h>
+#include <sys/auxv.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <cstdlib>
-#include <filesystem>
 #include <fstream>
 #include <span>
 #include <string>
@@ -20,7 +21,6 @@
 namespace tetherfs::mount {
 namespace {
 
-namespace fs = std::filesystem;
 using runtime::FileDescriptor;
 
 constexpr const char* kRoleVariable = "TETHERFS_MOUNT_PROCESS";
@@ -37,19 +37,52 @@ std::vector<std::string> read_command_line() {
   return arguments;
 }
 
-// The archive's launcher passes paths in the release's directory, which may have been renamed. The
-// loader is ROOT/lib/tetherfs, and /proc shows its current path.
-void update_release_directory(std::vector<std::string>& arguments) {
-  constexpr std::size_t kLoaderArgumentCount = 6;  // See packaging/archive/launcher.sh.
-  if (arguments.size() < kLoaderArgumentCount || arguments[1] != "--library-path") return;
-  std::error_code error;
-  const fs::path loader = fs::read_symlink("/proc/self/exe", error);
-  const std::string previous_root = fs::path(arguments[0]).parent_path().parent_path() / "";
-  if (!fs::exists(loader, error)) return;
-  for (std::string& argument : std::span(arguments).first(kLoaderArgumentCount)) {
-    if (argument.starts_with(previous_root))
-      argument = loader.parent_path().parent_path() / argument.substr(previous_root.size());
+// The archive's launcher runs the dynamic loader with these arguments. See
+// packaging/archive/launcher.sh.
+constexpr std::size_t kLibraryOptionIndex = 1;
+constexpr std::size_t kProgramIndex = 5;
+// The child inherits the files of the archive from this descriptor on.
+constexpr int kFirstReleaseFile = kListenerSocket + 1;
+
+bool is_loader_command(const std::vector<std::string>& arguments) {
+  return getauxval(AT_BASE) == 0 && arguments.size() > kProgramIndex &&
+         arguments[kProgramIndex - 2] == "--argv0";
+}
+
+// Returns `program` and then the loaded libraries. Each descriptor is above all that the child
+// inherits.
+std::vector<FileDescriptor> open_release_files(const std::string& program) {
+  std::vector paths{program};
+  const auto add_library = [](dl_phdr_info* library, std::size_t /*size*/, void* list) {
+    if (library->dlpi_name[0] == '/' && library->dlpi_addr != _r_debug.r_ldbase)
+      static_cast<std::vector<std::string>*>(list)->emplace_back(library->dlpi_name);
+    return 0;
+  };
+  dl_iterate_phdr(add_library, &paths);
+  std::vector<FileDescriptor> files;
+  for (const std::string& path : paths) {
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const int min_descriptor = kFirstReleaseFile + static_cast<int>(paths.size());
+    if (!file.is_open() ||
+        !files.emplace_back(fcntl(file.get(), F_DUPFD_CLOEXEC, min_descriptor)).is_open()) {
+      throw std::system_error(errno, std::generic_category(), "opening " + path);
+    }
   }
+  return files;
+}
+
+// The directory of the archive may be renamed, overwritten or deleted while its processes run. So
+// the loader gets its files as descriptors. Returns those that the child must inherit.
+std::span<const FileDescriptor> replace_release_paths(std::vector<std::string>& arguments) {
+  if (!is_loader_command(arguments)) return {};
+  static const std::vector<FileDescriptor> files = open_release_files(arguments[kProgramIndex]);
+  std::string libraries;
+  for (std::size_t index = 1; index < files.size(); ++index)
+    libraries += fmt::format("/proc/self/fd/{} ", kFirstReleaseFile + index);
+  arguments[kLibraryOptionIndex] = "--preload";
+  arguments[kLibraryOptionIndex + 1] = libraries;
+  arguments[kProgramIndex] = fmt::format("/proc/self/fd/{}", kFirstReleaseFile);
+  return files;
 }
 
 std::vector<std::string> make_environment(ProcessRole role) {
@@ -68,7 +101,9 @@ std::vector<char*> make_pointers(std::vector<std::string>& strings) {
 }
 
 // The parent may have other threads, so this calls only async-signal-safe functions.
-[[noreturn]] void execute_program(int socket, int listener, char** arguments, char** environment) {
+[[noreturn]] void execute_program(int socket, int listener,
+                                  std::span<const FileDescriptor> release_files, char** arguments,
+                                  char** environment) {
   // A signal for the parent's process group must not end this process too.
   sigset_t signals;
   sigfillset(&signals);
@@ -82,7 +117,10 @@ std::vector<char*> make_pointers(std::vector<std::string>& strings) {
   const int null_device = open("/dev/null", O_RDWR);
   dup2(null_device, STDIN_FILENO);
   dup2(null_device, STDOUT_FILENO);
-  closefrom(listener >= 0 ? kListenerSocket + 1 : kListenerSocket);
+  if (listener < 0) close(kListenerSocket);
+  int next_descriptor = kFirstReleaseFile;
+  for (const FileDescriptor& file : release_files) dup2(file.get(), next_descriptor++);
+  closefrom(next_descriptor);
   execve("/proc/self/exe", arguments, environment);
   _exit(EXIT_FAILURE);
 }
@@ -91,7 +129,7 @@ std::vector<char*> make_pointers(std::vector<std::string>& strings) {
 
 ChildProcess start_child_process(ProcessRole role, const FileDescriptor& listener) {
   std::vector<std::string> arguments = read_command_line();
-  update_release_directory(arguments);
+  const std::span release_files = replace_release_paths(arguments);
   std::vector<std::string> environment = make_environment(role);
   std::vector<char*> argument_pointers = make_pointers(arguments);
   std::vector<char*> environment_pointers = make_pointers(environment);
@@ -102,7 +140,7 @@ ChildProcess start_child_process(ProcessRole role, const FileDescriptor& listene
                             fmt::format("starting the mount's {}", get_name(role)));
   }
   if (id == 0) {
-    execute_program(child_socket.get(), listener.get(), argument_pointers.data(),
+    execute_program(child_socket.get(), listener.get(), release_files, argument_pointers.data(),
                     environment_pointers.data());
   }
   return {id, std::move(own_socket)};

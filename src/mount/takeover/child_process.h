@@ -15,7 +15,8 @@ namespace tetherfs::mount {
 
 enum class ProcessRole : std::uint8_t { kReaper, kSuccessor };
 
-// The descriptors that such a process inherits, apart from standard error.
+// The descriptors that such a process inherits, apart from standard error and the files of an
+// archive.
 inline constexpr int kParentSocket = 3;
 inline constexpr int kListenerSocket = 4;  // Only a reaper.
 // A reaper gets it when the thread that has started it exits, even if other threads remain.

@@ -217,27 +217,35 @@ TEST_F(TakeoverCommandTest, SuccessorOpensNoLibrarySettingsOnItsMount) {
 }
 
 // The command is that of packaging/archive/launcher.sh.
-TEST_F(TakeoverCommandTest, SuccessorsStartFromARenamedArchive) {
+TEST_F(TakeoverCommandTest, SuccessorsStartFromARenamedOrDeletedArchive) {
   const fs::path root = cluster->get_scratch_directory() / "release";
   for (const char* name : {"lib", "libexec"}) fs::create_directories(root / name);
   Dl_info loader{};
   ASSERT_NE(dladdr(std::bit_cast<void*>(getauxval(AT_BASE)), &loader), 0);
   fs::copy_file(loader.dli_fname, root / "lib/tetherfs");
   fs::create_symlink(kTetherfsBinary, root / "libexec/tetherfs");
+  // The host's copy of this library would hide a successor that searches for it again.
+  Dl_info c_library{};
+  ASSERT_NE(dladdr(dlsym(RTLD_DEFAULT, "gnu_get_libc_version"), &c_library), 0);
+  fs::copy_file(c_library.dli_fname, root / "lib/libc.so.6");
   ASSERT_THAT(run_command({root / "lib/tetherfs", "--library-path", root / "lib", "--argv0",
                            root / "bin/tetherfs", root / "libexec/tetherfs", "mount", "--takeover",
                            "--timeout-seconds", "60", "--config", cluster->get_client_config(), a}),
               has_exit_status(0));
   pid_t daemon = wait_for_daemon(a, mount_a->get_pid());
   const FileDescriptor file = open_file(a / "f", O_WRONLY | O_CREAT);
-  fs::rename(root, cluster->get_scratch_directory() / "previous release");
-  for (int count = 0; count < 2; ++count) {
+  const fs::path renamed_root = cluster->get_scratch_directory() / "previous release";
+  fs::rename(root, renamed_root);
+  for (int count = 0; count < 4; ++count) {
+    if (count == 2) fs::remove_all(renamed_root);
     ASSERT_EQ(try_write(file, "x"), 0);
     kill(daemon, SIGKILL);
     ASSERT_EQ(get_errno(fsync(file.get())), 0);
     daemon = wait_for_daemon(a, daemon);
   }
-  EXPECT_EQ(read_content(b / "f"), "xx");
+  EXPECT_EQ(read_content(b / "f"), "xxxx");
+  EXPECT_THAT(read_text_file(fmt::format("/proc/{}/maps", daemon)),
+              testing::HasSubstr(renamed_root / "lib/libc.so.6 (deleted)"));
 }
 
 TEST_F(TakeoverCommandTest, IgnoresABlockedMountInItsEnvironment) {
