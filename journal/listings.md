@@ -39,8 +39,8 @@ deleted. Looking for the whole kind found these:
 The same 70 s stop now gives all 40,000 entries once each. Release 0.1.0, run beside it, showed both names of 11 and
 neither of 12.
 
-An error remains possible if a restarted server leads, or if an event loop applies 350,000 changes to large directories
-while one listing is being fetched.
+An error remains possible for a listing that [exceeds the memory](bugs/listing-fails-after-takeover.md), if a restarted server leads or an event loop applies
+350,000 changes to large directories while it is being fetched.
 
 ## readdirplus
 

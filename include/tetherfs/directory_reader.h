@@ -24,9 +24,9 @@ struct ListingOptions {
   std::optional<std::uint64_t> version{};
 };
 
-// One listing of a directory, as it was at an instant during the first successful read_page. From
-// then on the reader fetches all pages ahead of its caller, because servers keep that version only
-// within a memory budget.
+// One listing of a directory, as it was at an instant during the first successful read_page.
+// Servers keep that version only within a memory budget. So that call waits for all pages that fit
+// in `max_read_ahead_bytes`, and the reader fetches the others ahead of its caller.
 //
 // A reader must outlive its Tasks, and the Client must outlive the reader.
 class DirectoryReader {

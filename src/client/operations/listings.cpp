@@ -17,6 +17,8 @@ namespace {
 
 // Servers keep no earlier versions of a directory with fewer than half as many entries.
 constexpr int kMaxRetainedEntries = 2048;
+// Of a listing whose version is lost before the caller has seen an entry.
+constexpr int kMaxRestartCount = 8;
 
 proto::ReadDirectoryRequest make_request(ObjectId directory, std::uint64_t after_cookie,
                                          std::uint32_t max_entries) {
@@ -70,7 +72,8 @@ DirectoryPage decode_page(const proto::ReadDirectoryReply& reply) {
 }
 
 // Fetches all pages as fast as the servers return them, so that the speed of the caller does not
-// decide whether the servers still have the version of the first page.
+// decide whether the servers still have the version of the first page. The caller gets that page
+// only once the others are fetched or the memory is full, so that the listing can start again.
 class SnapshotReader final : public DirectoryReader {
  public:
   SnapshotReader(Session& session, Context context, ObjectId directory,
@@ -86,12 +89,18 @@ class SnapshotReader final : public DirectoryReader {
     if (options.version) {
       next_request_.set_version(*options.version);
       next_request_.set_after_cookie(options.after_cookie);
+      remaining_restart_count_ = 0;
     }
   }
 
   Task<Result<DirectoryPage>> read_page() override {
     while (true) {
+      if (remaining_restart_count_ > 0 && is_fetching_ && pages_.can_append_in_memory()) {
+        co_await progress_.wait();
+        continue;
+      }
       if (!pages_.is_empty()) {
+        remaining_restart_count_ = 0;
         std::optional<DirectoryPage> page = take_page();
         start_fetching();
         if (page) co_return std::move(*page);
@@ -149,6 +158,13 @@ class SnapshotReader final : public DirectoryReader {
       progress_.notify_all();
       if (is_snapshot_lost(reply)) {
         hit_probe<"client.listing_snapshot_lost">();
+        if (remaining_restart_count_ > 0) {
+          --remaining_restart_count_;
+          pages_.clear();
+          next_request_.clear_version();
+          next_request_.clear_after_cookie();
+          continue;
+        }
         reply = Error::kSnapshotLost;
       }
       if (!reply) {
@@ -179,6 +195,7 @@ class SnapshotReader final : public DirectoryReader {
   std::uint64_t last_returned_cookie_ = 0;
   std::optional<std::uint64_t> skipped_cookie_;  // A seek has skipped the entries up to it.
   std::optional<proto::ReadDirectoryReply> whole_listing_;  // Of a small directory.
+  int remaining_restart_count_ = kMaxRestartCount;          // 0 once the caller has a page.
   bool is_fetching_ = false;
   bool has_fetched_all_ = false;
   PageQueue pages_;

@@ -23,6 +23,7 @@ class PageQueue {
   [[nodiscard]] bool is_empty() const;
   // True if the queue is empty.
   [[nodiscard]] bool has_capacity() const;
+  [[nodiscard]] bool can_append_in_memory() const;
 
   // Requires has_capacity. Splits `reply` into pages of ListingOptions::max_page_entries.
   void push_reply(proto::ReadDirectoryReply reply);
@@ -31,7 +32,6 @@ class PageQueue {
   void clear();
 
  private:
-  [[nodiscard]] bool can_append_in_memory() const;
   void append_in_memory(const proto::ReadDirectoryReply& reply);
 
   const ListingOptions options_;

@@ -51,6 +51,13 @@ absl::btree_set<ObjectId> DescriptorTable::list_objects(std::uint64_t last_descr
   return objects;
 }
 
+std::size_t DescriptorTable::count_page_bytes() const {
+  std::size_t byte_count = 0;
+  for (const auto& [number, descriptor] : descriptors_)
+    byte_count += descriptor.stream.get_page_byte_count();
+  return byte_count;
+}
+
 std::optional<Attributes> DescriptorTable::take_creation(pid_t thread, ObjectId file) {
   const auto creation = creations_.find(file);
   if (creation == creations_.end() || creation->second.thread != thread) return std::nullopt;

@@ -88,6 +88,8 @@ class DescriptorTable {
   [[nodiscard]] DirectoryStream& get_stream(std::uint64_t descriptor) {
     return descriptors_.at(descriptor).stream;
   }
+  // Of the current pages of all streams. Takes time in proportion to the number of descriptors.
+  [[nodiscard]] std::size_t count_page_bytes() const;
 
   // For SavedMount
 

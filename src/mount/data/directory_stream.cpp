@@ -21,7 +21,7 @@ void DirectoryStream::restart(std::uint64_t after_cookie, std::unique_ptr<Direct
   reader_ = std::move(reader);
   prefix_ = std::move(prefix);
   page_start_ = after_cookie;
-  page_ = {};
+  clear_page();
   has_snapshot_ = false;
   has_page_change_ = true;
 }
@@ -37,7 +37,7 @@ Task<Result<std::span<const DirectoryEntry>>> DirectoryStream::read_entries(
     std::uint64_t after_cookie) {
   if (has_snapshot_ && !is_in_page(after_cookie)) {
     reader_->seek_after(after_cookie);
-    page_ = {};
+    clear_page();
   }
   if (!page_.is_last && (page_.entries.empty() || after_cookie == page_.entries.back().cookie)) {
     auto page = co_await reader_->read_page();
@@ -48,14 +48,35 @@ Task<Result<std::span<const DirectoryEntry>>> DirectoryStream::read_entries(
     has_snapshot_ = has_page_change_ = true;
     version_ = page->version;
     page_start_ = after_cookie;
-    page_ = std::move(*page);
-    if (after_cookie < kDotDotCookie) {
-      page_.entries.insert(page_.entries.begin(), prefix_.begin(), prefix_.end());
-    }
+    clear_page();
+    if (after_cookie < kDotDotCookie) append_entries(prefix_);
+    append_entries(std::move(page->entries));
+    page_.is_last = page->is_last;
   }
   const auto first =
       std::ranges::upper_bound(page_.entries, after_cookie, {}, &DirectoryEntry::cookie);
   co_return std::span<const DirectoryEntry>(first, page_.entries.end());
+}
+
+Task<bool> DirectoryStream::extend_page() {
+  auto page = co_await reader_->read_page();
+  if (!page) co_return false;
+  append_entries(std::move(page->entries));
+  page_.is_last = page->is_last;
+  has_page_change_ = true;
+  co_return true;
+}
+
+void DirectoryStream::append_entries(std::vector<DirectoryEntry> entries) {
+  for (DirectoryEntry& entry : entries) {
+    page_byte_count_ += sizeof entry + entry.name.size();
+    page_.entries.push_back(std::move(entry));
+  }
+}
+
+void DirectoryStream::clear_page() {
+  page_ = {};
+  page_byte_count_ = 0;
 }
 
 }  // namespace tetherfs::mount

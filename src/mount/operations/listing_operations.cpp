@@ -15,6 +15,9 @@ namespace {
 
 using Entries = std::span<const DirectoryEntry>;
 
+// While the pages of all streams are smaller, a new listing is kept whole in the saved state.
+constexpr std::size_t kMaxTotalPageBytes = 128 * kMebibyte;
+
 struct ListingRequest {
   fuse_ino_t node = 0;
   ObjectId directory{};
@@ -32,7 +35,8 @@ std::unique_ptr<DirectoryReader> open_reader(const Upcall& upcall, Context conte
 // Includes "." and "..".
 Task<Result<Entries>> read_entries(const Upcall& upcall, const ListingRequest& request) {
   if (upcall.get_state().nodes.is_placeholder(request.node)) co_return Entries();
-  DirectoryStream& stream = upcall.get_state().descriptors.get_stream(request.descriptor);
+  DescriptorTable& descriptors = upcall.get_state().descriptors;
+  DirectoryStream& stream = descriptors.get_stream(request.descriptor);
   if (!stream.can_continue(request.after_cookie)) {
     Client& client = upcall.get_client();
     const Context context = upcall.get_context();
@@ -44,6 +48,11 @@ Task<Result<Entries>> read_entries(const Upcall& upcall, const ListingRequest& r
         request.after_cookie,
         open_reader(upcall, context, request.directory, {.after_cookie = request.after_cookie}),
         std::move(dots));
+    const auto first_entries = co_await stream.read_entries(request.after_cookie);
+    if (!first_entries) co_return first_entries;
+    while (!stream.has_last_page() && descriptors.count_page_bytes() < kMaxTotalPageBytes) {
+      if (!co_await stream.extend_page()) break;
+    }
   }
   if (const auto options = stream.find_missing_reader()) {
     stream.set_reader(open_reader(upcall, upcall.get_context(), request.directory, *options));

@@ -176,6 +176,7 @@ void DirectoryStream::restore(const proto::SavedListing& saved) {
     page_.entries.push_back(
         {std::string(name), ObjectId{numbers[1]}, static_cast<ObjectType>(bytes[0]), numbers[0]});
     if (numbers[0] <= kDotDotCookie) prefix_.push_back(page_.entries.back());
+    page_byte_count_ += sizeof(DirectoryEntry) + name.size();
     bytes.remove_prefix(2 + name.size());
   }
 }

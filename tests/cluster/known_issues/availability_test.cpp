@@ -1,5 +1,4 @@
 // Expected failures in which a fault fails or blocks calls that do not depend on it.
-#include <dirent.h>
 #include <sys/mman.h>
 
 #include <future>
@@ -63,40 +62,6 @@ TEST_F(KnownIssueFalseErrorTest, CrashOfAReaderWithAMappingFailsARenameAboveItsF
   ASSERT_EQ(*static_cast<const char*>(address), 'x');
   mount_a->kill_daemon();
   expect_known_issue(try_rename(b / "current", b / "previous") == EIO, "rename gives EIO");
-}
-
-// Reads `stream` to its end, and returns 0 or the errno value.
-int read_remaining_entries(DIR* stream) {
-  errno = 0;
-  while (readdir(stream) != nullptr) errno = 0;
-  return errno;
-}
-
-TEST_F(KnownIssueFalseErrorTest, TakeoverFailsAListingWhoseStateTheServersHaveDiscarded) {
-  cluster->stop();
-  set_config_value(*cluster, 1, "cache_mebibytes", "8");
-  cluster->start();
-  const fs::path source = cluster->get_scratch_directory() / "source";
-  fs::create_directory(source);
-  for (int index = 0; index < 5000; ++index) write_text_file(source / std::to_string(index), "");
-  const auto import_source = [&](const char* target) {
-    return run_tetherfs({"fs", "import", "--config", cluster->get_client_config(), source, target});
-  };
-  ASSERT_THAT(import_source("/inputs"), has_exit_status(0));
-  using DirectoryStream = std::unique_ptr<DIR, int (*)(DIR*)>;
-  const DirectoryStream stream(opendir((a / "inputs").c_str()), closedir);
-  const DirectoryStream control_stream(opendir((a / "inputs").c_str()), closedir);
-  for (DIR* reader : {stream.get(), control_stream.get()}) {
-    ASSERT_NE(reader, nullptr);
-    ASSERT_NE(readdir(reader), nullptr);
-  }
-  write_text_file(a / "inputs/new", "");
-  // These changes exceed the history in memory and the 16,384 stored undo records.
-  for (const char* target : {"/1", "/2", "/3", "/4", "/5"})
-    ASSERT_THAT(import_source(target), has_exit_status(0));
-  ASSERT_EQ(read_remaining_entries(control_stream.get()), 0);
-  mount_a->replace_daemon(*cluster);
-  expect_known_issue(read_remaining_entries(stream.get()) == EIO, "readdir gives EIO");
 }
 
 class KnownIssueSealedOutageTest : public KnownIssueFalseErrorTest {

@@ -74,6 +74,20 @@ TEST_F(DirectoryReaderTest, FailsInsteadOfReturningAPageOfAnotherVersion) {
       count_pages_of_slow_reader({.max_read_ahead_bytes = kTwoPageBytes, .max_spill_bytes = 0}), 3);
 }
 
+TEST_F(DirectoryReaderTest, StartsAgainIfTheVersionIsLostBeforeTheFirstPageIsReturned) {
+  answer = [this, answer_page = answer](const proto::Request& request) {
+    if (requests.size() == kPageCount - 1) ++version;
+    return answer_page(request);
+  };
+  const auto reader = client->open_directory({}, kRootId, {});
+  for (std::uint64_t cookie = 1; cookie <= kPageCount; ++cookie) {
+    const auto page = simulation.run_task(reader->read_page());
+    ASSERT_TRUE(page.has_value());
+    EXPECT_EQ(page->entries.at(0).cookie, cookie);
+    EXPECT_EQ(page->version, 6);
+  }
+}
+
 TEST_F(DirectoryReaderTest, SlowReaderKeepsASnapshotThatExceedsItsMemory) {
   EXPECT_EQ(count_pages_of_slow_reader({.max_read_ahead_bytes = kTwoPageBytes}), kPageCount);
 }

@@ -143,9 +143,9 @@ class MountSpillDirectoryTest : public MountListingTest {
     ASSERT_EQ(get_errno(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr)), 0);
   }
 
-  // The unread pages exceed the daemon's 256 MiB, so it writes them to temporary files.
+  // The unread pages exceed the daemon's 384 MiB, so it writes them to temporary files.
   void list_slowly(const std::filesystem::path& mount_path) {
-    constexpr int kStreamCount = 200;
+    constexpr int kStreamCount = 260;
     const ObjectId directory = get_value(client->create_directory(kRootId, "long")).id;
     run_concurrently(kThreadCount, [&](int thread) {
       for (int index = thread; index < kEntryCount; index += kThreadCount)
