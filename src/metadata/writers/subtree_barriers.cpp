@@ -18,6 +18,8 @@ constexpr std::size_t kMaxConcurrentFlushes = 64;
 // The intents of an operation that has just returned end with the leader's next log entry.
 constexpr int kWalksPerAttempt = 2;
 constexpr runtime::Duration kWalkRetryDelay = std::chrono::milliseconds(2);
+// Once a scan has failed. The walk then needs a pause in the changes for only two round trips.
+constexpr int kMaxWalkRepetitionCount = 32;
 constexpr std::size_t kMinWalkRequestCount = 16;
 constexpr int kMaxWalkDoublingCount = 8;
 
@@ -79,7 +81,8 @@ Task<Result<void>> SubtreeBarriers::flush_subtree(const Run& run, int attempt_in
   ShardContext& shard = term_.shard;
   for (int walk_count = 1;; ++walk_count) {
     auto files = co_await walk_subtree(shard.loop, shard.partition_monitor, run.directory,
-                                       get_walk_request_limit(shard, attempt_index));
+                                       get_walk_request_limit(shard, attempt_index),
+                                       attempt_index == 0 ? 0 : kMaxWalkRepetitionCount);
     if (files) co_return co_await flush_files(run, std::move(*files));
     if (files.has_error(Error::kUnavailable)) co_return files.error();
     if (!files.has_error(Error::kConflict) || walk_count == kWalksPerAttempt) break;

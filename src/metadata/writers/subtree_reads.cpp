@@ -40,25 +40,25 @@ class SubtreeReader {
   SubtreeReader(const PartitionState& state, proto::ReadSubtreeReply& reply)
       : state_(state), reply_(reply) {}
 
-  // Returns false if the subtree is changing.
-  bool read_request(const proto::ReadSubtreeRequest& request) {
+  void read_request(const proto::ReadSubtreeRequest& request) {
     for (const proto::DirectoryVersion& expected : request.expected_versions()) {
       const auto directory = find_stable_directory(state_, ObjectId{expected.directory()});
-      if (!directory || directory->entry_version != expected.entry_version()) return false;
+      if (!directory || directory->entry_version != expected.entry_version())
+        reply_.add_changing_directories(expected.directory());
     }
     for (const std::uint64_t file : request.files()) add_file(ObjectId{file});
     queue_.assign(request.directories().begin(), request.directories().end());
     for (; !queue_.empty() && entry_count_ < kMaxEntriesPerRequest; queue_.pop_front()) {
-      if (!read_entries(queue_.front())) return false;
+      read_entries(queue_.front());
     }
     reply_.mutable_directories()->Add(queue_.begin(), queue_.end());
-    return true;
+    reply_.set_is_changing(!reply_.changing_directories().empty());
   }
 
  private:
-  bool read_entries(const proto::DirectoryPosition& position) {
+  void read_entries(const proto::DirectoryPosition& position) {
     const auto directory = find_stable_directory(state_, ObjectId{position.directory()});
-    if (!directory) return false;
+    if (!directory) return reply_.add_changing_directories(position.directory());
     if (position.after_cookie() == 0) {
       proto::DirectoryVersion& version = *reply_.add_versions();
       version.set_directory(position.directory());
@@ -77,7 +77,6 @@ class SubtreeReader {
       remainder.set_directory(position.directory());
       remainder.set_after_cookie(page.last_cookie());
     }
-    return true;
   }
 
   void add_file(ObjectId file) {
@@ -107,7 +106,7 @@ class SubtreeReader {
 proto::ReadSubtreeReply read_subtree(const proto::ReadSubtreeRequest& request,
                                      const PartitionState& state) {
   proto::ReadSubtreeReply reply;
-  reply.set_is_changing(!SubtreeReader(state, reply).read_request(request));
+  SubtreeReader(state, reply).read_request(request);
   return reply;
 }
 

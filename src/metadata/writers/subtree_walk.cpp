@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/limits.h"
@@ -12,6 +13,9 @@
 
 namespace tetherfs::metadata {
 namespace {
+
+// The intents of an operation that has just returned end with the leader's next log entry.
+constexpr runtime::Duration kWalkRetryDelay = std::chrono::milliseconds(2);
 
 // Groups objects into requests to their partitions.
 class RequestBatcher {
@@ -49,19 +53,14 @@ class SubtreeWalk {
   SubtreeWalk(runtime::EventLoop& loop, PartitionMonitor& partitions)
       : loop_(loop), partitions_(partitions) {}
 
-  Task<Result<std::vector<ObjectId>>> run(ObjectId directory, std::size_t max_request_count) {
-    const std::uint64_t root = to_underlying(directory);
-    reads_.select_request(root).add_directories()->set_directory(root);
-    std::size_t request_count = 0;
-    while (reads_.get_request_count() > 0) {
-      request_count += reads_.get_request_count();
-      if (request_count > max_request_count) co_return Error::kOverloaded;
-      if (const auto status = co_await send_requests(reads_); !status) co_return status.error();
-    }
-    // A file that moved between two reads may have been in neither.
-    if (request_count > 1 && !is_planted(PlantedBug::kSubtreeIsNotConfirmed)) {
-      hit_probe<"subtree.walk_confirmed">();
-      const auto status = co_await send_requests(confirmations_);
+  Task<Result<std::vector<ObjectId>>> run(ObjectId directory, std::size_t max_request_count,
+                                          int max_repetition_count) {
+    unread_directories_.insert(to_underlying(directory));
+    for (int repetition_count = 0; !unread_directories_.empty(); ++repetition_count) {
+      is_last_repetition_ = repetition_count == max_repetition_count;
+      if (repetition_count > 0) co_await runtime::sleep_for(loop_, kWalkRetryDelay);
+      auto status = co_await read_directories(max_request_count);
+      if (status && unread_directories_.empty()) status = co_await confirm_versions();
       if (!status) co_return status.error();
     }
     std::ranges::sort(written_files_);
@@ -70,6 +69,32 @@ class SubtreeWalk {
   }
 
  private:
+  // Also reads those of their descendants that have no version yet.
+  Task<Result<void>> read_directories(std::size_t max_request_count) {
+    for (const std::uint64_t directory : std::exchange(unread_directories_, {}))
+      reads_.select_request(directory).add_directories()->set_directory(directory);
+    while (reads_.get_request_count() > 0) {
+      read_count_ += reads_.get_request_count();
+      if (read_count_ > max_request_count) co_return Error::kOverloaded;
+      if (const auto status = co_await send_requests(reads_); !status) co_return status;
+    }
+    co_return {};
+  }
+
+  // A file that moved between two reads may have been in neither.
+  Task<Result<void>> confirm_versions() {
+    if (read_count_ == 1 || is_planted(PlantedBug::kSubtreeIsNotConfirmed)) co_return {};
+    hit_probe<"subtree.walk_confirmed">();
+    RequestBatcher confirmations;
+    for (const auto& [directory, entry_version] : versions_) {
+      proto::DirectoryVersion& expected =
+          *confirmations.select_request(directory).add_expected_versions();
+      expected.set_directory(directory);
+      expected.set_entry_version(entry_version);
+    }
+    co_return co_await send_requests(confirmations);
+  }
+
   Task<Result<void>> send_requests(RequestBatcher& batcher) {
     std::vector<Task<Result<void>>> calls;
     for (proto::Request& request : batcher.take_requests()) {
@@ -89,15 +114,19 @@ class SubtreeWalk {
     if (response.has_error(Error::kStale)) co_return {};
     if (!response) co_return response.error();
     const proto::ReadSubtreeReply& reply = response->read_subtree();
-    if (reply.is_changing()) co_return Error::kConflict;
+    if (reply.is_changing() && (is_last_repetition_ || reply.changing_directories().empty()))
+      co_return Error::kConflict;
+    unread_directories_.insert(reply.changing_directories().begin(),
+                               reply.changing_directories().end());
 
     for (const std::uint64_t file : reply.written_files()) written_files_.push_back(ObjectId{file});
     for (const std::uint64_t file : reply.files()) reads_.select_request(file).add_files(file);
     for (const proto::DirectoryPosition& position : reply.directories()) {
+      if (position.after_cookie() == 0 && versions_.contains(position.directory())) continue;
       *reads_.select_request(position.directory()).add_directories() = position;
     }
     for (const proto::DirectoryVersion& version : reply.versions()) {
-      *confirmations_.select_request(version.directory()).add_expected_versions() = version;
+      versions_[version.directory()] = version.entry_version();
     }
     co_return {};
   }
@@ -105,7 +134,10 @@ class SubtreeWalk {
   runtime::EventLoop& loop_;
   PartitionMonitor& partitions_;
   RequestBatcher reads_;
-  RequestBatcher confirmations_;
+  std::size_t read_count_ = 0;
+  bool is_last_repetition_ = false;
+  std::set<std::uint64_t> unread_directories_;       // For the next call of read_directories.
+  std::map<std::uint64_t, std::uint64_t> versions_;  // At the start of a directory's last read.
   std::vector<ObjectId> written_files_;
 };
 
@@ -113,9 +145,10 @@ class SubtreeWalk {
 
 Task<Result<std::vector<ObjectId>>> walk_subtree(runtime::EventLoop& loop,
                                                  PartitionMonitor& partitions, ObjectId directory,
-                                                 std::size_t max_request_count) {
+                                                 std::size_t max_request_count,
+                                                 int max_repetition_count) {
   SubtreeWalk walk(loop, partitions);
-  co_return co_await walk.run(directory, max_request_count);
+  co_return co_await walk.run(directory, max_request_count, max_repetition_count);
 }
 
 }  // namespace tetherfs::metadata

@@ -95,6 +95,45 @@ TEST_F(SubtreeBarrierTest, DownPartitionOutsideTheSubtreeDelaysNoRename) {
   EXPECT_FALSE(is_waiting(start(make_directory_rename()), 5s));
 }
 
+// A walk of the whole subtree takes longer than the time between two creations.
+TEST_F(SubtreeBarrierTest, DownPartitionOutsideAChangingSubtreeDelaysNoRename) {
+  make_subtree_too_deep();
+  is_held_ = [](const proto::Request& request) { return request.group() == 0; };
+  const Call& rename = start(make_directory_rename());
+  int count = 0;
+  for (; count < 2000 && is_waiting(rename, 10 * FakeReplica::kRoundTrip); ++count)
+    create(make_create(inner_, std::to_string(count)));
+  ASSERT_LT(count, 2000);
+  EXPECT_TRUE(*rename);
+}
+
+// After a failed attempt, the walk reads only the changed directories again.
+TEST_F(SubtreeBarrierTest, FileThatMovesDuringALaterAttemptIsFound) {
+  is_held_ = [](const proto::Request& request) {
+    return request.has_read_subtree() && request.group() == 1;
+  };
+  const Call& rename = start(make_directory_rename());
+  while (count_subtree_reads() < 2) ASSERT_TRUE(is_waiting(rename, 10ms));
+  ASSERT_TRUE(send(add_host(make_rename(inner_, "file", output_, "file"))));
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  release_requests();
+  expect_wait_for_callback(rename);
+  EXPECT_EQ(get_counter("writer_scans"), 0);
+}
+
+using KnownIssueSubtreeBarrierTest = SubtreeBarrierTest;
+
+TEST_F(KnownIssueSubtreeBarrierTest, SubtreeThatNeverPausesWaitsForAnotherPartition) {
+  is_held_ = [](const proto::Request& request) { return request.group() == 0; };
+  const Call& rename = start(make_directory_rename());
+  for (int count = 0; count < 4000; ++count) {
+    start(make_create(output_, std::to_string(count)));
+    ASSERT_TRUE(is_waiting(rename, FakeReplica::kRoundTrip)) << "the known issue did not occur";
+  }
+  release_requests();
+  EXPECT_TRUE(wait_for(rename));
+}
+
 TEST_F(SubtreeBarrierTest, FileThatMovesBetweenTwoReadsOfTheWalkIsFound) {
   is_held_ = [](const proto::Request& request) { return request.has_prepare(); };
   const Call& move = start(add_host(make_rename(inner_, "file", output_, "file")));
