@@ -9,4 +9,7 @@ Found by an independent tester (a model).
 **Fix.** A temporary file of an earlier run is continued only 5 s after the start. Servers refuse a mutation after 2 s, plus the latency that its
 sender has seen under overload. If that latency exceeds 3 s, a late write can still change the time, but not the content.
 
-**Test.** `LateWriteOfAKilledImportChangesNoTime`.
+**Still open.** Three remedies were considered, and none built. Waiting for the whole timeout would delay each resumption by a minute, and the earlier run's timeout is unknown. A limit on the lifetime would
+fail imports on overloaded servers. A lock on each temporary file would let the servers refuse the write, for two more log entries per file and client.
+
+**Tests.** `LateWriteOfAKilledImportChangesNoTime`, and the expected failure `LateWriteChangesATimeAfterASlowRefusal`.

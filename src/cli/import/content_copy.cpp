@@ -58,8 +58,9 @@ bool visit_segments(ImportState& state, const SourceEntry& source, std::vector<B
   const auto visit_remaining_segments = [&] {
     const absl::Cleanup stop_other_threads = [&] { next_index = segments.size(); };
     for (std::size_t index = next_index++; index < segments.size(); index = next_index++) {
-      state.segment_slots.acquire();
-      const absl::Cleanup release_slot = [&] { state.segment_slots.release(); };
+      const std::uint64_t byte_count = segments[index].end - segments[index].begin;
+      state.segment_window.start_segment(byte_count);
+      const absl::Cleanup finish_segment = [&] { state.segment_window.finish_segment(byte_count); };
       if (state.has_timed_out) throw RequestError("copy the content", Error::kUnavailable);
       try {
         if (!function(segments[index], to_underlying(source.get_attributes().id) + index))

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <deque>
 #include <filesystem>
-#include <semaphore>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -13,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "cli/import/segment_window.h"
 #include "tetherfs/blocking_client.h"
 
 namespace tetherfs::cli {
@@ -64,8 +64,6 @@ T require_success(std::string_view action, Result<T> result) {
 struct ImportState {
   // Each has one thread, which encrypts and checksums all its data.
   static constexpr std::size_t kClientCount = 4;
-  // Bounds the memory for file data.
-  static constexpr std::ptrdiff_t kMaxSegmentsInProgress = 32;
 
   // Consecutive values of `index` give different clients. None has a cache or buffers writes.
   [[nodiscard]] BlockingClient& get_client(std::size_t index) {
@@ -77,8 +75,8 @@ struct ImportState {
   const std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
   std::deque<BlockingClient> clients;
   ImportCounters counters;
-  std::counting_semaphore<> segment_slots{kMaxSegmentsInProgress};
-  // A segment has timed out, so those that wait for a slot fail without a request.
+  SegmentWindow segment_window{std::chrono::duration<double>(options.timeout_seconds)};
+  // A segment has timed out, so those that wait for the window fail without a request.
   std::atomic<bool> has_timed_out = false;
 };
 

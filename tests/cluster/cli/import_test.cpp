@@ -22,7 +22,9 @@
 
 #include "base/escape.h"
 #include "base/limits.h"
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/support/cluster_access.h"
 #include "cluster/support/cluster_proxy.h"
 #include "cluster/support/command_matchers.h"
 #include "cluster/support/random_bytes.h"
@@ -577,10 +579,11 @@ TEST_F(ImportTest, OutageEndsTheImportWithStatus4AndItResumes) {
   expect_equal_trees();
 }
 
-TEST(RepeatedImportTest, LateWriteOfAKilledImportChangesNoTime) {
-  constexpr std::chrono::milliseconds kWriteDelay{1500};
+// Holds the first transmissions of an import's write for `delays`, and repeats the import during
+// the last. Returns whether the file then has the modification time of its source.
+bool keeps_time_after_late_write(const std::vector<std::chrono::milliseconds>& delays) {
   const TestCluster cluster(1);
-  std::atomic<bool> is_write_delayed = false;
+  std::atomic<std::size_t> write_count = 0;
   ClusterProxy proxy(cluster);
   cluster.start();
   const fs::path source = cluster.get_scratch_directory() / "source";
@@ -588,25 +591,65 @@ TEST(RepeatedImportTest, LateWriteOfAKilledImportChangesNoTime) {
   write_at_offset(source / "sparse", kMebibyte, "x");
   set_times(source / "sparse", {}, {1000, 0});
   proxy.delay_frames([&](const ClusterProxy::Frame& frame) {
-    const bool is_first_write =
-        frame.envelope.request().mutation().has_write() && !is_write_delayed.exchange(true);
-    return is_first_write ? kWriteDelay : std::chrono::milliseconds();
+    const bool is_delayed =
+        frame.envelope.request().mutation().has_write() && write_count < delays.size();
+    return is_delayed ? delays[write_count++] : std::chrono::milliseconds();
   });
   const Arguments command = make_tetherfs_command(
       {"fs", "import", "--config", cluster.get_client_config(), source, "/copy"});
   Process import(command);
-  ASSERT_TRUE(wait_until([&] { return is_write_delayed.load(); }));
-  const auto delivery_time = std::chrono::steady_clock::now() + kWriteDelay;
+  for (std::size_t count = 1; count < delays.size(); ++count) {
+    EXPECT_TRUE(wait_until([&] { return write_count >= count; }));
+    // A running import would replace the silent connection.
+    kill(import.get_pid(), SIGSTOP);
+    std::this_thread::sleep_for(delays[count - 1] + std::chrono::milliseconds(500));
+    kill(import.get_pid(), SIGCONT);
+  }
+  EXPECT_TRUE(wait_until([&] { return write_count == delays.size(); }));
+  const auto delivery_time = std::chrono::steady_clock::now() + delays.back();
   // The proxy would drop the write with its connection, so the process is killed only afterwards.
   kill(import.get_pid(), SIGSTOP);
   EXPECT_THAT(run_command(command), has_exit_status(0));
   std::this_thread::sleep_until(delivery_time + std::chrono::milliseconds(500));
   kill(import.get_pid(), SIGKILL);
   EXPECT_THAT(import.wait_for_exit(), has_exit_status(128 + SIGKILL));
-  const Result<Attributes> file =
-      BlockingClient(cluster.get_client_config()).lookup_path("/copy/sparse");
-  ASSERT_TRUE(file);
-  EXPECT_EQ(file->modification_time, Timestamp(std::chrono::seconds(1000)));
+  const Attributes file =
+      get_value(BlockingClient(cluster.get_client_config()).lookup_path("/copy/sparse"));
+  return file.modification_time == Timestamp(std::chrono::seconds(1000));
+}
+
+TEST(RepeatedImportTest, LateWriteOfAKilledImportChangesNoTime) {
+  EXPECT_TRUE(keeps_time_after_late_write({std::chrono::milliseconds(1500)}));
+}
+
+// Concurrent uploads share a slow link, so that all of them would time out.
+TEST(SlowImportTest, StartsNoSecondUploadBeforeTheFirstHasFinished) {
+  const TestCluster cluster(1);
+  std::set<std::uint64_t> checksums;
+  ClusterProxy proxy(cluster);
+  cluster.start();
+  const fs::path source = cluster.get_scratch_directory() / "source";
+  fs::create_directory(source);
+  for (char name = 'a'; name < 'i'; ++name)
+    write_text_file(source / std::string(1, name), std::string(kMebibyte, name));
+  proxy.discard_frames([&](const ClusterProxy::Frame& frame) {
+    const proto::Request& request = frame.envelope.request();
+    if (request.has_write_chunk()) checksums.insert(request.write_chunk().checksum());
+    return request.has_write_chunk();
+  });
+  EXPECT_THAT(run_tetherfs({"fs", "import", "--timeout-seconds", "10", "--config",
+                            cluster.get_client_config(), source, "/copy"}),
+              has_exit_status(4));
+  proxy.heal();
+  EXPECT_EQ(checksums.size(), 1);
+}
+
+// The refusal of the first transmission lengthens the lifetime of the second by its latency.
+TEST(KnownIssueImportTest, LateWriteChangesATimeAfterASlowRefusal) {
+  using std::chrono::seconds;
+  expect_known_issue_in_any_round("the modification time changes", [](const std::string&) {
+    return !keeps_time_after_late_write({seconds(8), seconds(8)});
+  });
 }
 
 }  // namespace
