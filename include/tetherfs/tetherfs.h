@@ -25,6 +25,8 @@ extern "C" {
 // For tetherfs_rename and tetherfs_commit_publication, as in renameat2(2). 0 replaces the target.
 #define TETHERFS_NO_REPLACE 1
 #define TETHERFS_EXCHANGE 2
+// For tetherfs_commit_publication.
+#define TETHERFS_TEMPORARY_NAME 4
 
 struct TetherfsClient;
 struct TetherfsDirectory;
@@ -125,13 +127,15 @@ int tetherfs_close_file(struct TetherfsFile* file);
 
 // Publication
 
-// Creates a file named ".tetherfs-RANDOM.tmp" in the directory of `path`, and opens it for reading
-// and writing. The caller closes both `*publication` and `*file`, in any order.
+// Creates a file without a name, as O_TMPFILE does in the directory of `path`, and opens it for
+// reading and writing. Its handle is valid from the commit on. The caller closes both
+// `*publication` and `*file`, in any order.
 int tetherfs_begin_publication(struct TetherfsClient* client, const char* path, uint32_t mode,
                                struct TetherfsPublication** publication,
                                struct TetherfsFile** file);
-// Makes the file durable and renames it to the last component of `path`. Fails if any write or
-// truncation through `*file` has failed. `flags` is 0 or TETHERFS_NO_REPLACE.
+// Makes the file durable, links it as ".tetherfs-RANDOM.tmp" and renames that to the last component
+// of `path`. Fails if any write or truncation through `*file` has failed. `flags` is 0,
+// TETHERFS_NO_REPLACE, or TETHERFS_TEMPORARY_NAME, which omits the rename.
 int tetherfs_commit_publication(struct TetherfsPublication* publication, int flags);
 // Removes the file unless it was renamed. Frees `publication` even if that fails.
 int tetherfs_close_publication(struct TetherfsPublication* publication);

@@ -1,4 +1,4 @@
-# DuckDB's `COPY` with `FILE_SIZE_BYTES` fails on `tetherfs://`
+# DuckDB's `COPY` with `FILE_SIZE_BYTES` failed on `tetherfs://`
 
 Found by a developer (a model).
 
@@ -6,8 +6,13 @@ Found by a developer (a model).
 
 **Cause.** DuckDB asks for the size of an open file by its path, which an output gets only when it is closed.
 
-**Still open.** A fix answered from the open output. An independent tester (a model) showed that DuckDB's readers of the published file make the same call, and then lost rows silently. It is undone.
+**First fix.** It answered from the open output. An independent tester (a model) showed that DuckDB's readers of the published file make the same call, and then lost rows silently. It was undone.
 
-A `COPY` over an existing file in the root fails too, because DuckDB makes the local path `tetherfs:/tmp_NAME` of it.
+**Fix.** DuckDB asks only about a file that it has open, so the file system also records DuckDB's inputs. An open input answers, and otherwise the open output. A reader whose file has been replaced thus gets the size
+of its own file, and not that of the replacement. If two open inputs of one path differ in size, the call raises. With DuckDB 1.5.1, a `COPY` of 600,000 rows gave 23 CSV or 5 Parquet files with all rows.
 
-**Test.** `test_duckdb_reads_the_size_of_the_published_file`.
+**Still open.** A `COPY` over an existing file in the root fails, because DuckDB makes the local path `tetherfs:/tmp_NAME` of it and never calls the file system. `USE_TMP_FILE false` avoids that.
+
+**Tests.** `test_duckdb_reads_the_size_of_its_open_output`, `test_duckdb_reads_the_size_of_its_replaced_input`, `test_duckdb_reads_the_size_of_the_published_file`.
+
+**Cost.** A walk of the native stack for each `open` and `size` of a URL. Not measured.

@@ -8,6 +8,7 @@ import gc
 import gzip
 import io
 import pickle
+import signal
 import subprocess
 import sys
 import textwrap
@@ -170,7 +171,39 @@ def test_duckdb_closes_in_a_thread_that_handles_an_exception(file_system, client
 def test_duckdb_reads_the_size_of_the_published_file(file_system, old_file, call_from_duckdb):
     with call_from_duckdb(file_system.open, f"tetherfs://{old_file}", "wb") as file:
         file.write(b"0123456789")
-        assert call_from_duckdb(file_system.size, f"tetherfs://{old_file}") == 3
+        with call_from_duckdb(file_system.open, f"tetherfs://{old_file}", "rb"):
+            assert call_from_duckdb(file_system.size, f"tetherfs://{old_file}") == 3
+
+
+def test_duckdb_reads_the_size_of_its_replaced_input(file_system, old_file, call_from_duckdb):
+    url = f"tetherfs://{old_file}"
+    old_input = call_from_duckdb(file_system.open, url, "rb")
+    file_system.pipe_file(url, b"x")
+    assert call_from_duckdb(file_system.size, url) == 3
+    with call_from_duckdb(file_system.open, url, "rb"):
+        with pytest.raises(OSError, match="ambiguous"):
+            call_from_duckdb(file_system.size, url)
+        old_input.close()
+        assert call_from_duckdb(file_system.size, url) == 1
+
+
+@pytest.mark.parametrize("name", ["file", "new"])
+def test_duckdb_reads_the_size_of_its_open_output(file_system, directory, old_file, name,
+                                                  call_from_duckdb):
+    url = f"tetherfs://{directory}/{name}"
+    with call_from_duckdb(file_system.open, url, "wb") as file:
+        file.write(b"0123456789")
+        assert call_from_duckdb(file_system.size, url) == 10
+        assert file_system.size(f"tetherfs://{old_file}") == 3
+
+
+def test_removal_of_the_target_ends_the_loss_of_its_duckdb_replacement(
+        file_system, directory, old_file, call_from_duckdb):
+    call_from_duckdb(file_system.open, f"tetherfs://{directory}/tmp_file", "wb")
+    with pytest.raises(OSError, match="not closed successfully"):
+        file_system.mv(directory, f"{directory}-moved")
+    file_system.rm(old_file)
+    file_system.mv(directory, f"{directory}-moved")
 
 
 def test_cleanup_of_duckdb_keeps_the_old_file(file_system, client, directory, old_file,
@@ -197,6 +230,64 @@ def full_directory(cluster, client, directory):
     while not is_quota_enforced():
         pass
     return directory
+
+
+def test_cleanup_of_duckdb_keeps_the_old_file_after_a_failed_close(
+        file_system, client, old_file, full_directory, call_from_duckdb):
+    file = call_from_duckdb(file_system.open, f"tetherfs://{old_file}", "wb")
+    file.write(bytes(100_000))
+    with pytest.raises(OSError, match="quota"):
+        file.close()
+    call_from_duckdb(file_system.rm, f"tetherfs://{old_file}")
+    assert read_directory(client, full_directory) == {"file": b"old"}
+    call_from_duckdb(file_system.rm, f"tetherfs://{old_file}")
+    assert read_directory(client, full_directory) == {}
+
+
+def test_duckdb_removes_its_published_output(file_system, client, directory, old_file,
+                                             call_from_duckdb):
+    file = call_from_duckdb(file_system.open, f"tetherfs://{old_file}", "wb")
+    file.close()
+    call_from_duckdb(file_system.rm, f"tetherfs://{old_file}")
+    assert read_directory(client, directory) == {}
+
+
+def test_discarded_output_frees_its_quota(file_system, full_directory):
+    for _ in range(5):
+        file = file_system.open(f"{full_directory}/file", "wb")
+        file.write(bytes(600))
+        file.flush()
+        file.raw.sync()
+        file.discard()
+
+
+def test_killed_writer_leaves_nothing_for_its_rerun(cluster, file_system, client, directory):
+    result = run_program(cluster, directory, """
+        import os, signal
+        file = file_system.open(path, "wb")
+        file.write(b"stored")
+        file.flush()
+        file.raw.sync()
+        file.write(b"buffered")
+        file.flush()
+        os.kill(os.getpid(), signal.SIGKILL)
+    """)
+    assert result.returncode == -signal.SIGKILL, result.stderr
+    file_system.pipe_file(f"{directory}/file", b"rerun")
+    file_system.mv(directory, f"{directory}-published")
+    assert read_directory(client, f"{directory}-published") == {"file": b"rerun"}
+
+
+@pytest.mark.parametrize("detail", [False, True])
+def test_listing_omits_an_output_during_its_commit(file_system, client, directory, old_file,
+                                                   detail):
+    publication = client.publish(old_file)
+    publication.close_file()
+    publication._link_temporary_name()
+    assert len(client.listdir(directory)) == 2
+    assert len(file_system.ls(directory, detail=detail)) == 1
+    publication.commit()
+    assert client.listdir(directory) == ["file"]
 
 
 def run_program(cluster, directory, body):
@@ -248,12 +339,21 @@ def test_unclosed_output_fails_the_process(cluster, client, directory, old_file,
     "drop_output(); file_system.rm(path)",
     "path += '2'; drop_output(); file_system.rm(path)",
     "drop_output(); file_system.rm(file_system._parent(path), recursive=True)",
-    "file_system.open(path.replace('file', 'tmp_file'), 'wb'); file_system.rm(path)",
     "import atexit; atexit.register(file_system.open(path, 'wb').close)"])
 def test_output_that_is_finished_later_does_not_fail_the_process(cluster, directory, old_file,
                                                                  body):
     result = run_program(cluster, directory, body)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("call", ["rm(path)", "mv(path + '2', path)"])
+def test_change_of_another_name_ends_no_loss(cluster, directory, old_file, call):
+    result = run_program(cluster, directory, f"""
+        file_system.open("{directory}/tmp_file", "wb")
+        file_system.pipe_file(path + "2", b"")
+        file_system.{call}
+    """)
+    assert result.returncode == 120, result.stderr
 
 
 @pytest.mark.parametrize("function, exit_status", [("drop_output", 120), ("keep_output_open", 120),

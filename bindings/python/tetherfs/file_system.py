@@ -8,8 +8,8 @@ import io
 import operator
 import os
 import posixpath
+import re
 import shutil
-import weakref
 from glob import has_magic
 from typing import Any, Callable, Iterator
 
@@ -18,10 +18,10 @@ from fsspec.config import apply_config
 from fsspec.core import get_compression
 
 from tetherfs.attributes import Attributes, convert_attributes
-from tetherfs.call_stack import is_called_by_duckdb, may_be_called_by_copy_files
+from tetherfs.call_stack import may_be_called_by_copy_files
 from tetherfs.client import Client, resolve_config_path
 from tetherfs.errors import StaleHandleError
-from tetherfs.fsspec_duckdb import DuckdbOutputFile, check_duckdb_path
+from tetherfs.fsspec_duckdb import DuckdbFiles, check_duckdb_path, get_final_path, is_duckdb_call
 from tetherfs.fsspec_files import (CompressedAppendFile, CompressingFile, InputFile,
                                    PyarrowOutputFile, ReadWriteOutputFile, TextOutputFile,
                                    WriteOnlyOutputFile)
@@ -70,8 +70,7 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         # fsspec passes the values of FSSPEC_TETHERFS_* variables as text.
         self.client = Client(config, None if timeout is None else float(timeout))
         self.auto_mkdir = auto_mkdir
-        self._duckdb_files: weakref.WeakValueDictionary[str, DuckdbOutputFile] = (
-            weakref.WeakValueDictionary())
+        self._duckdb_files = DuckdbFiles()
 
     @property
     def transaction(self) -> OutputTransaction:
@@ -102,8 +101,11 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
             # A stale directory was removed or replaced after its lookup.
             with contextlib.suppress(StaleHandleError):
                 if detail:
-                    return sorted(self._describe_entries(path), key=operator.itemgetter("name"))
-                return [posixpath.join(path, name) for name in sorted(self.client.listdir(path))]
+                    return sorted((entry for entry in self._describe_entries(path)
+                                   if not _is_temporary_path(entry["name"])),
+                                  key=operator.itemgetter("name"))
+                return [posixpath.join(path, name) for name in sorted(self.client.listdir(path))
+                        if not _is_temporary_path(name)]
         return [self.info(path) if detail else path]
 
     def walk(self, path: str, maxdepth: int | None = None, topdown: bool = True,
@@ -196,16 +198,26 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         attributes = self._find_attributes(path)
         return attributes is not None and attributes.is_directory()
 
+    def size(self, path: str) -> int:
+        """DuckDB asks for the size of an open file by its path."""
+        if is_duckdb_call(path):
+            size = self._duckdb_files.find_size(self._strip_protocol(path))
+            if size is not None:
+                return size
+        return int(self.info(path)["size"])
+
     def modified(self, path: str) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
 
     def open(self, path: str, mode: str = "rb", block_size: int | None = None,
              cache_options: Any = None, compression: str | None = None, **kwargs: Any) -> Any:
         """The returned file owns all its layers, whereas fsspec's compressors close nothing."""
+        is_duckdb = mode in ("rb", "wb") and is_duckdb_call(path)
         if mode[0] == "r":
-            return super().open(path, mode, compression=compression, **kwargs)
-        # DuckDB passes a URL and "wb". Python code that it calls is on its stack too.
-        is_duckdb = mode == "wb" and str(path).startswith("tetherfs://") and is_called_by_duckdb()
+            file = super().open(path, mode, compression=compression, **kwargs)
+            if is_duckdb and isinstance(file, InputFile):
+                self._duckdb_files.add_input(file)
+            return file
         path = self._strip_protocol(path)
         text_options: Any = {key: kwargs.get(key) for key in ("encoding", "errors", "newline")}
         parse_mode(mode, text_options["encoding"] or "utf-8")
@@ -247,14 +259,14 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
             raw = publication.file = stream.detach()
         else:
             raw = CompressingFile(stream, compression)
-        output = Output(self.client, publication, path, autocommit)
+        output = Output(self.client, publication, path, autocommit,
+                        get_final_path(path) if is_duckdb else path)
         if self._intrans and not autocommit:
             self.transaction.files.append(output)
         if raw.readable():
             return ReadWriteOutputFile(raw, output)
         if is_duckdb:
-            file = self._duckdb_files[path] = DuckdbOutputFile(raw, output)
-            return file
+            return self._duckdb_files.open_output(raw, output)
         if compression is None and may_be_called_by_copy_files():
             return PyarrowOutputFile(raw, output)
         return WriteOnlyOutputFile(raw, output)
@@ -312,10 +324,8 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Removes a symbolic link, and never what it points to."""
         _refuse_depth_limit(maxdepth)
-        # After an error, DuckDB removes its open files. Their names still have the earlier files.
-        file = self._duckdb_files.get(self._strip_protocol(path)) if isinstance(path, str) else None
-        if file is not None and not file.closed and is_called_by_duckdb():
-            file.discard()
+        # After an error, DuckDB removes its outputs. Their names still have the earlier files.
+        if is_duckdb_call(path) and self._duckdb_files.discard_output(self._strip_protocol(path)):
             return
         # The path of a lost output may never have existed.
         names = self._strip_protocol(path if isinstance(path, list) else [path])
@@ -408,6 +418,11 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
                 if error.errno not in (errno.EXDEV, errno.EACCES):
                     raise
         return _describe_object(path, attributes, is_link)
+
+
+def _is_temporary_path(path: str) -> bool:
+    """An output has such a name during its commit, when a reader would count its rows twice."""
+    return re.fullmatch(r"\.tetherfs-[0-9a-f]{24}\.tmp", posixpath.basename(path)) is not None
 
 
 def _get_type_name(attributes: Attributes) -> str:

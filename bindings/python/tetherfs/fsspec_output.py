@@ -28,18 +28,19 @@ class Output:
     """
 
     def __init__(self, client: Client, publication: Publication, path: str,
-                 autocommit: bool) -> None:
+                 autocommit: bool, final_path: str) -> None:
         self.path = path
         self.autocommit = autocommit
         self.is_open = True
         self.has_ended = False  # It was published or discarded.
+        self.is_published = False
         self.may_ignore_close_error = False  # Raising it then does not report the loss.
         self._is_stored = False
         self._client = client
         self._publication = publication
         self._process_id = os.getpid()
         self._opening_error = sys.exc_info()[1]
-        self._registration = OutputRegistration(client._config, path)
+        self._registration = OutputRegistration(client._config, path, final_path)
 
     def get_new_error(self) -> BaseException | None:
         """Returns the exception that is being handled, unless the file was opened during it."""
@@ -93,6 +94,7 @@ class Output:
         self.check_stored()
         self.has_ended = True
         self._publication.commit()
+        self.is_published = True
         self._registration.remove_with_predecessors()
 
     def discard(self, close_streams: CloseFunction = lambda: None) -> None:
@@ -124,6 +126,7 @@ class Output:
     def _keep_unpublished(self) -> str:
         """Renames the stored file so that it outlives its publication. Returns its path."""
         self._is_stored = False
+        self._publication._link_temporary_name()
         temporary_path = self._client.resolve_handle(self._publication.handle)
         path = f"{temporary_path.removesuffix('.tmp')}.unpublished"
         self._client.rename(temporary_path, path, replace=False)

@@ -5,12 +5,12 @@ import errno
 from types import TracebackType
 from typing import IO, Any
 
-from tetherfs._library import NO_REPLACE, OwnedPointer, call_function
+from tetherfs._library import NO_REPLACE, TEMPORARY_NAME, OwnedPointer, call_function
 from tetherfs.raw_file import RawFile
 
 
 class Publication:
-    """A temporary file that `commit` renames to its path. Without a commit it is removed.
+    """A file without a name, which `commit` puts at its path. Without a commit it is removed.
 
     As a context manager it gives `file`, and commits if the block ends without an exception.
     For one thread at a time.
@@ -18,7 +18,7 @@ class Publication:
 
     def __init__(self, pointer: OwnedPointer, raw: RawFile, file: IO[Any], replace: bool) -> None:
         self.file = file
-        self.handle = raw.get_attributes().handle  # Names the file before and after the commit.
+        self.handle = raw.get_attributes().handle  # Valid from the commit on.
         self._pointer: OwnedPointer | None = pointer
         self.has_failed_write = raw.has_failed_write
         self._path = raw.name
@@ -40,6 +40,10 @@ class Publication:
             call_function("commit_publication", self._pointer, self._flags, path=self._path)
         finally:
             self.discard()
+
+    def _link_temporary_name(self) -> None:
+        """Makes `handle` valid without a commit. Requires close_file."""
+        call_function("commit_publication", self._pointer, TEMPORARY_NAME, path=self._path)
 
     def discard(self) -> None:
         """Removes the file unless it was committed. During an outage the file can remain."""

@@ -29,8 +29,10 @@ _exit_immediately = os._exit
 class OutputRegistration:
     """While it exists, the process exits with UNFINISHED_OUTPUT_STATUS instead of 0."""
 
-    def __init__(self, config: str, path: str) -> None:
+    def __init__(self, config: str, path: str, final_path: str) -> None:
+        """`final_path` is the name to which the writer may rename `path`, or else `path`."""
         self.config, self.path = config, posixpath.normpath(path)
+        self.final_path = posixpath.normpath(final_path)
         self.is_lost = False
         self._sequence_number = next(_sequence_numbers)
         self._worker_frame = find_pool_worker_frame()
@@ -118,10 +120,9 @@ def check_no_lost_output(config: str, path: str) -> None:
 
 def forget_outputs(config: str, path: str) -> bool:
     """The program removes or replaces `path`. Returns whether that ends a loss."""
-    directory, name = posixpath.split(path)
-    # DuckDB writes the replacement of an existing file under the second name.
-    registrations = (_list_lost_outputs(config, path)
-                     + _list_lost_outputs(config, posixpath.join(directory, f"tmp_{name}")))
+    registrations = _list_lost_outputs(config, path) + [
+        registration for registration in _list_lost_outputs(config, "/")
+        if registration.final_path == posixpath.normpath(path)]
     for registration in registrations:
         registration.remove()
     return bool(registrations)
