@@ -11,6 +11,10 @@ If a daemon is stopped or cut off, the change then either waits without a limit,
 `getcwd` and `/proc/PID/fd` call `prepend_path`, which reads `d_name` and `d_parent`. They return `ENOENT` or "(deleted)" if `d_unlinked`. Neither calls into FUSE, so the shared step applies.
 A [poll](bugs/unbounded-kernel-state.md) bounds the time. Tests: `GetcwdGivesTheOldPathAfterARemoteMove`, `SecondInodeMakesGetcwdFailInTheFirst`.
 
+The shared step covers only faults. A callback before the mover's reply would cover healthy daemons, and was not built. It needs more than a list of holders. A dentry changes its parent only under the mount's rename lock, which
+the mover's kernel holds until that reply. Two mounts that each move a directory which the other uses would wait for each other. So every rename between two directories, on any mount, would have to take
+a lock of the whole cluster before its kernel's. Inner mounts also need the dentry to move before any client can see the rename, and not only before the reply.
+
 ## Mounts inside a moved directory
 
 By the shared step, the kernel can still have the dentry at its old name. A lookup of that name calls `fuse_dentry_revalidate`, which has three outcomes.
