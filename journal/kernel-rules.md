@@ -28,7 +28,7 @@ and the pages that the reply would destroy are not filled. Their `READ`s wait, a
 | K1 | `LOOKUP`, `LINK` and `SETATTR` replies carry the recorded size. A `LOOKUP` or `GETATTR` reply that could change `i_size` is discarded with `INVAL_INODE` at offset -1 | `fuse_change_attributes_i` | `attributes` |
 | K2 | The daemon changes `i_size` itself. Before growth it evicts the padded pages, if possible while nothing references them, and waits for their readers. Before shrinking it detaches the new last page | `mapping_evict_folio`, `filemap_read`, `fuse_notify_store` | `resize`, `padding` |
 | K3 | The next holder of the inode's lock proves that earlier replies are applied. If no caller takes it, the daemon does, with a `fchownat` that it refuses | `fuse_do_setattr` | `reply_barrier` |
-| K4 | `open` and `fsync` evict the pages unless they have the file's content version. This mount's commits advance that version. A lock always evicts its file. Polls, and locks on other files, compare the version | `invalidate_inode_pages2` | `page_cache`, `revalidation` |
+| K4 | `open` and `fsync` evict the pages unless they have the file's content version, and keep a mapped one whose baseline the file still has. This mount's commits advance that version. A lock always evicts its file. Polls, and locks on other files, compare the version | `invalidate_inode_pages2` | `page_cache`, `revalidation` |
 | K5 | A page-filling `READ` that would end below the recorded size waits for K2. After about 500 ms it gives `EIO` | `fuse_short_read` | `reads` |
 | K6 | If a page has padding, an extending `WRITE` runs K2 before its reply | `fuse_write_update_attr` | `writes` |
 | K7 | `LINK` and `SETATTR` run K2 themselves. A truncation aborts an eviction that it blocks, and its reply installs the size | `fuse_set_nowrite` | `attributes`, `truncation` |

@@ -21,11 +21,12 @@ The daemon cannot avoid the eviction either:
 
 - `fuse_file_mmap` evicts the file's pages for every `mmap` of a descriptor with direct I/O, and `fuse_do_setattr` for every change of the
   size. Neither asks the daemon.
-- After another client's write, an `open` or a lock must replace mapped pages. The only eviction that spares pinned pages is
+- After another client's write, an `open` or a lock must replace the mapped pages that it has changed. The only eviction that spares pinned pages is
   `mapping_evict_folio`, which also spares every mapped page, because it tests only the reference count.
 
 **What is done.** If the read is from this file system and `/proc` shows its buffer, the daemon stores the bytes itself. An `open` no longer evicts after
-this mount's own writes, because content versions tell them from those of other clients.
+this mount's own writes, because content versions tell them from those of other clients. After another client's, an `open`, `stat` or `fsync`
+[evicts only the pages that differ](bugs/stat-discards-unidentified-read.md).
 
 **At any cost in speed.** [Finding an io_uring buffer in the submission queue](bugs/stat-discards-unidentified-read.md) was built, and corrupted memory. These were decided from the source, and not built.
 

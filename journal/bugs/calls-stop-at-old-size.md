@@ -19,8 +19,8 @@ An append that lands behind another mount's concurrent one also raises its own m
 | --- | --- |
 | The reader's daemon is stopped, killed or cut off | The first change within 3 s waits until then. The reader has the old size until its next poll |
 | An outage of the partition | No change happens. An `open` that has reached the servers waits at most 5 s for its watch |
-| A takeover | The successor starts each watch again. Other mounts' changes wait up to 3 s for the predecessor's, and its own do not |
-| Two mounts resize one file | A refresh that waits for its own mount's call is acknowledged after 0.5 s. No refresh waits for the inode's lock to retire a size |
+| A takeover | The successor starts each watch again. Its first poll ends the predecessor's, and other mounts' changes wait until then. Its own do not |
+| Two mounts resize one file | A refresh that meets its own mount's truncation is acknowledged at once, and that truncation reads the size again. Any other is acknowledged after 0.5 s. No refresh waits for the inode's lock to retire a size |
 | Another PID namespace, a daemon without root | The same, since a growth is a notification |
 
 ## Rejected
@@ -32,7 +32,22 @@ The reviewer's remedy was a `FAN_ACCESS_PERM` mark, whose event precedes the com
 - Every `read` would wait for an event, an `OPEN` and a `RELEASE`, and the daemon would need `CAP_SYS_ADMIN`.
 - A file that is opened while no mark exists, as during a takeover, never raises one.
 
+## Regressions of the first version
+
+An independent tester (a model) found these.
+
+| Regression | Repair | Test |
+| --- | --- | --- |
+| A read-only key could not watch, so each `open` without a grant took 5 s | It may. It could already delay writers with a size lease | `MountWithAReadOnlyKeyHasTheSizeAfterEachAppend` |
+| Two mounts that truncated one open file waited 0.5 s for each other, and 6 of 20 rounds left a wrong size | See the table above | `BothMountsHaveTheSizeAfterConcurrentTruncations` |
+| A takeover or SIGTERM of an idle reader delayed a writer by 2.7 s | A successor's poll ends its predecessor's watches, and an exiting daemon its own | `TruncationWaitsForTheSuccessorInPlaceOfItsPredecessor` |
+| A `sendfile` reader at nice 19 on a busy processor slowed another host's appends from 4 to 180 ms | None. A growth must wait for each reader of the padded page, or that reader gets zeros | |
+
 ## What remains
+
+While a truncation on its own mount is in progress, such a call can miss another mount's extension: the resize would have to wait for that truncation, and so for the other mount. A simulator check that required
+every `splice` to see the size passed 150 seeds of `mounts` and failed 2 of 150 of `resizes`. The one that was traced had this cause. It was not kept.
+If a truncation on a mount with cached pages is overtaken by another mount's extension, its reply keeps the smaller size, and the growth follows a moment later.
 
 The size is old until the next poll if the mount misses the 3 s or the 0.5 s, which [no design avoids](../limit-old-size.md). So it is for a change that a new leader answers before the mount's poll has found it.
 That could be closed by delaying all writes for 3 s after each election.

@@ -1,6 +1,6 @@
 # A `stat` after a remote append discards an io_uring read into a mapping
 
-Found by reading the code, and reproduced on two mounts. Not fixed.
+Found by reading the code, and reproduced on two mounts. Fixed at the third attempt, also for `open` and `fsync`.
 
 **Symptom.** The read returns its full length, and the mapping keeps old bytes.
 
@@ -17,4 +17,12 @@ loss above remains, and after a poll such a file would show its old bytes at the
 It was undone, because nothing in a queue shows that an entry is pending. An independent tester (a model) had a second ring reuse its slots during the reads. The daemon then took a finished entry of the first ring for the request, and overwrote
 32 of 64 synced blocks of a mapping. Finished entries also made later reads ambiguous, so 7 of 8 inputs with the same descriptor number gave `EIO`.
 
-**Test.** `IoUringReadIntoAMappingIsLostAtAStatAfterARemoteAppend`, an expected failure.
+**Fix.** The daemon has a baseline of each page that a mapping may modify. It now reads those ranges from the servers, and evicts only the pages whose baseline differs. A reader thus gets no old byte, and a
+pinned page stays unless another client has changed that very page. In an outage, and for the pages that it has not compared after 2 s, it evicts as before.
+
+**What remains.** It evicts every page before Linux 6.6, once after a takeover or a lost write, and if a root-squashed mount may not read the file. So do a lock, a `read` that finds a growth first, and
+[the kernel itself](../limit-pinned-pages.md). A growth evicts the padded last page. The lock could use the same comparison, but the client library takes its eviction as proof that no page remains.
+
+**Tests.** `IoUringReadIntoAMappingSurvivesAStatAfterARemoteAppend`, `IoUringReadIntoAMappingSurvivesAnOpenAfterARemoteAppend`, `OpenShowsTheChangedPagesBetweenUnchangedOnes`, and the expected failure `IoUringReadIntoAMappingIsLostAtALockAfterARemoteAppend`.
+
+**Cost.** Not measured. Such a call reads the mapped pages for up to 2 s, in place of their later faults.

@@ -85,7 +85,10 @@ class Session {
     const runtime::MonotonicTime now = loop_.get_monotonic_time();
     co_await runtime::sleep_for(loop_, std::max(pool_.get_mutation_expiry_time(), now) - now);
   }
-  Task<void> close_cache() { return leases_.close_sessions(); }
+  Task<void> close_cache() {
+    co_await leases_.close_sessions();
+    co_await size_watches_.wait_for_ended_watches();
+  }
   [[nodiscard]] ClientCounters get_counters() const;
 
   // Fetches the placement map unless the session has one. Concurrent callers share one fetch.

@@ -84,7 +84,6 @@ bool is_permitted_read_only(const Request& request) {
     case Request::kAdmitChunk:
     case Request::kWriteChunk:
     case Request::kRetainChunk:
-    case Request::kWatchSizes:
       return false;
     default:
       return true;

@@ -19,7 +19,7 @@ constexpr std::chrono::milliseconds kSeekLockTimeout{500};
 
 Task<void> evict_and_notify(Services& services, InodePointer inode,
                             runtime::Promise<bool> finished) {
-  co_await evict_all_pages(services, inode);
+  co_await evict_changed_pages(services, inode);
   finished.set_value(true);
 }
 

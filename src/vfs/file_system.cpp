@@ -151,7 +151,7 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
     inode->size.clear_replaced_sizes();
   }
   if (!is_planted(PlantedBug::kOpenKeepsOldPages))
-    co_await refresh_pages(services, inode, file.content_version);
+    co_await refresh_pages(services, inode, file.content_version, Eviction::kChangedPages);
   start_reader_watch(services, inode, file.content_version);
   if (is_writable && (request.flags & O_APPEND) == 0 &&
       !services.kernel.can_observe(request.thread)) {
@@ -208,7 +208,7 @@ Task<Result<void>> FileSystem::sync(Context context, ThreadId thread, OpenFile& 
   if (!file) co_return file.error();
   std::ignore = co_await synchronize_size(services, inode, file->size, thread);
   inode->size.clear_replaced_sizes();
-  co_await refresh_pages(services, inode, file->content_version);
+  co_await refresh_pages(services, inode, file->content_version, Eviction::kChangedPages);
   co_return {};
 }
 
@@ -268,6 +268,7 @@ void FileSystem::record_lost_pages() {
 void FileSystem::stop() {
   parts_->services.client.set_lock_listener(nullptr);
   parts_->services.background.cancel_all();
+  end_watches(parts_->services);
 }
 
 void FileSystem::attach_store(runtime::StateStore& store,

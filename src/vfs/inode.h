@@ -113,7 +113,10 @@ struct Inode {
   // size_watching
   std::unique_ptr<client::SizeWatch> reader_watch;
   std::unique_ptr<client::SizeWatch> size_watch;
-  bool had_size_watch = false;            // In a predecessor.
+  // The reply to a truncation cannot be prepared yet, and may wait for another mount's watch.
+  bool is_awaiting_truncation = false;
+  bool has_deferred_change = false;  // A watch has meanwhile acknowledged one without a resize.
+  bool had_size_watch = false;       // In a predecessor.
   bool is_changed_through_alias = false;  // Since the start of the watch, which does not report it.
 
   // attributes

@@ -8,6 +8,20 @@
 
 namespace tetherfs::vfs {
 
+std::vector<std::uint64_t> PageBaselines::list_indexes() const {
+  std::vector<std::uint64_t> indexes;
+  indexes.reserve(pages_.size());
+  for (const auto& [index, page] : pages_) indexes.push_back(index);
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
+bool PageBaselines::has_content(std::uint64_t index, std::string_view data) const {
+  const auto page = pages_.find(index);
+  return page != pages_.end() && page->second.bytes.starts_with(data) &&
+         page->second.bytes.find_first_not_of('\0', data.size()) == std::string::npos;
+}
+
 void PageBaselines::record_read(std::uint64_t offset, std::size_t length, std::string_view data) {
   for (std::size_t position = 0; position < length; position += page_bytes_) {
     Page& page = pages_[(offset + position) / page_bytes_];

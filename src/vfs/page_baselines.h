@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -21,6 +22,10 @@ class PageBaselines {
   [[nodiscard]] bool contains(std::uint64_t offset) const {
     return pages_.contains(offset / page_bytes_);
   }
+  // Returns the indexes of the pages, in ascending order.
+  [[nodiscard]] std::vector<std::uint64_t> list_indexes() const;
+  // Returns whether that page has a baseline which is `data`, followed by zeros.
+  [[nodiscard]] bool has_content(std::uint64_t index, std::string_view data) const;
 
   // The kernel fills the pages of `length` bytes from `offset` with `data`, followed by zeros.
   void record_read(std::uint64_t offset, std::size_t length, std::string_view data);

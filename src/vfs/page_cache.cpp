@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <tuple>
 #include <utility>
+#include <vector>
 
+#include "base/limits.h"
 #include "base/planted_bug.h"
 #include "vfs/padding.h"
 #include "vfs/running_programs.h"
@@ -15,6 +17,9 @@ namespace {
 // With many files, a wait also takes this long for a thread, and a repetition would add to that.
 constexpr std::chrono::milliseconds kMinWriteBackTimeout{200};
 constexpr std::chrono::seconds kMaxWriteBackTimeout{1};
+// The pages that are not compared by then are evicted.
+constexpr std::chrono::seconds kComparisonTimeout{2};
+constexpr std::uint64_t kMaxComparedBytes = 4 * kMebibyte;  // In one read.
 
 // A forced eviction would hide the readers of the padded page from the next growth. Returns false
 // if pages from `offset` on may remain.
@@ -108,6 +113,35 @@ void limit_baseline_memory(Services& services) {
   services.background.spawn(evict_baselines(services, largest->second));
 }
 
+// Returns the ascending indexes of pages whose baselines the file has had during the call.
+Task<std::vector<std::uint64_t>> list_unchanged_pages(Services& services, InodePointer inode) {
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  const runtime::MonotonicTime deadline = services.get_time() + kComparisonTimeout;
+  const std::vector<std::uint64_t> indexes = inode->baselines.list_indexes();
+  std::vector<std::uint64_t> unchanged_indexes;
+  for (auto index = indexes.begin(); index != indexes.end() && services.get_time() < deadline;) {
+    const std::uint64_t first_index = *index;
+    const auto end =
+        std::ranges::lower_bound(indexes, first_index + kMaxComparedBytes / page_bytes);
+    const auto timeout =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - services.get_time());
+    const auto content = co_await services.client.read(
+        {.timeout = timeout}, inode->file, first_index * page_bytes,
+        static_cast<std::uint32_t>((*std::prev(end) + 1 - first_index) * page_bytes),
+        Via::kDescriptor);
+    if (!content) break;
+    const std::string_view data = content->data;
+    for (; index != end; ++index) {
+      const std::uint64_t position = (*index - first_index) * page_bytes;
+      if (position < data.size() &&
+          inode->baselines.has_content(*index, data.substr(position, page_bytes))) {
+        unchanged_indexes.push_back(*index);
+      }
+    }
+  }
+  co_return unchanged_indexes;
+}
+
 }  // namespace
 
 void record_fill(Inode& inode) {
@@ -154,14 +188,16 @@ void advance_page_version(Inode& inode, std::optional<std::uint64_t> previous_ve
   }
 }
 
-Task<void> refresh_pages(Services& services, InodePointer inode, std::uint64_t version) {
+Task<void> refresh_pages(Services& services, InodePointer inode, std::uint64_t version,
+                         Eviction eviction) {
   // The pages of an overwritten program are filled with its old bytes.
   if (inode->page_version == version ||
       is_overwritten_program(*inode, {.content_version = version})) {
     co_return;
   }
   const std::uint64_t reset_count = inode->version_reset_count;
-  if (inode->may_have_pages) co_await evict_all_pages(services, inode);
+  const auto evict = eviction == Eviction::kAllPages ? evict_all_pages : evict_changed_pages;
+  if (inode->may_have_pages) co_await evict(services, inode);
   if (inode->version_reset_count == reset_count) inode->page_version = version;
 }
 
@@ -179,6 +215,27 @@ Task<void> evict_all_pages(Services& services, InodePointer inode) {
                 [=](const auto& page) { return page.second.fill_count < fill_count; });
   if (inode->query_count == query_number) inode->has_grown = false;
   if (inode->fill_count == fill_count && inode->page_reads.empty()) inode->may_have_pages = false;
+}
+
+// Without direct mmap, a write(2) also changes pages. Without a page version, writes may be lost.
+Task<void> evict_changed_pages(Services& services, InodePointer inode) {
+  if (!services.has_direct_mmap() || !may_be_modified(*inode) || !inode->page_version ||
+      inode->has_unobservable_reader) {
+    co_return co_await evict_all_pages(services, inode);
+  }
+  const std::uint64_t page_bytes = services.get_page_bytes();
+  const std::uint64_t query_number = inode->query_count;
+  for (PendingRead& read : inode->page_reads) read.is_outdated = true;
+  const std::vector<std::uint64_t> unchanged_indexes =
+      co_await list_unchanged_pages(services, inode);
+  std::uint64_t offset = 0;
+  for (const std::uint64_t index : unchanged_indexes) {
+    if (offset < index * page_bytes)
+      co_await force_eviction(services, inode, offset, index * page_bytes - offset);
+    offset = (index + 1) * page_bytes;
+  }
+  co_await force_eviction(services, inode, offset, /*length=*/0);
+  if (inode->query_count == query_number) inode->has_grown = false;
 }
 
 Task<void> evict_file(Services& services, ObjectId file) {

@@ -34,11 +34,16 @@ void reset_alias_versions(Services& services, const Inode& inode);
 // This client has changed the file from `previous_version`. Empty means that writes were lost.
 void advance_page_version(Inode& inode, std::optional<std::uint64_t> previous_version,
                           std::uint64_t version);
+enum class Eviction : std::uint8_t { kAllPages, kChangedPages };
 // Evicts the pages unless they are known to be as new as `version`.
-Task<void> refresh_pages(Services& services, InodePointer inode, std::uint64_t version);
+Task<void> refresh_pages(Services& services, InodePointer inode, std::uint64_t version,
+                         Eviction eviction = Eviction::kAllPages);
 
 // Concurrent calls share an eviction.
 Task<void> evict_all_pages(Services& services, InodePointer inode);
+// Like evict_all_pages, but may keep each page of a writable mapping whose baseline the file still
+// has, and does not write that back. An eviction discards the bytes of a read that has pinned it.
+Task<void> evict_changed_pages(Services& services, InodePointer inode);
 
 // Like write_back_file, during an upcall other than a truncation whose caller holds the inode's
 // lock.

@@ -1,5 +1,7 @@
 #include "vfs/size_watching.h"
 
+#include <memory>
+#include <optional>
 #include <tuple>
 #include <utility>
 
@@ -58,15 +60,21 @@ Task<bool> apply_change(Services& services, InodePointer inode, Attributes file)
   co_return true;
 }
 
-Task<void> report_result(Task<bool> task, runtime::Promise<bool> result) {
-  result.set_value(co_await task);
+Task<void> report_result(Task<bool> task, InodePointer inode,
+                         std::shared_ptr<std::optional<bool>> result) {
+  *result = co_await task;
+  inode->changed.notify_all();
 }
 
-// The client's task may outlive `services`.
-Task<bool> run_in_background(Services& services, Task<bool> refresh) {
-  const runtime::Promise<bool> result(services.loop);
-  services.background.spawn(report_result(std::move(refresh), result));
-  co_return co_await result.get_future();
+// The client's task may outlive `services`. A truncation on this mount blocks the resize, and may
+// wait for the mount whose change this is. It then takes the size itself, before its reply.
+Task<bool> run_in_background(Services& services, InodePointer inode, Task<bool> refresh) {
+  const auto result = std::make_shared<std::optional<bool>>();
+  services.background.spawn(report_result(std::move(refresh), inode, result));
+  while (!*result && !inode->is_awaiting_truncation) co_await inode->changed.wait();
+  // The truncation may be older than the change, even if that needs no resize yet.
+  if (inode->is_awaiting_truncation) inode->has_deferred_change = true;
+  co_return result->value_or(false);
 }
 
 }  // namespace
@@ -79,7 +87,8 @@ void start_reader_watch(Services& services, const InodePointer& inode,
   }
   inode->reader_watch = services.client.watch_size(
       inode->file, [&services, weak_inode = std::weak_ptr(inode)](Attributes file, bool) {
-        return run_in_background(services, apply_change(services, weak_inode.lock(), file));
+        const InodePointer watched = weak_inode.lock();
+        return run_in_background(services, watched, apply_change(services, watched, file));
       });
   // A write of this mount would give up the grant.
   inode->reader_watch->start(
@@ -97,8 +106,9 @@ void start_size_watch(Services& services, const InodePointer& inode) {
   inode->is_changed_through_alias = false;
   inode->size_watch = services.client.watch_size(
       inode->file, [&services, weak_inode = std::weak_ptr(inode)](Attributes, bool follows_gap) {
-        return run_in_background(services,
-                                 install_current_size(services, weak_inode.lock(), follows_gap));
+        const InodePointer watched = weak_inode.lock();
+        return run_in_background(services, watched,
+                                 install_current_size(services, watched, follows_gap));
       });
   inode->size_watch->start({.detects_gaps = true});
 }
@@ -108,6 +118,13 @@ Task<bool> confirm_size_watch(Services& services, InodePointer inode) {
   const bool is_continuous =
       co_await inode->size_watch->confirm_continuity(services.get_time() + kConfirmationTimeout);
   co_return is_continuous && !inode->is_changed_through_alias;
+}
+
+void end_watches(Services& services) {
+  for (const auto& [node, inode] : services.inodes.get_open_inodes()) {
+    inode->reader_watch.reset();
+    inode->size_watch.reset();
+  }
 }
 
 Task<void> restore_watches(Services& services) {

@@ -25,6 +25,9 @@ void start_size_watch(Services& services, const InodePointer& inode);
 // with the calls that have read its i_size. The caller must keep a writable descriptor open.
 Task<bool> confirm_size_watch(Services& services, InodePointer inode);
 
+// For an exit. No upcall may be in progress.
+void end_watches(Services& services);
+
 // Start it at a takeover. Once the client knows the active features, it starts both watches for the
 // descriptors that have been restored by then.
 Task<void> restore_watches(Services& services);

@@ -178,9 +178,11 @@ Task<void> serve_capability_read(Services& services, InodePointer inode, ThreadI
 Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode, Context context,
                                           ThreadId thread, OpenFile* descriptor, std::uint64_t size,
                                           Task<Result<Attributes>> truncation) {
-  inode->is_truncating = true;
+  inode->is_truncating = inode->is_awaiting_truncation = true;
   inode->changed.notify_all();
-  const absl::Cleanup finish_truncation = [&] { inode->is_truncating = false; };
+  const absl::Cleanup finish_truncation = [&] {
+    inode->is_truncating = inode->is_awaiting_truncation = inode->has_deferred_change = false;
+  };
   bool keeps_size = false;
   if (descriptor != nullptr) {
     const auto prepared = co_await descriptor->get_file().prepare_truncation(context);
@@ -205,7 +207,15 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   // The truncation names the current fence, which a later open may have acquired meanwhile.
   if (descriptor != nullptr && descriptor->get_file().is_revoked()) co_return Error::kWriterRevoked;
   auto file = co_await truncation;
+  inode->is_awaiting_truncation = false;
   if (!file) co_return file;
+  // A size lease has excluded later changes. Only a smaller size makes the kernel drop pages.
+  if (inode->has_deferred_change && !lease && !keeps_size) {
+    if (const auto current = co_await query_size(services, inode)) {
+      file->size = inode->may_have_pages ? std::min(file->size, current->size) : current->size;
+      lease = current->lease;
+    }
+  }
   // The caller may wait for a READ, for which a new lease would be queued behind this one.
   if (lease) inode->size_lease = lease;
   if (keeps_size && needs_size_lease(services, *inode, file->size)) {

@@ -13,7 +13,8 @@ namespace {
 // The leader answers after 1 s, and ends the watch after 3 s.
 constexpr std::chrono::seconds kPollTimeout{2};
 constexpr std::chrono::milliseconds kRetryDelay{100};
-// Two mounts that truncate one file would each wait for the other's refresh.
+constexpr std::chrono::milliseconds kEndTimeout{500};
+// A refresh may wait for a change of its own mount, which may wait for another mount's refresh.
 constexpr std::chrono::milliseconds kRefreshTimeout{500};
 // For how long a grant stands in for a watch. Its lease must then have kRenewalMargin left.
 constexpr std::chrono::milliseconds kMaxDeferral{20};
@@ -79,6 +80,15 @@ SizeWatchClient::~SizeWatchClient() { leases_.set_grant_end_handler(nullptr); }
 std::unique_ptr<SizeWatch> SizeWatchClient::add_watch(ObjectId file, SizeWatch::Refresh refresh) {
   return std::make_unique<Watch>(
       *this, std::make_shared<Entry>(Entry{++entry_count_, {.id = file}, std::move(refresh)}));
+}
+
+Task<void> SizeWatchClient::wait_for_ended_watches() {
+  const runtime::MonotonicTime deadline = session_.get_loop().get_monotonic_time() + kEndTimeout;
+  for (auto& [id, partition] : partitions_) {
+    while (partition.entries.empty() && !partition.pending_updates.empty()) {
+      if (!co_await partition.changed.wait(deadline)) co_return;
+    }
+  }
 }
 
 auto SizeWatchClient::get_partition_state(ObjectId file) -> Partition& {

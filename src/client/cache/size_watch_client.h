@@ -30,6 +30,8 @@ class SizeWatchClient {
 
   // Implements ExtendedClient::watch_size.
   [[nodiscard]] std::unique_ptr<SizeWatch> add_watch(ObjectId file, SizeWatch::Refresh refresh);
+  // Returns once each partition without a watch knows that, or after a short timeout.
+  Task<void> wait_for_ended_watches();
 
  private:
   class Watch;

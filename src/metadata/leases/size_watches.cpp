@@ -31,8 +31,11 @@ Task<Result<proto::WatchSizesReply>> SizeWatches::handle_poll(const proto::Reque
       watchers_.try_emplace(poll.client(), Watcher{runtime::Notifier(loop_)});
   Watcher& watcher = entry->second;
   if (poll.sequence() < watcher.sequence) co_return Error::kOverloaded;
-  if (is_new) watcher.epoch = ++last_number_;
-  watcher.first_client = poll.first_client();
+  if (is_new) {
+    watcher.epoch = ++last_number_;
+    watcher.first_client = poll.first_client();
+    replace_predecessor(poll);
+  }
   watcher.sequence = poll.sequence();
   watcher.expiry_time = loop_.get_monotonic_time() + kTimeout;
   const bool is_known = poll.term() == term_ && poll.epoch() == watcher.epoch;
@@ -69,27 +72,44 @@ Task<void> SizeWatches::notify_watchers(const proto::Request& request,
   const ObjectId file{get_resized_file(request.mutation())};
   if (file == ObjectId{}) co_return;
   const std::uint64_t version = protocol::decode(reply.attributes()).content_version;
+  const std::uint64_t first_client = request.size_lease().first_client();
+  const runtime::MonotonicTime max_deadline = loop_.get_monotonic_time() + kTimeout;
+  // A later round finds the watches with which a successor has replaced those of an earlier one.
+  while (!is_stopped_) {
+    const std::vector<WatchKey> keys = report_change(file, version, first_client);
+    if (keys.empty()) co_return;
+    for (const WatchKey& key : keys) {
+      while (const auto deadline = find_deadline(key, version)) {
+        if (loop_.get_monotonic_time() >= *deadline) {
+          erase_watcher(key.client);
+        } else if (loop_.get_monotonic_time() >= max_deadline) {
+          co_return;
+        } else {
+          co_await watchers_.at(key.client).changed.wait(std::min(*deadline, max_deadline));
+        }
+      }
+    }
+  }
+}
+
+auto SizeWatches::report_change(ObjectId file, std::uint64_t version, std::uint64_t first_client)
+    -> std::vector<WatchKey> {
   std::vector<WatchKey> keys;
   for (auto key = watches_by_file_.lower_bound({file});
        key != watches_by_file_.end() && key->file == file; ++key) {
     Watcher& watcher = watchers_.at(key->client);
-    if (watcher.first_client == request.size_lease().first_client()) continue;
     const Watch& watch = watcher.watches.at(key->id);
-    if (version > std::max(watch.acknowledged_version, watch.required_version))
-      record_change(watcher, key->id, version);
+    if (watcher.first_client == first_client || watch.acknowledged_version >= version) continue;
+    if (watch.required_version < version) record_change(watcher, key->id, version);
     keys.push_back(*key);
   }
-  const runtime::MonotonicTime max_deadline = loop_.get_monotonic_time() + kTimeout;
-  for (const WatchKey& key : keys) {
-    while (const auto watch_deadline = find_deadline(key, version)) {
-      const runtime::MonotonicTime deadline = std::min(*watch_deadline, max_deadline);
-      if (loop_.get_monotonic_time() < deadline) {
-        co_await watchers_.at(key.client).changed.wait(deadline);
-      } else {
-        erase_watcher(key.client);
-      }
-    }
-  }
+  return keys;
+}
+
+void SizeWatches::replace_predecessor(const proto::WatchSizesRequest& poll) {
+  if (const auto entry = clients_.find(poll.first_client()); entry != clients_.end())
+    erase_watcher(entry->second);
+  clients_.emplace(poll.first_client(), poll.client());
 }
 
 void SizeWatches::stop() {
@@ -160,6 +180,7 @@ void SizeWatches::erase_watcher(std::uint64_t client) {
   const auto entry = watchers_.extract(client);
   for (const auto& [id, watch] : entry.mapped().watches)
     watches_by_file_.erase({watch.file, client, id});
+  clients_.erase(entry.mapped().first_client);
   entry.mapped().changed.notify_all();
 }
 

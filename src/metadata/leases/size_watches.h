@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
@@ -64,6 +65,11 @@ class SizeWatches {
     auto operator<=>(const WatchKey&) const = default;
   };
 
+  // Ends the watches of the predecessor of a mount's daemon.
+  void replace_predecessor(const proto::WatchSizesRequest& poll);
+  // Returns the watches of other clients that have not acknowledged `version` of `file`.
+  std::vector<WatchKey> report_change(ObjectId file, std::uint64_t version,
+                                      std::uint64_t first_client);
   // Returns false if it refuses the watch.
   bool apply_update(Watcher& watcher, const proto::Request& request,
                     const proto::SizeWatchUpdate& update);
@@ -79,7 +85,8 @@ class SizeWatches {
   runtime::EventLoop& loop_;
   const PartitionState& state_;
   const Term term_;
-  std::map<std::uint64_t, Watcher> watchers_;  // By client.
+  std::map<std::uint64_t, Watcher> watchers_;       // By client.
+  std::map<std::uint64_t, std::uint64_t> clients_;  // By Watcher::first_client.
   absl::btree_set<WatchKey> watches_by_file_;
   std::uint64_t last_number_ = 0;  // Of a change or an epoch.
   runtime::MonotonicTime next_expiry_check_time_{};

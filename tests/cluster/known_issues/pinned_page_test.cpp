@@ -1,6 +1,7 @@
 // A read loses the bytes for a mapped page that is evicted while the read has pinned it. See
 // journal/limit-pinned-pages.md.
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
@@ -47,22 +48,40 @@ class KnownIssuePinnedPageTest : public MountTest {
     ASSERT_EQ(mapping->sync(), 0);
   }
 
-  void expect_lost_read(const std::function<void()>& read_page,
-                        const std::function<void()>& evict_page) {
-    ASSERT_NO_FATAL_FAILURE(read_during_eviction(read_page, evict_page));
+  void expect_old_page() const {
     expect_known_issue(read_content(b / "output").starts_with(old_page),
                        "a read into a shared mapping leaves the old bytes");
   }
 
-  void expect_lost_io_uring_read(const std::function<void()>& evict_page) {
-    if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+  void read_with_io_uring(const std::function<void()>& evict_page) {
     write_text_file(b / "input", std::string(page_size, 'x'));
     const FileDescriptor input = open_file(b / "input", O_RDONLY);
     // The first request on a mount sends a POLL before it pins its buffer.
     ASSERT_EQ(run_io_uring(IORING_OP_READ, input, std::vector<char>(1)), 1);
-    expect_lost_read(
+    read_during_eviction(
         [&] { EXPECT_EQ(run_io_uring(IORING_OP_READ, input, mapping->get_bytes()), page_size); },
         evict_page);
+  }
+
+  void expect_lost_io_uring_read(const std::function<void()>& evict_page) {
+    if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+    ASSERT_NO_FATAL_FAILURE(read_with_io_uring(evict_page));
+    expect_old_page();
+  }
+
+  void expect_stored_io_uring_read(const std::function<void()>& refresh_pages) {
+    if (!has_io_uring()) GTEST_SKIP() << "io_uring is unavailable";
+    ASSERT_NO_FATAL_FAILURE(read_with_io_uring(refresh_pages));
+    EXPECT_TRUE(read_content(b / "output").starts_with(std::string(page_size, 'x')));
+  }
+
+  void append_remotely() const {
+    ASSERT_EQ(mapping->get_bytes(), old_page);
+    ASSERT_EQ(try_write(open_file(b / "output", O_WRONLY | O_APPEND), "b"), 0);
+    ASSERT_TRUE(wait_until([&] {
+      int byte_count = 0;
+      return ioctl(output.get(), FIONREAD, &byte_count) == 0 && byte_count > getpagesize();
+    }));
   }
 
   void map_output_again() const { const SharedMapping second_mapping(output, 1); }
@@ -77,18 +96,40 @@ TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostWhenTheFileIsMappe
   expect_lost_io_uring_read([&] { map_output_again(); });
 }
 
-TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostAtAStatAfterARemoteAppend) {
-  ASSERT_EQ(mapping->get_bytes(), old_page);
-  ASSERT_EQ(try_write(open_file(b / "output", O_WRONLY | O_APPEND), "b"), 0);
-  // A poll raises the size, and defers the eviction.
-  ASSERT_TRUE(wait_until([&] {
-    int byte_count = 0;
-    return ioctl(output.get(), FIONREAD, &byte_count) == 0 && byte_count > getpagesize();
-  }));
-  expect_lost_io_uring_read([&] { EXPECT_EQ(fs::file_size(a / "output"), page_size + 1); });
+TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostAtALockAfterARemoteAppend) {
+  append_remotely();
+  const FileDescriptor lock = open_file(a / "lock", O_CREAT | O_RDONLY);
+  expect_lost_io_uring_read([&] { EXPECT_EQ(get_errno(flock(lock.get(), LOCK_SH)), 0); });
 }
 
 using MountPinnedPageTest = KnownIssuePinnedPageTest;
+
+TEST_F(MountPinnedPageTest, IoUringReadIntoAMappingSurvivesAStatAfterARemoteAppend) {
+  append_remotely();
+  expect_stored_io_uring_read([&] { EXPECT_EQ(fs::file_size(a / "output"), page_size + 1); });
+}
+
+TEST_F(MountPinnedPageTest, IoUringReadIntoAMappingSurvivesAnOpenAfterARemoteAppend) {
+  append_remotely();
+  expect_stored_io_uring_read([&] { EXPECT_EQ(try_open(a / "output", O_RDONLY), 0); });
+}
+
+TEST_F(MountPinnedPageTest, OpenShowsTheChangedPagesBetweenUnchangedOnes) {
+  std::string expected(5 * page_size, 'o');
+  write_text_file(a / "table", expected);
+  const SharedMapping table(open_file(a / "table", O_RDWR), expected.size());
+  ASSERT_TRUE(table.get_bytes() == expected);
+  for (const std::size_t offset : {page_size + 1, 5 * page_size - 1}) {
+    ASSERT_EQ(pwrite(open_file(b / "table", O_WRONLY).get(), "n", 1, offset), 1);
+    expected[offset] = 'n';
+  }
+  table.store("s");
+  expected[0] = 's';
+  ASSERT_EQ(try_open(a / "table", O_RDONLY), 0);
+  EXPECT_TRUE(table.get_bytes() == expected);
+  ASSERT_EQ(table.sync(), 0);
+  EXPECT_TRUE(read_content(b / "table") == expected);
+}
 
 TEST_F(MountPinnedPageTest, ReadIntoAMappingBehindPrivateMemorySurvivesAnotherMapping) {
   const std::string new_pages(2 * page_size, 'x');
@@ -117,8 +158,10 @@ TEST_F(KnownIssuePinnedPageTest, DirectReadOfALocalFileIsLostWhenTheOutputIsMapp
   const SharedMapping blocker(open_file(b / "blocker", O_RDWR), page_size);
   const std::array parts{iovec{mapping->get_address(), page_size},
                          iovec{blocker.get_address(), page_size}};
-  expect_lost_read([&] { EXPECT_EQ(readv(input.get(), parts.data(), 2), 2 * page_size); },
-                   [&] { map_output_again(); });
+  ASSERT_NO_FATAL_FAILURE(
+      read_during_eviction([&] { EXPECT_EQ(readv(input.get(), parts.data(), 2), 2 * page_size); },
+                           [&] { map_output_again(); }));
+  expect_old_page();
 }
 
 }  // namespace

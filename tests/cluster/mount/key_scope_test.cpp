@@ -1,3 +1,4 @@
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -48,6 +49,23 @@ TEST_F(MountKeyScopeTest, ProjectMountPublishesThroughAServerKill) {
   EXPECT_TRUE(read_content(reader.get_path() / "done/output") == content);
   EXPECT_THAT(list_names(writer.get_path()), testing::ElementsAre("done", "input"));
   EXPECT_EQ(try_open(reader.get_path() / "input", O_WRONLY), EROFS);
+}
+
+TEST_F(MountKeyScopeTest, MountWithAReadOnlyKeyHasTheSizeAfterEachAppend) {
+  const TestMount reader(*cluster, "reader", {"--config", write_config("1.key", {"--read-only"})});
+  const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(reader.get_path() / "f", O_RDONLY);
+  // An election would end the watch.
+  EXPECT_TRUE(wait_until([&, size = 0]() mutable {
+    bool is_current = true;
+    for (int count = 0; count < 5; ++count) {
+      int byte_count = 0;
+      EXPECT_EQ(try_write(appender, "x"), 0);
+      EXPECT_EQ(get_errno(ioctl(file.get(), FIONREAD, &byte_count)), 0);
+      is_current &= byte_count == ++size;
+    }
+    return is_current;
+  }));
 }
 
 TEST_F(MountKeyScopeTest, WriteToAFileThatLeftTheProjectFailsAndIsNotPublished) {

@@ -99,6 +99,20 @@ TEST_F(SizeWatchTest, ChangeOfTheWatcherOrItsSuccessorDoesNotWait) {
   EXPECT_FALSE(is_waiting(start(truncation)));
 }
 
+TEST_F(SizeWatchTest, TruncationWaitsForTheSuccessorInPlaceOfItsPredecessor) {
+  start_watch();
+  const Call& truncation = start(make_truncation(1));
+  ASSERT_TRUE(is_waiting(truncation));
+  const auto send_as_successor = [&](proto::Request request) {
+    request.mutable_watch_sizes()->set_client(kWatcher + 1);
+    return send_poll(request);
+  };
+  const proto::WatchSizesReply reply = send_as_successor(make_update({}, /*version=*/0));
+  EXPECT_TRUE(is_waiting(truncation));
+  send_as_successor(make_update(reply, reply.changes(0).content_version()));
+  EXPECT_FALSE(is_waiting(truncation));
+}
+
 TEST_F(SizeWatchTest, EndOfTheWatchEndsTheWait) {
   const proto::WatchSizesReply first = start_watch();
   const Call& truncation = start(make_truncation(1));

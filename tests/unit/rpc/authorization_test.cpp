@@ -69,7 +69,7 @@ TEST(AuthorizationTest, ReadOnlyKeyWithAProjectHasExactlyItsRequests) {
               UnorderedElementsAre("query", "resolve_paths", "report_open", "renew_lease",
                                    "get_space", "read_chunk", "get_cluster_map", "get_shard_status",
                                    "update_lease", "report_open_batch", "poll_writer_callbacks",
-                                   "update_size_lease", "get_project", "get_usage"));
+                                   "update_size_lease", "watch_sizes", "get_project", "get_usage"));
 }
 
 TEST(AuthorizationTest, OnlyAKeyThatMayReadAllFilesIsRedirectedToFragments) {

@@ -128,6 +128,18 @@ TEST_F(MountReaderWatchTest, BothMountsHaveTheSizeAfterConcurrentAppends) {
   }
 }
 
+TEST_F(MountReaderWatchTest, BothMountsHaveTheSizeAfterConcurrentTruncations) {
+  const std::array files{open_file(a / "f", O_CREAT | O_RDWR), open_file(b / "f", O_RDWR)};
+  for (int round = 1; round <= 30; ++round) {
+    run_concurrently(2, [&](int index) {
+      EXPECT_EQ(get_errno(ftruncate(files.at(index).get(), round % 2 * 100 + 2 * round + index)),
+                0);
+    });
+    const std::array sizes{get_kernel_size(files[0]), get_kernel_size(files[1])};
+    for (const int size : sizes) ASSERT_EQ(size, fs::file_size(a / "f")) << "round " << round;
+  }
+}
+
 TEST_F(MountReaderWatchTest, StoppedMountDoesNotBlockAnAppendAndCatchesUp) {
   const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
   const FileDescriptor file = open_file(b / "f", O_RDWR);
