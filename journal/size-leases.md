@@ -47,4 +47,5 @@ The leader gets the same messages as if the host had crashed, so it must admit a
 Two more cases are the price of a lease that is not logged. A new leader does not know it, so it ends with an election, or 1 s into a transfer. And the
 reply to a truncation must be given even if it arrives after its lease has ended.
 
-**Tests.** `MountEarlyEndTest` and `SizeLeaseTest`. `CachedReadRaceTest` pauses a daemon at each instant of a lowering, and detects the planted bugs `lowering-without-size-lease` and `truncation-without-size-lease`.
+**Tests.** `MountEarlyEndTest` and `SizeLeaseTest`. `CachedReadRaceTest` pauses a daemon at each instant of a lowering, and detects the planted bug `truncation-without-size-lease`. It detected `lowering-without-size-lease` only by the luck of its latencies, which
+size watches changed; an independent tester (a model) noticed that. `SizeLeaseRaceTest` preempts the lowering instead, and detects it in its first round.

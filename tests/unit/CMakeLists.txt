@@ -39,7 +39,8 @@ add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp
                server/simulated_cluster.cpp server/client/page_writer_test.cpp
                metadata/exclusive_writer_test.cpp server/client/unstored_writes_test.cpp
-               server/client/trash_test.cpp metadata/lease_fixture.cpp vfs/cached_read_race_test.cpp)
+               server/client/trash_test.cpp metadata/lease_fixture.cpp vfs/cached_read_race_test.cpp
+               vfs/size_lease_race_test.cpp)
 reduce_test_compile_time(writer_detection_test)
 target_link_libraries(writer_detection_test PRIVATE tetherfs_server tetherfs_verify
                       tetherfs_simulated_mount GTest::gmock)
@@ -72,7 +73,7 @@ if(TETHERFS_PLANTED_BUGS)
   add_writer_detection_test(subtree-ignores-intents FileWhoseMoveIsNotYetResolvedIsFound)
   add_writer_detection_test(subtree-is-not-confirmed FileThatMovesBetweenTwoReadsOfTheWalkIsFound)
   add_writer_detection_test(loss-reported-late LossIsReportedBeforeTheFlushReturns)
-  add_writer_detection_test(lowering-without-size-lease StatAfterARemoteTruncationHidesNoReturnedAppend)
+  add_writer_detection_test(lowering-without-size-lease PreemptedLoweringHidesNoReturnedAppend)
   add_writer_detection_test(truncation-without-size-lease LocalTruncationHidesNoReturnedAppend)
   add_writer_detection_test(read-ignores-announced-write
                             ReaderThatSleepsOnTheLockedPageOfAnExtensionGetsNoPadding)

@@ -44,7 +44,8 @@ proto::ClusterMap read_map(runtime::Disk& disk) {
 SimulatedCluster::SimulatedCluster(std::uint64_t seed, const ServerOptions& options,
                                    std::uint32_t server_count, const GroupLayout& layout)
     : simulation_(seed), options_(options) {
-  const proto::ClusterMap map = make_map(server_count, layout);
+  proto::ClusterMap map = make_map(server_count, layout);
+  map.set_feature_version(std::min(map.feature_version(), options.feature_version));
   for (std::uint32_t id = 1; id <= server_count; ++id) create_server(id, map);
   simulation_.run_for(5s);
 }

@@ -14,7 +14,10 @@ class ModelMountTest : public testing::Test {
   static constexpr std::uint64_t kPageSize = 64;
   static constexpr std::uint64_t kInitialSize = 40;
 
-  ModelMountTest() { simulation_.run_for(std::chrono::seconds(5)); }
+  explicit ModelMountTest(const server::ServerOptions& options = {})
+      : cluster_(/*seed=*/1, options) {
+    simulation_.run_for(std::chrono::seconds(5));
+  }
 
   // Each thread is preempted before each request, for up to `max_preemption`.
   Host create_host(std::size_t index, Duration max_preemption = {},

@@ -132,11 +132,15 @@ TEST_F(MountUnidentifiedWriteTest, ConcurrentWritersOfDisjointRangesSucceed) {
 }
 
 TEST_F(MountUnidentifiedWriteTest, AppendFlagAvoidsTheHoleOfAnExtensionThatTheMountHasMissed) {
+  mount_b.reset();
+  b = mount_b
+          .emplace(*cluster, "host", Arguments{"--config", proxy->add_client_host()}, pid_namespace)
+          .get_path();
   write_text_file(a / "f", "a");
   const FileDescriptor file = open_file(b / "f", O_WRONLY);
   proxy->discard_frames([](const ClusterProxy::Frame& frame) {
     const proto::Request& request = frame.envelope.request();
-    return request.has_watch_sizes() || request.query().has_get_attributes();
+    return frame.host_index && (request.has_watch_sizes() || request.query().has_get_attributes());
   });
   std::filesystem::resize_file(a / "f", 3);
   proxy->heal();
