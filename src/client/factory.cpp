@@ -37,11 +37,13 @@ class ClusterClient final : public ExtendedClient {
     return client::lookup_entry(session_, start_call(context), directory, std::move(name));
   }
   Task<Result<Attributes>> lookup(Context context, ObjectId directory, std::string name) override {
-    return merge_attributes(
-        client::lookup(session_, start_call(context), directory, std::move(name)));
+    const Call call = start_call(context);
+    return merge_attributes(call.deadline,
+                            client::lookup(session_, call, directory, std::move(name)));
   }
   Task<Result<Attributes>> lookup_path(Context context, std::string path) override {
-    return merge_attributes(client::lookup_path(session_, start_call(context), std::move(path)));
+    const Call call = start_call(context);
+    return merge_attributes(call.deadline, client::lookup_path(session_, call, std::move(path)));
   }
   Task<Result<ObjectId>> lookup_directory(Context context, std::string path) override {
     return client::lookup_directory(session_, start_call(context), std::move(path));
@@ -56,10 +58,16 @@ class ClusterClient final : public ExtendedClient {
       Context context, ObjectId directory, std::uint64_t after_cookie,
       std::uint32_t max_entries) override {
     const std::uint64_t sequence = files_.get_sequence();
-    auto entries = co_await client::lookup_entries(session_, start_call(context), directory,
-                                                   after_cookie, max_entries);
+    const Call call = start_call(context);
+    auto entries =
+        co_await client::lookup_entries(session_, call, directory, after_cookie, max_entries);
     if (!entries) co_return entries;
-    for (EntryWithAttributes& entry : *entries) files_.merge_attributes(entry.attributes, sequence);
+    for (EntryWithAttributes& entry : *entries) {
+      if (files_.needs_drain_before_merge(entry.attributes) &&
+          !co_await files_.drain(call, entry.attributes.id))
+        co_return Error::kUnavailable;
+      files_.merge_attributes(entry.attributes, sequence);
+    }
     co_return entries;
   }
   [[nodiscard]] std::unique_ptr<DirectoryReader> open_directory(Context context, ObjectId directory,
@@ -94,7 +102,9 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<Attributes>> create_link(Context context, ObjectId object, ObjectId directory,
                                        std::string name) override {
-    return merge_attributes(publish_by_link(session_, files_, start_call(context), object,
+    // No timeout may fail a link that has been applied.
+    return merge_attributes(runtime::kNoDeadline,
+                            publish_by_link(session_, files_, start_call(context), object,
                                             {directory, std::move(name)}));
   }
   Task<Result<void>> unlink(Context context, ObjectId directory, std::string name) override {
@@ -129,7 +139,8 @@ class ClusterClient final : public ExtendedClient {
                                      client::clear_privilege_bits(session_, call, object));
   }
   Task<Result<Attributes>> get_attributes(Context context, ObjectId object, Via via) override {
-    return merge_attributes(client::get_attributes(session_, start_call(context), object, via));
+    const Call call = start_call(context);
+    return merge_attributes(call.deadline, client::get_attributes(session_, call, object, via));
   }
   Task<Result<Attributes>> set_attributes(Context context, ObjectId object,
                                           AttributeChanges changes, Via via) override {
@@ -137,8 +148,9 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<Attributes>> check_access(Context context, ObjectId object,
                                         std::uint32_t access_mask) override {
-    return merge_attributes(client::get_attributes(session_, start_call(context), object,
-                                                   Via::kDescriptor, access_mask));
+    const Call call = start_call(context);
+    return merge_attributes(call.deadline, client::get_attributes(session_, call, object,
+                                                                  Via::kDescriptor, access_mask));
   }
   Task<Result<FileContent>> read(Context context, ObjectId file, std::uint64_t offset,
                                  std::uint32_t length, Via via) override {
@@ -225,8 +237,12 @@ class ClusterClient final : public ExtendedClient {
   Task<std::vector<Result<Attributes>>> open_handles(Context context,
                                                      std::vector<Handle> handles) override {
     const std::uint64_t sequence = files_.get_sequence();
-    auto results = co_await client::open_handles(session_, start_call(context), std::move(handles));
+    const Call call = start_call(context);
+    auto results = co_await client::open_handles(session_, call, std::move(handles));
     for (Result<Attributes>& attributes : results) {
+      if (attributes && files_.needs_drain_before_merge(*attributes) &&
+          !co_await files_.drain(call, attributes->id))
+        attributes = Error::kUnavailable;
       if (attributes) files_.merge_attributes(*attributes, sequence);
     }
     co_return results;
@@ -386,9 +402,14 @@ class ClusterClient final : public ExtendedClient {
     std::ignore = co_await release_fences({.timeout = kFenceReleaseTimeout});
   }
 
-  Task<Result<Attributes>> merge_attributes(Task<Result<Attributes>> query) {
+  Task<Result<Attributes>> merge_attributes(runtime::MonotonicTime deadline,
+                                            Task<Result<Attributes>> query) {
     const std::uint64_t sequence = files_.get_sequence();
     auto attributes = co_await query;
+    if (attributes && files_.needs_drain_before_merge(*attributes)) {
+      const Call call{.deadline = deadline};
+      if (!co_await files_.drain(call, attributes->id)) co_return Error::kUnavailable;
+    }
     if (attributes) files_.merge_attributes(*attributes, sequence);
     co_return attributes;
   }

@@ -284,8 +284,8 @@ class BufferedFile final : public ExtendedFile {
       auto data = co_await reader_.read_while_writing(call, offset, length, extent_epoch,
                                                       buffer.get_end_offset());
       if (!data || (pieces.empty() && offset + data->size() >= buffered_end_offset)) co_return data;
-      // After a commit or a truncation, `data` may be newer than `pieces`.
-      if (get_read_epoch() == extent_epoch) {
+      // During or after a commit, and after a truncation, `data` may be newer than `pieces`.
+      if (get_read_epoch() == extent_epoch && !writer_.is_committing()) {
         data->resize(std::max(data->size(), buffered_end_offset - offset));
         for (const auto& piece : pieces)
           data->replace(piece.offset - offset, piece.data.size(), piece.data);

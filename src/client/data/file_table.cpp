@@ -106,6 +106,11 @@ void FileTable::merge_attributes(Attributes& attributes, std::uint64_t start_seq
   state->writer.get_buffer().apply_to(attributes);
 }
 
+bool FileTable::needs_drain_before_merge(const Attributes& attributes) const {
+  const auto state = attributes.type == ObjectType::kFile ? find(attributes.id) : nullptr;
+  return state && state->writer.may_be_truncated_after_commit(attributes);
+}
+
 Task<Result<void>> FileTable::drain(const Call& call, ObjectId file) const {
   const auto state = find(file);
   if (!state) co_return {};

@@ -83,6 +83,9 @@ class FileTable {
   // Adds the effect of this client's writes that are buffered or that overtook the query, and drops
   // cached extents if the object has changed.
   void merge_attributes(Attributes& attributes, std::uint64_t start_sequence);
+  // Returns whether merge_attributes must wait for a drain of the file, because `attributes` may be
+  // newer than a commit of the buffered writes whose reply has not arrived.
+  [[nodiscard]] bool needs_drain_before_merge(const Attributes& attributes) const;
 
   // Each of the following waits until earlier writes are committed or lost, and fails only at the
   // deadline. A write error is kept for flush and rename.

@@ -110,6 +110,13 @@ bool FileWriter::is_unconfirmed() const {
          registration_.is_expired();
 }
 
+// While the registration lasts, a truncation waits until this client has the reply to its commit.
+bool FileWriter::may_be_truncated_after_commit(const Attributes& file) const {
+  return running_commit_ && running_commit_->releases_registration &&
+         file.change_time > running_commit_->earlier_change_time &&
+         file.size < buffer_.get_end_offset();
+}
+
 Task<Result<void>> FileWriter::wait_until_confirmed(runtime::MonotonicTime deadline) {
   while ((is_unconfirmed() || unreported_loss_) && !update_error_) {
     if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;

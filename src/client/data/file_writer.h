@@ -116,6 +116,10 @@ class FileWriter {
   }
   // Returns whether the servers may have revoked it without this client having noticed.
   [[nodiscard]] bool is_unconfirmed() const;
+  // Returns whether buffered blocks may be committed already, and so may have been replaced.
+  [[nodiscard]] bool is_committing() const { return running_commit_.has_value(); }
+  // Returns whether `file` may show a truncation that has followed the commit of the buffer.
+  [[nodiscard]] bool may_be_truncated_after_commit(const Attributes& file) const;
   // Waits until each revocation so far has failed the open Files. Fails only at the deadline.
   Task<Result<void>> wait_until_confirmed(runtime::MonotonicTime deadline);
   // Stores the buffered writes and releases the registration, in the background.
@@ -231,6 +235,11 @@ class FileWriter {
   std::size_t waiter_count_ = 0;  // Of the writes and fills that have yet to use it.
   bool has_writes_ = false;       // Under this registration.
   bool is_release_requested_ = false;
+  struct RunningCommit {
+    Timestamp earlier_change_time;  // The file's newest known one at the start.
+    bool releases_registration = false;
+  };
+  std::optional<RunningCommit> running_commit_;
   // A buffered or lost byte has arrived while the registration was not certain to be valid. It may
   // therefore follow another client's truncation, which then does not supersede its loss.
   bool has_unordered_bytes_ = false;

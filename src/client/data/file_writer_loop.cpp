@@ -123,7 +123,10 @@ Task<void> FileWriter::commit_batch() {
     target.writer = &*update;
   }
   const std::uint64_t start_sequence = services_.history.get_sequence();
+  running_commit_ = RunningCommit{cache_.get_attributes().change_time,
+                                  update && update->action() == Update::RELEASE};
   const auto change = co_await buffer_.commit_batch(target);
+  running_commit_.reset();
   if (update) registration_.finish_update(*update, change);
   if (change) {
     cache_.record_change(*change, start_sequence);

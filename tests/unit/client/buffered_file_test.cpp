@@ -332,6 +332,58 @@ TEST_F(BufferedFileTest, ReadThatOverlapsATruncationReturnsNoZeros) {
   EXPECT_EQ(data.value().value(), "");
 }
 
+// The last commit has released the registration, so another client truncates the file to 1 byte
+// without a callback. Only then does the reply to that commit arrive.
+class UnansweredCommitTest : public BufferedFileTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(write(*file, 0, 1) && flush(*file) && write(*file, 4));
+    const proto::Response commit_reply = answer(make_commit());
+    extents.pop_back();
+    file_size = 1;
+    mutations.emplace_back();
+    answer = [this, commit_reply, serve = answer](const proto::Request& request) {
+      if (request.has_query()) return serve(request);
+      return is_reply_delayed_ ? make_error(Error::kInterrupted) : commit_reply;
+    };
+  }
+
+  static proto::Request make_commit() {
+    proto::Request request;
+    proto::WriteRequest& write = *request.mutable_mutation()->mutable_write();
+    write.set_object(to_underlying(kFile));
+    write.add_extents()->set_offset(4);
+    write.mutable_extents(0)->set_data("xxxx");
+    return request;
+  }
+
+  template <typename T>
+  T run_during_commit(Task<Result<T>> call) {
+    std::optional<Result<void>> flushed;
+    scope.spawn(store_result(file->flush({}), flushed));
+    simulation.run_for(100ms);
+    EXPECT_EQ(requests.back().mutation().write().writer().action(), Update::RELEASE);
+    std::optional<Result<T>> result;
+    scope.spawn(store_result(std::move(call), result));
+    simulation.run_for(100ms);
+    is_reply_delayed_ = false;
+    simulation.run_for(5s);
+    EXPECT_TRUE(flushed.value());
+    return result.value().value();
+  }
+
+ private:
+  bool is_reply_delayed_ = true;
+};
+
+TEST_F(UnansweredCommitTest, ReadAfterARemoteTruncationReturnsNoZeros) {
+  EXPECT_EQ(run_during_commit(file->read({}, 0, 8)), "x");
+}
+
+TEST_F(UnansweredCommitTest, AttributesAfterARemoteTruncationHaveItsSize) {
+  EXPECT_EQ(run_during_commit(client->get_attributes({}, kFile, Via::kHandle)).size, 1);
+}
+
 TEST_F(BufferedFileTest, AttributesThatACommitOvertookKeepItsSize) {
   ASSERT_TRUE(write(*file));
   bool is_query_delayed = true;
