@@ -13,9 +13,10 @@ In the second, the first change of the same client's `File` had waited 3.8 s whi
 | --- | --- |
 | A change through a `File` has failed | An append with an unknown outcome, an expired lock or a revocation. For a rename by the same client, any revoked change. A revocation must itself have its cause in the history |
 | The error fits | `kWriteLost`, or for the same client the error of that change |
-| No truncation to zero lies between the two calls | For the same client, only its own truncation counts |
-| The call publishes that file | In the model's state at the call's position, the file is the operand or is below it |
+| No truncation to zero or link of the file lies between the two calls | For the same client, only its own truncation counts |
+| The call publishes that file | In the model's state at the call's position, the file is the operand or is below it. `kWriteLost` from a link needs a file that can be linked |
 
-It does not know that another client's publication ends a failure mark. It does not require the refusal, which the `writers` workload checks.
+It does not know that another client's rename ends a failure mark, because a rename's record does not name its file.
+If another error applies too, as for a cyclic move, it accepts either, as it does for every call: a client checks its own record before it sends the request. It does not require the refusal, which the `writers` workload checks.
 
 **Tests.** `FailedChangesTest`. Both seeds pass with an unchanged trace hash.

@@ -29,10 +29,14 @@ bool can_cause_error(const Operation& change, const Operation& publication) {
 
 // The truncation of another client leaves the failure mark of the client of `change`.
 bool ends_mark(const Operation& other, const Operation& change, const Operation& publication) {
+  if (!other.result || other.invoked_at < change.returned_at ||
+      other.returned_at > publication.invoked_at) {
+    return false;
+  }
+  const ObjectId file = get_argument_ids(change.call).front();
+  if (const auto* link = std::get_if<calls::CreateLink>(&other.call)) return link->object == file;
   const auto* truncation = std::get_if<calls::SetAttributes>(&other.call);
-  return truncation && truncation->changes.size == 0 && other.result &&
-         truncation->object == get_argument_ids(change.call).front() &&
-         change.returned_at < other.invoked_at && other.returned_at < publication.invoked_at &&
+  return truncation && truncation->changes.size == 0 && truncation->object == file &&
          (other.client == change.client || publication.client != change.client);
 }
 

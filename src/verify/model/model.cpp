@@ -33,8 +33,13 @@ bool publishes_marked_file(const Tree& tree, const Operation& operation) {
     const Object* parent = tree.find_object(directory);
     return parent && is_marked(tree.find_child(*parent, name));
   };
-  if (const auto* link = std::get_if<calls::CreateLink>(&operation.call))
-    return std::ranges::count(operation.marked_files, link->object) > 0;
+  if (const auto* link = std::get_if<calls::CreateLink>(&operation.call)) {
+    // Only a client's own record, which gives another error, outlasts the file's last name.
+    const Object* file = tree.find_object(link->object);
+    return std::ranges::count(operation.marked_files, link->object) > 0 && file &&
+           (file->has_name() || file->inode.is_linkable_orphan ||
+            !operation.result.has_error(Error::kWriteLost));
+  }
   const auto* rename = std::get_if<calls::Rename>(&operation.call);
   return rename && (is_entry_marked(rename->source_directory, rename->source_name) ||
                     (rename->mode == RenameMode::kExchange &&

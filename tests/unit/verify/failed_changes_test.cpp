@@ -51,11 +51,12 @@ class FailedChangesTest : public testing::Test {
     History history = recorder_.get_history();
     const EventIndex event = recorder_.get_next_event();
     history.push_back({client, {}, std::move(call), error, event, event + 1});
-    const auto get_elapsed_time = [](EventIndex first, EventIndex last) {
-      return 1s * (last - first);
-    };
-    return check_history(history, {.get_elapsed_time = get_elapsed_time}).verdict ==
-           Verdict::kLinearizable;
+    return check_history(history, get_options()).verdict == Verdict::kLinearizable;
+  }
+
+  static CheckOptions get_options() {
+    return {
+        .get_elapsed_time = [](EventIndex first, EventIndex last) { return 1s * (last - first); }};
   }
 
   const calls::Rename directory_rename_{kRootId, "directory", kRootId, "published"};
@@ -84,10 +85,20 @@ TEST_F(FailedChangesTest, LostAppendRefusesOnlyThePublicationOfItsFile) {
   EXPECT_FALSE(is_accepted(kOtherClient, calls::Unlink{kDirectory.id, "output"}));
 }
 
-TEST_F(FailedChangesTest, RemovedFileRefusesNoDirectoryRename) {
+TEST_F(FailedChangesTest, RemovedFileRefusesNoPublication) {
   record_lost_append();
   record_call(0, calls::Unlink{kDirectory.id, "output"}, Reply());
   EXPECT_FALSE(is_accepted(kWriter, directory_rename_));
+  EXPECT_FALSE(is_accepted(kOtherClient, calls::CreateLink{kOutput.id, kRootId, "a"}));
+}
+
+TEST_F(FailedChangesTest, LinkOfAnotherClientEndsTheFailureMark) {
+  record_revoked_extension();
+  Attributes linked = kOutput;
+  linked.link_count = 2;
+  record_call(kOtherClient, calls::CreateLink{kOutput.id, kRootId, "a"}, linked);
+  EXPECT_EQ(check_history(recorder_.get_history(), get_options()).verdict, Verdict::kLinearizable);
+  EXPECT_FALSE(is_accepted(kWriter, directory_rename_, Error::kWriterRevoked));
 }
 
 TEST_F(FailedChangesTest, ConcurrentRemovalMayFollowTheRefusal) {
