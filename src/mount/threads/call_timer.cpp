@@ -1,6 +1,7 @@
 #include "mount/threads/call_timer.h"
 
 #include <linux/fuse.h>
+#include <sys/stat.h>
 
 #include <chrono>
 #include <variant>
@@ -12,6 +13,7 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::milliseconds kMinWaitDuration{100};
+constexpr std::chrono::seconds kMinUnidentifiedWaitDuration{1};
 // An upcall that arrives this long after a wait is of another call, even if its registers are
 // equal.
 constexpr std::chrono::seconds kMaxUpcallGap{3};
@@ -31,13 +33,22 @@ bool CallTimer::needs_start_time(const Upcall& upcall) {
 }
 
 Task<runtime::MonotonicTime> CallTimer::find_start_time(const Upcall& upcall) {
+  if (upcall.get_thread() == kUnknownThread && !lookup_waits_.empty()) {
+    const UpcallHeader& header = upcall.get_header();
+    const auto wait = lookup_waits_.find(upcall.get_state().nodes.get_object(header.node));
+    if (wait != lookup_waits_.end() && header.arrival_time - wait->second.end_time < kMaxUpcallGap)
+      co_return wait->second.start_time.value_or(header.arrival_time);
+  }
   if (!waits_.contains(upcall.get_thread())) co_return upcall.get_header().arrival_time;
   const SystemCall call = co_await wait_for_system_call(upcall);
   co_return get_start_time(upcall, call.signature);
 }
 
 bool CallTimer::record_reply(const Upcall& upcall, const Reply& reply) {
-  if (upcall.get_thread() == kUnknownThread) return false;
+  if (upcall.get_thread() == kUnknownThread) {
+    record_unidentified_reply(upcall, reply);
+    return false;
+  }
   if (is_stale(reply)) return !upcall.get_caller().is_daemon;
   if (needs_start_time(upcall)) {
     waits_.erase(upcall.get_thread());
@@ -49,6 +60,23 @@ bool CallTimer::record_reply(const Upcall& upcall, const Reply& reply) {
   return is_of_path_walk &&
          upcall.get_state().loop.get_monotonic_time() - header.arrival_time >= kMinWaitDuration &&
          !upcall.get_caller().is_daemon;
+}
+
+// A used entry stays, so that the retry after its ESTALE takes no other caller's wait for its own.
+void CallTimer::record_unidentified_reply(const Upcall& upcall, const Reply& reply) {
+  const UpcallHeader& header = upcall.get_header();
+  MountState& state = upcall.get_state();
+  if (needs_start_time(upcall) && !lookup_waits_.empty()) {
+    const auto wait = lookup_waits_.find(state.nodes.get_object(header.node));
+    if (wait != lookup_waits_.end()) wait->second.start_time.reset();
+  }
+  const auto* entry = std::get_if<fuse_entry_param>(&reply);
+  if (header.opcode != FUSE_LOOKUP || entry == nullptr || !S_ISREG(entry->attr.st_mode)) return;
+  const runtime::MonotonicTime now = state.loop.get_monotonic_time();
+  if (now - header.arrival_time < kMinUnidentifiedWaitDuration) return;
+  absl::erase_if(lookup_waits_,
+                 [&](const auto& wait) { return now - wait.second.end_time > kMaxUpcallGap; });
+  lookup_waits_.try_emplace(ObjectId{entry->attr.st_ino}, LookupWait{header.arrival_time, now});
 }
 
 Task<void> CallTimer::record_wait(const Upcall& upcall, const Reply& reply) {

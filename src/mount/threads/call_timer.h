@@ -3,12 +3,14 @@
 #include <sys/types.h>
 
 #include <cstddef>
+#include <optional>
 
 #include <absl/container/flat_hash_map.h>
 
 #include "mount/reply.h"
 #include "runtime/event_loop.h"
 #include "tetherfs/task.h"
+#include "tetherfs/types.h"
 
 namespace tetherfs::mount {
 
@@ -21,7 +23,7 @@ class CallTimer {
  public:
   // Returns whether `upcall` opens, changes or publishes a file by its name or its inode.
   [[nodiscard]] static bool needs_start_time(const Upcall& upcall);
-  // For kUnknownThread this is the arrival of `upcall`.
+  // For kUnknownThread, only a slow LOOKUP of the same file precedes the arrival of `upcall`.
   Task<runtime::MonotonicTime> find_start_time(const Upcall& upcall);
 
   // Call with the reply to each upcall. If this returns true, await record_wait before that is
@@ -39,7 +41,16 @@ class CallTimer {
   [[nodiscard]] runtime::MonotonicTime get_start_time(const Upcall& upcall,
                                                       std::size_t signature) const;
 
+  void record_unidentified_reply(const Upcall& upcall, const Reply& reply);
+
+  // A slow LOOKUP of a file by kUnknownThread. It counts only for the next change of that file.
+  struct LookupWait {
+    std::optional<runtime::MonotonicTime> start_time;
+    runtime::MonotonicTime end_time;
+  };
+
   absl::flat_hash_map<pid_t, Wait> waits_;
+  absl::flat_hash_map<ObjectId, LookupWait> lookup_waits_;
   runtime::MonotonicTime prune_time_;
 };
 

@@ -9,6 +9,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
 
@@ -99,6 +100,54 @@ TEST_F(BlockedCallTest, RelativeOpenDoesNotEmptyThePublishedRerun) {
   EXPECT_EQ(try_rename(b / "job", b / "done"), 0);
   EXPECT_EQ(finish_call(std::move(error)), EIO);
   EXPECT_EQ(read_content(b / "done/out"), "rerun");
+}
+
+class UnidentifiedBlockedCallTest : public BlockedCallTest {
+ protected:
+  UnidentifiedBlockedCallTest() { pid_namespace = PidNamespace::kOwn; }
+
+  // Returns the error of an open with O_TRUNC of "job/inner/out" that waits in the lookup of
+  // `name`.
+  int open_through_published_rerun(const std::string& name) {
+    std::filesystem::create_directory(b / "job/inner");
+    write_text_file(b / "job/inner/out", "rerun");
+    proxy->discard_frames([this, name](const ClusterProxy::Frame& frame) {
+      const bool is_lookup =
+          frame.host_index && frame.envelope.request().query().lookup().name() == name;
+      if (is_lookup) is_lookup_blocked_ = true;
+      return is_lookup;
+    });
+    auto error = std::async(std::launch::async,
+                            [this] { return try_open(a / "job/inner/out", O_WRONLY | O_TRUNC); });
+    EXPECT_TRUE(wait_until([this] { return is_lookup_blocked_.load(); }));
+    EXPECT_EQ(try_rename(b / "job", b / "done"), 0);
+    EXPECT_EQ(error.wait_for(4s), std::future_status::timeout);
+    return finish_call(std::move(error));
+  }
+
+ private:
+  std::atomic<bool> is_lookup_blocked_ = false;
+};
+using KnownIssueBlockedCallTest = UnidentifiedBlockedCallTest;
+
+TEST_F(UnidentifiedBlockedCallTest, OpenThatWaitsInItsLastLookupResolvesItsPathAgain) {
+  EXPECT_EQ(open_through_published_rerun("out"), ENOENT);
+  EXPECT_EQ(read_content(b / "done/inner/out"), "rerun");
+}
+
+TEST_F(KnownIssueBlockedCallTest, UnidentifiedOpenThatWaitsInAnInnerLookupEmptiesTheRerun) {
+  const int error = open_through_published_rerun("inner");
+  expect_known_issue(error == 0 && read_content(b / "done/inner/out").empty(),
+                     "the published file is empty");
+}
+
+TEST_F(KnownIssueBlockedCallTest, UnlinkThatWaitsRemovesTheFileOfThePublishedRerun) {
+  const FileDescriptor directory = open_file(a / "job", O_PATH);
+  auto error = start_blocked_call([&] { return get_errno(unlinkat(directory.get(), "out", 0)); });
+  write_text_file(b / "job/out", "rerun");
+  ASSERT_EQ(try_rename(b / "job", b / "done"), 0);
+  expect_known_issue(finish_call(std::move(error)) == 0 && try_stat(b / "done/out") == ENOENT,
+                     "the published file is removed");
 }
 
 TEST_F(BlockedCallTest, SecondSlowOpenOfAFileResolvesItsPathAgain) {

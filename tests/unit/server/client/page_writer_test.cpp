@@ -207,7 +207,7 @@ TEST_F(PageWriterTest, FailedWriteOfARevokedMountThatHadLostNothingBlocksPublica
   EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
 }
 
-// It ends by expecting the wrong result of a known issue.
+// Each ends by expecting the wrong result of a known issue.
 using KnownIssuePageWriterTest = PageWriterTest;
 
 TEST_F(KnownIssuePageWriterTest, RerunIsPublishedWithoutTheLaterStoreOfARevokedMapper) {
@@ -219,6 +219,17 @@ TEST_F(KnownIssuePageWriterTest, RerunIsPublishedWithoutTheLaterStoreOfARevokedM
   reconnect_mount();
   ASSERT_TRUE(run_task(descriptor_->commit_writes({})).has_error(Error::kWriterRevoked));
   EXPECT_EQ(read_file(file_.id).data, "rerun");
+}
+
+TEST_F(KnownIssuePageWriterTest, StoreDuringAnOutageBlocksTheCompleteRerun) {
+  ASSERT_TRUE(run_task(descriptor_->prepare_page_fill({})));
+  disconnect_mount();
+  simulation_.run_for(10s);
+  page_ = "store";
+  rerun_job();
+  reconnect_mount();
+  ASSERT_EQ(read_file(file_.id).data, "rerun");
+  EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
 }
 
 TEST_F(PageWriterTest, RefillOfARevokedMappingRegistersAgain) {
