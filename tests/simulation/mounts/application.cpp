@@ -15,6 +15,7 @@ using CallKind = kernel::SystemCall::Kind;
 
 template <typename T>
 Task<T> Application::run_call(Task<T> body, kernel::SystemCall call) {
+  const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
   thread_.enter_call(call);
   if constexpr (std::is_void_v<T>) {
     co_await body;
@@ -22,6 +23,7 @@ Task<T> Application::run_call(Task<T> body, kernel::SystemCall call) {
   } else {
     T result = co_await body;
     thread_.leave_call();
+    *last_call_duration_ = loop_.get_monotonic_time() - start_time;
     co_return result;
   }
 }

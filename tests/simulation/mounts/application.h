@@ -30,6 +30,8 @@ class Application {
   // False for a thread outside the daemon's PID namespace.
   [[nodiscard]] bool is_identified() const { return thread_.is_identified(); }
   [[nodiscard]] std::string format_name() const;
+  // Returns how long the thread's last call with a result took, by the clock of its host.
+  [[nodiscard]] Duration get_last_call_duration() const { return *last_call_duration_; }
   Task<void> sleep_for(Duration duration);
 
   Task<Result<FilePointer>> open_file(std::string name, int flags);
@@ -78,6 +80,7 @@ class Application {
   kernel::Directory& directory_;
   kernel::Thread& thread_;
   Boot boot_;
+  std::shared_ptr<Duration> last_call_duration_ = std::make_shared<Duration>();
 };
 
 }  // namespace tetherfs::simulation::mounts

@@ -99,6 +99,7 @@ Task<void> PublicationScenario::write_file(Application application, Output& outp
   if (uses_mapping) file.mapper_opens.insert(opened_at);
   const absl::Cleanup forget_mapper = [&file, opened_at] { file.mapper_opens.erase(opened_at); };
   spdlog::debug("{}: writes {} bytes to {}", application.format_name(), file.content.size(), path);
+  start_truncation(application);
   const auto descriptor =
       co_await application.open_file(path, (uses_mapping ? O_RDWR : O_WRONLY) | O_CREAT | O_TRUNC);
   if (!check_status(application, "open", descriptor)) co_return;

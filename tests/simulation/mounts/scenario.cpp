@@ -52,8 +52,23 @@ void Scenario::report_violation(const Application& application, std::string_view
   spdlog::info("violation in {}", *first_violation_);
 }
 
+bool Scenario::has_waited_through_truncation(const Application& application,
+                                             std::string_view call_name) const {
+  const Duration duration = application.get_last_call_duration();
+  const bool is_unfenced = call_name.ends_with("open") || call_name.ends_with("rename") ||
+                           call_name == "link" || call_name == "chmod";
+  // The clock of the host may be slow.
+  const Duration start_time = get_fault_log().get_time() - duration - duration / 16;
+  return are_faults_active() && is_unfenced && duration >= 3s &&
+         (!truncating_threads_.empty() || truncation_end_time_ >= start_time);
+}
+
 void Scenario::record_call(const Application& application, std::string_view call_name,
                            std::optional<Error> error) {
+  if (truncating_threads_.erase(application.format_name()) > 0 && error != Error::kWriterRevoked)
+    truncation_end_time_ = get_fault_log().get_time();
+  if (error == Error::kWriterRevoked && has_waited_through_truncation(application, call_name))
+    return count_refusal(call_name);
   if (!error) {
     ++environment_.counters[fmt::format("mount.success.{}", call_name)];
     spdlog::debug("{}: {} returns", application.format_name(), call_name);

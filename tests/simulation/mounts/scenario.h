@@ -87,6 +87,11 @@ class Scenario {
   }
   void record_truncation(const Application& application) {
     truncating_host_indexes_.insert(application.get_host_index());
+    start_truncation(application);
+  }
+  // The next check_status of `application` finishes it.
+  void start_truncation(const Application& application) {
+    truncating_threads_.insert(application.format_name());
   }
   // For an error that the scenario expects, and that has no effect.
   void count_refusal(std::string_view call_name);
@@ -106,6 +111,9 @@ class Scenario {
   };
 
   [[nodiscard]] bool is_permitted(const CallError& call) const;
+  // See "Calls without a fence" in docs/writers.md.
+  [[nodiscard]] bool has_waited_through_truncation(const Application& application,
+                                                   std::string_view call_name) const;
   void record_call(const Application& application, std::string_view call_name,
                    std::optional<Error> error);
 
@@ -114,6 +122,8 @@ class Scenario {
   const Duration start_time_;
   Duration phase_start_time_;
   std::set<std::size_t> truncating_host_indexes_;
+  std::set<std::string> truncating_threads_;
+  std::optional<Duration> truncation_end_time_;
   std::optional<std::string> first_violation_;
   std::vector<CallError> errors_;
 };
