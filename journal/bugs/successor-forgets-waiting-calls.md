@@ -13,4 +13,4 @@ A callback waits at most 5 s for inherited changes, because one of them may be a
 
 **What remains.** A successor does not know of a wait in an earlier upcall of the same call.
 
-**Tests.** `PendingChangeTest`, `InheritedWritesPrecedeTheTruncationsThatWaitForThem`, `SuccessorCountsTheWaitOfAnInheritedOpen`.
+**Tests.** `ChangeThatHasYetToReachASuccessorPrecedesATruncation`, `InheritedWritesPrecedeTheTruncationsThatWaitForThem`, `SuccessorCountsTheWaitOfAnInheritedOpen`.

@@ -20,13 +20,16 @@ A library job's directory rename also expires after 0.1 s instead of 2 s, and a 
 | Acquire a fence for the call | Three log entries, and the acquisition is then the request that waits. It also needs write permission, which the `link` of a finished output may lack |
 | Compare with the change time that the client last saw | The client may never have seen the file, and an old truncation would fail each call that an outage blocks |
 | Compare with the servers' time at the start | Chosen. It depends on their clocks, but an error there only moves the boundary between "before" and "during" the call |
-| Ignore a truncation in the last seconds of the wait | Not built. It would spare two mounts that truncate one file after the same outage, and would miss a rerun that starts then |
+| Ignore a truncation in the last 3 s of an `open`'s wait | Only if the file is still empty. Without that, a tester's lock file gave `EIO` on 2 of 3 mounts after a pause of the servers |
+| Allow an eighth of the wait for the drift of clocks | A tester's rerun at 5 s of a 56 s outage was missed. The allowance is now at most 1 s |
 | A short lifetime for every directory rename | Not built. Under overload, most moves would be refused once after their validation |
 
 **Cost.** Counted, not measured: 9 bytes per mutation and step, a second log entry for a call that overlaps a truncation to zero, and a listing of the subtree for a directory rename that takes 3 s.
-Of two mounts whose `O_TRUNC` of one file has waited 3 s, the later can get `EIO`.
+Of two mounts whose `O_TRUNC` of one file has waited 3 s, the later can get `EIO` if the earlier has already written to it.
+The servers' time stands still after one clock has been ahead. A call that has waited in its path walk can then fail for a truncation that preceded it (`KnownIssueStandingClockTest`).
 
-**What remains.** A call reaches the rerun if it waits under 3 s, waits in the kernel for a stopped daemon, or begins after the truncation. A rerun that creates or resumes its file truncates nothing, so it is not noticed.
+**What remains.** A call reaches the rerun if it waits under 3 s, waits in the kernel for a directory's lock or a stopped daemon, or begins after the truncation. A rerun that creates or resumes its file truncates nothing, so it is not noticed.
+An `unlink` or a creation has no condition. In another PID namespace only the lookup of the file itself counts, because nothing links that to the earlier ones (`KnownIssueBlockedCallTest`).
 The late directory rename of a library client that has opened no `File` still publishes it (`KnownIssueLateDirectoryRenameTest`).
 
 **Tests.** `TruncationGuardTest`, `BlockedNameCallTest`, `RelativeOpenDoesNotEmptyThePublishedRerun`, `LateDirectoryRenameTest`. The history checker permits the error only beside such a truncation (`verify/blocked_calls.h`).

@@ -265,7 +265,10 @@ Result<void> FileTable::check_open_duration(const FileState& state,
   const auto own_time = own_truncation_times_.find(file);
   const bool is_own =
       own_time != own_truncation_times_.end() && own_time->second == truncation_time;
-  if (!is_own && truncation_time > estimate_start_time(session_, now - start_time))
+  // The openers of a lock file that one outage has blocked all truncate it at its end.
+  const bool is_concurrent = state.fence.get_last_reply().attributes.size == 0 &&
+                             truncation_time > session_.estimate_commit_time() - kMinOutageDuration;
+  if (!is_own && !is_concurrent && truncation_time > estimate_start_time(session_, now - start_time))
     return Error::kWriterRevoked;
   return {};
 }

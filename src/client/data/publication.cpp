@@ -49,9 +49,13 @@ bool is_already_published(Session& session, const Call& call) {
   return session.get_operations().find_applied_mutation(call.operation_id) != nullptr;
 }
 
-// Returns the objects that `entries` name. The rename itself reports an entry that is invalid.
-Task<Result<std::vector<DirectoryEntry>>> find_objects(Session& session, const Call& call,
-                                                       std::vector<EntryOperand> entries) {
+// The rename itself reports an entry that is invalid.
+Task<Result<std::vector<DirectoryEntry>>> find_moved_objects(Session& session, const Call& call,
+                                                             const EntryOperand& source,
+                                                             const EntryOperand& target,
+                                                             RenameMode mode) {
+  std::vector entries{source};
+  if (mode == RenameMode::kExchange) entries.push_back(target);
   std::vector<DirectoryEntry> objects;
   for (const EntryOperand& operand : entries) {
     const auto entry = co_await lookup_entry(session, call, operand.directory, operand.name);
@@ -90,20 +94,37 @@ Task<Result<void>> rename_current_source(Session& session, FileTable& files, con
                             {.publisher_session = publisher_session, .truncation_limit = limit});
 }
 
+// The servers apply no limit below a directory, and refuse its rename if the limit is old. After a
+// refusal, the client therefore makes the check itself.
+Task<Result<void>> send_rename(Session& session, FileTable& files, const Call& call,
+                               const EntryOperand& source, const EntryOperand& target,
+                               RenameMode mode, OutputFences& fences, TruncationLimit limit,
+                               bool& is_refused) {
+  if (is_refused && limit) {
+    const auto objects = co_await find_moved_objects(session, call, source, target, mode);
+    if (!objects) co_return objects.error();
+    for (const DirectoryEntry& object : *objects) {
+      const auto status =
+          co_await check_truncations(session, files.get_poller(), call, object.id, *limit);
+      if (!status) co_return status;
+    }
+    limit.reset();
+  }
+  const auto status =
+      co_await rename_current_source(session, files, call, source, target, mode, fences, limit);
+  is_refused = status.has_error(Error::kWriterRevoked);
+  co_return status;
+}
+
 }  // namespace
 
 Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call call,
                                      EntryOperand source, EntryOperand target, RenameMode mode) {
   const runtime::MonotonicTime start_time = files.get_start_time(call);
   LostWrites& lost_writes = files.get_lost_writes();
-  const auto find_moved_objects = [&] {
-    std::vector entries{source};
-    if (mode == RenameMode::kExchange) entries.push_back(target);
-    return find_objects(session, call, std::move(entries));
-  };
   if ((files.has_running_writer() || !lost_writes.is_empty()) &&
       !is_already_published(session, call)) {
-    const auto objects = co_await find_moved_objects();
+    const auto objects = co_await find_moved_objects(session, call, source, target, mode);
     if (!objects) co_return objects.error();
     for (const DirectoryEntry& object : *objects) {
       const auto status = co_await (object.type == ObjectType::kDirectory
@@ -113,26 +134,10 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
     }
   }
   OutputFences fences(session, files);
-  // The servers apply no limit below a directory, and refuse its rename if the limit is old. After
-  // a refusal, the client therefore makes the check itself.
   bool is_refused = false;
-  const auto send_rename = [&](TruncationLimit limit) -> Task<Result<void>> {
-    if (is_refused && limit) {
-      const auto objects = co_await find_moved_objects();
-      if (!objects) co_return objects.error();
-      for (const DirectoryEntry& object : *objects) {
-        const auto status =
-            co_await check_truncations(session, files.get_poller(), call, object.id, *limit);
-        if (!status) co_return status;
-      }
-      limit.reset();
-    }
-    const auto status =
-        co_await rename_current_source(session, files, call, source, target, mode, fences, limit);
-    is_refused = status.has_error(Error::kWriterRevoked);
-    co_return status;
-  };
-  const auto status = co_await publish<void>(session, call, start_time, std::ref(send_rename));
+  const auto status = co_await publish<void>(session, call, start_time, [&](TruncationLimit limit) {
+    return send_rename(session, files, call, source, target, mode, fences, limit, is_refused);
+  });
   co_await fences.release_all();
   if (!status.has_error(Error::kWriteLost)) co_return status;
   // The cause may be the failure mark of an idle writer.
@@ -140,7 +145,7 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
       std::min(call.deadline, session.get_loop().get_monotonic_time() + kRevocationCheckTimeout));
   if (lost_writes.is_empty()) co_return status;
   Error error = status.error();
-  if (const auto objects = co_await find_moved_objects()) {
+  if (const auto objects = co_await find_moved_objects(session, call, source, target, mode)) {
     for (const DirectoryEntry& object : *objects) {
       if (object.type == ObjectType::kDirectory && error == Error::kWriteLost) {
         error = co_await lost_writes.explain_directory_error(call, object.id);

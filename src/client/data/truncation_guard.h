@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 
 #include "base/probe.h"
@@ -16,9 +17,9 @@ inline constexpr std::chrono::seconds kMinOutageDuration{3};
 // just ended with a reply.
 [[nodiscard]] inline Timestamp estimate_start_time(const Session& session,
                                                    runtime::Duration duration) {
-  // The clocks of the client and the servers may drift apart by this fraction of the wait.
-  constexpr int kDriftDivisor = 8;
-  return session.estimate_commit_time() - (duration - duration / kDriftDivisor);
+  // The clocks of the client and the servers may drift apart during the wait.
+  const auto max_drift = std::min<runtime::Duration>(duration / 8, std::chrono::seconds(1));
+  return session.estimate_commit_time() - (duration - max_drift);
 }
 
 // Runs `send`, which takes a TruncationLimit and names no fence, so that it does not change or
@@ -34,13 +35,15 @@ Task<Result<T>> run_with_truncation_guard(Session& session, const Call& call,
     co_return co_await send(std::nullopt);
   runtime::EventLoop& loop = session.get_loop();
   runtime::Duration duration = loop.get_monotonic_time() - start_time;
-  const Result<T> result = co_await send(session.estimate_commit_time() - duration);
+  const Timestamp limit = session.estimate_commit_time() - duration;
+  const Result<T> result = co_await send(limit);
   if (!result.has_error(Error::kWriterRevoked)) co_return result;
   hit_probe<"client.truncation_during_unfenced_call">();
   duration = loop.get_monotonic_time() - start_time;
   if (duration < kMinOutageDuration) co_return co_await send(std::nullopt);
-  // The first estimate may have been behind the clock of the server that has now answered.
-  co_return co_await send(estimate_start_time(session, duration));
+  // The first estimate may have been behind the clock of the server that has now answered. The
+  // second is too early if that clock has stood still, as it does after another was ahead.
+  co_return co_await send(std::max(limit, estimate_start_time(session, duration)));
 }
 
 }  // namespace tetherfs::client

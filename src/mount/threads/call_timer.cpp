@@ -55,6 +55,14 @@ bool CallTimer::record_reply(const Upcall& upcall, const Reply& reply) {
     return false;
   }
   const UpcallHeader& header = upcall.get_header();
+  if (const auto wait = waits_.find(upcall.get_thread());
+      wait != waits_.end() && header.opcode == FUSE_LOOKUP) {
+    if (std::holds_alternative<Error>(reply)) {
+      wait->second.has_failed_lookup = true;
+    } else if (wait->second.has_failed_lookup) {
+      waits_.erase(wait);
+    }
+  }
   const bool is_of_path_walk = header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||
                                header.opcode == FUSE_GETXATTR || header.opcode == FUSE_READLINK;
   return is_of_path_walk &&
@@ -90,7 +98,12 @@ Task<void> CallTimer::record_wait(const Upcall& upcall, const Reply& reply) {
                    [&](const auto& entry) { return now - entry.second.end_time > kRetention; });
     prune_time_ = now + kRetention;
   }
-  waits_[upcall.get_thread()] = {call.signature, start_time, now};
+  Wait& wait = waits_[upcall.get_thread()];
+  const bool has_failed_lookup =
+      !is_stale(reply) && (std::holds_alternative<Error>(reply)
+                               ? upcall.get_header().opcode == FUSE_LOOKUP
+                               : wait.has_failed_lookup && wait.start_time == start_time);
+  wait = {call.signature, start_time, now, has_failed_lookup};
   if (is_stale(reply)) upcall.get_client().record_stale_call(start_time);
 }
 

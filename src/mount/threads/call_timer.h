@@ -36,6 +36,8 @@ class CallTimer {
     std::size_t signature = 0;  // As in SystemCall.
     runtime::MonotonicTime start_time;
     runtime::MonotonicTime end_time;
+    // The call has ended, or has looked up the name that it creates, which is its last.
+    bool has_failed_lookup = false;
   };
 
   [[nodiscard]] runtime::MonotonicTime get_start_time(const Upcall& upcall,

@@ -1,5 +1,6 @@
 // A call by name waits in a mount that is cut off, while another mount runs its job again.
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -11,6 +12,7 @@
 
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_calls.h"
+#include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
 
 namespace tetherfs::cluster_test {
@@ -148,6 +150,58 @@ TEST_F(KnownIssueBlockedCallTest, UnlinkThatWaitsRemovesTheFileOfThePublishedRer
   ASSERT_EQ(try_rename(b / "job", b / "done"), 0);
   expect_known_issue(finish_call(std::move(error)) == 0 && try_stat(b / "done/out") == ENOENT,
                      "the published file is removed");
+}
+
+TEST_F(KnownIssueBlockedCallTest, RenameThatWaitsForTheLockOfItsDirectoryPublishesTheRerun) {
+  write_text_file(b / "job/other", "other");
+  std::atomic<bool> is_blocked = false;
+  proxy->discard_frames([&](const ClusterProxy::Frame& frame) {
+    const bool is_rename = frame.envelope.request().mutation().has_rename();
+    if (is_rename) is_blocked = true;
+    return is_rename;
+  });
+  auto first_error =
+      std::async(std::launch::async, [this] { return try_rename(a / "job/other", a / "job/new"); });
+  EXPECT_TRUE(wait_until([&] { return is_blocked.load(); }));
+  auto error =
+      std::async(std::launch::async, [this] { return try_rename(a / "job/out", a / "job/done"); });
+  EXPECT_EQ(error.wait_for(4s), std::future_status::timeout);
+  write_text_file(b / "job/out", "half");
+  ASSERT_EQ(finish_call(std::move(first_error)), 0);
+  expect_known_issue(error.get() == 0 && read_content(b / "job/done") == "half",
+                     "the rerun is published");
+}
+
+TEST_F(BlockedCallTest, OpenOfALockFileThatAnotherMountHasJustTruncatedSucceeds) {
+  auto error = start_blocked_call([this] { return try_open(a / "job/out", O_WRONLY | O_TRUNC); },
+                                  /*only_fences=*/true);
+  // The last of these is at the end of the wait.
+  const std::jthread truncator =
+      start_loop([this] { EXPECT_EQ(try_open(b / "job/out", O_WRONLY | O_TRUNC), 0); });
+  EXPECT_TRUE(wait_until([this] { return get_stat(b / "job/out").st_size == 0; }));
+  EXPECT_EQ(finish_call(std::move(error)), 0);
+}
+
+TEST_F(BlockedCallTest, NextPollDoesNotContinueTheWaitOfAFailedOne) {
+  const std::filesystem::path path = a / "job/next";
+  std::promise<void> first_poll;
+  std::promise<void> output;
+  auto error = start_blocked_call([&, is_written = output.get_future().share()] {
+    for (bool is_first = true;; is_first = false) {
+      // Both calls have the same registers.
+      const FileDescriptor file(static_cast<int>(syscall(SYS_openat, long{AT_FDCWD}, path.c_str(),
+                                                         long{O_WRONLY | O_CLOEXEC}, 0L, 0L, 0L)));
+      if (!is_first) return get_errno(file.get());
+      first_poll.set_value();
+      is_written.wait();
+    }
+  });
+  proxy->heal();
+  first_poll.get_future().wait();
+  write_text_file(b / "job/next", "");
+  write_text_file(b / "job/next", "complete");
+  output.set_value();
+  EXPECT_EQ(error.get(), 0);
 }
 
 TEST_F(BlockedCallTest, SecondSlowOpenOfAFileResolvesItsPathAgain) {

@@ -14,8 +14,13 @@ class LateChangeTest : public testing::Test {
     simulation_.run_for(5s);
     directory_ = run_task(other_->create_directory({}, kRootId, "job", {})).value().id;
     file_ = run_task(other_->create_file({}, directory_, "out", {})).value().attributes;
-    descriptor_ = mount_->open_descriptor(
-        run_task(mount_->prepare_writable_open({}, file_, {})).value(), {.is_writable = true});
+    run_task(open_descriptor());
+  }
+
+  // The fence is released if the event loop continues between these two calls.
+  Task<void> open_descriptor() {
+    const auto file = co_await mount_->prepare_writable_open({}, file_, {});
+    descriptor_ = mount_->open_descriptor(file.value(), {.is_writable = true});
   }
 
   template <typename T>
@@ -61,6 +66,42 @@ TEST_F(LateChangeTest, TruncationByNameThatHasWaitedIsStaleBesideAHeldFence) {
   simulation_.run_for(4s);
   EXPECT_TRUE(
       run_task(mount_->prepare_truncation({}, file_.id, start_time)).has_error(Error::kStale));
+}
+
+TEST_F(LateChangeTest, ChangeThatHasYetToReachASuccessorPrecedesATruncation) {
+  mount_->set_pending_changes(true);
+  scope_.spawn(truncate_file());
+  simulation_.run_for(1s);
+  ASSERT_EQ(scope_.get_task_count(), 1);
+  ASSERT_TRUE(run_task(descriptor_->append({}, "old")));
+  // The change never counts as finished, which must not block the truncation for good.
+  simulation_.run_for(10s);
+  EXPECT_EQ(scope_.get_task_count(), 0);
+  EXPECT_EQ(run_task(other_->read({}, file_.id, 0, 10, Via::kHandle)).value().data, "");
+}
+
+class KnownIssueStandingClockTest : public LateChangeTest {
+ protected:
+  // The servers' time then stands still for 20 s.
+  KnownIssueStandingClockTest() {
+    for (const std::uint32_t server : cluster_.list_running_servers())
+      cluster_.step_wall_clock(server, 20s);
+    EXPECT_TRUE(run_task(mount_->set_attributes({}, file_.id, {.size = 0}, Via::kDescriptor)));
+    for (const std::uint32_t server : cluster_.list_running_servers())
+      cluster_.step_wall_clock(server, 0s);
+    descriptor_.reset();
+    simulation_.run_for(1s);
+  }
+};
+
+TEST_F(KnownIssueStandingClockTest, RenameWhoseLookupsHaveWaitedFailsForAnEarlierTruncation) {
+  constexpr std::uint64_t kOperationId = 1;
+  mount_->set_start_time(kOperationId, mount_.get_process().get_loop().get_monotonic_time());
+  simulation_.run_for(5s);
+  ASSERT_TRUE(run_task(mount_->create_file({}, directory_, "log", {})));
+  EXPECT_TRUE(run_task(mount_->rename({.operation_id = kOperationId}, directory_, "out", kRootId,
+                                      "done", RenameMode::kReplace))
+                  .has_error(Error::kWriterRevoked));
 }
 
 // Each of these ends by expecting the wrong result of a known issue.

@@ -98,6 +98,17 @@ TEST_P(TruncationGuardTest, CallThatWaitsThroughARerunFails) {
   expect_untouched_rerun();
 }
 
+TEST_P(TruncationGuardTest, RerunAtTheStartOfALongOutageFailsTheCall) {
+  disconnect_job();
+  scope_.spawn(make_call());
+  simulation_.run_for(5s);
+  rerun_job();
+  simulation_.run_for(2min);
+  reconnect_job();
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  expect_untouched_rerun();
+}
+
 TEST_P(TruncationGuardTest, LateRequestOfADeadProcessMissesTheRerun) {
   disconnect_job();
   scope_.spawn(make_call());
@@ -126,30 +137,6 @@ TEST_P(TruncationGuardTest, LoopOfTruncationsFailsNoCallWithoutAnOutage) {
   simulation_.run_for(100ms);
   run_task(make_call());
   EXPECT_TRUE(status_);
-}
-
-TEST(PendingChangeTest, ChangeThatHasYetToReachASuccessorPrecedesATruncation) {
-  SimulatedCluster cluster;
-  simulation::Simulation& simulation = cluster.get_simulation();
-  simulation.run_for(5s);
-  const auto other = cluster.create_client();
-  const RemoteClient mount(cluster);
-  const Attributes file =
-      simulation.run_task(other->create_file({}, kRootId, "out", {})).value().attributes;
-  ASSERT_TRUE(simulation.run_task(mount->prepare_writable_open({}, file, {})));
-  const auto descriptor = mount->open_descriptor(file, {.is_writable = true});
-  const auto truncate_file = [&]() -> Task<void> {
-    EXPECT_TRUE(co_await other->set_attributes({}, file.id, {.size = 0}, Via::kHandle));
-  };
-  runtime::TaskScope scope;
-  mount->set_pending_changes(true);
-  scope.spawn(truncate_file());
-  simulation.run_for(1s);
-  ASSERT_TRUE(simulation.run_task(descriptor->append({}, "old")));
-  // The change never counts as finished, which must not block the truncation for good.
-  simulation.run_for(10s);
-  EXPECT_EQ(scope.get_task_count(), 0);
-  EXPECT_EQ(simulation.run_task(other->read({}, file.id, 0, 10, Via::kHandle)).value().data, "");
 }
 
 }  // namespace
