@@ -268,7 +268,6 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   // Only the preload library renames a file without moving its dentry.
   const bool may_open_path =
       !state.preload_key.empty() && (co_await wait_for_system_call(upcall)).may_open_path();
-  const runtime::MonotonicTime start_time = state.loop.get_monotonic_time();
   auto reply = co_await resolve_entry(upcall, entry, is_repeated);
   // Such callers share a CallState, which cannot recognize their repetitions.
   if (upcall.get_thread() == kUnknownThread) dentries.suspect_entry(entry, reply ? reply->ino : 0);
@@ -280,8 +279,6 @@ Task<Reply> lookup_name(Upcall upcall, NodeEntry entry) {
   if (!reply) co_return to_entry_error(reply.error());
   if (may_open_path && !is_directory) state.operands.record_path_open(object);
   if (upcall.get_thread() != kUnknownThread) {
-    state.threads.record_path_walk(upcall.get_thread(), get_directory(upcall, entry), start_time,
-                                   S_ISLNK(reply->attr.st_mode));
     state.threads.record_lookup(upcall.get_thread(), object, reply->ino);
   }
   co_return *reply;

@@ -1,7 +1,5 @@
 #include "mount/threads/thread_tracker.h"
 
-#include <utility>
-
 namespace tetherfs::mount {
 
 void ThreadTracker::record_get_attributes(pid_t thread) { threads_[thread].last_lookup.reset(); }
@@ -22,22 +20,6 @@ void ThreadTracker::record_lookup(pid_t thread, ObjectId object, fuse_ino_t node
   Thread& state = threads_[thread];
   state.last_found_object = object;
   if (state.last_lookup) state.last_lookup->node = node;
-}
-
-void ThreadTracker::record_path_walk(pid_t thread, ObjectId directory,
-                                     runtime::MonotonicTime start_time, bool has_found_symlink) {
-  Thread& state = threads_[thread];
-  const bool continues_walk =
-      state.last_found_object == directory || (state.last_found_object && state.has_found_symlink);
-  if (!continues_walk || !state.lookup_time) state.lookup_time = start_time;
-  state.has_found_symlink = has_found_symlink;
-}
-
-std::optional<runtime::MonotonicTime> ThreadTracker::take_lookup_time(pid_t thread,
-                                                                      ObjectId object) {
-  Thread& state = threads_[thread];
-  if (state.last_found_object != object) return std::nullopt;
-  return std::exchange(state.lookup_time, std::nullopt);
 }
 
 bool ThreadTracker::record_open(pid_t thread, ObjectId object, bool is_orphan) {

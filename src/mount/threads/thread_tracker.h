@@ -9,7 +9,6 @@
 
 #include "mount/fuse.h"
 #include "mount/threads/thread_map.h"
-#include "runtime/event_loop.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::proto {
@@ -35,13 +34,6 @@ class ThreadTracker {
   [[nodiscard]] std::optional<fuse_ino_t> start_lookup(pid_t thread, ObjectId directory,
                                                        std::string_view name);
   void record_lookup(pid_t thread, ObjectId object, fuse_ino_t node);
-  // Call before record_lookup, with the start of that LOOKUP in `directory`. It continues the path
-  // walk of the previous one if that has found `directory` or a symlink.
-  void record_path_walk(pid_t thread, ObjectId directory, runtime::MonotonicTime start_time,
-                        bool has_found_symlink);
-  // Returns once when the last path walk of `thread` began, if that has found `object`.
-  [[nodiscard]] std::optional<runtime::MonotonicTime> take_lookup_time(pid_t thread,
-                                                                       ObjectId object);
 
   // Call for each OPEN that found `object`. Returns true if it must fail with ESTALE.
   //
@@ -72,8 +64,6 @@ class ThreadTracker {
   struct Thread {
     std::optional<Lookup> last_lookup;  // Since the last GETATTR.
     std::optional<ObjectId> last_found_object;
-    std::optional<runtime::MonotonicTime> lookup_time;
-    bool has_found_symlink = false;
     bool is_repeating_open = false;
   };
 
