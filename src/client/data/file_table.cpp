@@ -268,7 +268,8 @@ Result<void> FileTable::check_open_duration(const FileState& state,
   // The openers of a lock file that one outage has blocked all truncate it at its end.
   const bool is_concurrent = state.fence.get_last_reply().attributes.size == 0 &&
                              truncation_time > session_.estimate_commit_time() - kMinOutageDuration;
-  if (!is_own && !is_concurrent && truncation_time > estimate_start_time(session_, now - start_time))
+  if (!is_own && !is_concurrent &&
+      truncation_time > estimate_start_time(session_, now - start_time))
     return Error::kWriterRevoked;
   return {};
 }
