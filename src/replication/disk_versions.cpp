@@ -90,7 +90,9 @@ bool DiskVersions::is_confirmed_by(ServerId peer) const {
 }
 
 void DiskVersions::observe_sent_message(const proto::RaftMessage& message) {
-  is_provisional_ &= message.has_recovery_request() || message.has_recovery_response();
+  if (!is_provisional_ || message.has_recovery_request() || message.has_recovery_response()) return;
+  is_provisional_ = false;
+  owner_.record_own_version();
 }
 
 void DiskVersions::tick() {

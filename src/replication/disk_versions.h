@@ -37,6 +37,8 @@ class DiskStateOwner {
   [[nodiscard]] virtual const proto::DiskState& get_boot_state() const = 0;
   // Stores `version` eventually, unless the stored version of `peer` is newer.
   virtual void record_peer_version(ServerId peer, const proto::DiskVersion& version) = 0;
+  // The shard of an old disk is about to vote or acknowledge, so no earlier disk is current.
+  virtual void record_own_version() const = 0;
   // `peer` has seen `seen`, which this server's disk lacks. The owner durably calls mark_disk_old
   // with seen.epoch(), and restarts the server.
   virtual void handle_rollback(ServerId peer, const proto::DiskVersion& seen) = 0;

@@ -61,7 +61,7 @@ void DiskStateFile::begin_boot(const storage::WriteAheadLog& log) {
   if (is_old_) {
     spdlog::warn("recovering: each replica votes only after comparing logs");
   } else {
-    report_current_disk();
+    record_own_version();
   }
   schedule_periodic_write();
 }
@@ -71,7 +71,7 @@ void DiskStateFile::record_shard_recovered() {
     if (++recovered_shard_count_ < runtime_.shards.size() || is_restarting_) return;
     state_.set_is_old(false);
     write_state();
-    report_current_disk();
+    record_own_version();
     is_old_ = false;
     spdlog::info("recovered: every replica has caught up");
   });
@@ -148,7 +148,7 @@ void DiskStateFile::mark_old(const std::string& evidence, std::uint64_t min_epoc
   write_state();
 }
 
-void DiskStateFile::report_current_disk() const {
+void DiskStateFile::record_own_version() const {
   proto::DiskVersion version = boot_state_.version();
   version.set_log_position(log_->get_durable_position());
   runtime_.on_disk_current(version);

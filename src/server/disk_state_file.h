@@ -55,11 +55,11 @@ class DiskStateFile final : public replication::DiskStateOwner {
 
   [[nodiscard]] const proto::DiskState& get_boot_state() const override { return boot_state_; }
   void record_peer_version(ServerId peer, const proto::DiskVersion& version) override;
+  void record_own_version() const override;
   void handle_rollback(ServerId peer, const proto::DiskVersion& seen) override;
 
  private:
   void mark_old(const std::string& evidence, std::uint64_t min_epoch = 0);
-  void report_current_disk() const;
   void schedule_write();
   void schedule_periodic_write();
   void write_state();

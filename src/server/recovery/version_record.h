@@ -21,7 +21,8 @@ class VersionRecord {
 
   // Returns nothing if the file is absent, corrupt, or of another server or file system.
   [[nodiscard]] std::optional<proto::DiskVersion> read_version() const;
-  // Call once the disk is not old. Until then, record_position does not change the file.
+  // Call before the server votes or acknowledges. Until the first call, record_position does not
+  // change the file.
   void start_recording(const proto::DiskVersion& version);
   // Call after `position` is durable and before that is acknowledged. May block for a sync.
   void record_position(std::uint64_t position);

@@ -89,6 +89,30 @@ INSTANTIATE_TEST_SUITE_P(
 
 // The snapshot is from the last moments of server 2, and server 3 has seen nothing later. The
 // disk of the config loses power.
+// Server 2 cannot finish its recovery without server 4, but acknowledges for partition 0.
+TEST(BlockLevelRollbackTest, DiskIsOldOnceItsReplacementHasAcknowledged) {
+  RestorableCluster cluster(5, {"--partitions", "5"});
+  cluster.wait_until_settled();
+  for (const int server : {4, 2}) cluster.kill_server(server);
+  std::filesystem::rename(cluster.get_data_path(2), cluster.get_copy_path(2));
+  cluster.start_servers({2});
+  int attempt_count = 0;
+  ASSERT_TRUE(wait_until([&] {
+    cluster.pause_server(3);
+    const auto file = create_client(cluster, 1, std::chrono::seconds(3))
+                          ->create_file(kRootId, std::to_string(++attempt_count));
+    cluster.resume_server(3);
+    return file.has_value();
+  }));
+  ASSERT_EQ(get_status(cluster).at("servers").at(1).at("state"), "recovering");
+  cluster.stop();
+
+  std::filesystem::remove_all(cluster.get_data_path(2));
+  std::filesystem::rename(cluster.get_copy_path(2), cluster.get_data_path(2));
+  cluster.start_servers({2});
+  EXPECT_THAT(cluster.read_log(2), HasSubstr("the version record has seen"));
+}
+
 TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
   if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
   const TemporaryDirectory scratch;

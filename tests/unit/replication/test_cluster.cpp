@@ -122,6 +122,8 @@ class TestCluster::StateOwner final : public DiskStateOwner {
     if (!is_rolled_back(version, stored)) stored = version;
   }
 
+  void record_own_version() const override {}
+
   void handle_rollback(ServerId /*peer*/, const proto::DiskVersion& seen) override {
     replication::mark_disk_old(state_, process_.get_loop().get_wall_time(), seen.epoch());
     is_restarting_ = true;
