@@ -1,6 +1,7 @@
 // A forced recovery may lose the entries that list a chunk or its file, and a repeated one with a
 // better log brings them back. So nothing from before a recovery is deleted for being unlisted or
-// unreferenced, until the operator has declared that recovery final.
+// unreferenced, until the operator has declared that recovery final. Nor is it converted, repacked
+// or moved to another server for balance, which would delete the files that the better log lists.
 #pragma once
 
 #include <algorithm>

@@ -11,6 +11,7 @@
 #include "chunk/coding/fragment_writer.h"
 #include "chunk/coding/reed_solomon.h"
 #include "chunk/disks/repair_reserve.h"
+#include "chunk/retention.h"
 #include "protocol/chunk_checksum.h"
 #include "protocol/stripe.h"
 #include "runtime/when_all.h"
@@ -177,6 +178,9 @@ Task<std::vector<StripePlan>> Converter::plan_conversion(proto::ErasureCode code
   std::vector<ListedChunk> chunks;
   std::vector<ChunkKey> keys = group_.catalog.list_replicated(first_replicated_key_, 1);
   first_replicated_key_ = keys.empty() ? end : std::min(keys.front(), end);
+  const ChunkKey retention_end{get_retention_term(shard_.cluster_map, group_.id)};
+  if (first_replicated_key_ < retention_end)
+    keys = group_.catalog.list_replicated(retention_end, 1);
   for (bool is_at_end = keys.empty(); !is_at_end && chunks.size() < kMaxPlannedChunkCount;) {
     for (const ChunkKey key : keys) {
       ListedChunk chunk{key, group_.catalog.find_replicated(key).value_or(proto::ChunkRecord())};
@@ -269,6 +273,7 @@ std::vector<ListedChunk> Converter::list_live_chunks(ChunkKey stripe) const {
 }
 
 bool Converter::append_live_chunks(ChunkKey stripe, std::vector<ListedChunk>& chunks) const {
+  if (stripe.term < get_retention_term(shard_.cluster_map, group_.id)) return false;
   std::vector<ListedChunk> live_chunks = list_live_chunks(stripe);
   if (std::ranges::any_of(live_chunks,
                           [this](const auto& chunk) { return is_deferred(chunk.key); }))

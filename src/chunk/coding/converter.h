@@ -43,7 +43,8 @@ class Converter {
   Task<std::vector<StripePlan>> plan_recoding(proto::ErasureCode code);
   Task<std::vector<StripePlan>> plan_salvage(proto::ErasureCode code);
   [[nodiscard]] std::vector<ListedChunk> list_live_chunks(ChunkKey stripe) const;
-  // Appends none if one is deferred, because the stripe would remain. Returns whether it appended.
+  // Appends none if the stripe would remain, because it is retained or a chunk is deferred. Returns
+  // whether it appended.
   bool append_live_chunks(ChunkKey stripe, std::vector<ListedChunk>& chunks) const;
   // Returns whether any stripe was committed.
   Task<bool> write_stripes(proto::ErasureCode code, std::vector<StripePlan> plans);

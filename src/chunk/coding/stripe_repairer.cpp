@@ -10,6 +10,7 @@
 #include "base/probe.h"
 #include "chunk/coding/fragment_writer.h"
 #include "chunk/disks/rebalancing.h"
+#include "chunk/retention.h"
 #include "protocol/cluster_map.h"
 #include "runtime/when_all.h"
 
@@ -216,7 +217,10 @@ Task<bool> StripeRepairer::move_fragment(ChunkKey key, DiskAddress source,
   proto::StripeRecord stripe = group_.stripes.find_stripe(key).value_or(proto::StripeRecord());
   const auto index = static_cast<int>(std::ranges::find(stripe.fragments(), source, get_address) -
                                       stripe.fragments().begin());
-  if (index == stripe.fragments_size()) co_return false;
+  if (index == stripe.fragments_size() ||
+      key.term < get_retention_term(shard_.cluster_map, group_.id)) {
+    co_return false;
+  }
   // The spread over the failure domains must not become less even.
   const FragmentPlacement domains(shard_.cluster_map, {}, stripe);
   const std::uint32_t peer_count = domains.count_domain_peers(index, source.server);

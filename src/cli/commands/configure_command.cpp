@@ -152,7 +152,8 @@ void add_configure_command(CLI::App& app) {
       ->type_name("N");
   settings
       .add_option("--fragment-collection", arguments->fragment_collection,
-                  "Delete the fragments that a forced recovery has left unlisted")
+                  "Declare a forced recovery final: delete the chunks and fragments that it has "
+                  "left unlisted, and convert and repack the earlier data again")
       ->check(CLI::IsMember({"on"}));
   settings
       .add_option("--trash-purge-percent", arguments->trash_purge_percent,

@@ -383,6 +383,11 @@ int force_recovery(const Arguments& arguments) {
   if (arguments.is_json || !needs_recovery) return kExitSuccess;
   fmt::print("\nRecovered {} groups. The new history is {}. Run fsck.\n", recoveries.size(),
              get_history_name(*health.map, health.map->history()));
+  if (health.map->has_coding()) {
+    fmt::print(
+        "Earlier data is not converted or repacked until you declare this recovery final with "
+        "configure --fragment-collection on.\n");
+  }
   for (const std::uint32_t server : arguments.lost_servers) {
     fmt::print(
         "Never start server {} on its old data. Replace it with add-server and remove-server.\n",

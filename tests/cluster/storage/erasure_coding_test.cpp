@@ -175,6 +175,35 @@ TEST_F(CodedClusterTest, ForcedRecoveryRetainsUnlistedFragmentsUntilCollectionRe
   expect_intact_files();
 }
 
+TEST_F(CodedClusterTest, CodingAfterAForcedRecoveryKeepsTheFilesThatAnotherLogLists) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  const auto configure = [&](const char* option) {
+    ASSERT_THAT(run_admin_command(*cluster_, {"configure", option}), has_exit_status(0));
+  };
+  const auto get_replicated_bytes = [&] {
+    return get_status(*cluster_)["coding"]["replicated_bytes"].get<std::uint64_t>();
+  };
+  configure("--erasure-code=off");
+  ASSERT_TRUE(write_files(8, 300 * kKibibyte));
+  const std::size_t backup_file_count = files_.size();
+  copy_directories("data", "backup");
+  ASSERT_TRUE(restore_backup());
+
+  const std::uint64_t backup_bytes = get_replicated_bytes();
+  ASSERT_GT(backup_bytes, 0);
+  ASSERT_TRUE(write_files(16, 300 * kKibibyte));
+  configure("--erasure-code=2+2");
+  ASSERT_TRUE(wait_until([&] { return get_replicated_bytes() <= backup_bytes; }));
+  files_.resize(backup_file_count);
+  ASSERT_TRUE(restore_backup()) << get_status(*cluster_)["problems"];
+  expect_intact_files();
+
+  configure("--erasure-code=2+2");
+  configure("--fragment-collection=on");
+  EXPECT_TRUE(wait_for_only_listed_files());
+  expect_intact_files();
+}
+
 TEST_F(CodedClusterTest, RestoreOfABackupWithoutACodeReportsTheFragments) {
   ASSERT_NO_FATAL_FAILURE(start_cluster(/*makes_backup=*/true));
   ASSERT_TRUE(restore_backup());

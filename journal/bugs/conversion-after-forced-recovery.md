@@ -1,0 +1,15 @@
+# A conversion after a forced recovery deleted the copies that a better log lists
+
+**Found by** an independent tester (a model), from the code.
+
+**Symptom.** The data directories return to a backup, and the data disks stay. After the forced recovery, the servers convert the backup's chunks. A second recovery from
+another log lists those chunks as replicated, and finds no copy.
+
+**Cause.** The retention after a recovery covered only files that the log does not list. A conversion, a repacking and a move of a fragment delete listed ones.
+
+**Fix.** Until `configure --fragment-collection on`, those three skip the chunks and stripes from before the recovery. Repairs, removals of disks and the salvage of lost stripes continue,
+because waiting would risk more. Keeping the old files beside the new stripes would also work, but takes more space than converting nothing.
+
+**Test.** `CodedClusterTest.CodingAfterAForcedRecoveryKeepsTheFilesThatAnotherLogLists` covers the conversion. Repacking and moves have no test of their own.
+
+**Cost.** Until that command, earlier chunks keep three copies, and earlier stripes their garbage and their code. `force-recovery` says so.
