@@ -88,6 +88,8 @@ struct ShardContext {
   // Like chunk_client.call_replica, but may send `request` from another thread.
   ServerCaller call_server;
   std::function<bool()> is_data_directory_stalled;
+  std::function<bool()> is_recovering;         // As ShardStatus.is_recovering.
+  bool is_data_directory_replacement = false;  // As DiskStatus.is_replacement.
 
   WriteAdmission write_admission{
       loop,

@@ -71,7 +71,7 @@ struct ServerRuntime {
   std::function<void(std::uint64_t)> on_log_position_durable;  // See storage::WriteAheadLog.
   // The newest version of `disk` that is known outside it. An earlier one is such evidence too.
   std::optional<proto::DiskVersion> recorded_version;
-  // Called once per boot, as soon as the disk is not old.
+  // Called on any thread before the server first votes or acknowledges, and possibly again.
   std::function<void(const proto::DiskVersion&)> on_disk_current = [](const proto::DiskVersion&) {};
   // What the server had stored outside `disk` before this start. It may be empty.
   proto::ServerBackup backup;

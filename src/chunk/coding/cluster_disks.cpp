@@ -137,6 +137,7 @@ std::vector<OnlineDisk> ClusterDisks::list_online_disks() const {
                        .inventory_id = reply.inventory_id(),
                        .is_writable = server.state() == ServerInfo::ACTIVE &&
                                       state == DiskRecord::ACTIVE && !status.is_standby(),
+                       .is_replacement = status.is_replacement(),
                        .total_bytes = is_unlimited ? kUnlimitedBytes : space.total_bytes(),
                        .free_bytes = is_unlimited
                                          ? kUnlimitedBytes

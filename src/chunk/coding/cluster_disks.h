@@ -32,6 +32,7 @@ struct OnlineDisk {
   DiskAddress address;
   std::uint64_t inventory_id = 0;  // As in GetDisksReply.
   bool is_writable = false;        // It and its server are active.
+  bool is_replacement = false;     // As in DiskStatus.
   std::uint64_t total_bytes = 0;
   std::uint64_t free_bytes = 0;  // Includes the reserve for repairs.
 

@@ -63,27 +63,6 @@ WriteKind get_write_kind(const StripePlan& plan) {
   return plan.chunks.front().record.has_location() ? WriteKind::kRepair : WriteKind::kConversion;
 }
 
-FragmentPlacement make_placement(const ShardContext& shard, const proto::StripeRecord& stripe,
-                                 WriteKind kind) {
-  std::vector<OnlineDisk> disks = shard.cluster_disks.list_online_disks();
-  for (OnlineDisk& disk : disks) {
-    if (kind != WriteKind::kConversion) break;
-    disk.free_bytes -=
-        std::min(disk.free_bytes,
-                 get_conversion_margin(disk.total_bytes, disk.address.disk == kBuiltinDisk));
-  }
-  return {shard.cluster_map, std::move(disks), stripe};
-}
-
-bool can_place_stripe(const ShardContext& shard, const proto::StripeRecord& stripe,
-                      WriteKind kind) {
-  FragmentPlacement placement = make_placement(shard, stripe, kind);
-  for (int index = 0; index < stripe.fragments_size(); ++index) {
-    if (!placement.choose_disk(index, 0)) return false;
-  }
-  return true;
-}
-
 // True if `chunk`, which is in `stripe`, can be read without decoding.
 bool has_online_fragments(const ShardContext& shard, const proto::StripeRecord& stripe,
                           const proto::ChunkRecord& chunk) {
@@ -116,18 +95,19 @@ Task<void> Converter::convert_periodically() {
                                 std::exchange(has_progressed, false) ? kScanPause : interval);
     const proto::ErasureCode code = shard_.cluster_map.coding().code();
     if (!protocol::is_code_valid(code) || !shard_.cluster_disks.has_polled_all_servers()) continue;
-    const proto::StripeRecord full_stripe = make_stripe(code, code.data_count() * kMaxChunkBytes);
-    lacks_targets_ = !can_place_stripe(shard_, full_stripe, WriteKind::kRepair);
-    if (lacks_targets_) continue;
-
     const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
     absl::erase_if(retry_times_, [now](const auto& item) { return item.second <= now; });
-    if (shard_.cluster_map.coding().is_conversion_enabled()) {
-      has_progressed |= co_await write_stripes(code, co_await plan_conversion(code));
-    }
+    // This precedes the other writes, because it updates `data_loss_disks_`.
     if (now >= salvage_time) {
       has_progressed |= co_await write_stripes(code, co_await plan_salvage(code));
       salvage_time = now + kSettleIntervalCount * interval;
+    }
+    const proto::StripeRecord full_stripe = make_stripe(code, code.data_count() * kMaxChunkBytes);
+    lacks_targets_ = !can_place_stripe(full_stripe, WriteKind::kRepair);
+    if (lacks_targets_) continue;
+
+    if (shard_.cluster_map.coding().is_conversion_enabled()) {
+      has_progressed |= co_await write_stripes(code, co_await plan_conversion(code));
     }
     // These two take space until the fragments of the old stripes are deleted.
     if (!co_await wait_for_all_voters()) continue;
@@ -136,6 +116,35 @@ Task<void> Converter::convert_periodically() {
     has_progressed |= co_await write_stripes(code, co_await plan_repacking(code));
     repacking_time = now + kSettleIntervalCount * interval;
   }
+}
+
+// A replacement may be an empty mount point or a backup. If the operator brings the originals back
+// to recover the lost stripes, the fragments on all those replacements vanish at once.
+FragmentPlacement Converter::make_placement(const proto::StripeRecord& stripe,
+                                            WriteKind kind) const {
+  std::vector<OnlineDisk> disks;
+  std::uint32_t replacement_count = 0;
+  for (OnlineDisk& disk : shard_.cluster_disks.list_online_disks()) {
+    if (disk.is_writable && disk.is_replacement && data_loss_disks_.contains(disk.address) &&
+        ++replacement_count > stripe.code().parity_count()) {
+      continue;
+    }
+    if (kind == WriteKind::kConversion) {
+      disk.free_bytes -=
+          std::min(disk.free_bytes,
+                   get_conversion_margin(disk.total_bytes, disk.address.disk == kBuiltinDisk));
+    }
+    disks.push_back(disk);
+  }
+  return {shard_.cluster_map, std::move(disks), stripe};
+}
+
+bool Converter::can_place_stripe(const proto::StripeRecord& stripe, WriteKind kind) const {
+  FragmentPlacement placement = make_placement(stripe, kind);
+  for (int index = 0; index < stripe.fragments_size(); ++index) {
+    if (!placement.choose_disk(index, 0)) return false;
+  }
+  return true;
 }
 
 Task<bool> Converter::wait_for_all_voters() const {
@@ -226,14 +235,22 @@ Task<std::vector<StripePlan>> Converter::plan_repacking(proto::ErasureCode code)
 // of its other chunks are deleted.
 Task<std::vector<StripePlan>> Converter::plan_salvage(proto::ErasureCode code) {
   std::vector<ListedChunk> chunks;
+  data_loss_disks_.clear();
   for (const ChunkKey key : repairer_.list_lost_stripes()) {
     if (chunks.size() >= kMaxPlannedChunkCount) break;
     co_await runtime::sleep_for(shard_.loop, kScanPause);
     const std::optional<proto::StripeRecord> stripe = group_.stripes.find_stripe(key);
     if (!stripe) continue;
+    bool has_lost_chunk = false;
     for (ListedChunk& chunk : list_live_chunks(key)) {
-      if (!is_deferred(chunk.key) && has_online_fragments(shard_, *stripe, chunk.record))
+      if (!has_online_fragments(shard_, *stripe, chunk.record)) {
+        has_lost_chunk = true;
+      } else if (!is_deferred(chunk.key)) {
         chunks.push_back(std::move(chunk));
+      }
+    }
+    for (const proto::FragmentRecord& fragment : stripe->fragments()) {
+      if (has_lost_chunk && fragment.is_corrupt()) data_loss_disks_.insert(get_address(fragment));
     }
   }
   co_return plan_stripes(std::move(chunks), code);
@@ -286,7 +303,7 @@ Task<bool> Converter::write_stripes(proto::ErasureCode code, std::vector<StripeP
   const std::uint64_t initial_count = committed_count_;
   for (StripePlan& plan : plans) {
     const proto::StripeRecord stripe = make_stripe(code, plan.byte_count);
-    if (!can_place_stripe(shard_, stripe, get_write_kind(plan))) break;
+    if (!can_place_stripe(stripe, get_write_kind(plan))) break;
     co_await jobs_.start_job(std::size_t{stripe.fragment_length()} * stripe.fragments_size(),
                              write_stripe(code, std::move(plan)));
   }
@@ -318,7 +335,7 @@ Task<void> Converter::write_stripe(proto::ErasureCode code, StripePlan plan) {
       });
 
   const WriteKind kind = get_write_kind(plan);
-  FragmentWriter writer(group_, reconciler_, make_placement(shard_, stripe, kind), kind);
+  FragmentWriter writer(group_, reconciler_, make_placement(stripe, kind), kind);
   std::vector<Task<Result<proto::FragmentRecord>>> writes;
   writes.reserve(stripe.fragments_size());
   for (int index = 0; index < stripe.fragments_size(); ++index) {

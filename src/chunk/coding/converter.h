@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
 #include <absl/container/btree_map.h>
 
+#include "chunk/coding/fragment_placement.h"
 #include "chunk/coding/fragment_reconciler.h"
 #include "chunk/coding/stripe_jobs.h"
 #include "chunk/coding/stripe_packing.h"
@@ -32,6 +34,9 @@ class Converter {
 
  private:
   Task<void> convert_periodically();
+  [[nodiscard]] FragmentPlacement make_placement(const proto::StripeRecord& stripe,
+                                                 WriteKind kind) const;
+  [[nodiscard]] bool can_place_stripe(const proto::StripeRecord& stripe, WriteKind kind) const;
   // Returns false if some voter lacks an applied entry after a ServiceOptions::coding_interval.
   Task<bool> wait_for_all_voters() const;
   [[nodiscard]] bool is_space_short() const;
@@ -59,6 +64,8 @@ class Converter {
   ChunkKey first_replicated_key_;  // No lower chunk is replicated.
   ChunkKey recoding_cursor_;
   absl::btree_map<ChunkKey, runtime::MonotonicTime> retry_times_;
+  // The disks with a corrupt or absent fragment of a stripe that has a lost chunk.
+  std::set<DiskAddress> data_loss_disks_;
   std::uint64_t committed_count_ = 0;
   bool lacks_targets_ = false;
   StripeJobs jobs_{shard_.loop, shard_.conversion_budget};

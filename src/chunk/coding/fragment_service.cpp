@@ -191,6 +191,9 @@ Task<Result<void>> FragmentService::run_operation(proto::Request& request,
   const DiskId id =
       request.has_fragment() ? request.fragment().disk() : request.read_fragment().disk();
   if (id == kBuiltinDisk && shard_.is_data_directory_stalled()) co_return Error::kUnavailable;
+  // The directory may be an empty mount point, whose files the real disk will hide.
+  if (id == kBuiltinDisk && request.fragment().has_store() && shard_.is_recovering())
+    co_return Error::kUnavailable;
   const Result<DataDisk*> disk = shard_.disks.find_disk(id);
   if (!disk) co_return disk.error();
   const Result<void> status = co_await run_on_disk({shard_, **disk, group}, request, response);
@@ -206,8 +209,10 @@ proto::GetDisksReply FragmentService::report_disks() const {
   shard_.disks.fill_status(shard_.cluster_map, shard_.server, status);
   *reply.mutable_disks() = std::move(*status.mutable_disks());
   for (proto::DiskStatus& disk : *reply.mutable_disks()) {
-    if (disk.record().id() == kBuiltinDisk && shard_.is_data_directory_stalled())
-      disk.set_condition(proto::DiskStatus::STALLED);
+    if (disk.record().id() != kBuiltinDisk) continue;
+    if (shard_.is_data_directory_stalled()) disk.set_condition(proto::DiskStatus::STALLED);
+    if (shard_.is_recovering()) disk.set_is_standby(true);
+    disk.set_is_replacement(shard_.is_data_directory_replacement);
   }
   return reply;
 }

@@ -70,22 +70,51 @@ class StripeFaultTest : public testing::Test {
     for (const auto& [name, file] : files_) EXPECT_TRUE(is_readable(name)) << name;
   }
 
-  // Returns their number.
-  std::uint64_t visit_fragment_files(std::uint32_t server, bool removes_files = false) {
-    std::uint64_t file_count = 0;
+  template <typename Function>
+  void visit_fragment_directories(std::uint32_t server, Function visit) {
     const auto chunks = cluster_->get_disk(server).open_subdirectory(kChunkDirectoryName);
     for (const proto::ClusterMap map = cluster_->get_map();
          const auto& group : map.chunk_groups()) {
       const std::string name = fmt::format("{}.fragments", group.group());
       if (!chunks->has_subdirectory(name)) continue;
       const auto directory = chunks->open_subdirectory(name);
-      for (const std::string& file : directory->list_files()) {
-        ++file_count;
-        if (removes_files) directory->remove_file(file);
-      }
+      visit(*directory);
       directory->sync_directory();
     }
+  }
+  // Returns their number.
+  std::uint64_t visit_fragment_files(std::uint32_t server, bool removes_files = false) {
+    std::uint64_t file_count = 0;
+    visit_fragment_directories(server, [&](runtime::Disk& directory) {
+      for (const std::string& file : directory.list_files()) {
+        ++file_count;
+        if (removes_files) directory.remove_file(file);
+      }
+    });
     return file_count;
+  }
+  // Exchanges the fragment files of `server` with those that the previous call has hidden.
+  void swap_fragment_files(std::uint32_t server) {
+    const std::string prefix = "hidden-";
+    visit_fragment_directories(server, [&](runtime::Disk& directory) {
+      for (const std::string& file : directory.list_files()) {
+        directory.rename_file(
+            file, file.starts_with(prefix) ? file.substr(prefix.size()) : prefix + file);
+      }
+    });
+  }
+  // Servers 1 to 3 complete a recovery, and their fragments then vanish.
+  void replace_three_data_directories() {
+    for (const std::uint32_t server : {1, 2, 3}) {
+      cluster_->restart_server(server, "the test has replaced it");
+      run_for(10s);
+      ASSERT_FALSE(cluster_->get_server(server).get_shard_status(0).is_recovering());
+    }
+    for (const std::uint32_t server : {1, 2, 3}) swap_fragment_files(server);
+    start_scrub();
+    run_for(30s);
+    ASSERT_GT(
+        sum_replicas([](const auto& replica) { return replica.coding().lost_stripe_count(); }), 0);
   }
   void restart_without_fragments(std::uint32_t server) {
     cluster_->stop_server(server);
@@ -249,6 +278,52 @@ TEST_F(StripeFaultTest, LostStripeIsDroppedWithItsUnreadableFiles) {
   run_for(4min);
   expect_complete_stripes();
   check_tree(*cluster_);
+}
+
+TEST_F(StripeFaultTest, LostStripesAreCompleteOnceTheReplacedDataDirectoriesReturn) {
+  start_cluster(4);
+  write_files(64);
+  enable_coding();
+  ASSERT_NO_FATAL_FAILURE(replace_three_data_directories());
+  write_files(64);
+  for (const std::uint32_t server : {1, 2, 3}) swap_fragment_files(server);
+  start_scrub();
+  run_for(2min);
+  expect_readable_files();
+  EXPECT_EQ(count_absent_fragments(), 0);
+}
+
+TEST_F(StripeFaultTest, ReplacedDataDirectoriesGetStripesOnceTheUnreadableFilesAreDeleted) {
+  start_cluster(4);
+  write_files(64);
+  enable_coding();
+  ASSERT_NO_FATAL_FAILURE(replace_three_data_directories());
+  std::erase_if(files_, [&](const auto& file) {
+    return !is_readable(file.first) && run_task(client_->unlink({}, kRootId, file.first));
+  });
+  ASSERT_FALSE(files_.empty());
+  run_for(4min);
+  EXPECT_EQ(count_absent_fragments(), 0);
+  expect_readable_files();
+}
+
+// Without a majority of the control group, servers 1 and 2 cannot finish their recovery.
+TEST_F(StripeFaultTest, RecoveringServersGetNoFragments) {
+  start_cluster(6, {.replica_count = 3, .partition_count = 6});
+  write_files(64);
+  enable_coding();
+  ASSERT_GT(visit_fragment_files(1), 0);
+  for (const std::uint32_t server : {1, 2}) {
+    cluster_->stop_server(server);
+    visit_fragment_files(server, /*removes_files=*/true);
+  }
+  for (const std::uint32_t server : {1, 2}) cluster_->restart_server(server, "it is empty");
+  run_for(1min);
+  ASSERT_GT(sum_counters("fragments_replaced"), 0);
+  for (const std::uint32_t server : {1, 2}) {
+    ASSERT_TRUE(cluster_->get_server(server).get_shard_status(0).is_recovering());
+    EXPECT_EQ(visit_fragment_files(server), 0);
+  }
 }
 
 TEST_F(StripeFaultTest, FragmentsOfAServerWhoseReplicasHaveNoReplacementAreRebuilt) {
