@@ -32,6 +32,10 @@ class Applier {
 
   // Lost entries may have granted or released locks, so every lease ends.
   void recover(const proto::InitializeCommand& command) {
+    if (command.history_id() != 0) {
+      state_.header.update(
+          [&](proto::PartitionHeader& header) { header.set_history_id(command.history_id()); });
+    }
     if (!state_.is_initialized()) return initialize(command);
     skip_lost_identifiers(command.recovery_epoch());
     revoke_all_writers(state_, point_.index);

@@ -178,6 +178,8 @@ class PartitionReplica final : public Partition {
     proto::PartitionCommand command;
     command.mutable_recover()->set_format_version(kPartitionFormatVersion);
     command.mutable_recover()->set_defers_lock_erasure(true);
+    if (protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kTrashVerification))
+      command.mutable_recover()->set_history_id(request.membership().recovery_term());
     // Otherwise the first mutation of the new term selects a serial range.
     if (!protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kHistoryIds)) {
       command.mutable_recover()->set_recovery_epoch(protocol::advance_recovery_epoch(

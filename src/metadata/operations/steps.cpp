@@ -28,8 +28,7 @@ Result<StepResult> check_entry(View& view, ObjectId directory_id, const std::str
   if ((directory->mode & S_ISGID) != 0) entry.inherited_gid = directory->gid;
   entry.directory_depth = directory->depth;
   entry.project = directory->project;
-  if (view.get_state().header.has_feature(protocol::Feature::kTrashVerification))
-    entry.directory_version = directory->entry_version;
+  entry.directory_version = view.get_state().header.get_directory_version(directory->entry_version);
   if (directory->has_default_acl) entry.default_acl = directory->default_acl;
   return result;
 }

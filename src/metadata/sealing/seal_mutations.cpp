@@ -34,14 +34,13 @@ MutationResult plan_purge(const proto::PurgeEntryRequest& request, Execution& ex
   if (!directory->is_orphan() || !directory->is_sealed) return Error::kInvalidArgument;
   const auto target = execution.find_entry(link.directory, link.name);
   if (!target) return {};
-  const bool has_version =
-      execution.get_state().header.has_feature(protocol::Feature::kTrashVerification);
-  const auto removed = execution.run_step(
-      {target->id,
-       Step::RemoveLink{.link = link,
-                        .is_sealed_tree = target->is_directory(),
-                        .project = directory->project,
-                        .directory_version = has_version ? directory->entry_version : 0}});
+  const std::uint64_t version =
+      execution.get_state().header.get_directory_version(directory->entry_version);
+  const auto removed =
+      execution.run_step({target->id, Step::RemoveLink{.link = link,
+                                                       .is_sealed_tree = target->is_directory(),
+                                                       .project = directory->project,
+                                                       .directory_version = version}});
   // Any other error means that a forced recovery has lost the object or its link. fsck then
   // finds what remains.
   if (removed.has_error(Error::kConflict)) return Error::kConflict;

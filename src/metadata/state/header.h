@@ -28,6 +28,13 @@ class Header {
     return record_.feature_version() >= static_cast<std::uint32_t>(feature);
   }
 
+  // Returns TrashRecord.directory_version. Other partitions keep the records of removals that a
+  // forced recovery has lost here. Each history id exceeds the earlier ones by 2^43 or more.
+  [[nodiscard]] std::uint64_t get_directory_version(std::uint64_t entry_version) const {
+    return has_feature(protocol::Feature::kTrashVerification) ? record_.history_id() + entry_version
+                                                              : 0;
+  }
+
   void update(absl::FunctionRef<void(proto::PartitionHeader&)> change) {
     change(record_);
     require_supported_format();
