@@ -111,10 +111,11 @@ void expect_usage_of_new_project(const TestCluster& cluster, const TestMount& mo
   EXPECT_LT(rounded_bytes - usage["bytes"].get<std::uint64_t>(), block_counts.size() * S_BLKSIZE);
 }
 
-// The narrowest code needs a fourth server.
+// The narrowest code needs a fourth server. Data is converted only once its recovery is final.
 void convert_to_stripes(const RestorableCluster& cluster, const SavedFiles& new_files) {
   cluster.start({"--servers=4"});
   cluster.expect_success({"configure", "--erasure-code=2+2", "--encode-after-seconds=0"});
+  cluster.expect_success({"configure", "--fragment-collection=on"});
   EXPECT_TRUE(wait_until([&] {
     new_files.expect_intact();
     nlohmann::json status = get_status(cluster);
