@@ -114,7 +114,8 @@ class RemovedFragmentsTest : public testing::Test {
   void SetUp() override {
     cluster_.expect_success({"configure", "--erasure-code=3+2", "--encode-after-seconds=0"});
     ASSERT_TRUE(wait_until([&] {
-      const nlohmann::json status = get_status(cluster_);
+      // `coding` is null while the servers that answer have the earlier map.
+      nlohmann::json status = get_status(cluster_);
       return status["state"] == "healthy" && status["coding"]["replicated_bytes"] == 0;
     }));
     cluster_.stop();
