@@ -16,3 +16,8 @@ Two reviewers (models) listed commits that had weakened a test. Each was tried a
 | No test covered the grants, bytes and attribute changes of an exclusive registration, or counted a rename's queries | No fault | `ExclusiveWriterTest`, `RenameOfCleanFilesSendsOneConditionalMutation` |
 | No test inherited a mount with ACLs off, or an overlay | No fault | `tests/upgrade/inherited_permissions.py` |
 | The planted searches of `resizes` try 4,000 seeds instead of 400 | Not rerun | Unchanged. The rarest bug needs about 750 |
+
+## An eviction that no longer happened
+
+`DaemonThatIsKilledDuringAnEvictionExitsAndReleasesItsCallers` failed in 2 of 6 runs on Linux 6.1. Its `SEEK_DATA` had stopped evicting pages, so it passed only if it saw any thread of the daemon in a brief uninterruptible sleep.
+It now withholds a `READ` from the daemon, opens the file after a remote write, and requires a thread that waits for a page.

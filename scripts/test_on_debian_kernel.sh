@@ -131,6 +131,9 @@ for mode in ${PREEMPTION_MODES:-voluntary full}; do
     echo "preempt=$mode: passed"
   else
     grep --no-filename --after-context=12 -E ': Failure|Kernel panic' "$cache_directory/preempt-$mode"-*.log >&2 || true
+    # A test that dies of a signal prints no failure.
+    grep --files-without-match '^guest exit status 0' "$cache_directory/preempt-$mode"-*.log |
+      xargs --no-run-if-empty tail --lines=8 | cut --characters=-200 >&2 || true
     echo "preempt=$mode: failed, see $cache_directory/preempt-$mode-*.log" >&2
     status=1
   fi

@@ -186,6 +186,9 @@ class PageRead {
     const std::uint64_t size = std::min(inode_->size.get_max(), current->size);
     const std::uint64_t drain_count = inode_->drain_count;
     start_confirmation(services_, inode_, size, request_.thread);
+    // A truncation's caller may wait for this READ's pages, and only its size permits padding.
+    if (size > inode_->size.get_recorded() && inode_->size.has_conflict(size))
+      co_return Error::kWouldBlock;
     // A lowering waits for this READ's pages and excludes a growth meanwhile, so it must be final.
     if (!may_pad_anyway && inode_->size.has_conflict(size) &&
         needs_size_lease(services_, *inode_, size)) {

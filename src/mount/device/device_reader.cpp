@@ -104,6 +104,8 @@ void DeviceReader::read_upcalls() {
     fuse_buf upcall{.mem = state_.saved.get_upcalls().get_read_buffer()};
     const int result = fuse_session_receive_buf(&state_.session, &upcall);
     if (result == -EAGAIN || result == -EINTR) break;
+    // The connection has ended during this read, and the next one reports that.
+    if (result == -ECONNABORTED) continue;
     if (result < 0) throw std::system_error(-result, std::generic_category(), "reading /dev/fuse");
     if (result == 0) {
       device_.set_interest({});

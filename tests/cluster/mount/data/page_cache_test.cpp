@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <functional>
+#include <future>
 #include <thread>
 
 #include <fmt/core.h>
@@ -44,11 +45,13 @@ bool has_cached_page(const fs::path& path) {
   return std::ranges::count(page_flags, 1) > 0;
 }
 
-bool has_uninterruptible_thread(pid_t process) {
-  return std::ranges::any_of(
-      fs::directory_iterator(fmt::format("/proc/{}/task", process)), [](const fs::path& thread) {
-        return read_text_file(thread / "status").find("State:\tD") != std::string::npos;
-      });
+bool has_thread_waiting_for_page(pid_t process) {
+  return std::ranges::any_of(fs::directory_iterator(fmt::format("/proc/{}/task", process)),
+                             [](const fs::path& thread) {
+                               const std::string function = read_text_file(thread / "wchan");
+                               return function.find("folio") != std::string::npos ||
+                                      function.find("_page") != std::string::npos;
+                             });
 }
 
 class MountPageCacheTest : public MountTest {
@@ -271,23 +274,21 @@ TEST_F(MountPageCacheTest, ReaderSeesNoPaddingDuringATruncation) {
 }
 
 TEST_F(MountPageCacheTest, DaemonThatIsKilledDuringAnEvictionExitsAndReleasesItsCallers) {
-  const std::string content = make_random_bytes(8 * kMebibyte, 1);
-  write_text_file(a / "f", content);
-  const FileDescriptor file = open_file(b / "f", O_RDWR);
+  remount_a_with_preload("unanswered_read");
+  write_text_file(b / "f", std::string(kMebibyte, 'a'));
+  const FileDescriptor file = open_file(a / "f", O_RDWR);
   const SharedMapping mapping(file, 1);
   ASSERT_EQ(get_errno(madvise(mapping.get_address(), 1, MADV_RANDOM)), 0);
-  ASSERT_EQ(mapping.get_bytes(), content.substr(0, 1));
-  for (const int server : {1, 2, 3}) cluster->kill_server(server);
-  // This READ stays unanswered, and SEEK_DATA on a mapped file must evict its page.
-  ASSERT_EQ(posix_fadvise(file.get(), 7 * kMebibyte, 1, POSIX_FADV_WILLNEED), 0);
-  {
-    const std::jthread caller(
-        [&] { EXPECT_EQ(get_errno(lseek(file.get(), 0, SEEK_DATA)), ECONNABORTED); });
-    EXPECT_TRUE(wait_until([&] { return has_uninterruptible_thread(mount_b->get_pid()); },
-                           std::chrono::seconds(30)));
-    mount_b->kill_daemon();
-  }
+  ASSERT_EQ(mapping.get_bytes(), "a");
+  // This READ stays unanswered, and an open after a remote write must evict its page.
+  ASSERT_EQ(posix_fadvise(file.get(), kMebibyte / 2, 1, POSIX_FADV_WILLNEED), 0);
+  ASSERT_EQ(try_write(open_file(b / "f", O_WRONLY | O_SYNC), "b"), 0);
+  auto open_error = std::async(std::launch::async, [&] { return try_open(a / "f", O_RDONLY); });
+  EXPECT_TRUE(wait_until([&] { return has_thread_waiting_for_page(mount_a->get_pid()); },
+                         std::chrono::seconds(30)));
+  EXPECT_EQ(open_error.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
   mount_a->kill_daemon();
+  EXPECT_THAT(open_error.get(), testing::AnyOf(ECONNABORTED, ENOTCONN));
 }
 
 TEST_F(MountPageCacheTest, LockGivesSendfileAndAppendFlagTheCurrentSize) {

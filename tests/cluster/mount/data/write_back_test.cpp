@@ -10,6 +10,8 @@
 #include <optional>
 #include <string>
 
+#include <gmock/gmock.h>
+
 #include "base/limits.h"
 #include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_data_calls.h"
@@ -86,6 +88,16 @@ TEST_F(MountWriteBackTest, UnmountStoresTheWriteBackOfAnUnmappedFile) {
   ASSERT_EQ(try_rename(b / "f", b / "published"), 0);
   EXPECT_EQ(count_stored_bytes(b / "published"), kLargeFileBytes);
   wait_for_exit_of_daemon_a();
+}
+
+TEST_F(MountWriteBackTest, DaemonStopsNormallyIfTheUnmountAbortsItsRead) {
+  if (geteuid() != 0) GTEST_SKIP() << "umount2(2) requires root";
+  remount_a_with_preload("aborted_device_read");
+  write_text_file(a / "f", "data");
+  ASSERT_EQ(get_errno(umount2(a.c_str(), MNT_DETACH)), 0);
+  wait_for_exit_of_daemon_a();
+  // This also checks the exit status. libfuse prints the error that the preload has caused.
+  EXPECT_THAT(mount_a->stop_daemon(), testing::HasSubstr("Software caused connection abort"));
 }
 
 TEST_F(MountWriteBackTest, FileThatIsFirstMappedAfterALazyUnmountCanBePublished) {

@@ -14,6 +14,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include "cluster/support/build_paths.h"
 #include "cluster/support/cluster_access.h"
 #include "protocol/features.h"
 #include "runtime/file_descriptor.h"
@@ -205,6 +206,14 @@ void MountTest::SetUp() {
   }));
   a = mount_a.emplace(*cluster, "a", Arguments(), pid_namespace).get_path();
   remount_b();
+}
+
+void MountTest::remount_a_with_preload(const std::string& preload_name) {
+  mount_a.reset();
+  std::string variable = make_preload_variable(preload_name);
+  putenv(variable.data());
+  const absl::Cleanup remove_variable = [] { unsetenv("LD_PRELOAD"); };
+  mount_a.emplace(*cluster, "a", Arguments(), pid_namespace);
 }
 
 void MountTest::remount_b() {

@@ -90,6 +90,8 @@ class MountTest : public testing::Test {
 
   // Replaces the mount `b` with one that has an empty kernel cache.
   void remount_b();
+  // Replaces the mount `a` with one whose daemon loads tests/cluster/preload/`preload_name`.cpp.
+  void remount_a_with_preload(const std::string& preload_name);
 
   std::optional<TestCluster> cluster;
   std::optional<TestMount> mount_a;

@@ -10,7 +10,6 @@
 #include <atomic>
 #include <future>
 
-#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include "client/config.h"
@@ -19,7 +18,6 @@
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
-#include "cluster/support/build_paths.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/run_as.h"
 #include "tetherfs/acl.h"
@@ -38,15 +36,7 @@ class TakeoverRepeatedCallTest : public MountNameTest {
     if (IsSkipped()) return;
     trigger_path_ = cluster->get_scratch_directory() / "trigger";
     setenv("STOP_BEFORE_REPLY_TRIGGER", trigger_path_.c_str(), /*replace=*/1);
-    remount_a("stop_before_reply");
-  }
-
-  void remount_a(const std::string& preload_name) {
-    mount_a.reset();
-    std::string variable = make_preload_variable(preload_name);
-    putenv(variable.data());
-    const absl::Cleanup remove_variable = [] { unsetenv("LD_PRELOAD"); };
-    mount_a.emplace(*cluster, "a", Arguments(), pid_namespace);
+    remount_a_with_preload("stop_before_reply");
   }
 
   // Returns the result of `call`. Just before the reply to its upcall with `opcode`, runs `change`
@@ -194,7 +184,7 @@ TEST_F(TakeoverRepeatedCallTest, CheckOfARemovedAclUsesTheNewMode) {
 // The file is so large that no read-ahead caches its first page.
 TEST_F(TakeoverRepeatedCallTest, DaemonSurvivesItsOwnCachedRead) {
   constexpr std::size_t kFileBytes = std::size_t{256} << 20;
-  remount_a("no_direct_io");
+  remount_a_with_preload("no_direct_io");
   write_text_file(b / "f", "");
   fs::resize_file(b / "f", kFileBytes);
   const FileDescriptor file = open_file(a / "f", O_RDWR);

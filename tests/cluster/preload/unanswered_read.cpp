@@ -1,0 +1,29 @@
+// For LD_PRELOAD: the daemon never sees a FUSE_READ beyond offset 0, so its pages stay locked.
+#include <linux/fuse.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+
+namespace {
+
+struct ReadUpcall {
+  fuse_in_header header;
+  fuse_read_in arguments;
+};
+
+}  // namespace
+
+extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
+  const ssize_t result = syscall(SYS_read, descriptor, buffer, length);
+  if (result != sizeof(ReadUpcall)) return result;
+  ReadUpcall upcall{};
+  std::memcpy(&upcall, buffer, sizeof upcall);
+  if (upcall.header.len != sizeof upcall || upcall.header.opcode != FUSE_READ ||
+      upcall.arguments.offset == 0) {
+    return result;
+  }
+  errno = EAGAIN;
+  return -1;
+}
