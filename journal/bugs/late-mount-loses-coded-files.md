@@ -22,4 +22,4 @@ Data disks need neither: each has an id, so an empty mount point is not taken fo
 chunks of the lost stripes have no redundancy, until the unreadable files are deleted.
 
 **What remains.** The second rule needs a lost stripe that the group has already found. A group without one can still convert chunks onto more than m mount points whose servers have all recovered.
-Those fragments stay intact below the mounts. No test shows this.
+Those fragments stay intact below the mounts. `KnownIssueStripeTest` shows this.

@@ -307,6 +307,24 @@ TEST_F(StripeFaultTest, ReplacedDataDirectoriesGetStripesOnceTheUnreadableFilesA
   expect_readable_files();
 }
 
+using KnownIssueStripeTest = StripeFaultTest;
+
+// No stripe exists when the directories are replaced, so none shows that they may be swapped back.
+TEST_F(KnownIssueStripeTest, ConversionUsesThreeReplacedDataDirectories) {
+  start_cluster(4);
+  write_files(16);
+  for (const std::uint32_t server : {1, 2, 3}) {
+    cluster_->restart_server(server, "the test has replaced it");
+    run_for(10s);
+  }
+  enable_coding();
+  ASSERT_TRUE(is_readable("0"));
+  for (const std::uint32_t server : {1, 2, 3}) swap_fragment_files(server);
+  EXPECT_FALSE(std::ranges::all_of(files_, [&](const auto& file) {
+    return is_readable(file.first);
+  })) << "the known issue is fixed: replace this test";
+}
+
 // Without a majority of the control group, servers 1 and 2 cannot finish their recovery.
 TEST_F(StripeFaultTest, RecoveringServersGetNoFragments) {
   start_cluster(6, {.replica_count = 3, .partition_count = 6});
