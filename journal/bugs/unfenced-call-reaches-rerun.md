@@ -26,6 +26,7 @@ A library job's directory rename also expires after 0.1 s instead of 2 s, and a 
 
 **Cost.** Counted, not measured: 9 bytes per mutation and step, a second log entry for a call that overlaps a truncation to zero, and a listing of the subtree for a directory rename that takes 3 s.
 Of two mounts whose `O_TRUNC` of one file has waited 3 s, the later can get `EIO` if the earlier has already written to it.
+Any truncation counts, also that of a heartbeat file below a renamed directory, and except for an `open` one by the same mount (`OwnTruncationFailsALinkThatHasWaited`).
 The servers' time stands still after one clock has been ahead. A call that has waited in its path walk can then fail for a truncation that preceded it (`KnownIssueStandingClockTest`).
 
 **What remains.** A call reaches the rerun if it waits under 3 s, waits in the kernel for a directory's lock or a stopped daemon, or begins after the truncation. A rerun that creates or resumes its file truncates nothing, so it is not noticed.

@@ -1,16 +1,15 @@
 #include "verify/blocked_calls.h"
 
-#include <algorithm>
 #include <variant>
 
 #include "verify/operation_traits.h"
 
 namespace tetherfs::verify {
 
-bool has_waited_through_truncation(const History& history, const Operation& operation,
-                                   const CheckOptions& options) {
+std::vector<ObjectId> list_truncated_files(const History& history, const Operation& operation,
+                                           const CheckOptions& options) {
   const Call& call = operation.call;
-  // The arguments of a rename do not show its file.
+  // The arguments of a rename do not show its file, so the model decides.
   const bool is_rename = std::holds_alternative<calls::Rename>(call);
   const bool is_guarded = is_rename || std::holds_alternative<calls::CreateLink>(call) ||
                           std::holds_alternative<calls::Write>(call) ||
@@ -20,16 +19,20 @@ bool has_waited_through_truncation(const History& history, const Operation& oper
       !options.get_elapsed_time ||
       options.get_elapsed_time(operation.invoked_at, operation.returned_at) <
           kMinBlockedChangeDuration) {
-    return false;
+    return {};
   }
-  return std::ranges::any_of(history, [&](const Operation& other) {
+  std::vector<ObjectId> files;
+  for (const Operation& other : history) {
     const auto* truncation = std::get_if<calls::SetAttributes>(&other.call);
-    return truncation != nullptr && truncation->changes.size == 0 &&
-           (is_rename || truncation->object == get_argument_ids(call).front()) &&
-           other.invoked_at < operation.returned_at &&
-           (other.result ? other.returned_at > operation.invoked_at
-                         : other.result.has_error(Error::kOutcomeUnknown));
-  });
+    if (truncation != nullptr && truncation->changes.size == 0 &&
+        (is_rename || truncation->object == get_argument_ids(call).front()) &&
+        other.invoked_at < operation.returned_at &&
+        (other.result ? other.returned_at > operation.invoked_at
+                      : other.result.has_error(Error::kOutcomeUnknown))) {
+      files.push_back(truncation->object);
+    }
+  }
+  return files;
 }
 
 }  // namespace tetherfs::verify

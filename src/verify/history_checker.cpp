@@ -180,10 +180,13 @@ History select_significant_operations(const History& history, const CheckOptions
     if (may_be_blocked_by_expired_attempt(history, operation, possible_grants)) continue;
     if (may_be_fenced(history, operation, possible_grants, options)) continue;
     if (may_be_revoked(history, operation, options)) continue;
-    if (has_waited_through_truncation(history, operation, options)) continue;
+    const std::vector<ObjectId> truncated_files = list_truncated_files(history, operation, options);
+    if (!truncated_files.empty() && !std::holds_alternative<calls::Rename>(operation.call))
+      continue;
     selected.push_back(operation);
     if (is_unknown) selected.back().result = Error::kOutcomeUnknown;
     selected.back().marked_files = list_marked_files(history, operation);
+    for (const ObjectId file : truncated_files) selected.back().marked_files.push_back(file);
   }
   std::ranges::sort(selected, {}, &Operation::invoked_at);
   return selected;

@@ -120,6 +120,16 @@ TEST_F(KnownIssueLateChangeTest, AppendThatBeginsJustBeforeTheTruncationFollowsI
   }
 }
 
+TEST_F(KnownIssueLateChangeTest, OwnTruncationFailsALinkThatHasWaited) {
+  constexpr std::uint64_t kOperationId = 1;
+  mount_->set_start_time(kOperationId, mount_.get_process().get_loop().get_monotonic_time());
+  simulation_.run_for(4s);
+  ASSERT_TRUE(run_task(mount_->set_attributes({}, file_.id, {.size = 0}, Via::kDescriptor)));
+  EXPECT_TRUE(
+      run_task(mount_->create_link({.operation_id = kOperationId}, file_.id, kRootId, "done"))
+          .has_error(Error::kWriterRevoked));
+}
+
 TEST_F(KnownIssueLateChangeTest, ClosedIdleDescriptorBlocksTheRenameOfItsDirectory) {
   truncate_during_outage();
   descriptor_.reset();
