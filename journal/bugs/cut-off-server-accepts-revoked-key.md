@@ -35,6 +35,7 @@ After 65 s, 4 of 20 locks of a healthy mount passed to another. Later, 16 of 40 
 A lone replica serves chunks and sealed trees for 40 s instead of without a bound, and not at all after a restart. `RestartedReplicaKeepsTheFilesThatItsStateDoesNotListYet` therefore reads with a server's key.
 
 **What remains.** The map and the status of a cut-off server, and the keys of admins and servers. That map is older than the revocation.
+`key revoke` does not wait for a cut-off server that was removed less than 40 s before, which an independent tester (a model) showed. The map has no time of a removal, and waiting for every removed server would delay each revocation.
 Lost servers that return after a forced recovery are a majority in their own map, and renew each other.
 
 **Tests.** `TrustLeaseTest`, `MinorityTrustLeaseTest`, `LastReplicaRefusesClientsAfterItsTrustLease`, `MissedRevocationTest`, `RevocationFailsIfTheSilentServersAreAMajorityOfAGroup` and `KnownIssueMissedRevocationTest`.

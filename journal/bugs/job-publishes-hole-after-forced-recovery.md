@@ -13,6 +13,10 @@ Comparing each writer's last content version with the file's would spare the wri
 
 **Cost.** Every descriptor that is open for writing in a recovered partition fails, even if no entry was lost. Its locks expire in the same way. The entry reads each file that has a registration.
 
-**What remains.** A file that had no registration at the end of the surviving log, and gets no write after the recovery, lacks its later bytes without a mark. That is the loss which `--accept-data-loss` accepts.
+**Second find.** Another independent tester (a model) paused the job, so that the surviving log had its fence and no registration. It made no write after the recovery, and published half of its file.
+After a recovery, the next `fsync` or `close` therefore checks the fence, and marks the file if that fails.
 
-**Tests.** `WriterRecoveryTest`.
+**What remains.** A file whose writer has closed it before learning of the recovery lacks its lost bytes without a mark, unless the surviving log ends during a registration. That is the loss which `--accept-data-loss` accepts.
+A mount of release 0.2.0 has no fence, so it can still write behind lost commits if it held no registration at the end of that log.
+
+**Tests.** `WriterRecoveryTest` and `RecoveredWriterTest`.

@@ -372,6 +372,11 @@ Task<Result<void>> FileWriter::write_through(const Call& call, std::uint64_t off
 Task<Result<void>> FileWriter::wait_for_blocks(runtime::MonotonicTime deadline,
                                                bool awaits_release) {
   const std::uint64_t block_number = buffer_.get_last_block_number();
+  // The recovery may have lost commits that followed the last registration in its log.
+  if (fence_.predates_recovery()) {
+    if (const auto status = co_await fence_.detect_revocation(deadline); !status) co_return status;
+    if (std::exchange(is_revoked_without_loss_, false)) record_refused_write(Error::kWriterRevoked);
+  }
   while (!buffer_.has_removed(block_number) || (awaits_release && is_release_requested_) ||
          (unreported_loss_ && !update_error_)) {
     if (unreported_loss_ && is_planted(PlantedBug::kLossReportedLate)) break;

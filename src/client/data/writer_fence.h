@@ -82,6 +82,11 @@ class WriterFence {
     return is_held() || state_ == State::kRevoked ? number_ : 0;
   }
   [[nodiscard]] bool is_held() const { return state_ == State::kHeld; }
+  // True if it is held, and has not been confirmed since the client learned of a forced recovery.
+  [[nodiscard]] bool predates_recovery() const {
+    return is_held() && !is_restoring_ &&
+           confirmation_.recovery_version != services_.session.get_recovery_version();
+  }
   // Returns the latest reply to an acquisition.
   [[nodiscard]] const FileChange& get_last_reply() const { return last_reply_; }
 
