@@ -10,7 +10,7 @@ Each was seen once or only read. Those that became fixes have a file of their ow
 | A paused leader stalls changes for 800 ms | Reproduced in 8 of 22 pauses 4 s apart; the others took 428 to 460 ms. With a new client for each pause, all 22 took 437 to 458 ms. A client that has found a server silent waits 800 ms for it during the next 10 s or so, to avoid retry storms under overload. Leases are not the cause |
 | Calls pinned to one server time out without a fault | Not reproduced: `bench identity-reuse` had no timeout in 269,027 pinned calls, in 60 s at a load average of about 90. The cause of the [earlier timeouts](bugs/summary-scale.md) is unknown |
 | A pause that is hidden from both clocks gives a stale read | Reproduced in virtual time (`KnownIssueLeaseTest.PauseThatIsHiddenFromBothClocksGivesAStaleRead`). No fix keeps leases: a host without messages and with stopped clocks is in the same state as one for which no time has passed. So either each read asks a server, as with `--leases off`, or a change waits for ever for a silent client |
-| A cut-off server accepts a revoked key | Reproduced (`KnownIssueServerTest.IsolatedServerAcceptsARevokedKey`). Without a message it cannot know of the revocation, so it would have to refuse every key, and with them `status` and `force-recovery`. It learns from any server that it reaches. While it reaches none, it serves only its map, its status and chunks |
+| A cut-off server accepts a revoked key | Reproduced, and [fixed for client keys](bugs/cut-off-server-accepts-revoked-key.md) |
 | A server's request to abort an attempt that its home partition has committed stops that partition's replicas | No longer, by reading: e35b3c22 removed the assertion. No release sends such a request |
 | A mutation that returned `kOutcomeUnknown` applies after a later read | True: a leader answers reads under its lease while an entry awaits its followers. That is linearizable, but the manual advised reading before calling again. It now advises calls without a timeout |
 | A process that is blocked in its exit loses its buffers when another process's lock expires | No. The entry predates [write origins](bugs/fence-decided-at-commit.md), which identify a writer when its write is accepted (`ExpiryKeepsTheWritesOfAnotherProcessThatIsBlockedInItsExit`) |
@@ -28,8 +28,8 @@ Independent testers (models) named these, and had no time for them. The fixes th
 - `sweep_chunks` deletes confirmed chunks. Try it with trashed and open, unlinked files, and during a second recovery.
 - Two truncations to zero that compete while their mounts reconnect unevenly. A fence's release on a full disk, and fences across a forced recovery.
 - A cut-off replica answers for sealed names without a leader. Try that with a revocation, a removal and a forced recovery.
-- Until the servers have emptied a removed sealed tree, `trash list` of a project omits earlier removals below it (seen twice). The repeat of a killed import once gave "name exists".
-- A repeated `fs seal` skips sealed files, so it may accept an outside hard link. Random partial recoveries left a `link_mismatch` and an `unsealed_entry`.
+- The repeat of a killed import once gave "name exists".
+- Random partial recoveries left a `link_mismatch` and an `unsealed_entry`.
 - A killed restore's late requests may change its rerun's tree. One unreadable file ends a whole restore.
 - A conversion after a first forced recovery may delete replicas that a better log lists. With 4+2, swapping three servers' disks to a backup and back left files unreadable twice.
 - `server.version` is not updated while a server recovers. A cut of 11 minutes may leave a running mount of 42d504e read-only.

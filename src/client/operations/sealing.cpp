@@ -1,6 +1,7 @@
 #include "client/operations/sealing.h"
 
 #include <algorithm>
+#include <chrono>
 #include <deque>
 #include <ranges>
 #include <utility>
@@ -13,12 +14,17 @@
 #include "client/operations/listings.h"
 #include "client/operations/queries.h"
 #include "protocol/conversions.h"
+#include "runtime/timer.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::client {
 namespace {
 
 constexpr std::size_t kMaxConcurrentObjects = 256;
+// The release of a fence follows the close in the background, and a dead holder counts as alive for
+// 10 s after its last poll, which lasts 3 s.
+constexpr std::chrono::seconds kFenceTimeout{15};
+constexpr std::chrono::milliseconds kFencePollInterval{50};
 
 Task<Result<void>> check_feature(Session& session, Call call) {
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
@@ -28,7 +34,8 @@ Task<Result<void>> check_feature(Session& session, Call call) {
 }
 
 // Sealing cannot be undone, so the whole tree is read and checked before the first mutation. Each
-// mutation then requires the change time that was read.
+// mutation then requires the change time that was read. The sealed parts are read too: an
+// interrupted run or a forced recovery may have left outside links or unsealed objects there.
 class TreeSealer {
  public:
   TreeSealer(Session& session, Context context, SealReport& report)
@@ -44,6 +51,7 @@ class TreeSealer {
       const auto status = co_await visit_level(levels.back(), &TreeSealer::inspect_object);
       if (!status) co_return status;
     }
+    if (!has_unsealed_object_) co_return {};
     for (const Level& level : levels) {
       const auto name = std::ranges::find_if(level, [this](const Name& candidate) {
         const auto count = link_counts_.find(candidate.object.id);
@@ -64,14 +72,13 @@ class TreeSealer {
     const Name* parent = nullptr;
     std::string bytes;
   };
-  using Level = std::vector<Name>;  // The unsealed objects at one depth.
+  using Level = std::vector<Name>;  // The objects at one depth.
   using Visitor = Task<Result<void>> (TreeSealer::*)(const Name&);
 
   [[nodiscard]] Call start_call() const { return session_.start_call(context_); }
 
   void add_name(const Attributes& object, const Name* parent, std::string bytes) {
-    // A foreign sealed object fails the inspection.
-    if (object.is_sealed && (parent == nullptr || is_owner(object))) return;
+    has_unsealed_object_ |= !object.is_sealed;
     if (object.type != ObjectType::kDirectory && object.link_count > 1) ++link_counts_[object.id];
     next_level_.push_back({object, parent, std::move(bytes)});
   }
@@ -102,10 +109,25 @@ class TreeSealer {
   }
 
   Task<Result<void>> inspect_object(const Name& name) {
-    if (!is_owner(name.object)) co_return Error::kNotPermitted;
+    // The seal of a directory needs the ownership of its entries.
+    const bool needs_owner =
+        !name.object.is_sealed || (name.parent != nullptr && !name.parent->object.is_sealed);
+    if (needs_owner && !is_owner(name.object)) co_return Error::kNotPermitted;
     if (name.object.type == ObjectType::kDirectory) co_return co_await add_entries(name);
-    if (name.object.type == ObjectType::kFile) co_return co_await check_writers(name.object.id);
-    co_return {};
+    if (name.object.type != ObjectType::kFile || name.object.is_sealed) co_return {};
+    // No client learns of a mapping before its first page fault, so any writable descriptor counts.
+    runtime::EventLoop& loop = session_.get_loop();
+    for (const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kFenceTimeout;;) {
+      const bool is_last_attempt = loop.get_monotonic_time() >= deadline;
+      const auto writers = co_await check_writers(name.object.id);
+      if (!writers) co_return writers.error();
+      if (!writers->has_live_fence()) {
+        checked_fence_indexes_[name.object.id] = writers->applied_index();
+        co_return {};
+      }
+      if (is_last_attempt) co_return Error::kWritesPending;
+      co_await runtime::sleep_for(loop, kFencePollInterval);
+    }
   }
 
   Task<Result<void>> add_entries(const Name& directory) {
@@ -127,7 +149,7 @@ class TreeSealer {
     }
   }
 
-  Task<Result<void>> check_writers(ObjectId file) {
+  Task<Result<proto::ListWritersReply>> check_writers(ObjectId file) {
     using Writer = proto::ListWritersReply::Writer;
     proto::Request request;
     request.mutable_list_writers()->set_first_file(to_underlying(file));
@@ -136,7 +158,7 @@ class TreeSealer {
                                                          start_call().deadline);
     if (!response) co_return response.error();
     const auto& files = response->list_writers().files();
-    if (files.empty() || files[0].writers().empty()) co_return {};
+    if (files.empty() || files[0].writers().empty()) co_return response->list_writers();
     const Writer::State state = files[0].writers(0).state();
     if (state == Writer::LOST) co_return Error::kWriteLost;
     co_return state == Writer::ABANDONED ? Error::kFileAbandoned : Error::kWritesPending;
@@ -144,11 +166,14 @@ class TreeSealer {
 
   Task<Result<void>> seal_object(const Name& name) {
     const Attributes& object = name.object;
+    if (object.is_sealed) co_return {};
     const bool has_other_links = object.type != ObjectType::kDirectory && object.link_count > 1;
     if (has_other_links && link_counts_.erase(object.id) == 0) co_return {};
     proto::Mutation mutation;
     mutation.mutable_seal()->set_object(to_underlying(object.id));
     mutation.mutable_seal()->set_expected_change_time(protocol::encode_time(object.change_time));
+    if (object.type == ObjectType::kFile)
+      mutation.mutable_seal()->set_checked_fence_index(checked_fence_indexes_.at(object.id));
     const Call call = start_call();
     const auto reply =
         co_await session_.send_mutation(call, get_partition(object.id), std::move(mutation));
@@ -161,6 +186,8 @@ class TreeSealer {
   const Context context_;
   SealReport& report_;
   Level next_level_;
+  bool has_unsealed_object_ = false;
+  absl::flat_hash_map<ObjectId, std::uint64_t> checked_fence_indexes_;
   absl::flat_hash_map<ObjectId, std::uint32_t> link_counts_;  // Within the tree.
 };
 

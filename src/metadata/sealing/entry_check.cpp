@@ -58,11 +58,24 @@ Task<Result<void>> check_entries(LeaderTerm& term, const proto::Mutation& mutati
   }
 }
 
+bool has_fence_after(const WriterTable& writers, const Object& file, LogIndex index) {
+  bool is_found = false;
+  writers.visit_fences(file, [&](std::uint64_t /*session*/, const auto& fence) {
+    is_found = fence.index() > index;
+    return !is_found;
+  });
+  return is_found;
+}
+
 }  // namespace
 
 Task<Result<void>> check_sealed_entries(LeaderTerm& term, proto::Mutation& mutation) {
   mutation.mutable_seal()->clear_entry_error();
   const auto object = term.state.objects.find(ObjectId{mutation.seal().object()});
+  if (const LogIndex index = mutation.seal().checked_fence_index();
+      object && index != 0 && has_fence_after(term.state.writers, *object, index)) {
+    mutation.mutable_seal()->set_entry_error(to_underlying(Error::kWritesPending));
+  }
   if (object && (!object->is_directory() || object->is_sealed)) co_return {};
   const Result<void> status = co_await check_entries(term, mutation);
   if (!status && !status.has_error(Error::kWouldBlock) && !status.has_error(Error::kNotPermitted) &&

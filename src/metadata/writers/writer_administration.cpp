@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "metadata/writers/buffer_reports.h"
+#include "metadata/writers/writer_updates.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::metadata {
@@ -61,6 +62,16 @@ void add_file(const WriterTable& writers, const SessionActivity& activity, const
   }
 }
 
+bool has_live_fence(const PartitionState& state, const SessionActivity& activity,
+                    const Object& file) {
+  bool is_found = false;
+  state.writers.visit_fences(file, [&](std::uint64_t session, const auto& fence) {
+    is_found = !activity.is_silent(session) && !predates_recovery(state, fence);
+    return !is_found;
+  });
+  return is_found;
+}
+
 }  // namespace
 
 Task<Result<proto::ListWritersReply>> list_writers(LeaderTerm& term, const WriterMonitor& monitor,
@@ -74,7 +85,11 @@ Task<Result<proto::ListWritersReply>> list_writers(LeaderTerm& term, const Write
     add_file(state.writers, monitor.get_activity(), file, reply);
   };
   if (request.is_single_file()) {
-    if (const auto file = state.objects.find(ObjectId{request.first_file()})) add_to_reply(*file);
+    if (const auto file = state.objects.find(ObjectId{request.first_file()})) {
+      add_to_reply(*file);
+      reply.set_has_live_fence(has_live_fence(state, monitor.get_activity(), *file));
+    }
+    reply.set_applied_index(term.get_applied_index());
     co_return reply;
   }
   if (!state.writers.is_index_complete()) co_return Error::kOverloaded;

@@ -1,5 +1,7 @@
 // The servers of the control group return to a backup, and a fourth server keeps its data.
+#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <ranges>
 #include <string>
 #include <tuple>
@@ -82,6 +84,31 @@ TEST_F(PartialRestoreTest, IntactPartitionKeepsARetentionThatTheControlGroupHasL
   EXPECT_FALSE(get_value(client->list_trash({"/"})).entries.empty());
   cluster_.expect_subcommand_success({"project", "set", "all", "--trash-days=0"});
   EXPECT_TRUE(wait_until([&] { return get_value(client->list_trash({"/"})).entries.empty(); }));
+}
+
+TEST_F(PartialRestoreTest, RepeatedSealRestoresALostSeal) {
+  std::vector<ObjectId> children;
+  for (const auto client = create_client(cluster_); const ObjectId top : directories_) {
+    for (std::uint32_t partition = 0; partition < kPartitionCount; ++partition) {
+      const DirectoryOptions options{.partition = partition};
+      children.push_back(
+          get_value(client->create_directory(top, std::to_string(partition), options)).id);
+    }
+  }
+  const auto seal_trees = [&] {
+    for (std::uint32_t partition = 0; partition < kPartitionCount; ++partition)
+      cluster_.expect_subcommand_success({"fs", "seal", "/" + std::to_string(partition)});
+  };
+  const auto is_sealed = [client = create_client(cluster_)](ObjectId id) {
+    return get_value(client->get_attributes(id)).is_sealed;
+  };
+  back_up_cluster();
+  seal_trees();
+  ASSERT_NO_FATAL_FAILURE(restore_backup());
+  ASSERT_TRUE(std::ranges::any_of(directories_, std::cref(is_sealed)));
+  ASSERT_FALSE(std::ranges::all_of(children, std::cref(is_sealed)));
+  seal_trees();
+  EXPECT_TRUE(std::ranges::all_of(children, std::cref(is_sealed)));
 }
 
 TEST_F(PartialRestoreTest, RecoveredControlGroupKeepsALaterTrashPurgePercent) {

@@ -57,6 +57,26 @@ TEST_F(SealTest, RegisteredWriterPreventsTheSealAndASealPreventsWriters) {
   }
 }
 
+TEST_F(SealTest, FenceThatFollowsTheCheckPreventsTheSeal) {
+  proto::Request listing = make_request(get_partition(file_));
+  listing.mutable_list_writers()->set_first_file(to_underlying(file_));
+  listing.mutable_list_writers()->set_is_single_file(true);
+  const proto::ListWritersReply reply = send(listing).value().list_writers();
+  ASSERT_FALSE(reply.has_live_fence());
+
+  proto::Request acquisition = make_write({});
+  proto::WriteRequest& write = *acquisition.mutable_mutation()->mutable_write();
+  write.clear_writer();
+  write.mutable_fence()->set_action(proto::WriterFence::ACQUIRE);
+  write.mutable_fence()->set_session(kSession);
+  write.mutable_fence()->set_number(1);
+  ASSERT_TRUE(send(acquisition));
+
+  proto::Request seal = make_seal(file_);
+  seal.mutable_mutation()->mutable_seal()->set_checked_fence_index(reply.applied_index());
+  EXPECT_TRUE(send(seal).has_error(Error::kWritesPending));
+}
+
 TEST_F(SealTest, LostWritePreventsTheSeal) {
   ASSERT_TRUE(send(make_write(make_update(Update::REGISTER))));
   ASSERT_TRUE(send(make_write(make_update(Update::REPORT_LOSS))));

@@ -8,6 +8,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/known_issues/known_issue.h"
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/kernel_handle.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/mount/support/reply_count.h"
@@ -38,6 +39,17 @@ class MountSealedTreeTest : public MountNameTest {
     return run_tetherfs(arguments);
   }
 
+  // The writable descriptors of a silent mount do not prevent a seal. A child process would block
+  // in closing them. Returns the number of sealed objects.
+  [[nodiscard]] std::uint64_t seal_without_mount_a() const {
+    const auto client = create_client(*cluster);
+    const ObjectId top = get_value(client->lookup_path("/top")).id;
+    const auto pause = pause_daemon(mount_a->get_pid());
+    SealReport report;
+    EXPECT_TRUE(client->seal_tree(top, &report));
+    return report.sealed_object_count;
+  }
+
   void seal_tree(const std::string& path) const {
     EXPECT_EQ(run_fs_command({"seal", path}).exit_status, 0);
   }
@@ -45,7 +57,7 @@ class MountSealedTreeTest : public MountNameTest {
 
 TEST_F(MountSealedTreeTest, ChangesFailAndReadsAndLocksWork) {
   const FileDescriptor earlier_descriptor = open_file(a / "top/inner/file", O_WRONLY);
-  ASSERT_EQ(run_fs_command({"seal", "/top"}).output, "3 objects sealed\n");
+  ASSERT_EQ(seal_without_mount_a(), 3);
   EXPECT_EQ(run_fs_command({"seal", "/top"}).output, "0 objects sealed\n");
   EXPECT_EQ(get_errno(write(earlier_descriptor.get(), "x", 1)), EROFS);
   EXPECT_EQ(try_open(a / "top/inner/file", O_RDWR), EROFS);
@@ -63,7 +75,7 @@ TEST_F(MountSealedTreeTest, ChangesFailAndReadsAndLocksWork) {
 
 TEST_F(MountSealedTreeTest, WritableDescriptorFromBeforeTheSealAffectsNoReader) {
   const FileDescriptor earlier_descriptor = open_file(a / "top/inner/file", O_RDWR);
-  ASSERT_EQ(run_fs_command({"seal", "/top"}).exit_status, 0);
+  ASSERT_EQ(seal_without_mount_a(), 3);
   const SharedMapping mapping(earlier_descriptor, 1);
   EXPECT_EQ(read_content(a / "top/inner/file"), "content");
   const FileDescriptor zeros = open_file("/dev/zero", O_RDONLY);
@@ -71,16 +83,13 @@ TEST_F(MountSealedTreeTest, WritableDescriptorFromBeforeTheSealAffectsNoReader) 
   EXPECT_EQ(read_content(a / "top/inner/file"), "content");
 }
 
-using KnownIssueSealedMappingTest = MountSealedTreeTest;
-
 // The daemon learns of a mapping only at its first page fault.
-TEST_F(KnownIssueSealedMappingTest, SealIgnoresAWritableMappingWithoutAPageFault) {
+TEST_F(MountSealedTreeTest, WritableMappingWithoutAPageFaultPreventsTheSeal) {
   const FileDescriptor descriptor = open_file(a / "top/inner/file", O_RDWR);
   const SharedMapping mapping(descriptor, 1);
-  const bool is_sealed = run_fs_command({"seal", "/top"}).exit_status == 0;
+  EXPECT_THAT(run_fs_command({"seal", "/top"}).error_output, HasSubstr("a client is writing"));
   const FileDescriptor zeros = open_file("/dev/zero", O_RDONLY);
-  expect_known_issue(is_sealed && get_errno(read(zeros.get(), mapping.get_address(), 1)) == EFAULT,
-                     "a seal succeeds beside a writable mapping, whose first store then faults");
+  EXPECT_EQ(read(zeros.get(), mapping.get_address(), 1), 1);
 }
 
 TEST_F(MountSealedTreeTest, WarmStatOnItsOwnMountSendsNoUpcall) {

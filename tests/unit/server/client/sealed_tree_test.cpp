@@ -3,7 +3,9 @@
 
 #include "base/limits.h"
 #include "client/cache/metadata_cache.h"
+#include "protocol/conversions.h"
 #include "runtime/task_scope.h"
+#include "unit/server/client/remote_client.h"
 #include "unit/server/client/tree_check.h"
 #include "unit/server/simulated_cluster.h"
 
@@ -33,6 +35,18 @@ class SealedTreeTest : public testing::Test {
   }
   Attributes get_attributes(ObjectId id) {
     return run(client_->get_attributes(context_, id, Via::kHandle)).value();
+  }
+  // Seals one object without the checks of the client, as a run that is then interrupted.
+  void send_seal(ObjectId id) {
+    const Timestamp change_time = get_attributes(id).change_time;
+    proto::Request request;
+    proto::Mutation& mutation = *request.mutable_mutation();
+    mutation.mutable_id()->set_client(to_underlying(id));
+    mutation.mutable_id()->set_sequence(1);
+    mutation.mutable_id()->set_first_send_time(protocol::encode_time(change_time));
+    mutation.mutable_seal()->set_object(to_underlying(id));
+    mutation.mutable_seal()->set_expected_change_time(protocol::encode_time(change_time));
+    ASSERT_TRUE(cluster_.call_leader(get_partition(id), request));
   }
   Result<void> seal_top() { return run(client_->seal_tree(context_, top_, &report_)); }
 
@@ -83,6 +97,28 @@ TEST_F(SealedTreeTest, LinkFromOutsideSealsNothing) {
   EXPECT_TRUE(seal_top().has_error(Error::kTooManyLinks));
   EXPECT_EQ(report_.failed_path, "/inner/file");
   EXPECT_FALSE(get_attributes(leaf).is_sealed);
+}
+
+TEST_F(SealedTreeTest, RepeatedSealRefusesASealedFileWithALinkFromOutside) {
+  send_seal(file_);
+  ASSERT_TRUE(run(client_->rename({}, inner_, "deep", kRootId, "deep", RenameMode::kReplace)));
+  EXPECT_TRUE(seal_top().has_error(Error::kTooManyLinks));
+  EXPECT_EQ(report_.failed_path, "/inner/file");
+  ASSERT_TRUE(run(client_->rename({}, kRootId, "deep", inner_, "deep", RenameMode::kReplace)));
+  ASSERT_TRUE(seal_top());
+  EXPECT_EQ(report_.sealed_object_count, 3);
+  EXPECT_TRUE(run(client_->seal_tree(context_, deep_, nullptr)));
+}
+
+TEST_F(SealedTreeTest, FileThatIsOpenForWritingIsSealedOnlyAfterItsClose) {
+  const RemoteClient mount(cluster_);
+  auto descriptor = mount->open_descriptor(
+      run(mount->prepare_writable_open(context_, get_attributes(file_), {})).value(),
+      {.is_writable = true});
+  EXPECT_TRUE(seal_top().has_error(Error::kWritesPending));
+  EXPECT_EQ(report_.sealed_object_count, 0);
+  descriptor.reset();
+  EXPECT_TRUE(seal_top());
 }
 
 TEST_F(SealedTreeTest, UnstoredWriteSealsNothing) {

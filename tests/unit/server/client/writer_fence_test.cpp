@@ -294,13 +294,13 @@ TEST_F(WriterFenceTest, SlowHolderDoesNotStarveATruncation) {
   EXPECT_LT(measure_rerun(), 30s);
 }
 
-TEST_F(WriterFenceTest, FenceOfASilentMountDelaysNoOpenRenameOrSeal) {
+TEST_F(WriterFenceTest, FenceOfASilentMountDelaysNoOpenOrRenameAndRefusesNoSeal) {
   disconnect_mount();
   const runtime::Duration start_time = simulation_.get_time();
   ASSERT_TRUE(run_task(other_->open_file(file_, std::nullopt)->append({}, "more")));
   ASSERT_TRUE(run_task(other_->rename({}, kRootId, "job", kRootId, "done", RenameMode::kReplace)));
-  ASSERT_TRUE(run_task(other_->seal_tree({}, directory_, nullptr)));
   EXPECT_LT(simulation_.get_time() - start_time, 10s);
+  EXPECT_TRUE(run_task(other_->seal_tree({}, directory_, nullptr)));
 }
 
 TEST_F(WriterFenceTest, FenceEndsWithTheLastDescriptor) {
