@@ -20,6 +20,9 @@ Each was seen once or only read. Those that became fixes have a file of their ow
 | A starved caller in another PID namespace restores an old size | Reproduced on a covered mount (`KnownIssueOldSizeTest`). The case after 2 s was not run: it needs a runnable thread that gets no processor for that long, which would starve other tests too |
 | A removal fails with an unknown outcome without a fault (`projects` 187040051 at 34beb6b2) | The call took 2 ms, and the idle client's estimate of server time was 4.2 s before the partition's horizon. That seed's session timeout is 2 s, and the simulator's clocks may drift by 5%, which probably explains it. With the real timeout the clocks would have to differ by an hour. The check is unchanged, so another seed can fail in this way |
 | pandas' partitioned `to_parquet` aborts its process after a quota error | Reproduced in 1 of 12 runs, after the exception's traceback. It is not specific to TetherFS: with pyarrow 25 and an fsspec file system in memory whose `close` raises after a delay, 20 of 20 runs aborted. pyarrow's threads probably still call Python while the interpreter exits |
+| `prepare_truncation` skips its check of the wait beside a held fence | True, and fixed (`TruncationByNameThatHasWaitedIsStaleBesideAHeldFence`) |
+| A fenced `chmod` resets `unbuffered_truncation_time_` | True by reading, and fixed (`WriteThatAnExpiredLockRefusesAfterAChangeOfTheModeBlocksPublication`) |
+| `fs put` and `fs import` have no fence from their creation to their first write | True for `fs put` by reading, whose creation now carries one. No test blocks it there. An import uses `Client::write`, which has a [condition](bugs/unfenced-call-reaches-rerun.md), and its repetition truncates nothing to zero |
 
 ## Not tried after the fixes of release 0.3.0
 
@@ -33,8 +36,6 @@ Independent testers (models) named these, and had no time for them. The fixes th
 - A killed restore's late requests may change its rerun's tree. One unreadable file ends a whole restore.
 - A conversion after a first forced recovery may delete replicas that a better log lists. With 4+2, swapping three servers' disks to a backup and back left files unreadable twice.
 - `server.version` is not updated while a server recovers. A cut of 11 minutes may leave a running mount of 42d504e read-only.
-- `prepare_truncation` skips its check of the wait whenever the mount holds any fence on the file. `fs put` and `fs import` may not count a blocked creation toward that wait.
 - A truncation does not drop the daemon's copies of a database's index pages.
-- A fenced `chmod` resets `unbuffered_truncation_time_`.
 - `/var/tmp` on a device-mapper or NBD disk that the mount backs is not recognized.
 - No mount fix ran with a daemon that is not root, and the autofs map ran with no automounter.
