@@ -26,6 +26,9 @@ knows it is reachable.
 
 None of these trades speed. Each gives up the promise that a majority serves, or needs a party that run B does not have.
 
+The third way was built on the [trust lease](bugs/cut-off-server-accepts-revoked-key.md): a server got its first lease only once every server, or one with a lease, had answered. All three servers were then killed, and two restarted, without any recovery.
+`fs ls` got no answer in 12 s, until the third server started. Without the change it answered. So the loss of one machine in a power failure stopped the cluster, and the change was not kept.
+
 Any contact ends run B: a server with the new map stops them, and a client that knows it ignores them.
 `KnownIssueForcedRecoveryTest` shows the case, and `ClientThatKnowsTheRecoveryIgnoresThem` its boundary.
 
