@@ -15,3 +15,6 @@ Ending that needs a lock on the subtree, or a history of every directory. Neithe
 **Tests.** `DownPartitionOutsideAChangingSubtreeDelaysNoRename`, `FileThatMovesDuringALaterAttemptIsFound`, and the expected failure `SubtreeThatNeverPausesWaitsForAnotherPartition`.
 
 **Cost.** A request that meets a change now reads its other directories. Not measured.
+
+**Follow-up.** An independent tester (a model) read a gap in the repetition. A directory whose later page had met an intent kept its version, so the walk skipped it if a reply then returned it unread.
+The walk now forgets the version of each directory that it reads again. The gap was not reproduced, and has no test.

@@ -13,3 +13,5 @@ because waiting would risk more. Keeping the old files beside the new stripes wo
 **Test.** `CodedClusterTest.CodingAfterAForcedRecoveryKeepsTheFilesThatAnotherLogLists` covers the conversion. Repacking and moves have no test of their own.
 
 **Cost.** Until that command, earlier chunks keep three copies, and earlier stripes their garbage and their code. `force-recovery` says so.
+
+**Follow-up.** An independent tester (a model) found that `configure` and `status` then announced a conversion that never began. Both now name the command that resumes it. The same test checks that.

@@ -25,4 +25,5 @@ pinned page stays unless another client has changed that very page. In an outage
 
 **Tests.** `IoUringReadIntoAMappingSurvivesAStatAfterARemoteAppend`, `IoUringReadIntoAMappingSurvivesAnOpenAfterARemoteAppend`, `OpenShowsTheChangedPagesBetweenUnchangedOnes`, and the expected failure `IoUringReadIntoAMappingIsLostAtALockAfterARemoteAppend`.
 
-**Cost.** Not measured. Such a call reads the mapped pages for up to 2 s, in place of their later faults.
+**Cost.** Each such call reads every page that has a baseline, for up to 2 s. An independent tester (a model) mapped 128 MiB, and appended a byte on another mount before each call. On a loaded machine, `fstat` then took 363 to 571 ms
+and `open` 910 to 1,272 ms, against at most 7 ms before. A limit on the compared bytes would bring the loss back for large mappings.

@@ -1,5 +1,6 @@
 #include "cli/coding_report.h"
 
+#include <algorithm>
 #include <cstdint>
 
 #include <fmt/format.h>
@@ -88,11 +89,18 @@ proto::CodingStatus sum_coding_status(const control::ClusterHealth& health) {
   return sum;
 }
 
-std::string describe_coding_policy(const proto::CodingPolicy& policy) {
+std::string describe_coding_policy(const proto::ClusterMap& map) {
+  const proto::CodingPolicy& policy = map.coding();
   if (policy.is_conversion_enabled()) {
-    return fmt::format("Chunks are converted to the erasure code {} after {} s.",
-                       protocol::format_code(policy.code()),
-                       protocol::get_encode_delay(policy).count());
+    const bool has_retained_data = std::ranges::any_of(map.chunk_groups(), [&](const auto& group) {
+      return group.recovery_term() > policy.collectable_recovery_term();
+    });
+    return fmt::format(
+        "Chunks are converted to the erasure code {} after {} s.{}",
+        protocol::format_code(policy.code()), protocol::get_encode_delay(policy).count(),
+        has_retained_data ? " Those from before a forced recovery wait until you declare it final "
+                            "with configure --fragment-collection on."
+                          : "");
   }
   return policy.has_code()
              ? fmt::format("New chunks stay replicated. Stripes keep the erasure code {}.",
@@ -160,7 +168,7 @@ void print_coding(const control::ClusterHealth& health) {
   const proto::StripeTotals& totals = sum.totals();
   fmt::print(
       "\n{}\n{} are replicated. {} are in {} stripes, which take {} and include {} of garbage.\n",
-      describe_coding_policy(health.map->coding()), format_size(count_replicated_bytes(health)),
+      describe_coding_policy(*health.map), format_size(count_replicated_bytes(health)),
       format_size(totals.live_bytes()), totals.stripe_count(), format_size(totals.fragment_bytes()),
       format_size(totals.data_bytes() - totals.live_bytes()));
   if (const auto count = count_stripes_of_other_codes(totals, health.map->coding().code());

@@ -13,8 +13,7 @@ namespace tetherfs::cli {
 // Returns the sums over the chunk groups that have a leader.
 [[nodiscard]] proto::CodingStatus sum_coding_status(const control::ClusterHealth& health);
 
-// Returns one sentence.
-[[nodiscard]] std::string describe_coding_policy(const proto::CodingPolicy& policy);
+[[nodiscard]] std::string describe_coding_policy(const proto::ClusterMap& map);
 [[nodiscard]] std::vector<std::string> describe_coding_problems(
     const control::ClusterHealth& health);
 

@@ -94,7 +94,7 @@ void change_coding_policy(const client::ClientConfig& config, const ConfigureArg
   if (!request.has_coding()) return;
   const proto::ClusterMap map =
       change_membership(config, request, "configure erasure coding", kMaxTimeoutSeconds);
-  fmt::print("{}\n", describe_coding_policy(map.coding()));
+  fmt::print("{}\n", describe_coding_policy(map));
   if (request.coding().resumes_fragment_collection())
     fmt::print("Unlisted fragments are being deleted.\n");
 }

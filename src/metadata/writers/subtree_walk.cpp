@@ -71,8 +71,11 @@ class SubtreeWalk {
  private:
   // Also reads those of their descendants that have no version yet.
   Task<Result<void>> read_directories(std::size_t max_request_count) {
-    for (const std::uint64_t directory : std::exchange(unread_directories_, {}))
+    for (const std::uint64_t directory : std::exchange(unread_directories_, {})) {
+      // A reply may return the directory unread, and send_request skips those with a version.
+      versions_.erase(directory);
       reads_.select_request(directory).add_directories()->set_directory(directory);
+    }
     while (reads_.get_request_count() > 0) {
       read_count_ += reads_.get_request_count();
       if (read_count_ > max_request_count) co_return Error::kOverloaded;

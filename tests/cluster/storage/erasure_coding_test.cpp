@@ -198,8 +198,11 @@ TEST_F(CodedClusterTest, CodingAfterAForcedRecoveryKeepsTheFilesThatAnotherLogLi
   ASSERT_TRUE(restore_backup()) << get_status(*cluster_)["problems"];
   expect_intact_files();
 
-  configure("--erasure-code=2+2");
+  EXPECT_THAT(run_admin_command(*cluster_, {"configure", "--erasure-code=2+2"}).output,
+              testing::HasSubstr("--fragment-collection on"));
   configure("--fragment-collection=on");
+  EXPECT_THAT(run_admin_command(*cluster_, {"status"}).output,
+              testing::Not(testing::HasSubstr("wait until you declare")));
   EXPECT_TRUE(wait_for_only_listed_files());
   expect_intact_files();
 }
