@@ -16,3 +16,5 @@ of its own file, and not that of the replacement. If two open inputs of one path
 **Tests.** `test_duckdb_reads_the_size_of_its_open_output`, `test_duckdb_reads_the_size_of_its_replaced_input`, `test_duckdb_reads_the_size_of_the_published_file`.
 
 **Cost.** A walk of the native stack for each `open` and `size` of a URL. Not measured.
+
+**Open.** An independent tester (a model) found that an idle, unfinished cursor of the earlier file makes the size ambiguous for every later query. Preferring one input would be a guess that can cut a read short, so the error now names the remedy.

@@ -34,3 +34,6 @@ An `unlink` or a creation has no condition. In another PID namespace only the lo
 The late directory rename of a library client that has opened no `File` still publishes it (`KnownIssueLateDirectoryRenameTest`).
 
 **Tests.** `TruncationGuardTest`, `BlockedNameCallTest`, `RelativeOpenDoesNotEmptyThePublishedRerun`, `LateDirectoryRenameTest`. The history checker permits the error only beside such a truncation (`verify/blocked_calls.h`).
+
+An independent tester (a model) found two more limits in another PID namespace. A `rename` or `link` is not protected by the wait of its own file's lookup, because its upcall names the directories.
+And the wait of a slow `stat` passes to any unidentified change of that file within 3 s, which then gives a false `EIO`.

@@ -92,7 +92,8 @@ class DuckdbFiles:
                     sizes.add(file.size)
         if len(sizes) > 1:
             raise OSError(errno.ESTALE, "DuckDB has opened the file before and after it was "
-                          "replaced, so its size is ambiguous; repeat the query", path)
+                          "replaced, so its size is ambiguous; close the cursors that read the "
+                          "earlier file, and repeat the query", path)
         if sizes:
             return sizes.pop()
         output = self._outputs.get(path)
