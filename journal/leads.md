@@ -34,8 +34,7 @@ Independent testers (models) named these, and had no time for them. The fixes th
 - The repeat of a killed import once gave "name exists".
 - Random partial recoveries left a `link_mismatch` and an `unsealed_entry`.
 - A killed restore's late requests may change its rerun's tree. One unreadable file ends a whole restore.
-- A conversion after a first forced recovery may delete replicas that a better log lists. With 4+2, swapping three servers' disks to a backup and back left files unreadable twice.
-- `server.version` is not updated while a server recovers. A cut of 11 minutes may leave a running mount of 42d504e read-only.
+- A cut of 11 minutes may leave a running mount of 42d504e read-only.
 - A truncation does not drop the daemon's copies of a database's index pages.
 - `/var/tmp` on a device-mapper or NBD disk that the mount backs is not recognized.
 - No mount fix ran with a daemon that is not root, and the autofs map ran with no automounter.

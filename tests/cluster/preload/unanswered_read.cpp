@@ -1,12 +1,15 @@
-// For LD_PRELOAD: the daemon never sees a FUSE_READ beyond offset 0, so its pages stay locked.
+// For LD_PRELOAD: the daemon never sees a FUSE_READ at offset 512 KiB, so its pages stay locked.
 #include <linux/fuse.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <cstring>
 
 namespace {
+
+constexpr std::uint64_t kOffset = std::uint64_t{512} << 10;
 
 struct ReadUpcall {
   fuse_in_header header;
@@ -21,7 +24,7 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
   ReadUpcall upcall{};
   std::memcpy(&upcall, buffer, sizeof upcall);
   if (upcall.header.len != sizeof upcall || upcall.header.opcode != FUSE_READ ||
-      upcall.arguments.offset == 0) {
+      upcall.arguments.offset != kOffset) {
     return result;
   }
   errno = EAGAIN;
