@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/limits.h"
 #include "client/data/buffered_file.h"
 #include "client/data/content_reader.h"
 #include "client/data/file_table.h"
@@ -179,6 +180,8 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<Attributes>> write(Context context, ObjectId file,
                                  std::optional<std::uint64_t> offset, std::string data,
                                  Via via) override {
+    // The truncation guard waits for servers before client::write checks this.
+    if (data.size() > kMaxAtomicWriteBytes) co_return Error::kFileTooLarge;
     const Call call = start_call(context);
     WriteTarget target{.file = file,
                        .via = via,

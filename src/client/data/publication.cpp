@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/limits.h"
 #include "client/data/output_fences.h"
 #include "client/data/truncated_files.h"
 #include "client/data/truncation_guard.h"
@@ -120,6 +121,9 @@ Task<Result<void>> send_rename(Session& session, FileTable& files, const Call& c
 
 Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call call,
                                      EntryOperand source, EntryOperand target, RenameMode mode) {
+  // The steps before the rename's own check wait for servers.
+  if (std::max(source.name.size(), target.name.size()) > kMaxNameBytes)
+    co_return Error::kNameTooLong;
   const runtime::MonotonicTime start_time = files.get_start_time(call);
   LostWrites& lost_writes = files.get_lost_writes();
   if ((files.has_running_writer() || !lost_writes.is_empty()) &&
