@@ -21,3 +21,8 @@ Two reviewers (models) listed commits that had weakened a test. Each was tried a
 
 `DaemonThatIsKilledDuringAnEvictionExitsAndReleasesItsCallers` failed in 2 of 6 runs on Linux 6.1. Its `SEEK_DATA` had stopped evicting pages, so it passed only if it saw any thread of the daemon in a brief uninterruptible sleep.
 It now withholds a `READ` from the daemon, opens the file after a remote write, and requires a thread that waits for a page.
+
+## Rules for calls that have waited
+
+Independent testers (models) judged these weaker than before. The simulator's mount checker excuses `kWriterRevoked` from a slow call beside any truncation in its scenario, even of another file or to a nonzero size.
+`MountRevokedKeyWriteTest` no longer runs in another PID namespace, where its `write` cannot be killed. `RestartedReplicaKeepsTheFilesThatItsStateDoesNotListYet` reads with a server's key, because a client's is now refused there.
