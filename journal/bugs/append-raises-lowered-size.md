@@ -22,4 +22,7 @@ Either the 50 polls end, or `has_cached_reads` takes a reader that sleeps on the
 
 **Test.** That test, unchanged. It passed 80 of 80 runs, while the build without the fix passed 6 of 20 beside it.
 
+`AppendBeyondEndTest` scripts the race on the kernel model, and detects the planted bug `append-beyond-end-skips-readers` in its third round. It replaces a search of the `resizes` workload,
+which found nothing in 4,000 seeds once readers had size watches. The probable reason is that a running daemon now lowers the size before a remote truncation returns.
+
 **Cost.** After a remote truncation, a loop of appends beside a cached reader made 1,299 to 1,437 writes in 8 s instead of 1,687 to 1,728 (three runs).

@@ -116,10 +116,9 @@ if(TETHERFS_PLANTED_BUGS)
                         --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
-  # A search ends at its first violation. About one seed in 750 detects the rarest of these.
+  # A search ends at its first violation. Some of these need hundreds of seeds.
   foreach(bug no-unobservable-reader-wait opener-is-no-reader referenced-page-stays
-              append-beyond-end-skips-readers cached-write-keeps-stale-pages
-              lowering-overlaps-cached-write)
+              cached-write-keeps-stale-pages lowering-overlaps-cached-write)
     add_simulation_test(resizes_detect_${bug} tetherfs_simulator --workload resizes
                         --planted-bug ${bug} --seeds 4000 --expect-violations 1)
     set_tests_properties(simulation.resizes_detect_${bug} PROPERTIES LABELS planted)

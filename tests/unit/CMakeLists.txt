@@ -40,7 +40,7 @@ add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                server/simulated_cluster.cpp server/client/page_writer_test.cpp
                metadata/exclusive_writer_test.cpp server/client/unstored_writes_test.cpp
                server/client/trash_test.cpp metadata/lease_fixture.cpp vfs/cached_read_race_test.cpp
-               vfs/size_lease_race_test.cpp)
+               vfs/size_lease_race_test.cpp vfs/append_beyond_end_test.cpp)
 reduce_test_compile_time(writer_detection_test)
 target_link_libraries(writer_detection_test PRIVATE tetherfs_server tetherfs_verify
                       tetherfs_simulated_mount GTest::gmock)
@@ -77,6 +77,8 @@ if(TETHERFS_PLANTED_BUGS)
   add_writer_detection_test(truncation-without-size-lease LocalTruncationHidesNoReturnedAppend)
   add_writer_detection_test(read-ignores-announced-write
                             ReaderThatSleepsOnTheLockedPageOfAnExtensionGetsNoPadding)
+  add_writer_detection_test(append-beyond-end-skips-readers
+                            PreemptedReaderGetsNoPaddingAfterARemoteTruncation)
   add_writer_detection_test(release-with-cached-pages
                             RegistrationLastsFromTheFirstFillToTheLastDescriptor)
 endif()

@@ -35,7 +35,7 @@ class ModelMountTest : public testing::Test {
 
   static Application create_thread(Host& host) {
     std::optional<Application> thread;
-    host.start_thread([&](Application application) {
+    host.start_thread([&](const Application& application) {
       thread.emplace(application);
       return thread->sleep_for(Duration{});
     });
