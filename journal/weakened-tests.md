@@ -20,7 +20,7 @@ Two reviewers (models) listed commits that had weakened a test. Each was tried a
 ## An eviction that no longer happened
 
 `DaemonThatIsKilledDuringAnEvictionExitsAndReleasesItsCallers` failed in 2 of 6 runs on Linux 6.1. Its `SEEK_DATA` had stopped evicting pages, so it passed only if it saw any thread of the daemon in a brief uninterruptible sleep.
-It now withholds a `READ` from the daemon, opens the file after a remote write, and requires a thread that waits for a page.
+It now withholds a `READ` from the daemon, opens the file after a remote write, and requires a thread that waits for a page. An independent tester (a model) judged that stricter.
 
 ## Rules for calls that have waited
 

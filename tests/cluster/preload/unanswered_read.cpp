@@ -10,6 +10,9 @@
 namespace {
 
 constexpr std::uint64_t kOffset = std::uint64_t{512} << 10;
+// FUSE_UNIQUE_RESEND. The reaper inherits this library, and must get the READ that it requests
+// again.
+constexpr std::uint64_t kResendFlag = std::uint64_t{1} << 63;
 
 struct ReadUpcall {
   fuse_in_header header;
@@ -24,7 +27,7 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
   ReadUpcall upcall{};
   std::memcpy(&upcall, buffer, sizeof upcall);
   if (upcall.header.len != sizeof upcall || upcall.header.opcode != FUSE_READ ||
-      upcall.arguments.offset != kOffset) {
+      upcall.arguments.offset != kOffset || (upcall.header.unique & kResendFlag) != 0) {
     return result;
   }
   errno = EAGAIN;
