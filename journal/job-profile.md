@@ -64,6 +64,18 @@ The simulator did not reproduce it. 500 library clients on 10 servers, with 0.8 
 With that cost at every server they did collapse, but there the whole cluster is saturated, and the real one was half idle. Extending lapsed leases through relays made calls time out in that variant, so it was not kept.
 The mount's own checks of a path, which the model lacks, may be part of the cause.
 
+## After the size watches of readers
+
+Commit 3179a259 ran the same job three times on other machines of the same kind. No call failed, every file was right, no connection was refused, and `fsck` found the tree consistent.
+
+| Run | Directories, s | Publish, hosts done: half; 90%; last, s | Rename: p50; p99; longest, ms | Verify: half; 90%; last, s | Open and read: p50; p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 3.2 | 18.3; 19.8; 26.8 | 36; 143; 572 | 4.0; 4.8; 8.2 | 20; 131 |
+| 2 | 4.1 | 43.3; 44.6; 48.6 | 33; 5,930; 16,800 | 4.3; 5.9; 7.1 | 16; 809 |
+| 3 | 2.1 | 21.9; 22.6; 24.2 | 33; 809; 4,570 | 7.8; 8.7; 10.8 | 12; 2,100 |
+
+The medians of the calls are as before. Run 2 had the signs of the collapse, and run 3 of a short one: three partitions had over 99% of the slow-call lines. With different machines, these runs do not separate the two commits.
+
 ## What stands in the way
 
 1. **Coordination:** the collapse. To try: let a miss wait for its lapsed lease instead of asking the leader, and do not move a leadership for a slowness that follows it.
