@@ -17,4 +17,15 @@ of its own file, and not that of the replacement. If two open inputs of one path
 
 **Cost.** A walk of the native stack for each `open` and `size` of a URL. Not measured.
 
-**Open.** An independent tester (a model) found that an idle, unfinished cursor of the earlier file makes the size ambiguous for every later query. Preferring one input would be a guess that can cut a read short, so the error now names the remedy.
+## An unfinished cursor makes the size ambiguous
+
+**Open.** An independent tester (a model) found that an idle, unfinished cursor of the earlier file makes `size` raise `ESTALE` for every later query. The error names the remedy.
+
+DuckDB passes only the path to `size`. A trace of DuckDB 1.5.1's calls for a Parquet file, with three threads, ruled out these remedies:
+
+| Remedy | Why it is a guess |
+| --- | --- |
+| Answer for the input that the calling thread used last | DuckDB asks for the size before each read, and a thread alternates between inputs without another call |
+| Answer for the newest input, and fail the reads of earlier ones | One query opens the path again for each thread. If the file is replaced in between, the query would apply the old footer to the new file. The error now stops that query |
+
+Test, expected to fail: `test_known_issue_idle_duckdb_input_leaves_a_new_query_its_size`.

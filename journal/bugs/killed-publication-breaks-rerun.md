@@ -7,7 +7,7 @@ Found by an independent tester (a model).
 **Cause.** A publication had a random name from its start. After a kill, nothing removed that name, and its file was marked as incomplete.
 
 **Fix.** A publication writes an [unnamed file](../unnamed-files.md), and links it under the temporary name just before the rename. That file is complete, and fsspec's listings omit its name.
-Below feature version 5 the file is named from its start, as before.
+Below feature version 6 the file is [named from its start](publication-on-earlier-servers-changes-project.md), as before.
 
 | Case | Behavior |
 | --- | --- |

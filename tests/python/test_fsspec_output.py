@@ -187,6 +187,26 @@ def test_duckdb_reads_the_size_of_its_replaced_input(file_system, old_file, call
         assert call_from_duckdb(file_system.size, url) == 1
 
 
+class AmbiguousSizeError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=AmbiguousSizeError,
+                   reason="DuckDB names an input only by its path")
+def test_known_issue_idle_duckdb_input_leaves_a_new_query_its_size(file_system, old_file,
+                                                                   call_from_duckdb):
+    url = f"tetherfs://{old_file}"
+    with call_from_duckdb(file_system.open, url, "rb"):
+        file_system.pipe_file(url, b"x")
+        with call_from_duckdb(file_system.open, url, "rb"):
+            try:
+                assert call_from_duckdb(file_system.size, url) == 1
+            except OSError as error:
+                if "ambiguous" in str(error):
+                    raise AmbiguousSizeError from error
+                raise
+
+
 @pytest.mark.parametrize("name", ["file", "new"])
 def test_duckdb_reads_the_size_of_its_open_output(file_system, directory, old_file, name,
                                                   call_from_duckdb):
@@ -214,21 +234,23 @@ def test_cleanup_of_duckdb_keeps_the_old_file(file_system, client, directory, ol
     assert read_directory(client, directory) == {"file": b"old"}
 
 
-@pytest.fixture
-def full_directory(cluster, client, directory):
-    def is_quota_enforced():
+def wait_for_quota(client, directory):
+    """Returns once a file of 100,000 bytes exceeds the quota of `directory`."""
+    while True:
         try:
             write_file(client, f"{directory}/probe", bytes(100_000))
         except OSError as error:
-            return error.errno == errno.EDQUOT
+            if error.errno == errno.EDQUOT:
+                return
         finally:
             client.unlink(f"{directory}/probe")
-        return False
 
+
+@pytest.fixture
+def full_directory(cluster, client, directory):
     project_name = cluster.create_project(directory).name
     cluster.run_admin_command("quota", "set", "--project", project_name, "--bytes", "1000")
-    while not is_quota_enforced():
-        pass
+    wait_for_quota(client, directory)
     return directory
 
 

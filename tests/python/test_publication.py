@@ -1,11 +1,14 @@
 import concurrent.futures
 import gzip
 import signal
+import socket
 
 import pytest
 
 import tetherfs
+from conftest import Cluster
 from test_client import read_file, write_file
+from test_fsspec_output import wait_for_quota
 
 
 def test_file_appears_at_the_commit(client, other_client, directory):
@@ -56,6 +59,43 @@ def test_publication_follows_its_moved_directory(client, other_client, directory
         file.write(b"data")
         other_client.rename(directory, f"{directory}-moved")
     assert read_file(other_client, f"{directory}-moved/output") == b"data"
+
+
+@pytest.fixture(params=[5, 6])
+def pinned_cluster(request, tmp_path):
+    """One server, whose highest feature version is the parameter."""
+    cluster = Cluster(tmp_path / "cluster")
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        cluster.run_command("cluster", "format", cluster.directory, "--cores=1", "--partitions=2",
+                            f"--address=127.0.0.1:{reservation.getsockname()[1]}")
+        config = cluster.directory / "server-1" / "server.toml"
+        config.write_text(f"feature_version = {request.param}\n{config.read_text()}")
+        try:
+            cluster.run_command("cluster", "start", cluster.directory)
+            yield cluster
+        finally:
+            cluster.run_command("cluster", "stop", cluster.directory)
+
+
+def test_publication_follows_its_directory_into_a_quota(pinned_cluster):
+    cluster = pinned_cluster
+    with tetherfs.Client(cluster.config) as client:
+        client.mkdir("/directory")
+        with client.publish("/directory/output") as file:
+            file.write(b"data")
+            project_name = cluster.create_project("/directory").name
+            cluster.run_admin_command("quota", "set", "--project", project_name, "--bytes", "1000")
+            wait_for_quota(client, "/directory")
+        assert read_file(client, "/directory/output") == b"data"
+
+
+def test_first_call_of_a_client_publishes_an_unnamed_file(client, other_client):
+    names = set(other_client.listdir("/"))
+    publication = client.publish("/output")
+    assert set(other_client.listdir("/")) == names
+    publication.discard()
 
 
 def test_reader_sees_whole_versions_through_a_server_kill(cluster, other_client, directory):
