@@ -45,7 +45,8 @@ bool ApplicationWorkload::is_permitted_expiry(Error error, const ContactProbe& p
   // The client's clock measures the gap, and a server's clock the lease.
   const double drift = configuration_.max_clock_drift;
   if (error == Error::kLockLost)
-    return probe.get_max_gap() * (1 + drift) >= configuration_.get_lock_lease() * (1 - drift);
+    return probe.get_max_renewal_gap() * (1 + drift) >=
+           configuration_.get_lock_lease() * (1 - drift);
   if (error == Error::kWriterRevoked) return probe.get_max_gap() >= kMinRevocationSilence;
   if (error == Error::kStale) return probe.get_max_gap() >= configuration_.get_orphan_grace();
   return error == Error::kOutcomeUnknown &&
@@ -58,12 +59,20 @@ void ApplicationWorkload::record_server_clock_offset(Duration offset) {
   max_clock_offset_ = std::max(max_clock_offset_, offset);
 }
 
+void ApplicationWorkload::record_renewal_delay(const Client& client, Duration delay) {
+  const auto entry = contact_probes_.find(&client);
+  if (entry == contact_probes_.end()) return;
+  if (const auto probe = entry->second.lock()) probe->record_renewal_delay(delay);
+}
+
 // The concurrent scenarios of a client share its lock lease and open files, and so their expiry.
 std::shared_ptr<ContactProbe> ApplicationWorkload::share_contact_probe(Session session) {
   std::weak_ptr<ContactProbe>& entry = contact_probes_[&session.client];
   std::shared_ptr<ContactProbe> probe = entry.lock();
-  if (!probe)
-    entry = probe = std::make_shared<ContactProbe>(session, counter_file_.id, kProbeInterval);
+  if (!probe) {
+    entry = probe = std::make_shared<ContactProbe>(session, counter_file_.id, kProbeInterval,
+                                                   configuration_.get_lock_lease());
+  }
   return probe;
 }
 

@@ -48,6 +48,8 @@ class ApplicationWorkload {
   [[nodiscard]] bool is_lock_holder(const Client& client) const { return lock_holder_ == &client; }
 
   void record_server_clock_offset(Duration offset);
+  // The network delays a renewal of the lock lease of `client`, or its response, by `delay`.
+  void record_renewal_delay(const Client& client, Duration delay);
   // From now on an error is a violation.
   void require_success() { is_success_required_ = true; }
   // Throws SeedFailure if a scenario has found a violation.

@@ -4,6 +4,7 @@
 
 #include "runtime/task_scope.h"
 #include "runtime/timer.h"
+#include "simulation/contact_history.h"
 #include "simulation/workload.h"
 
 namespace tetherfs::simulation {
@@ -13,16 +14,21 @@ namespace tetherfs::simulation {
 class ContactProbe {
  public:
   // `file` is in that partition.
-  ContactProbe(Session session, ObjectId file, Duration interval) : session_(session) {
+  ContactProbe(Session session, ObjectId file, Duration interval, Duration lock_lease)
+      : session_(session), history_(start_time_, lock_lease) {
     scope_.spawn(send_queries(file, interval));
   }
 
   // For a reply that was delayed while the queries were answered.
   void record_gap(Duration gap) { max_gap_ = std::max(max_gap_, gap); }
+  void record_renewal_delay(Duration delay) { history_.record_renewal_delay(get_time(), delay); }
 
   [[nodiscard]] Duration get_age() const { return get_time() - start_time_; }
   [[nodiscard]] Duration get_max_gap() const {
     return std::max(max_gap_, get_time() - contact_time_);
+  }
+  [[nodiscard]] Duration get_max_renewal_gap() const {
+    return std::max(get_max_gap(), history_.get_max_renewal_gap(get_time()));
   }
 
  private:
@@ -38,6 +44,7 @@ class ContactProbe {
       if (!co_await session_.client.test_lock(context, file, {}, {LockMode::kShared})) continue;
       max_gap_ = get_max_gap();
       contact_time_ = send_time;
+      history_.record_answered_query(send_time, get_time());
     }
   }
 
@@ -45,6 +52,7 @@ class ContactProbe {
   runtime::MonotonicTime start_time_ = get_time();
   runtime::MonotonicTime contact_time_ = start_time_;  // When the last answered query was sent.
   Duration max_gap_{};
+  ContactHistory history_;
   runtime::TaskScope scope_;
 };
 

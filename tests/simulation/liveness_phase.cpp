@@ -1,10 +1,13 @@
 #include "simulation/liveness_phase.h"
 
+#include <algorithm>
+#include <optional>
 #include <ranges>
 #include <set>
 #include <span>
 #include <tuple>
 #include <utility>
+#include <variant>
 
 #include <spdlog/spdlog.h>
 
@@ -24,9 +27,20 @@ constexpr Duration kStepTimeout = 30s;
 constexpr Duration kPollInterval = 200ms;
 // Below the servers' request timeout, so that a deadlock that the timeout breaks is detected.
 constexpr Duration kMaxStall = 1400ms;
+// docs/writers.md: a truncation waits this long for the fence of a killed process.
+constexpr Duration kMaxFenceRevocationDelay = 15s;
 // Covers the longest delay of a reordered frame.
 constexpr Duration kSettleTime = 3s;
 constexpr std::uint32_t kOrphanBytes = kMaxInlineBytes + 1;
+
+// Returns the file if `operation` is a call of a File that acquires a fence.
+std::optional<ObjectId> get_fenced_file(const verify::Operation& operation) {
+  if (const auto* call = std::get_if<verify::calls::Append>(&operation.call)) return call->object;
+  if (const auto* call = std::get_if<verify::calls::PunchHole>(&operation.call))
+    return call->object;
+  if (const auto* call = std::get_if<verify::calls::Extend>(&operation.call)) return call->object;
+  return std::nullopt;
+}
 
 class LivenessPhase {
  public:
@@ -165,17 +179,42 @@ class LivenessPhase {
     verify::EventIndex last_return = 0;
     Duration progress_time = simulation_.get_time();
     const bool is_idle = poll_until([&] {
-      for (const verify::Operation& operation : testbed_.recorder.get_history()) {
+      const verify::History history = testbed_.recorder.get_history();
+      for (const verify::Operation& operation : history) {
         if (operation.returned_at == verify::kNeverReturned || operation.returned_at <= last_return)
           continue;
         last_return = operation.returned_at;
         progress_time = simulation_.get_time();
       }
-      if (simulation_.get_time() - progress_time >= kMaxStall)
+      const Duration stall = simulation_.get_time() - progress_time;
+      if (stall >= kMaxFenceRevocationDelay ||
+          (stall >= kMaxStall && !is_waiting_for_killed_fence_holder(history))) {
         fail_step("any new operation returns");
+      }
       return testbed_.are_clients_idle();
     });
     if (!is_idle) fail_step("the new operations finish");
+  }
+
+  [[nodiscard]] bool is_killed(const verify::Operation& operation) const {
+    return std::ranges::any_of(testbed_.clients, [&](const ClientNode& client) {
+      return client.is_killed_run(operation.client);
+    });
+  }
+
+  // Returns whether a running call truncates a file to zero that a killed client has changed
+  // through a File. No delay before that call ends the fence: only the call itself revokes it.
+  [[nodiscard]] bool is_waiting_for_killed_fence_holder(const verify::History& history) const {
+    return std::ranges::any_of(history, [&](const verify::Operation& truncation) {
+      const auto* call = std::get_if<verify::calls::SetAttributes>(&truncation.call);
+      if (call == nullptr || call->changes.size != 0 ||
+          truncation.returned_at != verify::kNeverReturned || is_killed(truncation)) {
+        return false;
+      }
+      return std::ranges::any_of(history, [&](const verify::Operation& change) {
+        return get_fenced_file(change) == call->object && is_killed(change);
+      });
+    });
   }
 
   void run_new_applications() {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "rpc/envelope.h"
 #include "simulation/application_workload.h"
 #include "simulation/cluster.h"
 #include "simulation/fault_injector.h"
@@ -22,6 +23,27 @@ struct Testbed {
         configuration(std::move(seed_configuration)) {
     for (std::uint32_t index = 0; index < configuration.workload.client_count; ++index) {
       clients.emplace_back(simulation, configuration, workload, recorder, index);
+    }
+    simulation.get_network().set_frame_fault_handler(
+        [this](const FrameFault& fault) { record_renewal_delay(fault); });
+  }
+  ~Testbed() { simulation.get_network().set_frame_fault_handler(nullptr); }
+
+  // A renewal between two servers is forwarded, and counts for every client.
+  void record_renewal_delay(const FrameFault& fault) {
+    proto::Envelope envelope;
+    if (rpc::find_peer_batch(fault.frame) || !rpc::parse_envelope(fault.frame, envelope) ||
+        (!envelope.request().has_renew_lease() && !envelope.response().has_renew_lease())) {
+      return;
+    }
+    const auto is_endpoint = [&](ClientNode& client) {
+      const std::string& address = client.get_process().get_address();
+      return address == fault.source || address == fault.target;
+    };
+    const bool is_forwarded = std::ranges::none_of(clients, is_endpoint);
+    for (ClientNode& client : clients) {
+      if (is_forwarded || is_endpoint(client))
+        applications.record_renewal_delay(client.get_unrecorded_session().client, fault.delay);
     }
   }
 

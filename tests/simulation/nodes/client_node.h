@@ -24,6 +24,10 @@ class ClientNode {
 
   // Abandons the calls in progress and starts a new client, which may be pinned to a server.
   void restart();
+  // Returns whether a restart has ended the run that has `label` in the history.
+  [[nodiscard]] bool is_killed_run(std::uint32_t label) const {
+    return label % 100 == index_ && label / 100 + 1 < run_count_;
+  }
   // Returns 0 if the client is not pinned.
   [[nodiscard]] ServerId get_pinned_server() const { return pinned_server_; }
 

@@ -231,16 +231,25 @@ void SimulatedNetwork::send_frame(const SocketPointer& receiver, std::string_vie
     arrival_time = receiver->last_arrival_time = link.idle_time;
   }
   if (std::exchange(receiver->is_handshake_sent, true)) {
-    if (random.generate_bool(options_.loss_probability)) return;
+    if (random.generate_bool(options_.loss_probability))
+      return report_frame_fault(*receiver, frame, Duration::max());
     if (random.generate_bool(options_.duplication_probability)) {
       const Duration delay = random.generate_duration(options_.reordering_delay);
       enqueue_frame(receiver, arrival_time + delay, frame);
     }
     if (random.generate_bool(options_.reordering_probability)) {
-      arrival_time += random.generate_duration(options_.reordering_delay);
+      const Duration delay = random.generate_duration(options_.reordering_delay);
+      report_frame_fault(*receiver, frame, delay);
+      arrival_time += delay;
     }
   }
   enqueue_frame(receiver, arrival_time, frame);
+}
+
+void SimulatedNetwork::report_frame_fault(const Socket& receiver, std::string_view frame,
+                                          Duration delay) const {
+  if (frame_fault_handler_)
+    frame_fault_handler_({receiver.peer->address, receiver.address, frame, delay});
 }
 
 void SimulatedNetwork::send_close(const SocketPointer& receiver) {

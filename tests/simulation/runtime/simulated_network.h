@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -29,6 +30,14 @@ struct NetworkOptions {
 enum class CrashKind : std::uint8_t {
   kKill,       // The kernel closes the connections and refuses new ones.
   kPowerLoss,  // Peers receive nothing until a new process has the address.
+};
+
+// A frame that NetworkOptions::loss_probability or reordering_probability has struck.
+struct FrameFault {
+  std::string_view source;
+  std::string_view target;
+  std::string_view frame;
+  Duration delay;  // Duration::max() if the frame is lost.
 };
 
 class SimulatedNetwork;
@@ -69,6 +78,10 @@ class SimulatedNetwork {
   explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void set_options(const NetworkOptions& options) { options_ = options; }
+  // `handler` runs when the frame is sent, unless it is empty.
+  void set_frame_fault_handler(std::function<void(const FrameFault&)> handler) {
+    frame_fault_handler_ = std::move(handler);
+  }
   [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
   // Makes all frames to `address` pass one unbounded FIFO queue at that rate.
@@ -142,6 +155,7 @@ class SimulatedNetwork {
                                                           double probability);
 
   void send_frame(const SocketPointer& receiver, std::string_view frame);
+  void report_frame_fault(const Socket& receiver, std::string_view frame, Duration delay) const;
   void send_close(const SocketPointer& receiver);
   [[nodiscard]] Duration generate_arrival_time(Socket& receiver);
   [[nodiscard]] Duration add_processing_time(const Socket& receiver, Duration arrival_time);
@@ -155,6 +169,7 @@ class SimulatedNetwork {
 
   Scheduler& scheduler_;
   NetworkOptions options_;
+  std::function<void(const FrameFault&)> frame_fault_handler_;
   std::uint64_t socket_count_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::map<std::string, std::vector<NetworkEndpoint*>> hosts_;
