@@ -28,7 +28,7 @@ A failed `pickle.dump` drops its argument at the same instruction as a successfu
 
 | Case | Result | Reason |
 | --- | --- | --- |
-| `close` while a new exception is handled | Discarded | `sys.exc_info` shows it through any wrapper |
+| `close` while a new exception is handled | Discarded | `sys.exc_info` shows it through any wrapper. For `fsspec.open` and `ExitStack`, the [arguments of `__exit__`](bugs/fsspec-exception-publishes.md#the-context-managers-of-contextlib) do |
 | The same, outside an `__exit__` that has received the exception | Also raises it again | An `except` clause could continue. In `finally` it changes nothing. Raising in `__exit__` would keep `open_files` from closing its other files |
 | The exception is `GeneratorExit`, `StopIteration` or `SystemExit(0)` | Kept under another name. `close` raises `OSError` | They end successful and failed writers alike: a generator is also closed when its producer fails. The file's own `with` block only warns, since it never published in this case |
 | Dropped | Discarded, with a warning that no filter hides. It fails a transaction, [and its process or task](bugs/fsspec-released-output.md) | A copy beside the name was read by `table/*`, and a file under an unused name would publish a failed writer's output |

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import ctypes
 import errno
+import functools
 import gc
 import gzip
 import io
@@ -16,6 +17,7 @@ import types
 import warnings
 
 import fsspec
+import numpy
 import pandas
 import pytest
 
@@ -79,6 +81,102 @@ def test_file_that_is_opened_in_an_except_clause_is_published(cluster, client, o
         with fsspec.open(f"tetherfs://{old_file}", "w", config=cluster.config) as file:
             file.write("error report")
     assert read_file(client, old_file) == b"error report"
+
+
+@MODES
+def test_exception_that_a_generator_handles_inside_the_block_is_no_failure(
+        cluster, client, old_file, mode, data):
+    @contextlib.contextmanager
+    def open_output():
+        with fsspec.open(f"tetherfs://{old_file}", mode, config=cluster.config) as file:
+            with contextlib.suppress(EOFError):
+                yield file
+
+    with open_output() as file:
+        file.write(data)
+        raise EOFError
+    assert read_file(client, old_file) == b"data"
+
+
+def test_exception_that_an_exit_stack_suppresses_is_no_failure(cluster, client, old_file):
+    with contextlib.ExitStack() as stack:
+        file = stack.enter_context(fsspec.open(f"tetherfs://{old_file}", "wb",
+                                               config=cluster.config))
+        stack.enter_context(contextlib.suppress(EOFError))
+        file.write(b"data")
+        raise EOFError
+    assert read_file(client, old_file) == b"data"
+
+
+@pytest.mark.parametrize("uses_exit_stack", [False, True])
+def test_discard_after_a_suppressed_exception_is_reported(file_system, client, old_file,
+                                                          uses_exit_stack):
+    """A plain `close` cannot tell whether the exception is still propagating."""
+    @contextlib.contextmanager
+    def close_after_suppression():
+        with contextlib.suppress(EOFError):
+            yield
+        file.close()
+
+    file = file_system.open(old_file, "wb")
+    with pytest.raises(EOFError), contextlib.ExitStack() as stack:
+        if uses_exit_stack:
+            stack.callback(file.close)
+            stack.enter_context(contextlib.suppress(EOFError))
+        else:
+            stack.enter_context(close_after_suppression())
+        raise EOFError
+    assert read_file(client, old_file) == b"old"
+
+
+def raise_key_error():
+    raise KeyError
+
+
+@pytest.mark.parametrize("wrapper", [None, contextlib.closing, io.TextIOWrapper])
+def test_exception_from_an_inner_exit_of_an_exit_stack_discards(cluster, client, directory,
+                                                                old_file, wrapper):
+    context = fsspec.open(f"tetherfs://{old_file}", "wb", config=cluster.config)
+    with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+        stack.enter_context(context if wrapper is None else wrapper(context.open()))
+        stack.callback(raise_key_error)
+    assert read_directory(client, directory) == {"file": b"old"}
+
+
+def test_file_that_is_opened_in_a_failed_exit_stack_is_published(file_system, client, old_file):
+    def write_report():
+        file = file_system.open(old_file, "wb")
+        file.write(b"error report")
+        file.close()
+
+    with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+        stack.callback(write_report)
+        stack.callback(raise_key_error)
+        raise EOFError
+    assert read_file(client, old_file) == b"error report"
+
+
+@pytest.mark.parametrize("mode", ["wb", "xb", "ab", "wb+"])
+def test_writable_stream_has_no_name_that_pandas_opens_locally(file_system, client, directory,
+                                                               mode):
+    """DataFrame.to_parquet replaces a BufferedWriter by its name if that is str or bytes."""
+    open_functions = [client.open, file_system.open,
+                      functools.partial(file_system.open, compression="gzip")]
+    if mode != "ab":
+        open_functions.append(client.publish)
+    for index, open_function in enumerate(open_functions):
+        with open_function(f"{directory}/{index}", mode) as file:
+            assert not isinstance(file.name, (str, bytes))
+            assert str(file.name) == f"{directory}/{index}"
+
+
+@pytest.mark.parametrize("mode", ["wb+", pytest.param("wb", id="known_issue", marks=(
+    pytest.mark.xfail(numpy.lib.NumpyVersion(numpy.__version__) < "1.25.0", strict=True,
+                      raises=io.UnsupportedOperation, reason="it needs a descriptor")))])
+def test_numpy_saves_an_array(file_system, client, old_file, mode):
+    with file_system.open(old_file, mode) as file:
+        numpy.save(file, numpy.arange(3))
+    assert list(numpy.load(io.BytesIO(read_file(client, old_file)))) == [0, 1, 2]
 
 
 @pytest.mark.parametrize("error", [SystemExit(0), GeneratorExit(), StopIteration()])
@@ -224,6 +322,13 @@ def test_removal_of_the_target_ends_the_loss_of_its_duckdb_replacement(
         file_system.mv(directory, f"{directory}-moved")
     file_system.rm(old_file)
     file_system.mv(directory, f"{directory}-moved")
+
+
+def test_duckdb_lists_base_names(file_system, directory, old_file, call_from_duckdb):
+    url = f"tetherfs://{directory}"
+    assert [entry["name"] for entry in call_from_duckdb(file_system.ls, url)] == ["file"]
+    assert call_from_duckdb(file_system.glob, f"{url}/*") == [old_file]
+    assert [entry["name"] for entry in file_system.ls(url)] == [old_file]
 
 
 def test_cleanup_of_duckdb_keeps_the_old_file(file_system, client, directory, old_file,

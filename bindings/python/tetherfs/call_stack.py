@@ -4,6 +4,7 @@ It reads only the calling thread's frames. Python 3.11 can free those of others 
 """
 
 import ctypes
+import inspect
 import os
 import sys
 from types import FrameType
@@ -83,11 +84,44 @@ def may_be_called_by_copy_files() -> bool:
     return "copy_files" in pyarrow_functions or 0 < len(pyarrow_functions) == len(frames)
 
 
-def is_leaving_with_block(error: BaseException) -> bool:
-    """Returns whether a running __exit__ method has received `error`."""
+def _find_exit_frame() -> FrameType | None:
+    """Returns the innermost __exit__ call, unless a generator in it could catch its exception."""
     for frame in _iterate_frames(sys._getframe(1)):
+        if frame.f_code.co_flags & inspect.CO_GENERATOR:
+            break
         if frame.f_code.co_name == "__exit__":
-            for value in frame.f_locals.values():
-                if any(item is error for item in (value if type(value) is tuple else (value,))):
-                    return True
-    return False
+            return frame
+    return None
+
+
+def _get_exit_error(frame: FrameType | None) -> BaseException | None:
+    """Returns the exception that the __exit__ call in `frame` passes on."""
+    if frame is None:
+        return None
+    arguments = inspect.getargvalues(frame)
+    values = [arguments.locals.get(name) for name in arguments.args]
+    if isinstance(variable_arguments := arguments.locals.get(arguments.varargs or ""), tuple):
+        values.extend(variable_arguments)
+    # An ExitStack updates its argument after each callback, and from Python 3.13 this variable.
+    if _get_package(frame) == "contextlib" and "exc" in arguments.locals:
+        values = [arguments.locals["exc"]]
+    return next((value for value in values if isinstance(value, BaseException)), None)
+
+
+def list_current_errors(file: object = None) -> list[BaseException]:
+    """Returns the exception of the innermost __exit__ call, and the one that is being handled.
+
+    They differ in the contexts of contextlib. If fsspec.open ends `file`, only the first counts.
+    """
+    frame = _find_exit_frame()
+    errors = [_get_exit_error(frame)]
+    is_owned_by_frame = (frame is not None and frame.f_globals.get("__name__") == "fsspec.core"
+                         and file in getattr(frame.f_locals.get("self"), "fobjects", ()))
+    if not is_owned_by_frame:
+        errors.append(sys.exc_info()[1])
+    return [error for error in errors if error is not None]
+
+
+def is_leaving_with_block(error: BaseException) -> bool:
+    """Returns whether the innermost __exit__ call has received `error`."""
+    return _get_exit_error(_find_exit_frame()) is error

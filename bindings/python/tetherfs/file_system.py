@@ -96,6 +96,10 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         return _describe_object(path, self.client.stat(path) if is_link else attributes, is_link)
 
     def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
+        """DuckDB gets base names, because it appends each name to `path`."""
+        if detail and is_duckdb_call(path):
+            return [{**entry, "name": posixpath.basename(entry["name"])}
+                    for entry in self.ls(self._strip_protocol(path))]
         path = self._strip_protocol(path)
         while self.client.stat(path).is_directory():
             # A stale directory was removed or replaced after its lookup.

@@ -3,6 +3,7 @@
 import errno
 import functools
 import io
+import os
 from types import TracebackType
 from typing import IO, Any, cast
 
@@ -20,7 +21,7 @@ class InputFile(io.BufferedReader):
 
     def __init__(self, raw: RawFile) -> None:
         super().__init__(raw, BUFFER_BYTES)
-        self.path = raw.name
+        self.path = raw.path
         self._get_attributes = raw.get_attributes
 
     @property
@@ -35,7 +36,7 @@ class CompressingFile(io.RawIOBase):
         self.name, self.mode = file.name, file.mode
         self._file = file
         self._compressor = compr[compression](file, mode=file.mode[0].replace("x", "w"))
-        self._writes = FailureLatch("write", self.name)
+        self._writes = FailureLatch("write", os.fspath(self.name))
         vars(self).update(write=functools.partial(self._writes.call, self._compressor.write))
 
     def writable(self) -> bool:
@@ -85,7 +86,7 @@ class OutputFile(io.BufferedIOBase):
         if self._is_wrapper_finalizing or is_called_by_pyarrow_finalizer():
             self._is_wrapper_finalizing = False
             return
-        error = self._output.get_new_error()
+        error = self._output.get_new_error(self)
         if error is None or not self._output.is_open:
             self._output.close(super().close)
             return

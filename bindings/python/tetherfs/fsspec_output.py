@@ -3,12 +3,12 @@
 import contextlib
 import errno
 import os
-import sys
 import warnings
 from typing import Any, Callable
 
 from fsspec.transaction import Transaction
 
+from tetherfs.call_stack import list_current_errors
 from tetherfs.client import Client
 from tetherfs.publication import Publication
 from tetherfs.unfinished_outputs import OutputRegistration
@@ -39,13 +39,13 @@ class Output:
         self._client = client
         self._publication = publication
         self._process_id = os.getpid()
-        self._opening_error = sys.exc_info()[1]
+        self._opening_errors = list_current_errors()
         self._registration = OutputRegistration(client._config, path, final_path)
 
-    def get_new_error(self) -> BaseException | None:
-        """Returns the exception that is being handled, unless the file was opened during it."""
-        error = sys.exc_info()[1]
-        return None if error is self._opening_error else error
+    def get_new_error(self, file: object) -> BaseException | None:
+        """Returns the exception during which `file` is closed, unless it was opened during it."""
+        return next((error for error in list_current_errors(file)
+                     if not any(error is earlier for earlier in self._opening_errors)), None)
 
     def close(self, close_streams: CloseFunction) -> None:
         if not self.is_open:

@@ -21,7 +21,7 @@ class Publication:
         self.handle = raw.get_attributes().handle  # Valid from the commit on.
         self._pointer: OwnedPointer | None = pointer
         self.has_failed_write = raw.has_failed_write
-        self._path = raw.name
+        self._path = raw.path
         self._flags = 0 if replace else NO_REPLACE
 
     def close_file(self) -> None:

@@ -5,6 +5,7 @@ import functools
 import io
 import os
 import threading
+from pathlib import PurePosixPath
 from typing import IO, Any
 
 from tetherfs._library import (AnyPath, NativeAttributes, OwnedPointer, call_function, check_range,
@@ -43,11 +44,13 @@ class RawFile(io.RawIOBase):
     """
 
     def __init__(self, pointer: OwnedPointer, name: AnyPath, mode: str) -> None:
-        self.name = os.fspath(name)
+        self.path = os.fspath(name)
         self.mode = f"{mode[0]}b{'+' if '+' in mode else ''}"
+        # pandas writes Parquet to the local file of a writer's name, if that is str or bytes.
+        self.name = PurePosixPath(os.fsdecode(self.path)) if self.writable() else self.path
         self._pointer = pointer
-        self._reads = FailureLatch("read", self.name)
-        self._writes = FailureLatch("write", self.name)
+        self._reads = FailureLatch("read", self.path)
+        self._writes = FailureLatch("write", self.path)
         vars(self).update(readinto=functools.partial(self._reads.call, self._read_into),
                           readall=functools.partial(self._reads.call, self._read_all),
                           write=functools.partial(self._writes.call, self._write_buffer))
@@ -134,13 +137,13 @@ class RawFile(io.RawIOBase):
         with self._lock:
             if not self.closed:
                 super().close()
-                self._pointer.close(self.name)
+                self._pointer.close(self.path)
 
     def _call_function(self, name: str, *arguments: Any) -> None:
         with self._lock:
             if self.closed:
                 raise ValueError("I/O operation on closed file")
-            call_function(name, self._pointer, *arguments, path=self.name)
+            call_function(name, self._pointer, *arguments, path=self.path)
 
 
 def open_stream(raw: RawFile, mode: str, encoding: str, newline: str | None) -> IO[Any]:
