@@ -16,7 +16,11 @@ Comparing each writer's last content version with the file's would spare the wri
 **Second find.** Another independent tester (a model) paused the job, so that the surviving log had its fence and no registration. It made no write after the recovery, and published half of its file.
 After a recovery, the next `fsync` or `close` therefore checks the fence, and marks the file if that fails.
 
-**What remains.** A file whose writer has closed it before learning of the recovery lacks its lost bytes without a mark, unless the surviving log ends during a registration. That is the loss which `--accept-data-loss` accepts.
+**Third find.** A writer that had closed its file before the recovery made no further request, so nothing marked the file. An independent tester (a model) also published or sealed such files before their `close`.
+The recovery's entry now marks each file that has a fence. It finds them in a new index, which costs one more cell per open file, written at the `open` and erased at the release.
+It cannot tell an idle or dead holder from one that has lost bytes, so the fences that killed processes have left also mark their files. `fs incomplete list` shows them without a host.
+
+**What remains.** A file that was both opened and closed after the end of the surviving log keeps its earlier content without a mark. That log equals one of a run without the writer, and this is the loss which `--accept-data-loss` accepts. `KnownIssueWriterRecoveryTest` shows it.
 A mount of release 0.2.0 has no fence, so it can still write behind lost commits if it held no registration at the end of that log.
 
 **Tests.** `WriterRecoveryTest` and `RecoveredWriterTest`.

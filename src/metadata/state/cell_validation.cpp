@@ -4,6 +4,7 @@
 #include "metadata/state/object.h"
 #include "metadata/state/session_table.h"
 #include "metadata/state/tables.h"
+#include "metadata/writers/fence_index.h"
 #include "metadata/writers/writer_table.h"
 #include "protocol/extent.h"
 #include "protocol/partition.pb.h"
@@ -40,6 +41,7 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
     case kTrimRow.id:
       return has_numbers(column, 1);
     case kWriterIndexRow.id:
+    case kFenceIndexRow.id:
       return column.size() == sizeof(ObjectId);
     case kGarbageRow.id:
       return is_record<proto::OwnedChunk>(value);
@@ -116,8 +118,8 @@ bool is_cell_valid(storage::RowKey row, std::string_view column, std::string_vie
 
 bool can_effects_change_row(storage::RowKey row) {
   return row.table == kObjectTable || row.table == kSessionTable || row == kHeaderRow ||
-         row == kOrphanRow || row == kWriterIndexRow || row == kUsageRow || row == kQuotaRow ||
-         row == kTrashRow || row == kUnverifiedRemovalRow;
+         row == kOrphanRow || row == kWriterIndexRow || row == kFenceIndexRow || row == kUsageRow ||
+         row == kQuotaRow || row == kTrashRow || row == kUnverifiedRemovalRow;
 }
 
 bool are_partition_effects_valid(std::string_view effects) {

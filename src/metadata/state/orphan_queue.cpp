@@ -2,6 +2,7 @@
 
 #include "base/planted_bug.h"
 #include "base/probe.h"
+#include "metadata/writers/fence_index.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -135,6 +136,8 @@ void OrphanQueue::collect(const proto::CollectOrphansCommand& command, const Int
       if (orphan.has_is_in_use()) set_in_use(item.object, orphan.is_in_use());
     } else {
       writers_.remove_from_index(item.object);
+      if (object && object->type == ObjectType::kFile && writers_.count_fences(*object, 1) != 0)
+        store_.erase(kFenceIndexRow, NumericColumn(to_underlying(item.object)));
       if (!move_to_trash(objects_, item.object)) trims_.delete_object(item.object, index);
     }
   }

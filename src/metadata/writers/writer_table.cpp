@@ -3,6 +3,7 @@
 #include <string>
 
 #include "metadata/state/tables.h"
+#include "metadata/writers/fence_index.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -125,10 +126,13 @@ void WriterTable::put_fence(const Object& file, std::uint64_t session, proto::Wr
   if (const auto replaced = find_fence(file, session)) record.set_index(replaced->index());
   put_record(store_, objects_.get_row(file.id), make_session_column(kWriterFencePrefix, session),
              record);
+  store_.put(kFenceIndexRow, NumericColumn(to_underlying(file.id)), {});
 }
 
 void WriterTable::erase_fence(const Object& file, std::uint64_t session) {
   store_.erase(objects_.get_row(file.id), make_session_column(kWriterFencePrefix, session));
+  if (count_fences(file, 1) == 0)
+    store_.erase(kFenceIndexRow, NumericColumn(to_underlying(file.id)));
   ended_registrations_.push_back({.file = file.id, .session = session, .is_fence = true});
 }
 

@@ -1,10 +1,12 @@
 #include "metadata/writers/writer_updates.h"
 
 #include <map>
+#include <vector>
 
 #include "base/limits.h"
 #include "base/planted_bug.h"
 #include "metadata/operations/permissions.h"
+#include "metadata/writers/fence_index.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -65,6 +67,33 @@ void revoke_fence(WriterTable& writers, Object& file, std::uint64_t session, std
   if (const auto record = writers.find_registration(file, session)) {
     writers.erase_registration(file, session);
     writers.put_abandoned_mark(file, session, *record);
+  }
+}
+
+// A holder of a fence may have written and closed its file in the lost entries, and then makes no
+// further request. A fence has no host.
+void mark_fenced_files(PartitionState& state) {
+  std::vector<ObjectId> ids;
+  state.store.scan_row(kFenceIndexRow, {},
+                       [&](std::string_view column, std::string_view /*value*/) {
+                         ids.push_back(ObjectId{read_big_endian(column)});
+                         return true;
+                       });
+  for (const ObjectId id : ids) {
+    auto file = state.objects.find(id);
+    // The result of a staged attempt must not change.
+    if (!file || file->is_sealed || file->has_lost_write ||
+        state.intents.is_locked({id, Lock::Scope::kObject, {}}, std::nullopt)) {
+      continue;
+    }
+    bool has_valid_fence = false;
+    state.writers.visit_fences(*file, [&](std::uint64_t /*session*/, const auto& fence) {
+      has_valid_fence = !predates_recovery(state, fence);
+      return !has_valid_fence;
+    });
+    if (!has_valid_fence) continue;
+    state.writers.mark_incomplete(*file, {});
+    state.writers.put_file(*file);
   }
 }
 
@@ -249,6 +278,7 @@ bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& 
 
 void revoke_all_writers(PartitionState& state, LogIndex index) {
   if (!state.header.has_feature(protocol::Feature::kWriterFences)) return;
+  mark_fenced_files(state);
   state.header.update([&](proto::PartitionHeader& header) { header.set_recovery_index(index); });
   WriterTable& writers = state.writers;
   for (const auto ids = writers.get_indexed_files(); const ObjectId id : ids) {

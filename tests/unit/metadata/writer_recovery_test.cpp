@@ -1,4 +1,5 @@
 // Writers whose commits a forced recovery may have lost.
+#include "metadata/writers/fence_index.h"
 #include "protocol/history.h"
 #include "unit/metadata/writer_fixture.h"
 
@@ -50,6 +51,50 @@ TEST_F(WriterRecoveryTest, EarlierFenceIsRefusedAndANewOneOfItsSessionIsAccepted
   EXPECT_TRUE(send_fenced_write(Fence::CHECK, 1, "later").has_error(Error::kWriterRevoked));
   ASSERT_TRUE(send_fenced_write(Fence::ACQUIRE, 2));
   EXPECT_TRUE(send_fenced_write(Fence::CHECK, 2, "rerun"));
+}
+
+TEST_F(WriterRecoveryTest, FileThatWasClosedInTheLostEntriesCannotBePublished) {
+  ASSERT_TRUE(send_fenced_write(Fence::ACQUIRE, 1));
+  const FakeReplica::Image image = get_replica().capture_image();
+  ASSERT_TRUE(send_fenced_write(Fence::CHECK, 1, "lost"));
+  ASSERT_TRUE(send_fenced_write(Fence::RELEASE, 1));
+  force_recovery(image);
+
+  EXPECT_TRUE(send(make_publication()).has_error(Error::kWriteLost));
+  EXPECT_TRUE(
+      send(add_host(make_rename(kRootId, "a", kRootId, "published"))).has_error(Error::kWriteLost));
+  ASSERT_TRUE(send(make_acceptance()));
+  // The cell of the revoked fence remains.
+  force_recovery(get_replica().capture_image());
+  EXPECT_TRUE(send(make_publication()));
+}
+
+TEST_F(WriterRecoveryTest, FileThatWasClosedInTheSurvivingLogIsNotMarked) {
+  ASSERT_TRUE(send_fenced_write(Fence::ACQUIRE, 1));
+  ASSERT_TRUE(send_fenced_write(Fence::RELEASE, 1));
+  EXPECT_EQ(get_store().count_cells(kFenceIndexRow), 0);
+  force_recovery(get_replica().capture_image());
+  EXPECT_TRUE(send(make_publication()));
+}
+
+TEST_F(WriterRecoveryTest, FreedFileLeavesTheFenceIndex) {
+  ASSERT_TRUE(send_fenced_write(Fence::ACQUIRE, 1));
+  ASSERT_EQ(get_store().count_cells(kFenceIndexRow), 1);
+  ASSERT_TRUE(send(make_remove(a_, "source")));
+  run_for(3 * kOrphanGrace);
+  EXPECT_EQ(get_store().count_cells(kFenceIndexRow), 0);
+}
+
+using KnownIssueWriterRecoveryTest = WriterRecoveryTest;
+
+// The surviving log equals that of a run without this writer.
+TEST_F(KnownIssueWriterRecoveryTest, FileThatWasOpenedAndClosedInTheLostEntriesIsPublished) {
+  const FakeReplica::Image image = get_replica().capture_image();
+  ASSERT_TRUE(send_fenced_write(Fence::ACQUIRE, 1));
+  ASSERT_TRUE(send_fenced_write(Fence::CHECK, 1, "lost"));
+  ASSERT_TRUE(send_fenced_write(Fence::RELEASE, 1));
+  force_recovery(image);
+  EXPECT_TRUE(send(make_publication())) << "the known issue is fixed: replace this test";
 }
 
 }  // namespace
