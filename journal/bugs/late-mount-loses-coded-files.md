@@ -7,19 +7,21 @@
 **Cause.** Each stripe seemed to lack three fragments, so its readable chunks moved to new stripes. Half of each new stripe went into the mount points, which the disks then hid.
 A swap of three disks to a backup and back does the same.
 
-**Fix.** Two rules, because a server cannot tell a mount point from a new disk.
+**Fix.** Three rules. A server cannot tell an empty directory from a new disk, but it can tell that no disk is mounted where one was.
 
 | Rule | Covers |
 | --- | --- |
+| A server records the mount point of its data directory in `server.mount`, and does not start while nothing is mounted there | Every late mount of a disk that the server has used before |
 | The data directory of a recovering server takes no fragment | Servers that cannot finish their recovery, as in the find |
 | Of the data directories that have ever been recovered and lack a fragment of a stripe with an unreadable chunk, a new stripe uses at most m | Servers that do finish it. Deleting the unreadable files ends the limit |
 
-Data disks need neither: each has an id, so an empty mount point is not taken for it.
+Data disks need none: each has an id, so an empty mount point is not taken for it.
 
-**Tests.** `StripeFaultTest.RecoveringServersGetNoFragments`, `LostStripesAreCompleteOnceTheReplacedDataDirectoriesReturn` and `ReplacedDataDirectoriesGetStripesOnceTheUnreadableFilesAreDeleted`.
+**Tests.** `LateMountTest.ServerDoesNotStartOnTheMountPointOfItsDisk`, `StripeFaultTest.RecoveringServersGetNoFragments`, `LostStripesAreCompleteOnceTheReplacedDataDirectoriesReturn` and `ReplacedDataDirectoriesGetStripesOnceTheUnreadableFilesAreDeleted`.
 
-**Cost.** A rebuild onto a replaced data directory waits for the end of its recovery. After a real loss of more than m of them in a small cluster, conversion pauses, and the readable
+**Cost.** To move a data directory from its own disk to the file system below, the operator deletes `server.mount`. A rebuild onto a replaced data directory waits for the end of its recovery. After a real loss of more than m of them in a small cluster, conversion pauses, and the readable
 chunks of the lost stripes have no redundancy, until the unreadable files are deleted.
 
-**What remains.** The second rule needs a lost stripe that the group has already found. A group without one can still convert chunks onto more than m mount points whose servers have all recovered.
-Those fragments stay intact below the mounts. `KnownIssueStripeTest` shows this.
+**What remains.** The first rule needs an earlier start of this release, and a writable directory for the config. The third needs a lost stripe that the group has already found.
+Without either, a group can convert chunks onto more than m replaced data directories whose servers have all recovered. Swapping the originals back then hides those fragments. `KnownIssueStripeTest` shows this.
+Limiting every stripe to m such directories would end conversion for good in a small cluster, and in any cluster after a restore.

@@ -43,6 +43,7 @@
 #include "server/disk_state_file.h"
 #include "server/disks/disk_attacher.h"
 #include "server/metrics/server_metrics.h"
+#include "server/recovery/mount_record.h"
 #include "server/recovery/quarantine.h"
 #include "server/recovery/version_record.h"
 #include "server/server.h"
@@ -362,6 +363,7 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
 void run_daemon(const ServerConfig& config) {
   restart_with_allocator_options(config);
   configure_logging(config.log_level);
+  check_and_record_mount_point(config);
   if (!std::filesystem::exists(config.data_directory)) {
     // This throws unless the server can recover into a new directory.
     const DataDirectory new_directory(config.data_directory, get_backup_path(config.path),

@@ -159,5 +159,32 @@ TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
   EXPECT_EQ(describe_result(create_client(cluster)->lookup(kRootId, "after")), "success");
 }
 
+// Other servers would store fragments in the mount point, and the disk would then hide them.
+TEST(LateMountTest, ServerDoesNotStartOnTheMountPointOfItsDisk) {
+  if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
+  const TemporaryDirectory scratch;
+  const LoopDisk disk(scratch.get_path() / "disk", 1024);
+  const RestorableCluster cluster(3, {"--partitions", "1"});
+  cluster.stop();
+  std::filesystem::remove_all(cluster.get_data_path(2));
+  std::filesystem::create_directory_symlink(disk.get_path(), cluster.get_data_path(2));
+  const auto run_cluster_and_unmount = [&] {
+    cluster.start();
+    cluster.wait_until_replicated();
+    cluster.stop();
+    return wait_until([&] { return run_command({"umount", disk.get_path()}).exit_status == 0; });
+  };
+  ASSERT_TRUE(run_cluster_and_unmount());
+
+  EXPECT_THAT(run_command(make_server_command(cluster, 2), 30s), has_failure(1, "server.mount"));
+  EXPECT_TRUE(std::filesystem::is_empty(disk.get_path()));
+  disk.mount();
+  ASSERT_TRUE(run_cluster_and_unmount());
+
+  ASSERT_TRUE(std::filesystem::remove(cluster.get_server_directory(2) / "server.mount"));
+  cluster.start();
+  cluster.wait_until_replicated();
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test
