@@ -34,8 +34,11 @@ After 65 s, 4 of 20 locks of a healthy mount passed to another. Later, 16 of 40 
 **Cost.** Each server sends three small requests per 3 s, and asks every server ten times a second while it has no majority. `key revoke` takes 41 s beside a silent server.
 A lone replica serves chunks and sealed trees for 40 s instead of without a bound, and not at all after a restart. `RestartedReplicaKeepsTheFilesThatItsStateDoesNotListYet` therefore reads with a server's key.
 
+**Second find.** An independent tester (a model) removed a cut-off server and then revoked a key. The command did not wait, because the map no longer listed that server.
+The map has no time of a removal, so each server now notes when its own map has lost a server, and reports the rest of that lease in its status. `key revoke` waits for the longest one, unless it revokes only keys of admins and servers.
+A server that starts assumes that each removal has just happened. So in a cluster that has ever removed a server, a revocation within 40 s of a restart waits too. Delaying the removal itself would have kept every dead server in the map for 40 s.
+
 **What remains.** The map and the status of a cut-off server, and the keys of admins and servers. That map is older than the revocation.
-`key revoke` does not wait for a cut-off server that was removed less than 40 s before, which an independent tester (a model) showed. The map has no time of a removal, and waiting for every removed server would delay each revocation.
 Lost servers that return after a forced recovery are a majority in their own map, and renew each other.
 
-**Tests.** `TrustLeaseTest`, `MinorityTrustLeaseTest`, `LastReplicaRefusesClientsAfterItsTrustLease`, `MissedRevocationTest`, `RevocationFailsIfTheSilentServersAreAMajorityOfAGroup` and `KnownIssueMissedRevocationTest`.
+**Tests.** `TrustLeaseTest`, `MinorityTrustLeaseTest`, `LastReplicaRefusesClientsAfterItsTrustLease`, `MissedRevocationTest`, `CutOffServerThatWasJustRemovedRefusesTheKey`, `RevocationFailsIfTheSilentServersAreAMajorityOfAGroup` and `KnownIssueMissedRevocationTest`.

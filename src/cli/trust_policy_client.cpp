@@ -31,7 +31,6 @@ std::set<std::uint32_t> list_silent_servers(const ClusterHealth& health) {
 // learned it or lost their trust leases.
 void wait_for_silent_servers(const ClusterHealth& health) {
   const std::set<std::uint32_t> ids = list_silent_servers(health);
-  if (ids.empty()) return;
   const std::string names = fmt::format("server {}", fmt::join(ids, " and server "));
   if (protocol::has_majority_of_any_group(*health.map, ids)) {
     throw UnavailableError(fmt::format(
@@ -44,6 +43,35 @@ void wait_for_silent_servers(const ClusterHealth& health) {
       "{} did not confirm the change; waiting {} s, until a cut-off server refuses client keys",
       names, kWaitTime.count()));
   std::this_thread::sleep_for(kWaitTime);
+}
+
+// A removed server is not among the silent ones, but may have been cut off with its replicas.
+void wait_for_removed_servers(const ClusterHealth& health) {
+  std::chrono::milliseconds lease_time{};
+  for (const ServerHealth& server : health.servers) {
+    const auto& counters = server.status.counters();
+    if (const auto counter = counters.find(control::kRemovedServerLeaseCounter);
+        counter != counters.end()) {
+      lease_time = std::max(lease_time, std::chrono::milliseconds(counter->second));
+    }
+  }
+  if (lease_time.count() == 0) return;
+  const auto wait_time = std::chrono::ceil<std::chrono::seconds>(lease_time) + kTrustLeaseMargin;
+  print_error(fmt::format(
+      "a server may have been removed recently; waiting {} s, until it refuses client keys",
+      wait_time.count()));
+  std::this_thread::sleep_for(wait_time);
+}
+
+// Returns false if the trust lease covers none of `keys`.
+bool may_include_client_key(const runtime::KeyAuthority& authority,
+                            const std::vector<runtime::KeyId>& keys) {
+  std::set<runtime::KeyId> ids(keys.begin(), keys.end());
+  for (const runtime::Certificate& key : authority.list_certificates()) {
+    const runtime::Role role = key.get_subject().principal.role;
+    if (role == runtime::Role::kServer || role == runtime::Role::kAdmin) ids.erase(key.get_id());
+  }
+  return !ids.empty();
 }
 
 }  // namespace
@@ -114,7 +142,12 @@ void TrustPolicyClient::revoke_keys(const runtime::KeyAuthority& authority,
   proto::Request request;
   proto::TrustPolicy& policy = *request.mutable_add_trust_policy();
   for (const runtime::KeyId key : keys) policy.add_revoked_keys(to_underlying(key));
-  wait_for_silent_servers(wait_for_servers(call_control_group(std::move(request)).version()));
+  const ClusterHealth health = wait_for_servers(call_control_group(std::move(request)).version());
+  if (!list_silent_servers(health).empty()) {
+    wait_for_silent_servers(health);
+  } else if (may_include_client_key(authority, keys)) {
+    wait_for_removed_servers(health);
+  }
   for (const runtime::KeyId key : keys) authority.record_revocation(key);
 }
 

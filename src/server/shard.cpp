@@ -1,5 +1,6 @@
 #include "server/shard.h"
 
+#include <algorithm>
 #include <chrono>
 #include <functional>
 #include <string>
@@ -11,6 +12,7 @@
 #include "base/probe.h"
 #include "control/control_group.h"
 #include "control/map_validation.h"
+#include "control/trust_policy.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "protocol/features.h"
@@ -38,6 +40,15 @@ Task<proto::Response> answer_with_status(Result<void> status) {
   proto::Response response;
   response.set_error(encode_status(status));
   co_return response;
+}
+
+// The result is sorted.
+std::vector<ServerId> list_removed_servers(const proto::ClusterMap& map) {
+  std::vector<ServerId> servers;
+  for (std::uint32_t id = 1; id <= map.last_server_id(); ++id) {
+    if (protocol::is_server_removed(map, ServerId{id})) servers.push_back(ServerId{id});
+  }
+  return servers;
 }
 
 // A client chooses the form of its requests by its first map, and a leader that of its commands by
@@ -118,6 +129,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
       relay_(loop_, *this, shared.find_relay, options.pool.silence_timeout),
       rpc_server_(loop_, runtime.shards[identity.endpoint.shard].network, identity, *this,
                   options.rpc_server) {
+  // The stored map has no time of a removal.
+  record_server_removals({});
   shared.executors.add_to_monitor(replicas_.get_context().disk_monitor);
   replicas_.get_context().has_spare_disk_space = [this, min_bytes = 8 * options.log.budget_bytes] {
     return runtime_.get_disk_space().available_bytes() >= min_bytes;
@@ -351,6 +364,12 @@ Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
     co_await map_publisher_.answer_request(request.get_cluster_map(), response);
   } else if (request.has_get_shard_status()) {
     *response.mutable_shard_status() = get_status();
+    // The reader adds up the counters of all shards.
+    if (const runtime::MonotonicTime now = loop_.get_monotonic_time();
+        identity_.endpoint.shard == 0 && now < removed_server_lease_end_time_) {
+      (*response.mutable_shard_status()->mutable_counters())[control::kRemovedServerLeaseCounter] =
+          (removed_server_lease_end_time_ - now) / std::chrono::milliseconds(1);
+    }
     if (request.get_shard_status().omits_counters())
       response.mutable_shard_status()->clear_counters();
   } else if (request.has_get_wall_time()) {
@@ -381,12 +400,20 @@ bool Shard::refuses_unregistered_writers() const {
 
 void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {
   shared_.disks.follow_cluster_map(*cluster_map, identity_.endpoint.server);
+  const std::vector<ServerId> known_removals = list_removed_servers(cluster_map_);
   map_publisher_.publish_map(*cluster_map);
+  record_server_removals(known_removals);
   if (transfer_loop_) transfer_loop_->set_cluster_map(cluster_map);
   if (cluster_map->version() > router_.get_cluster_map()->version()) {
     router_.set_cluster_map(std::move(cluster_map));
   }
   replica_manager_.follow_cluster_map();
+}
+
+// From now on, a removed server renews no lease with this one unless it has learned of its removal.
+void Shard::record_server_removals(const std::vector<ServerId>& known_removals) {
+  if (!std::ranges::includes(known_removals, list_removed_servers(cluster_map_)))
+    removed_server_lease_end_time_ = loop_.get_monotonic_time() + control::kTrustLeaseDuration;
 }
 
 std::vector<rpc::RequestRecorder*> Shard::list_recorders() {

@@ -101,6 +101,8 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   Task<void> release_state_machine(GroupId group) override;
   void release_files(GroupId group) override;
   void resume_file_removals();
+  // Call after each change of `cluster_map_`, with the list_removed_servers of the previous map.
+  void record_server_removals(const std::vector<ServerId>& known_removals);
   [[nodiscard]] proto::Space get_own_space() const;
   Task<Result<proto::Response>> send_bulk_request(ServerId server,
                                                   std::shared_ptr<proto::Request> request);
@@ -117,6 +119,8 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   MapPublisher map_publisher_{loop_, cluster_map_};
   std::uint64_t request_count_ = 0;
   std::uint64_t start_id_ = loop_.generate_random();
+  // Until then, a server that `cluster_map_` no longer lists may have a trust lease.
+  runtime::MonotonicTime removed_server_lease_end_time_ = runtime::MonotonicTime::min();
   std::uint32_t feature_version_;
 
   rpc::ConnectionPool pool_;

@@ -293,6 +293,30 @@ TEST(KeyRevocationTest, RevocationFailsIfTheSilentServersAreAMajorityOfAGroup) {
               has_failure(4, "did not confirm it and may still accept the key"));
 }
 
+// Takes the duration of a trust lease.
+TEST(KeyRevocationTest, CutOffServerThatWasJustRemovedRefusesTheKey) {
+  const TestCluster cluster(4, {"--partitions", "1"});
+  const fs::path key = issue_key(cluster, "guest.key");
+  RawConnection connection(cluster, load_key(cluster, key));
+  ASSERT_EQ(connection.send_hello(), "");
+  proto::Request request;
+  request.mutable_get_activity();
+  ASSERT_TRUE(wait_until([&] {
+    return connection.send_request(request).value().error() != to_underlying(Error::kNotLeader);
+  }));
+
+  cluster.pause_server(1);
+  ASSERT_THAT(run_tetherfs({"remove-server", "1", "--config", cluster.get_admin_config()}),
+              has_exit_status(0));
+  require_key_command(cluster, {"revoke", get_key_id(key)});
+  for (const int server : {2, 3, 4}) cluster.kill_server(server);
+  cluster.resume_server(1);
+  RawConnection later_connection(cluster, load_key(cluster, key));
+  ASSERT_EQ(later_connection.send_hello(), "");
+  EXPECT_EQ(later_connection.send_request(request).value().error(),
+            to_underlying(Error::kNotLeader));
+}
+
 // The parameter is whether one server is down.
 class RevokedClientTest : public testing::TestWithParam<bool> {};
 
