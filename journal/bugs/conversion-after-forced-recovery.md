@@ -15,3 +15,7 @@ because waiting would risk more. Keeping the old files beside the new stripes wo
 **Cost.** Until that command, earlier chunks keep three copies, and earlier stripes their garbage and their code. `force-recovery` says so.
 
 **Follow-up.** An independent tester (a model) found that `configure` and `status` then announced a conversion that never began. Both now name the command that resumes it. The same test checks that.
+
+**Regression.** An independent tester (a model) then configured a narrower code and ran `remove-server`. The retained stripes had no server for their fragments, so it timed out and advised adding a disk.
+The removal is now refused at once unless the remaining servers suffice for each code in a group with retained stripes, and the refusal names the command. Converting those stripes would delete what the retention keeps.
+The test is `RetainedStripeTest.RemovalIsRefusedUntilStripesOfAWiderCodeCanBeConverted`.

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <string_view>
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include "chunk/retention.h"
 #include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"
@@ -15,7 +17,8 @@
 namespace tetherfs::control {
 namespace {
 
-std::optional<Refusal> check_code(const proto::ClusterMap& map, const proto::ErasureCode& code) {
+std::optional<Refusal> check_code(const proto::ClusterMap& map, const proto::ErasureCode& code,
+                                  std::string_view remedy = "configure a narrower code") {
   if (!protocol::is_code_valid(code)) {
     return Refusal{
         fmt::format("the code is {}; expected {} to {} data and {} to {} parity fragments",
@@ -35,9 +38,9 @@ std::optional<Refusal> check_code(const proto::ClusterMap& map, const proto::Era
   if (usable_count >= protocol::get_fragment_count(code)) return std::nullopt;
   return Refusal{fmt::format(
       "the code {} needs {} servers, counting at most {} per failure domain, but {} servers in {} "
-      "domains count as {}; add a server, or configure a narrower code",
+      "domains count as {}; add a server, or {}",
       protocol::format_code(code), protocol::get_fragment_count(code), code.parity_count(),
-      server_count, server_counts.size(), usable_count)};
+      server_count, server_counts.size(), usable_count, remedy)};
 }
 
 }  // namespace
@@ -75,7 +78,19 @@ bool may_have_stripes(const proto::ClusterMap& map, const ClusterObservation& ob
 std::optional<Refusal> check_code_capacity(const proto::ClusterMap& map,
                                            const ClusterObservation& observation) {
   if (!map.coding().has_code() || !may_have_stripes(map, observation)) return std::nullopt;
-  return check_code(map, map.coding().code());
+  if (auto refusal = check_code(map, map.coding().code())) return refusal;
+  for (const proto::GroupPlacement& group : map.chunk_groups()) {
+    const auto& coding = observation.get_group(group.group()).coding;
+    if (!coding || chunk::get_retention_term(map, GroupId{group.group()}) == 0) continue;
+    for (const auto& total : coding->totals().codes()) {
+      if (auto refusal = check_code(map, total.code(),
+                                    "run configure --fragment-collection on once the forced "
+                                    "recovery is final, because earlier stripes keep that code")) {
+        return refusal;
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 bool may_hold_fragments(const proto::ClusterMap& map, const ClusterObservation& observation,

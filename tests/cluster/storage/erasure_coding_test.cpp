@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"
 #include "cluster/storage/data_disk_fixture.h"
 #include "cluster/support/command_matchers.h"
@@ -205,6 +206,35 @@ TEST_F(CodedClusterTest, CodingAfterAForcedRecoveryKeepsTheFilesThatAnotherLogLi
               testing::Not(testing::HasSubstr("wait until you declare")));
   EXPECT_TRUE(wait_for_only_listed_files());
   expect_intact_files();
+}
+
+TEST(RetainedStripeTest, RemovalIsRefusedUntilStripesOfAWiderCodeCanBeConverted) {
+  RestorableCluster cluster(5, {"--partitions=1"});
+  cluster.expect_success({"configure", "--erasure-code=3+2", "--encode-after-seconds=0"});
+  const std::string content(300 * kKibibyte, 'x');
+  {
+    const auto client = create_client(cluster);
+    ASSERT_TRUE(
+        client->write(get_value(client->create_file(kRootId, "f")).attributes.id, 0, content));
+  }
+  ASSERT_TRUE(wait_until([&] { return get_status(cluster)["coding"]["stripe_count"] > 0; }));
+  cluster.wait_until_settled();
+  cluster.stop();
+  const std::vector<int> servers = {1, 2, 3, 4, 5};
+  cluster.back_up_data(servers);
+  cluster.restore_data(servers);
+  cluster.start_servers(servers);
+  ASSERT_TRUE(wait_until([&] {
+    run_admin_command(cluster, {"force-recovery", "--accept-data-loss"});
+    return get_status(cluster)["state"] == "healthy";
+  }));
+
+  cluster.expect_success({"configure", "--erasure-code=2+2"});
+  EXPECT_THAT(run_admin_command(cluster, {"remove-server", "5", "--timeout-seconds=20"}),
+              has_failure(1, "--fragment-collection on"));
+  cluster.expect_success({"configure", "--fragment-collection=on"});
+  cluster.expect_success({"remove-server", "5"});
+  EXPECT_TRUE(get_value(create_client(cluster)->read_file(kRootId, "f")).data == content);
 }
 
 TEST_F(CodedClusterTest, RestoreOfABackupWithoutACodeReportsTheFragments) {
