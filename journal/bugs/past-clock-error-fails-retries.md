@@ -8,6 +8,9 @@
 
 **Fix.** The refusal also says for how long the replica has expired no session, by its monotonic clock. If that is over twice the age of the call, an executed attempt would still have its reply, so the client stamps the mutation again.
 
-**What remains.** The error stays if a session expires during the call, if the new leader has only just started, or with leases off.
+**Second attempt.** The error stayed if a session expired during the call, or if the leader had only just started. But a leader expires only a session that has sent nothing between two of its passes, which are 15 minutes apart.
+The refusal now adds that interval, so it covers every call of under 7.5 minutes. A leader of feature version 4 expires in one pass, so the addition needs version 5.
+
+**What remains.** The error stays for a longer call, and with leases off, where no answer may depend on the rate of a clock. `KnownIssueSessionRetentionTest` shows the second case.
 
 **Tests.** `RouterTest.MutationIsRestampedAfterALostAttemptIfNoSessionHasExpiredSince` and `SessionRetentionTest`.

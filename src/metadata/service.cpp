@@ -10,6 +10,7 @@
 #include "metadata/apply.h"
 #include "metadata/command_window.h"
 #include "metadata/leader/leader.h"
+#include "metadata/leader/session_expiry.h"
 #include "metadata/operations/validation.h"
 #include "metadata/paths/path_resolver.h"
 #include "metadata/recent_truncations.h"
@@ -238,9 +239,8 @@ class PartitionReplica final : public Partition {
     // Like a lease, the value depends on the rates of clocks.
     if (status.has_error(Error::kOutcomeUnknown) &&
         protocol::are_leases_enabled(shard_.cluster_map)) {
-      response.set_session_retention_milliseconds(
-          (shard_.loop.get_monotonic_time() - last_session_expiry_time_) /
-          std::chrono::milliseconds(1));
+      response.set_session_retention_milliseconds(get_session_retention() /
+                                                  std::chrono::milliseconds(1));
     }
     if (status.has_error(Error::kQuotaExceeded) && !request.accepts_quota_error()) {
       status = Error::kNoSpace;
@@ -278,6 +278,15 @@ class PartitionReplica final : public Partition {
   }
 
   void record_session_expiry() { last_session_expiry_time_ = shard_.loop.get_monotonic_time(); }
+
+  // Returns a time within which no mutation of an expired session has arrived. A leader of feature
+  // version 4 expires a session in one pass.
+  [[nodiscard]] runtime::Duration get_session_retention() const {
+    const runtime::Duration expiry_age =
+        shard_.loop.get_monotonic_time() - last_session_expiry_time_;
+    if (!state_.header.has_feature(protocol::Feature::kRegisteredWriters)) return expiry_age;
+    return expiry_age + get_session_expiry_interval(shard_);
+  }
 
   void stop_leader() {
     if (leader_) std::exchange(leader_, nullptr)->stop();

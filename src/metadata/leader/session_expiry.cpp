@@ -17,7 +17,7 @@ constexpr runtime::Duration kPageInterval = std::chrono::milliseconds(1);
 // mutation in between. A wrong wall clock thus cannot end the session of a client that is retrying.
 Task<void> expire_sessions_periodically(LeaderTerm& term) {
   ShardContext& shard = term.shard;
-  const runtime::Duration interval = shard.options.session_timeout / 4;
+  const runtime::Duration interval = get_session_expiry_interval(shard);
   const runtime::Duration min_age = shard.options.session_timeout - interval;
   while (true) {
     co_await runtime::sleep_for(shard.loop, interval);

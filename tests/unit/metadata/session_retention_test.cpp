@@ -17,14 +17,45 @@ class SessionRetentionTest : public PartitionTest {
   }
 };
 
-TEST_F(SessionRetentionTest, RefusalReportsTheTimeSinceTheLastExpiry) {
+// An expired session has been idle between two passes.
+TEST_F(SessionRetentionTest, RefusalReportsTheTimeSinceThePassBeforeTheLastExpiry) {
+  constexpr std::chrono::milliseconds kPassInterval = std::chrono::seconds(kSessionTimeout) / 4;
   const proto::Request request = make_create(kRootId, "file");
   create(request);
   ASSERT_TRUE(simulation_.run_until([&] { return get_counter("sessions_expired") > 0; },
                                     2 * kSessionTimeout));
-  EXPECT_LT(get_retention(request), std::chrono::seconds(1));
+  EXPECT_GE(get_retention(request), kPassInterval);
+  EXPECT_LT(get_retention(request), kPassInterval + std::chrono::seconds(1));
   run_for(std::chrono::minutes(1));
-  EXPECT_GE(get_retention(request), std::chrono::minutes(1));
+  EXPECT_GE(get_retention(request), kPassInterval + std::chrono::minutes(1));
+}
+
+// Each request has a send time for which the next pass marks its session, and follows a pass at
+// another offset.
+TEST_F(SessionRetentionTest, RetentionIsAtMostTheAgeOfAnExecutedRequest) {
+  run_for(kSessionTimeout);
+  for (int round = 0; round < 8; ++round) {
+    run_for(std::chrono::seconds(kSessionTimeout) / 32 * round);
+    proto::Request request = make_create(kRootId, std::to_string(round));
+    request.mutable_mutation()->mutable_id()->set_first_send_time(round + 1);
+    const std::uint64_t expiry_count = get_counter("sessions_expired");
+    const runtime::Duration start_time = simulation_.get_time();
+    create(request);
+    ASSERT_TRUE(simulation_.run_until(
+        [&] { return get_counter("sessions_expired") > expiry_count; }, kSessionTimeout));
+    const std::chrono::milliseconds retention = get_retention(request);
+    EXPECT_LE(retention, simulation_.get_time() - start_time) << round;
+  }
+}
+
+using KnownIssueSessionRetentionTest = SessionRetentionTest;
+
+TEST_F(KnownIssueSessionRetentionTest, RefusalPermitsNoNewSendTimeWithoutLeases) {
+  cluster_map_.set_are_leases_disabled(true);
+  const proto::Request request = make_create(kRootId, "file");
+  create(request);
+  run_for(2 * kSessionTimeout);
+  EXPECT_EQ(get_retention(request).count(), 0) << "the known issue is fixed: replace this test";
 }
 
 }  // namespace
