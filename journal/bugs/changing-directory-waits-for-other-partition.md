@@ -17,4 +17,4 @@ Ending that needs a lock on the subtree, or a history of every directory. Neithe
 **Cost.** A request that meets a change now reads its other directories. Not measured.
 
 **Follow-up.** An independent tester (a model) read a gap in the repetition. A directory whose later page had met an intent kept its version, so the walk skipped it if a reply then returned it unread.
-The walk now forgets the version of each directory that it reads again. The gap was not reproduced, and has no test.
+The walk now forgets the version of each directory that it reads again. `SubtreeWalkTest` shows the gap with scripted replies. It was not reproduced on a cluster.
