@@ -49,7 +49,7 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
     "remove_directory": [c_void_p, c_char_p],
     "unlink": [c_void_p, c_char_p],
     "remove_without_following": [c_void_p, c_char_p],
-    "rename": [c_void_p, c_char_p, c_char_p, c_int],
+    "rename_after_wait": [c_void_p, c_char_p, c_char_p, c_int, c_uint32],
     "create_symlink": [c_void_p, c_char_p, c_char_p],
     "read_symlink": [c_void_p, c_char_p, c_void_p],
     "resolve_handle": [c_void_p, c_char_p, c_void_p],

@@ -165,9 +165,9 @@ class Client:
     def _call_function(self, name: str, path: AnyPath, *arguments: Any) -> None:
         call_function(name, self._get_pointer(), encode_path(path), *arguments, path=path)
 
-    def _rename_path(self, source: AnyPath, target: AnyPath, flags: int) -> None:
-        call_function("rename", self._get_pointer(), encode_path(source), encode_path(target),
-                      flags, path=source, target=target)
+    def _rename_path(self, source: AnyPath, target: AnyPath, flags: int, wait_ms: int = 0) -> None:
+        call_function("rename_after_wait", self._get_pointer(), encode_path(source),
+                      encode_path(target), flags, wait_ms, path=source, target=target)
 
     def _read_entries(self, path: AnyPath, reads_attributes: bool) -> Iterator[NativeEntry]:
         """Each entry is valid until the next is requested."""

@@ -10,6 +10,7 @@ import os
 import posixpath
 import re
 import shutil
+import time
 from glob import has_magic
 from typing import Any, Callable, Iterator
 
@@ -310,12 +311,15 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
            **kwargs: Any) -> None:
         """Renames each source atomically. A target directory receives the sources."""
         _refuse_depth_limit(maxdepth)
+        start_time = time.clock_gettime(time.CLOCK_BOOTTIME)
         moves = plan_moves(self, path1, path2)
         check_moves(self, moves)
         for source, _ in moves:
             check_no_lost_output(self.client._config, source)
         for source, target in moves:
-            self.client.rename(source, target)
+            # A rerun may have truncated the source while an earlier step waited.
+            wait_seconds = time.clock_gettime(time.CLOCK_BOOTTIME) - start_time
+            self.client._rename_path(source, target, flags=0, wait_ms=int(1000 * wait_seconds))
             forget_outputs(self.client._config, target)
 
     def rm_file(self, path: str) -> None:
