@@ -68,6 +68,7 @@ enum class PlantedBug : std::uint8_t {
   kFailedJobPublishesRerun,
   kRevokedFencePasses,
   kNoFenceCallback,
+  kSlowOpenIsRefused,
   kOnlyLockedFileFenced,
   kUnlockSkipsOtherFiles,
   kLockExpiresWithoutConflict,

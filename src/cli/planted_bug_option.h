@@ -77,6 +77,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"loss-reported-late", PlantedBug::kLossReportedLate},
       {"revoked-fence-passes", PlantedBug::kRevokedFencePasses},
       {"no-fence-callback", PlantedBug::kNoFenceCallback},
+      {"slow-open-is-refused", PlantedBug::kSlowOpenIsRefused},
       {"failed-job-publishes-rerun", PlantedBug::kFailedJobPublishesRerun},
       {"no-reply-discard", PlantedBug::kNoReplyDiscard},
       {"lowering-without-size-lease", PlantedBug::kLoweringWithoutSizeLease},

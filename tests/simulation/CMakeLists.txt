@@ -130,7 +130,7 @@ if(TETHERFS_PLANTED_BUGS)
               ambiguous-write-overwrites create-reuses-inode barrier-skips-pages no-page-baselines
               no-local-writer-barrier no-remote-writer-barrier no-open-barrier no-truncation-barrier
               no-directory-barrier earlier-callback-ends-barrier revoked-writer-commits
-              no-abandoned-mark loss-report-ignored no-stored-reply)
+              no-abandoned-mark loss-report-ignored no-stored-reply slow-open-is-refused)
     add_simulation_test(mounts_detect_${bug} tetherfs_simulator --workload mounts
                         --planted-bug ${bug} --seeds 1000 --expect-violations 1)
     set_tests_properties(simulation.mounts_detect_${bug} PROPERTIES LABELS planted)

@@ -54,7 +54,7 @@ Task<void> LogScenario::append_records(Application application) {
   const int flags = (options.has_append_flag ? 0 : O_APPEND) |
                     (options.is_asynchronous ? O_DIRECT : 0) | O_WRONLY | O_CREAT;
   const auto file = co_await application.open_file(get_name(), flags);
-  if (!check_status(application, "open", file)) co_return;
+  if (!check_unfenced_status(application, "open", get_name(), file)) co_return;
   std::vector<std::string> written_records;
   for (int count = random.generate_between(1, 4); count > 0; --count) {
     --remaining_record_count_;
@@ -118,8 +118,9 @@ Task<void> LogScenario::truncate_file(Application application) {
   ++started_truncation_count_;
   ++running_truncation_count_;
   record_truncation(application);
+  start_truncation(application, get_name());
   const auto file = co_await application.open_file(get_name(), O_WRONLY | O_CREAT | O_TRUNC);
-  if (!check_status(application, "truncating_open", file)) co_return;
+  if (!check_unfenced_status(application, "truncating_open", get_name(), file)) co_return;
   --running_truncation_count_;
   last_truncation_at_ = record_event();
   const auto status = co_await application.close_file(**file);

@@ -99,10 +99,10 @@ Task<void> PublicationScenario::write_file(Application application, Output& outp
   if (uses_mapping) file.mapper_opens.insert(opened_at);
   const absl::Cleanup forget_mapper = [&file, opened_at] { file.mapper_opens.erase(opened_at); };
   spdlog::debug("{}: writes {} bytes to {}", application.format_name(), file.content.size(), path);
-  start_truncation(application);
+  start_truncation(application, path);
   const auto descriptor =
       co_await application.open_file(path, (uses_mapping ? O_RDWR : O_WRONLY) | O_CREAT | O_TRUNC);
-  if (!check_status(application, "open", descriptor)) co_return;
+  if (!check_unfenced_status(application, "open", path, descriptor)) co_return;
   file.is_truncating = false;
   std::optional<kernel::Mapping> mapping;
   bool is_written = false;
@@ -170,7 +170,8 @@ Task<void> PublicationScenario::publish_output(Application application, Output& 
                                 ? application.rename_name(source, output.name)
                                 : application.rename_directory(source, output.name);
   const auto status = co_await call;
-  if (check_status(application, call_name, status)) output.state = State::kPublished;
+  if (check_unfenced_status(application, call_name, source, status))
+    output.state = State::kPublished;
   if (!status.has_error(Error::kWriteLost) && !status.has_error(Error::kFileAbandoned)) co_return;
   hit_probe<"simulator.mount_publication_refused">();
   output.state = State::kTemporary;

@@ -53,22 +53,26 @@ void Scenario::report_violation(const Application& application, std::string_view
 }
 
 bool Scenario::has_waited_through_truncation(const Application& application,
-                                             std::string_view call_name) const {
+                                             const std::string& path) const {
   const Duration duration = application.get_last_call_duration();
-  const bool is_unfenced = call_name.ends_with("open") || call_name.ends_with("rename") ||
-                           call_name == "link" || call_name == "chmod";
+  if (!are_faults_active() || duration < 3s) return false;
   // The clock of the host may be slow.
   const Duration start_time = get_fault_log().get_time() - duration - duration / 16;
-  return are_faults_active() && is_unfenced && duration >= 3s &&
-         (!truncating_threads_.empty() || truncation_end_time_ >= start_time);
+  const auto is_operand = [&](const std::string& file) {
+    return file == path || file.starts_with(path + '/');
+  };
+  return std::ranges::any_of(truncated_paths_,
+                             [&](const auto& entry) { return is_operand(entry.second); }) ||
+         std::ranges::any_of(truncation_end_times_, [&](const auto& entry) {
+           return is_operand(entry.first) && entry.second >= start_time;
+         });
 }
 
 void Scenario::record_call(const Application& application, std::string_view call_name,
                            std::optional<Error> error) {
-  if (truncating_threads_.erase(application.format_name()) > 0 && error != Error::kWriterRevoked)
-    truncation_end_time_ = get_fault_log().get_time();
-  if (error == Error::kWriterRevoked && has_waited_through_truncation(application, call_name))
-    return count_refusal(call_name);
+  const auto truncation = truncated_paths_.extract(application.format_name());
+  if (truncation && error != Error::kWriterRevoked)
+    truncation_end_times_[truncation.mapped()] = get_fault_log().get_time();
   if (!error) {
     ++environment_.counters[fmt::format("mount.success.{}", call_name)];
     spdlog::debug("{}: {} returns", application.format_name(), call_name);

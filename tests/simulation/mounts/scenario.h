@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -73,6 +74,18 @@ class Scenario {
     record_call(application, call_name, result ? std::nullopt : std::optional(result.error()));
     return result.has_value();
   }
+  // For a call without a fence on the file or directory `path`, which a truncation may fail.
+  template <typename T>
+  bool check_unfenced_status(const Application& application, std::string_view call_name,
+                             const std::string& path, const Result<T>& result) {
+    if (!result.has_error(Error::kWriterRevoked))
+      return check_status(application, call_name, result);
+    truncated_paths_.erase(application.format_name());
+    if (!has_waited_through_truncation(application, path))
+      return check_status(application, call_name, result);
+    count_refusal(call_name);
+    return false;
+  }
   // For a call that may fill pages. Rule K5 fails a READ if the kernel does not accept a smaller
   // size in time, which requires that another host has truncated the file.
   template <typename T>
@@ -87,11 +100,10 @@ class Scenario {
   }
   void record_truncation(const Application& application) {
     truncating_host_indexes_.insert(application.get_host_index());
-    start_truncation(application);
   }
-  // The next check_status of `application` finishes it.
-  void start_truncation(const Application& application) {
-    truncating_threads_.insert(application.format_name());
+  // For a truncation of `path` to zero. The next check_status of `application` finishes it.
+  void start_truncation(const Application& application, std::string path) {
+    truncated_paths_[application.format_name()] = std::move(path);
   }
   // For an error that the scenario expects, and that has no effect.
   void count_refusal(std::string_view call_name);
@@ -113,7 +125,7 @@ class Scenario {
   [[nodiscard]] bool is_permitted(const CallError& call) const;
   // See "Calls without a fence" in docs/writers.md.
   [[nodiscard]] bool has_waited_through_truncation(const Application& application,
-                                                   std::string_view call_name) const;
+                                                   const std::string& path) const;
   void record_call(const Application& application, std::string_view call_name,
                    std::optional<Error> error);
 
@@ -122,8 +134,8 @@ class Scenario {
   const Duration start_time_;
   Duration phase_start_time_;
   std::set<std::size_t> truncating_host_indexes_;
-  std::set<std::string> truncating_threads_;
-  std::optional<Duration> truncation_end_time_;
+  std::map<std::string, std::string> truncated_paths_;    // Of running truncations, by thread name.
+  std::map<std::string, Duration> truncation_end_times_;  // By path.
   std::optional<std::string> first_violation_;
   std::vector<CallError> errors_;
 };

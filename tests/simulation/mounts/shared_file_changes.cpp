@@ -135,6 +135,8 @@ Task<void> SharedFileScenario::run_change(Descriptor& descriptor, std::string_vi
   // A truncation to zero clears the error of a lost write, so a later close does not report it.
   if (change.content.empty() && are_faults_active())
     history_.record_possible_loss(change.host_index);
+  if (call_name == "truncate" && change.content.empty())
+    start_truncation(descriptor.application, get_name());
   history_.add_change(std::move(change));
   const auto status = co_await call;
   read_count_ = 0;

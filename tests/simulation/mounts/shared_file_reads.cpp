@@ -163,7 +163,7 @@ Task<void> SharedFileScenario::query_size(Descriptor& descriptor) {
 Task<void> SharedFileScenario::change_mode(Descriptor& descriptor) {
   const auto status = co_await descriptor.application.change_mode(
       *descriptor.file, get_random().choose_value({0600, 0644}));
-  check_status(descriptor.application, "chmod", status);
+  check_unfenced_status(descriptor.application, "chmod", get_name(), status);
 }
 
 Task<void> SharedFileScenario::link_and_unlink(Descriptor& descriptor) {
@@ -173,9 +173,9 @@ Task<void> SharedFileScenario::link_and_unlink(Descriptor& descriptor) {
   auto status = co_await application.link_name(get_name(), link_name);
   if (pending_link_name_ == link_name) pending_link_name_.reset();
   if (status.has_error(Error::kExists)) co_return;  // See open_pending_link.
-  if (!check_status(application, "link", status)) co_return;
+  if (!check_unfenced_status(application, "link", get_name(), status)) co_return;
   status = co_await application.unlink_name(link_name);
-  check_status(application, "unlink", status);
+  check_unfenced_status(application, "unlink", get_name(), status);
 }
 
 // For rule K10: the CREATE may find the new link, whose inode the kernel already has.

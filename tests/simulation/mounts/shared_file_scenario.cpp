@@ -109,7 +109,10 @@ auto SharedFileScenario::open_descriptor(Application application, int flags)
                   .barrier_at = (flags & O_ACCMODE) != O_RDONLY ? now : 0};
   spdlog::debug("{}: open with flags {:#o}", application.format_name(), flags);
   auto file = co_await application.open_file(get_name(), flags);
-  if (!check_status(application, "open", file)) co_return std::nullopt;
+  const bool is_open = (flags & O_ACCMODE) == O_RDONLY
+                           ? check_status(application, "open", file)
+                           : check_unfenced_status(application, "open", get_name(), file);
+  if (!is_open) co_return std::nullopt;
   Descriptor descriptor{application, std::move(*file), ++descriptor_count_, view};
   check_kernel_size(descriptor, "i_size after open");
   co_return descriptor;
