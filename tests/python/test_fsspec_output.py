@@ -13,6 +13,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+import time
 import types
 import warnings
 
@@ -283,6 +284,36 @@ def test_duckdb_reads_the_size_of_its_replaced_input(file_system, old_file, call
             call_from_duckdb(file_system.size, url)
         old_input.close()
         assert call_from_duckdb(file_system.size, url) == 1
+
+
+def test_duckdb_never_gets_one_second_for_two_files(file_system, client, old_file,
+                                                    call_from_duckdb):
+    url = f"tetherfs://{old_file}"
+
+    def replace_file(modification_seconds):
+        file_system.pipe_file(url, b"new")
+        client.set_modification_time(old_file, int(modification_seconds * 10**9))
+
+    def get_seconds():
+        return call_from_duckdb(file_system.modified, url).timestamp()
+
+    def open_input():
+        return call_from_duckdb(file_system.open, url, "rb")
+
+    replace_file(1000)
+    with open_input():
+        assert get_seconds() == 1000
+        replace_file(2000)
+        assert get_seconds() == 1000
+        with open_input():
+            assert get_seconds() > time.time()  # DuckDB then uses no cached bytes.
+    for _ in range(2):
+        with open_input():
+            assert get_seconds() == 2000
+    replace_file(2000.5)
+    with open_input():
+        assert get_seconds() > time.time()
+        assert file_system.modified(url).timestamp() == 2000.5
 
 
 class AmbiguousSizeError(Exception):

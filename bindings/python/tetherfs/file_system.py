@@ -212,7 +212,12 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         return int(self.info(path)["size"])
 
     def modified(self, path: str) -> datetime.datetime:
-        return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
+        seconds = None
+        if is_duckdb_call(path):
+            seconds = self._duckdb_files.find_modification_time(self._strip_protocol(path))
+        if seconds is None:
+            seconds = self.info(path)["mtime"]
+        return datetime.datetime.fromtimestamp(seconds, datetime.timezone.utc)
 
     def open(self, path: str, mode: str = "rb", block_size: int | None = None,
              cache_options: Any = None, compression: str | None = None, **kwargs: Any) -> Any:

@@ -11,12 +11,15 @@ import posixpath
 import weakref
 from typing import Any
 
+from tetherfs.attributes import Attributes
 from tetherfs.call_stack import is_called_by_duckdb
 from tetherfs.fsspec_files import InputFile, WriteOnlyOutputFile
 from tetherfs.fsspec_output import Output
 
 _COMPRESSED_PREFIXES = (b"\x1f\x8b", b"\x28\xb5\x2f\xfd")
 _EXPORT_SCRIPT_NAMES = ("schema.sql", "load.sql")
+# DuckDB uses no cached bytes of a file whose modification time is in the future.
+_UNCACHEABLE_TIME_SECONDS = 253_370_764_800  # 9999-01-01
 
 
 def _make_refusal(subject: str, path: str) -> OSError:
@@ -58,12 +61,14 @@ class DuckdbOutputFile(WriteOnlyOutputFile):
 
 
 class DuckdbFiles:
-    """The open files of one file system. DuckDB names them by their paths in `size` and `rm`."""
+    """The open files of one file system. DuckDB names them by their paths in each call."""
 
     def __init__(self) -> None:
         self._outputs: weakref.WeakValueDictionary[str, DuckdbOutputFile] = (
             weakref.WeakValueDictionary())
         self._inputs: weakref.WeakValueDictionary[int, InputFile] = weakref.WeakValueDictionary()
+        # The first version for which find_modification_time has returned a path's second.
+        self._versions: dict[tuple[str, int], tuple[int, int, int]] = {}
 
     def open_output(self, raw: io.RawIOBase, output: Output) -> DuckdbOutputFile:
         file = self._outputs[output.path] = DuckdbOutputFile(raw, output)
@@ -80,16 +85,35 @@ class DuckdbFiles:
         file.discard()
         return True
 
+    def _list_input_attributes(self, path: str) -> list[Attributes]:
+        attributes = []
+        for reference in self._inputs.valuerefs():
+            if (file := reference()) is not None and file.path == path:
+                with contextlib.suppress(ValueError):  # It is closed.
+                    attributes.append(file.get_attributes())
+        return attributes
+
+    def find_modification_time(self, path: str) -> int | None:
+        """Returns that of the open inputs with `path`, in seconds, unless it is ambiguous.
+
+        DuckDB takes a path and a whole second for the identity of the bytes in its cache.
+        """
+        versions = {(attributes.modification_time_ns, attributes.id, attributes.size)
+                    for attributes in self._list_input_attributes(path)}
+        if not versions:
+            return None
+        version = versions.pop()
+        seconds = version[0] // 10**9
+        if versions or self._versions.setdefault((path, seconds), version) != version:
+            return _UNCACHEABLE_TIME_SECONDS
+        return seconds
+
     def find_size(self, path: str) -> int | None:
         """Returns that of the open inputs with `path`, or else of the open output to it.
 
         Another file may have replaced an input, and its size would cut the read short.
         """
-        sizes = set()
-        for reference in self._inputs.valuerefs():
-            if (file := reference()) is not None and file.path == path:
-                with contextlib.suppress(ValueError):  # It is closed.
-                    sizes.add(file.size)
+        sizes = {attributes.size for attributes in self._list_input_attributes(path)}
         if len(sizes) > 1:
             raise OSError(errno.ESTALE, "DuckDB has opened the file before and after it was "
                           "replaced, so its size is ambiguous; close the cursors that read the "

@@ -22,11 +22,11 @@ class InputFile(io.BufferedReader):
     def __init__(self, raw: RawFile) -> None:
         super().__init__(raw, BUFFER_BYTES)
         self.path = raw.path
-        self._get_attributes = raw.get_attributes
+        self.get_attributes = raw.get_attributes
 
     @property
     def size(self) -> int:
-        return self._get_attributes().size
+        return self.get_attributes().size
 
 
 class CompressingFile(io.RawIOBase):
