@@ -20,7 +20,18 @@ After a recovery, the next `fsync` or `close` therefore checks the fence, and ma
 The recovery's entry now marks each file that has a fence. It finds them in a new index, which costs one more cell per open file, written at the `open` and erased at the release.
 It cannot tell an idle or dead holder from one that has lost bytes, so the fences that killed processes have left also mark their files. `fs incomplete list` shows them without a host.
 
-**What remains.** A file that was both opened and closed after the end of the surviving log keeps its earlier content without a mark. That log equals one of a run without the writer, and this is the loss which `--accept-data-loss` accepts. `KnownIssueWriterRecoveryTest` shows it.
+**Fourth find.** If the surviving log lacks the fence, only the writer can mark the file. The same tester showed four gaps there.
+
+| Gap | Fix |
+| --- | --- |
+| The file was marked only at the next flush, so a rename or a seal could precede that. A late mark also undid an `accept` | The client checks all its fences once it learns of a recovery |
+| A refused rename had already found the revocation, and the flush then reported nothing | The check reports any revocation that no loss has reported |
+| `fsync` and `close` returned 0 for a file that the recovery had lost, or that was sealed since | Those two replies to the check count as a revocation |
+| The report of a writer whose `O_TRUNC` was lost counted as superseded, because its truncation differed from the file's | After a recovery, a report with a later truncation than the file's marks it |
+
+Such a report also marks a file that was accepted before the writer's client learned of the recovery, because the log does not show whether the publication preceded the lost commits.
+
+**What remains.** A file that was opened after the end of the surviving log keeps its earlier content without a mark, until its writer's client learns of the recovery, or for good if it was closed before. That log equals one of a run without the writer, and this is the loss which `--accept-data-loss` accepts. `KnownIssueWriterRecoveryTest` shows it.
 A mount of release 0.2.0 has no fence, so it can still write behind lost commits if it held no registration at the end of that log.
 
-**Tests.** `WriterRecoveryTest` and `RecoveredWriterTest`.
+**Tests.** `WriterRecoveryTest`, `RecoveredWriterTest` and `UnloggedWriterTest`.

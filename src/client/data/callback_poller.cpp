@@ -73,6 +73,16 @@ void CallbackPoller::remove_registration(GroupId partition) {
   --partitions_.at(partition).registration_count;
 }
 
+void CallbackPoller::add_fence(ObjectId file) {
+  fenced_files_.insert(file);
+  add_registration(get_partition(file));
+}
+
+void CallbackPoller::remove_fence(ObjectId file) {
+  fenced_files_.erase(file);
+  remove_registration(get_partition(file));
+}
+
 void CallbackPoller::suspend_callbacks(std::set<GroupId> partitions) {
   suspended_partitions_ = std::move(partitions);
   for (const GroupId partition : suspended_partitions_) add_registration(partition);
@@ -110,6 +120,7 @@ Task<void> CallbackPoller::poll_partition(GroupId id, Partition& partition) {
     for (const auto& [callback_id, callback] : acknowledged) {
       if (callback.awaits_changes()) partition.finished_callbacks.erase(callback_id);
     }
+    report_recovery();
     if (!response) continue;
     if (!*response) {
       co_await runtime::sleep_for(session_.get_loop(), kRetryDelay);
@@ -145,6 +156,19 @@ Task<void> CallbackPoller::send_poll(GroupId id, Partition& partition,
     partition.contact_time = start_time;
   }
   partition.changed.notify_all();
+}
+
+// The recovered log may lack a fence, and then only its holder can mark the file.
+void CallbackPoller::report_recovery() {
+  const std::uint64_t version = session_.get_recovery_version();
+  if (!suspended_partitions_.empty() ||
+      std::exchange(reported_recovery_version_, version) == version)
+    return;
+  for (const std::set<ObjectId> files = fenced_files_; const ObjectId file : files) {
+    proto::WriterCallback callback;
+    callback.set_file(to_underlying(file));
+    scope_.spawn(handler_(std::move(callback)));
+  }
 }
 
 Task<void> CallbackPoller::run_callback(Partition& partition, CallbackId id,

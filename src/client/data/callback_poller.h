@@ -68,6 +68,9 @@ class CallbackPoller {
   // `partition` is polled while it has more additions than removals.
   void add_registration(GroupId partition);
   void remove_registration(GroupId partition);
+  // As those two. The handler also gets a callback for `file` after each forced recovery.
+  void add_fence(ObjectId file);
+  void remove_fence(ObjectId file);
 
   // For a successor that has yet to restore its files. Until resume_callbacks, it polls
   // `partitions` and runs no callback, so its writers there are not revoked while it waits for
@@ -100,6 +103,7 @@ class CallbackPoller {
   Task<void> poll_partition(GroupId id, Partition& partition);
   Task<void> send_poll(GroupId id, Partition& partition,
                        std::optional<Result<proto::Response>>& response);
+  void report_recovery();
   Task<void> run_callback(Partition& partition, CallbackId id, proto::WriterCallback callback);
 
   Session& session_;
@@ -108,6 +112,8 @@ class CallbackPoller {
   std::uint64_t last_number_ = 0;  // Of a registration, a fence or a barrier.
   std::uint64_t progress_ = 0;
   std::map<GroupId, Partition> partitions_;
+  std::set<ObjectId> fenced_files_;
+  std::uint64_t reported_recovery_version_ = 0;
   std::multiset<ObjectId> overdue_files_;
   std::set<GroupId> suspended_partitions_;
   // While changes are pending. It is runtime::kNoDeadline until a callback waits for them.

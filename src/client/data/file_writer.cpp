@@ -369,13 +369,26 @@ Task<Result<void>> FileWriter::write_through(const Call& call, std::uint64_t off
   co_return {};
 }
 
+// Another call may have found the revocation, before or after the client learned of the recovery.
+Task<Result<void>> FileWriter::detect_lost_commits(runtime::MonotonicTime deadline) {
+  const std::uint64_t version = session_.get_recovery_version();
+  if (fence_.predates_recovery()) {
+    if (const auto status = co_await fence_.detect_revocation(deadline); !status) co_return status;
+  }
+  checked_recovery_version_ = version;
+  if (!std::exchange(is_revoked_without_loss_, false)) co_return {};
+  // The lost commits may have followed the publication that the recovered log shows.
+  registration_.record_uncovered_write();
+  record_refused_write(Error::kWriterRevoked);
+  co_return {};
+}
+
 Task<Result<void>> FileWriter::wait_for_blocks(runtime::MonotonicTime deadline,
                                                bool awaits_release) {
   const std::uint64_t block_number = buffer_.get_last_block_number();
-  // The recovery may have lost commits that followed the last registration in its log.
-  if (fence_.predates_recovery()) {
-    if (const auto status = co_await fence_.detect_revocation(deadline); !status) co_return status;
-    if (std::exchange(is_revoked_without_loss_, false)) record_refused_write(Error::kWriterRevoked);
+  if (!restored_ && (fence_.predates_recovery() ||
+                     checked_recovery_version_ != session_.get_recovery_version())) {
+    if (const auto status = co_await detect_lost_commits(deadline); !status) co_return status;
   }
   while (!buffer_.has_removed(block_number) || (awaits_release && is_release_requested_) ||
          (unreported_loss_ && !update_error_)) {

@@ -177,6 +177,8 @@ class FileWriter {
                                            const WriterFence::Change& change, bool is_write_back);
   Task<Result<void>> write_through(const Call& call, std::uint64_t offset, std::string_view data,
                                    std::string_view baseline);
+  // Checks the fence after a forced recovery, and records its revocation as a loss.
+  Task<Result<void>> detect_lost_commits(runtime::MonotonicTime deadline);
   Task<Result<void>> wait_for_blocks(runtime::MonotonicTime deadline, bool awaits_release);
 
   // In file_writer_loop.cpp: the steps of `run`, and the failures.
@@ -252,6 +254,8 @@ class FileWriter {
   std::optional<Error> unreported_loss_;
   // The registration or the fence was revoked without a loss, so the first write that fails is one.
   bool is_revoked_without_loss_ = false;
+  // Of the last detect_lost_commits. 0 for a restored writer, whose predecessor may have made none.
+  std::uint64_t checked_recovery_version_ = session_.get_recovery_version();
   // The servers have refused the last update of the registration. It is repeated at `retry_time_`.
   std::optional<Error> update_error_;
   runtime::MonotonicTime retry_time_;

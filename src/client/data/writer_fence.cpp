@@ -178,7 +178,10 @@ Task<bool> WriterFence::send_acquisition() {
 
 Task<bool> WriterFence::send_confirmation() {
   const auto reply = co_await send_action(Fence::CHECK);
-  if (reply.has_error(Error::kWriterRevoked)) record_revocation(number_);
+  // A forced recovery may have lost the file, or the fence that would have refused its seal.
+  const bool is_lost =
+      predates_recovery() && (reply.has_error(Error::kStale) || reply.has_error(Error::kSealed));
+  if (is_lost || reply.has_error(Error::kWriterRevoked)) record_revocation(number_);
   co_return reply || reply.error() == Error::kWriterRevoked ||
       reply.error() == Error::kOutcomeUnknown;
 }
@@ -193,9 +196,9 @@ void WriterFence::set_state(State state) {
 void WriterFence::set_polled(bool is_polled) {
   if (std::exchange(is_polled_, is_polled) == is_polled) return;
   if (is_polled) {
-    services_.poller.add_registration(get_partition(file_));
+    services_.poller.add_fence(file_);
   } else {
-    services_.poller.remove_registration(get_partition(file_));
+    services_.poller.remove_fence(file_);
   }
 }
 

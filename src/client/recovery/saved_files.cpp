@@ -118,6 +118,7 @@ void FileWriter::restore(const proto::SavedFile& saved) {
   own_truncation_time_ = decode_time(saved.own_truncation_time());
   unreported_loss_ = decode_error(saved.unreported_loss());
   has_unordered_bytes_ = saved.has_unordered_bytes();
+  checked_recovery_version_ = 0;
   is_revoked_without_loss_ = saved.fence_state() == proto::SavedFile::REVOKED && !unreported_loss_;
 }
 

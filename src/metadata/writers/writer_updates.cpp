@@ -43,14 +43,19 @@ void put_revocation_mark(WriterTable& writers, const Object& file, std::uint64_t
 
 // A truncation to zero that followed the revocation has removed the mark, and replaced the bytes
 // that the writer lost. After an acceptance, or the publication of that rerun, it no longer matters
-// when those bytes were written.
-void report_loss(WriterTable& writers, Object& file, const Update& update, bool names_fence) {
+// when those bytes were written. If a forced recovery has lost the writer's truncation, the content
+// is older than the writer's.
+void report_loss(PartitionState& state, Object& file, const Update& update, bool names_fence) {
+  WriterTable& writers = state.writers;
   const auto record = end_registration(writers, file, update.session(), update.registration());
   if (is_planted(PlantedBug::kLossReportIgnored)) return;
   const bool is_superseded =
       update.truncation_version() != get_truncation_version(file) ||
       (update.follows_revocation() && file.is_published && !file.has_declared_dead_writer);
-  if (record || !is_superseded || is_planted(PlantedBug::kLateLossBlocksRerun)) {
+  const bool is_truncation_lost = state.header->recovery_index() != 0 &&
+                                  update.truncation_version() > get_truncation_version(file);
+  if (record || !is_superseded || is_truncation_lost ||
+      is_planted(PlantedBug::kLateLossBlocksRerun)) {
     writers.mark_incomplete(file, record ? record->host() : update.host());
     if (names_fence) writers.put_failure_mark(file, update.session(), get_truncation_version(file));
   } else if (names_fence && !file.is_published) {
@@ -127,7 +132,7 @@ void apply_writer_update(const LocalMutation& mutation, Object& file, const Upda
   } else if (update.action() == Update::RELEASE) {
     end_registration(writers, file, update.session(), update.registration());
   } else if (update.action() == Update::REPORT_LOSS) {
-    report_loss(writers, file, update, names_fence);
+    report_loss(mutation.state, file, update, names_fence);
   }
   if (update.includes_fence()) {
     Fence fence;
