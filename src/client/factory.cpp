@@ -109,15 +109,18 @@ class ClusterClient final : public ExtendedClient {
                                             {directory, std::move(name)}));
   }
   Task<Result<void>> unlink(Context context, ObjectId directory, std::string name) override {
-    return client::remove_entry(session_, start_call(context), {directory, std::move(name)},
-                                /*is_directory=*/false);
+    EntryOperand entry{directory, std::move(name)};
+    const auto orphan =
+        co_await unlink_file(session_, files_, start_call(context), std::move(entry));
+    if (!orphan) co_return orphan.error();
+    co_return {};
   }
   Task<Result<void>> remove_directory(Context context, ObjectId directory,
                                       std::string name) override {
     return remove_directory_entry(std::move(context), {directory, std::move(name)});
   }
   Task<Result<ObjectId>> remove_file_entry(Context context, EntryOperand entry) override {
-    return client::remove_file_entry(session_, start_call(context), std::move(entry));
+    return unlink_file(session_, files_, start_call(context), std::move(entry));
   }
   Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) override {
     return client::remove_entry(session_, start_call(context), std::move(entry),

@@ -54,10 +54,13 @@ proto::WriterHost encode_host(const HostIdentity& host) {
   return message;
 }
 
-// A library job's rename requires its source, and also the change time if that is a file.
-bool is_conditional_directory_rename(const proto::Mutation& mutation) {
-  return mutation.has_max_truncation_time() && mutation.rename().expected_source() != 0 &&
-         !mutation.rename().has_source_change_time();
+// A library job's rename requires its source, and also the change time if that is a file. Another
+// library client does not know the type of its source. Its concurrent renames keep the usual
+// lifetime, because an overloaded leader would refuse most of them after their validation.
+bool needs_short_lifetime(const Call& call, const proto::Mutation& mutation) {
+  if (!mutation.has_rename() || !mutation.has_max_truncation_time()) return false;
+  if (mutation.rename().expected_source() != 0) return !mutation.rename().has_source_change_time();
+  return call.operation_id == 0 && mutation.id().watermark() == mutation.id().sequence();
 }
 
 bool uses_lock_lease(const proto::Mutation& mutation) {
@@ -212,7 +215,7 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   proto::Request request;
   request.set_group(to_underlying(partition));
   request.set_accepts_quota_error(true);
-  if (is_conditional_directory_rename(mutation))
+  if (needs_short_lifetime(call, mutation))
     request.set_lifetime_milliseconds(kDirectoryRenameLifetimeMilliseconds);
   *request.mutable_mutation() = std::move(mutation);
   size_leases_.add_lease_id(request);

@@ -108,11 +108,11 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
   }
   const std::uint64_t id = upcall.get_header().id;
   if (CallTimer::needs_start_time(upcall))
-    state.client.set_start_time(id, co_await state.call_timer.find_start_time(upcall));
+    state.client.set_start_time(id, co_await state.call_timer.find_start_time(upcall, &operand));
   const absl::Cleanup clear_start_time = [&] { state.client.set_start_time(id, std::nullopt); };
   Reply reply = co_await handler;
   save_unrepeatable_result(upcall, reply);
-  if (state.call_timer.record_reply(upcall, reply))
+  if (state.call_timer.record_reply(upcall, operand, reply))
     co_await state.call_timer.record_wait(upcall, reply);
   if (const auto* error = std::get_if<Error>(&reply); error != nullptr && to_errno(*error) == EIO)
     co_await log_io_error(upcall, std::move(operand), *error);

@@ -9,9 +9,10 @@ namespace tetherfs::verify {
 std::vector<ObjectId> list_truncated_files(const History& history, const Operation& operation,
                                            const CheckOptions& options) {
   const Call& call = operation.call;
-  // The arguments of a rename do not show its file, so the model decides.
-  const bool is_rename = std::holds_alternative<calls::Rename>(call);
-  const bool is_guarded = is_rename || std::holds_alternative<calls::CreateLink>(call) ||
+  // The arguments of a rename or an unlink do not show its file, so the model decides.
+  const bool is_by_name =
+      std::holds_alternative<calls::Rename>(call) || std::holds_alternative<calls::Unlink>(call);
+  const bool is_guarded = is_by_name || std::holds_alternative<calls::CreateLink>(call) ||
                           std::holds_alternative<calls::Write>(call) ||
                           std::holds_alternative<calls::SetAttributes>(call) ||
                           std::holds_alternative<calls::SetXattr>(call);
@@ -25,7 +26,7 @@ std::vector<ObjectId> list_truncated_files(const History& history, const Operati
   for (const Operation& other : history) {
     const auto* truncation = std::get_if<calls::SetAttributes>(&other.call);
     if (truncation != nullptr && truncation->changes.size == 0 &&
-        (is_rename || truncation->object == get_argument_ids(call).front()) &&
+        (is_by_name || truncation->object == get_argument_ids(call).front()) &&
         other.invoked_at < operation.returned_at &&
         (other.result ? other.returned_at > operation.invoked_at
                       : other.result.has_error(Error::kOutcomeUnknown))) {

@@ -181,7 +181,8 @@ History select_significant_operations(const History& history, const CheckOptions
     if (may_be_fenced(history, operation, possible_grants, options)) continue;
     if (may_be_revoked(history, operation, options)) continue;
     const std::vector<ObjectId> truncated_files = list_truncated_files(history, operation, options);
-    if (!truncated_files.empty() && !std::holds_alternative<calls::Rename>(operation.call))
+    if (!truncated_files.empty() && !std::holds_alternative<calls::Rename>(operation.call) &&
+        !std::holds_alternative<calls::Unlink>(operation.call))
       continue;
     selected.push_back(operation);
     if (is_unknown) selected.back().result = Error::kOutcomeUnknown;

@@ -194,14 +194,15 @@ Task<Result<void>> FileTable::prepare_publication(const Call& call, ObjectId fil
 
 Task<Result<Attributes>> FileTable::prepare_writable_open(Call call, Attributes file,
                                                           WritableOpen options) {
-  const runtime::MonotonicTime start_time =
-      options.start_time.value_or(session_.get_loop().get_monotonic_time());
+  const bool follows_lookup = options.start_time && !options.is_created;
+  const runtime::MonotonicTime start_time = resume_stale_open(
+      file.id, options.start_time.value_or(session_.get_loop().get_monotonic_time()),
+      follows_lookup);
   if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
   Result<Attributes> current = file;
   if (!options.is_created) current = co_await wait_for_writers(call, file);
   if (!current || !session_.is_feature_active(protocol::Feature::kWriterFences)) co_return current;
-  const bool follows_lookup = options.start_time && !options.is_created;
   const auto state = open(*current);
   auto status = co_await acquire_fence(call, state);
   if (status) status = check_open_duration(*state, start_time, follows_lookup);
@@ -212,6 +213,7 @@ Task<Result<Attributes>> FileTable::prepare_writable_open(Call call, Attributes 
 Task<Result<void>> FileTable::prepare_truncation(Call call, ObjectId file,
                                                  runtime::MonotonicTime start_time) {
   mark_as_mount();
+  start_time = resume_stale_open(file, start_time, /*follows_lookup=*/true);
   if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
     co_return loaded;
   // A predecessor has sent the truncation.
@@ -239,6 +241,18 @@ Task<void> FileTable::confirm_fence(runtime::MonotonicTime deadline, ObjectId fi
     std::ignore = co_await state->fence.detect_revocation(deadline);
 }
 
+runtime::MonotonicTime FileTable::resume_stale_open(ObjectId file,
+                                                    runtime::MonotonicTime start_time,
+                                                    bool follows_lookup) {
+  const auto earlier = stale_opens_.find(file);
+  if (earlier == stale_opens_.end()) return start_time;
+  const runtime::Duration delay = start_time - earlier->second.reply_time;
+  if (delay >= runtime::Duration() && (delay < kMaxRetryDelay || !follows_lookup))
+    start_time = earlier->second.start_time;
+  if (start_time == earlier->second.start_time) stale_opens_.erase(earlier);
+  return start_time;
+}
+
 // No fence has covered the wait, so a rerun may have truncated the file, and renamed it or a
 // directory above it. A lookup may also have found a file that the rerun has created in its
 // published directory. The retry can still find the rerun's file, and is the last attempt.
@@ -247,13 +261,8 @@ Result<void> FileTable::check_open_duration(const FileState& state,
                                             bool follows_lookup) {
   const ObjectId file = state.cache.get_attributes().id;
   const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
-  if (const auto earlier = stale_opens_.find(file); earlier != stale_opens_.end()) {
-    const runtime::Duration delay = start_time - earlier->second.reply_time;
-    if (delay >= runtime::Duration() && (delay < kMaxRetryDelay || !follows_lookup))
-      start_time = earlier->second.start_time;
-    if (start_time == earlier->second.start_time) stale_opens_.erase(earlier);
-  }
   if (now - start_time < kMinOutageDuration) return {};
+  if (is_planted(PlantedBug::kSlowOpenIsRefused)) return Error::kWriterRevoked;
   const Timestamp truncation_time = state.fence.get_last_reply().truncation_time;
   if (!stale_start_times_.contains(start_time.time_since_epoch().count())) {
     if (truncation_time == Timestamp() && !follows_lookup) return {};
@@ -291,6 +300,12 @@ void FileTable::set_start_time(std::uint64_t operation_id,
 runtime::MonotonicTime FileTable::get_start_time(const Call& call) const {
   const auto time = start_times_.find(call.operation_id);
   return time != start_times_.end() ? time->second : session_.get_loop().get_monotonic_time();
+}
+
+TruncationLimit FileTable::exclude_own_truncation(ObjectId file, TruncationLimit limit) const {
+  const auto own_time = own_truncation_times_.find(file);
+  if (!limit || own_time == own_truncation_times_.end()) return limit;
+  return std::max(*limit, own_time->second);
 }
 
 Task<Result<void>> FileTable::release_fences(const Call& call) const {
@@ -424,7 +439,9 @@ Task<Result<T>> FileTable::change_metadata(const Call& call, ObjectId object, Vi
       co_return drained.error();
   }
   if (!change) {
-    const auto send_unfenced = [&](TruncationLimit limit) { return send(nullptr, limit); };
+    const auto send_unfenced = [&](TruncationLimit limit) {
+      return send(nullptr, exclude_own_truncation(object, limit));
+    };
     co_return co_await run_with_truncation_guard<T>(session_, call, start_time, send_unfenced);
   }
   const proto::WriterFence fence = poller_.make_fence(change->get_fence_number());

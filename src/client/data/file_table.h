@@ -130,6 +130,8 @@ class FileTable {
   void set_start_time(std::uint64_t operation_id, std::optional<runtime::MonotonicTime> time);
   // Returns that time for the operation of `call`, or else the present one.
   [[nodiscard]] runtime::MonotonicTime get_start_time(const Call& call) const;
+  // Raises `limit`, unless it is empty, to the time of this client's last truncation of `file`.
+  [[nodiscard]] TruncationLimit exclude_own_truncation(ObjectId file, TruncationLimit limit) const;
   // Implements ExtendedClient::confirm_fence.
   Task<void> confirm_fence(runtime::MonotonicTime deadline, ObjectId file) const;
   // Implements ExtendedClient::release_fences.
@@ -166,6 +168,10 @@ class FileTable {
     runtime::MonotonicTime reply_time;
   };
 
+  // Returns the start time of the stale open that this one repeats, or else `start_time`. Call it
+  // before the first wait, so that no later open is taken for that retry.
+  runtime::MonotonicTime resume_stale_open(ObjectId file, runtime::MonotonicTime start_time,
+                                           bool follows_lookup);
   // Call once the fence is acquired.
   Result<void> check_open_duration(const FileState& state, runtime::MonotonicTime start_time,
                                    bool follows_lookup);

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <functional>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/limits.h"
@@ -105,8 +106,7 @@ Task<Result<void>> send_rename(Session& session, FileTable& files, const Call& c
     const auto objects = co_await find_moved_objects(session, call, source, target, mode);
     if (!objects) co_return objects.error();
     for (const DirectoryEntry& object : *objects) {
-      const auto status =
-          co_await check_truncations(session, files.get_poller(), call, object.id, *limit);
+      const auto status = co_await check_truncations(session, files, call, object.id, *limit);
       if (!status) co_return status;
     }
     limit.reset();
@@ -115,6 +115,17 @@ Task<Result<void>> send_rename(Session& session, FileTable& files, const Call& c
       co_await rename_current_source(session, files, call, source, target, mode, fences, limit);
   is_refused = status.has_error(Error::kWriterRevoked);
   co_return status;
+}
+
+Task<Result<ObjectId>> send_unlink(Session& session, const FileTable& files, const Call& call,
+                                   const EntryOperand& entry, TruncationLimit limit,
+                                   bool is_repetition) {
+  if (is_repetition && limit) {
+    const auto file = co_await lookup_entry(session, call, entry.directory, entry.name);
+    if (file.has_error(Error::kUnavailable)) co_return file.error();
+    if (file) limit = files.exclude_own_truncation(file->id, limit);
+  }
+  co_return co_await remove_file_entry(session, call, entry, limit);
 }
 
 }  // namespace
@@ -174,11 +185,23 @@ Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Cal
   const auto linked =
       co_await publish<Attributes>(session, call, start_time, [&](TruncationLimit limit) {
         return create_link(session, call, object, entry.directory, entry.name,
-                           files.get_poller().get_marked_session(), limit);
+                           files.get_poller().get_marked_session(),
+                           files.exclude_own_truncation(object, limit));
       });
   co_await fences.release_all();
   if (!linked) co_return files.get_lost_writes().explain_error(object, linked.error());
   co_return linked;
+}
+
+Task<Result<ObjectId>> unlink_file(Session& session, FileTable& files, Call call,
+                                   EntryOperand entry) {
+  if (entry.name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
+  bool is_repetition = false;
+  const auto send = [&](TruncationLimit limit) {
+    return send_unlink(session, files, call, entry, limit, std::exchange(is_repetition, true));
+  };
+  co_return co_await run_with_truncation_guard<ObjectId>(session, call, files.get_start_time(call),
+                                                         send);
 }
 
 Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, ObjectId file) {

@@ -15,6 +15,10 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
 Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Call call,
                                          ObjectId object, EntryOperand entry);
 
+// Implements ExtendedClient::remove_file_entry, under run_with_truncation_guard.
+Task<Result<ObjectId>> unlink_file(Session& session, FileTable& files, Call call,
+                                   EntryOperand entry);
+
 // Implements ExtendedClient::accept_file.
 Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, ObjectId file);
 

@@ -1,13 +1,14 @@
 #pragma once
 
-#include "client/data/callback_poller.h"
+#include "client/data/file_table.h"
 #include "client/session.h"
 
 namespace tetherfs::client {
 
-// Fails with Error::kWriterRevoked if `root`, or a file below it, was truncated to zero after
-// `time`. It reads at most 65,536 entries, and skips what the caller may not list or write.
-Task<Result<void>> check_truncations(Session& session, CallbackPoller& poller, const Call& call,
+// Fails with Error::kWriterRevoked if another client has last truncated `root`, or a file below it,
+// to zero after `time`. It reads at most 65,536 entries, and skips what the caller may not list or
+// write.
+Task<Result<void>> check_truncations(Session& session, FileTable& files, const Call& call,
                                      ObjectId root, Timestamp time);
 
 }  // namespace tetherfs::client

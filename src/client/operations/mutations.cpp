@@ -199,10 +199,12 @@ Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry,
                                       make_removal(entry, is_directory));
 }
 
-Task<Result<ObjectId>> remove_file_entry(Session& session, Call call, EntryOperand entry) {
-  if (entry.name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
-  const auto reply = co_await session.send_mutation(call, get_partition(entry.directory),
-                                                    make_removal(entry, /*is_directory=*/false));
+Task<Result<ObjectId>> remove_file_entry(Session& session, Call call, EntryOperand entry,
+                                         TruncationLimit limit) {
+  proto::Mutation mutation = make_removal(entry, /*is_directory=*/false);
+  set_truncation_limit(limit, mutation);
+  const auto reply =
+      co_await session.send_mutation(call, get_partition(entry.directory), std::move(mutation));
   if (!reply) co_return reply.error();
   co_return ObjectId{reply->orphaned_object()};
 }

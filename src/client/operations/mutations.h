@@ -28,10 +28,11 @@ Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId objec
                                      ObjectId directory, std::string name,
                                      std::uint64_t publisher_session = 0,
                                      TruncationLimit limit = {});
-// Implements unlink and remove_directory.
+// Implements remove_directory, and an unlink without a condition.
 Task<Result<void>> remove_entry(Session& session, Call call, EntryOperand entry, bool is_directory);
 // Returns the object whose last name `entry` was, or 0 if there is none or the reply does not say.
-Task<Result<ObjectId>> remove_file_entry(Session& session, Call call, EntryOperand entry);
+Task<Result<ObjectId>> remove_file_entry(Session& session, Call call, EntryOperand entry,
+                                         TruncationLimit limit);
 // The fields of a RenameRequest that depend on the client's writes.
 struct RenameConditions {
   std::uint64_t publisher_session = 0;

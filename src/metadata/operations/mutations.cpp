@@ -13,7 +13,7 @@
 namespace tetherfs::metadata {
 namespace {
 
-// The steps of a link or a rename check Mutation.max_truncation_time themselves.
+// A link, a removal and a rename check Mutation.max_truncation_time in their steps or plans.
 bool is_operand_truncated(const proto::Mutation& mutation, const PartitionState& state) {
   const std::uint64_t id = std::max({mutation.write().object(), mutation.set_attributes().object(),
                                      mutation.set_xattr().object()});
@@ -28,7 +28,7 @@ bool is_operand_truncated(const proto::Mutation& mutation, const PartitionState&
 std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation, Execution& execution,
                                             Timestamp time) {
   if (mutation.has_link()) return plan_link(mutation, execution, time);
-  if (mutation.has_remove()) return plan_remove(mutation.remove(), execution);
+  if (mutation.has_remove()) return plan_remove(mutation, execution);
   if (mutation.has_rename()) return plan_rename(mutation, execution);
   if (mutation.has_repair_entry()) return plan_repair_entry(mutation.repair_entry(), execution);
   if (mutation.has_retag()) return plan_retag(mutation.retag(), execution);

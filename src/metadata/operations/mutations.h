@@ -9,7 +9,7 @@ using MutationResult = Result<proto::MutationReply>;
 
 // These may involve other partitions. They consist of steps and change nothing themselves.
 MutationResult plan_link(const proto::Mutation& mutation, Execution& execution, Timestamp time);
-MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execution);
+MutationResult plan_remove(const proto::Mutation& mutation, Execution& execution);
 MutationResult plan_rename(const proto::Mutation& mutation, Execution& execution);
 MutationResult plan_repair_entry(const proto::RepairEntryRequest& request, Execution& execution);
 MutationResult plan_retag(const proto::RetagRequest& request, Execution& execution);

@@ -1,8 +1,10 @@
 #include "metadata/operations/mutations.h"
+#include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
 
-MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execution) {
+MutationResult plan_remove(const proto::Mutation& mutation, Execution& execution) {
+  const proto::RemoveRequest& request = mutation.remove();
   const Link link{ObjectId{request.directory()}, request.name()};
   const auto entry = execution.inspect_entry(link);
   if (!entry) return entry.error();
@@ -21,6 +23,12 @@ MutationResult plan_remove(const proto::RemoveRequest& request, Execution& execu
   const auto removed = execution.run_step({target->id, std::move(removal)});
   // An entry outlives its object if a forced recovery of the object's partition has lost that.
   if (!removed && !removed.has_error(Error::kStale)) return removed.error();
+  // See check_remove_link.
+  const Timestamp truncation_time = removed ? removed->attributes.modification_time : Timestamp();
+  if (mutation.has_max_truncation_time() && truncation_time != Timestamp() &&
+      truncation_time > protocol::decode_time(mutation.max_truncation_time())) {
+    return Error::kWriterRevoked;
+  }
   execution.set_entry(link, std::nullopt);
   proto::MutationReply reply;
   if (removed && !target->is_directory() && removed->attributes.link_count == 1)

@@ -92,7 +92,11 @@ Result<StepResult> check_remove_link(View& view, const Step& step,
   }
   if (!view.get_state().header.has_feature(protocol::Feature::kOrphanReplies)) return {};
   // The step locks the whole object, so the count holds until the commit.
-  return StepResult{.attributes = {.link_count = object->link_count}};
+  StepResult result{.attributes = {.link_count = object->link_count}};
+  // The only modification that concerns a removal is the last truncation to zero.
+  if (view.get_state().header.has_feature(protocol::Feature::kWriterFences))
+    result.attributes.modification_time = object->truncation_time;
+  return result;
 }
 
 Result<StepResult> check_move_link(View& view, const Step& step, const Step::MoveLink& move) {

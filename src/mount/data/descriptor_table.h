@@ -61,6 +61,10 @@ class DescriptorTable {
   [[nodiscard]] std::uint32_t get_mode_at_open(std::uint64_t descriptor) const {
     return descriptors_.at(descriptor).mode;
   }
+  // The thread that has opened `descriptor`. It is 0 if that is unknown, as after a takeover.
+  [[nodiscard]] pid_t& get_opener(std::uint64_t descriptor) {
+    return descriptors_.at(descriptor).opener;
+  }
   // Empty until a server has been asked. The reference is valid until `descriptor` is removed.
   [[nodiscard]] std::optional<bool>& get_root_write_access(std::uint64_t descriptor) {
     return descriptors_.at(descriptor).root_write_access;
@@ -111,6 +115,7 @@ class DescriptorTable {
     ObjectId object{};
     vfs::OpenFile* file = nullptr;
     std::uint32_t mode = 0;
+    pid_t opener = 0;
     std::optional<bool> root_write_access;
     DatabaseMatch database_match;
     absl::btree_set<std::uint64_t> writers;

@@ -27,6 +27,7 @@ fuse_file_info add_file_descriptor(const Upcall& upcall, const Attributes& file,
   reply.keep_cache = true;
   reply.direct_io = vfs::FileSystem::uses_direct_io(descriptor);
   reply.fh = upcall.get_state().descriptors.add(file.id, &descriptor, file.mode);
+  upcall.get_state().descriptors.get_opener(reply.fh) = upcall.get_thread();
   return reply;
 }
 

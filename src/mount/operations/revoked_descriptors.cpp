@@ -2,9 +2,15 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
+#include <functional>
 #include <optional>
+#include <vector>
+
+#include <fmt/core.h>
 
 #include "client/recovery/recovery.h"
 #include "mount/data/caller_memory.h"
@@ -31,6 +37,11 @@ std::optional<int> find_descriptor(const SystemCall& call) {
   return has_descriptor ? std::optional(static_cast<int>(call.arguments[0])) : std::nullopt;
 }
 
+// Returns false if either thread is unknown or has exited.
+bool is_same_process(pid_t thread, pid_t other_thread) {
+  return access(fmt::format("/proc/{}/task/{}", thread, other_thread).c_str(), F_OK) == 0;
+}
+
 }  // namespace
 
 Task<void> detect_revocation(const Upcall& upcall, ObjectId object) {
@@ -43,14 +54,20 @@ Task<Result<void>> check_caller_descriptor(const Upcall& upcall, ObjectId object
   if (state.client.get_recovery().has_inherited_result(upcall.get_header().id)) co_return {};
   co_await detect_revocation(upcall, object);
   if (state.client.get_loss_count(object) == 0) co_return {};
-  bool has_revoked_descriptor = false;
+  std::vector<pid_t> revoked_openers;
+  std::vector<pid_t> valid_openers;
   for (const auto& [descriptor, file] : state.descriptors.get_writable_files()) {
     if (file->get_inode()->file != object) continue;
-    // The caller may use this one.
-    if (!file->get_file().is_revoked()) co_return {};
-    has_revoked_descriptor = true;
+    (file->get_file().is_revoked() ? revoked_openers : valid_openers)
+        .push_back(state.descriptors.get_opener(descriptor));
   }
-  if (!has_revoked_descriptor) co_return {};
+  if (revoked_openers.empty()) co_return {};
+  // The caller may use a valid descriptor, unless its process has opened only revoked ones.
+  const auto is_of_caller = std::bind_front(is_same_process, upcall.get_thread());
+  if (!valid_openers.empty() && (std::ranges::none_of(revoked_openers, is_of_caller) ||
+                                 std::ranges::any_of(valid_openers, is_of_caller))) {
+    co_return {};
+  }
   const SystemCall call = co_await wait_for_system_call(upcall);
   if (!call.number) co_return Error::kWriterRevoked;
   const std::optional<int> descriptor = find_descriptor(call);

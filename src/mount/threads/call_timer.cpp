@@ -23,19 +23,32 @@ bool is_stale(const Reply& reply) {
   return error != nullptr && *error == Error::kStale;
 }
 
+bool has_entry_operand(std::uint32_t opcode) {
+  return opcode == FUSE_RENAME || opcode == FUSE_RENAME2 || opcode == FUSE_UNLINK;
+}
+
 }  // namespace
 
 bool CallTimer::needs_start_time(const Upcall& upcall) {
   const std::uint32_t opcode = upcall.get_header().opcode;
   return opcode == FUSE_OPEN || opcode == FUSE_CREATE || opcode == FUSE_SETATTR ||
          opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR || opcode == FUSE_LINK ||
-         opcode == FUSE_RENAME || opcode == FUSE_RENAME2;
+         has_entry_operand(opcode);
 }
 
-Task<runtime::MonotonicTime> CallTimer::find_start_time(const Upcall& upcall) {
+ObjectId CallTimer::find_file(const Upcall& upcall, const Operand* operand) const {
+  const UpcallHeader& header = upcall.get_header();
+  if (operand == nullptr || !has_entry_operand(header.opcode))
+    return upcall.get_state().nodes.get_object(operand != nullptr ? operand->node : header.node);
+  const auto file = looked_up_files_.find(std::pair(operand->node, operand->name));
+  return file != looked_up_files_.end() ? file->second : ObjectId{};
+}
+
+Task<runtime::MonotonicTime> CallTimer::find_start_time(const Upcall& upcall,
+                                                        const Operand* operand) {
   if (upcall.get_thread() == kUnknownThread && !lookup_waits_.empty()) {
     const UpcallHeader& header = upcall.get_header();
-    const auto wait = lookup_waits_.find(upcall.get_state().nodes.get_object(header.node));
+    const auto wait = lookup_waits_.find(find_file(upcall, operand));
     if (wait != lookup_waits_.end() && header.arrival_time - wait->second.end_time < kMaxUpcallGap)
       co_return wait->second.start_time.value_or(header.arrival_time);
   }
@@ -44,9 +57,9 @@ Task<runtime::MonotonicTime> CallTimer::find_start_time(const Upcall& upcall) {
   co_return get_start_time(upcall, call.signature);
 }
 
-bool CallTimer::record_reply(const Upcall& upcall, const Reply& reply) {
+bool CallTimer::record_reply(const Upcall& upcall, const Operand& operand, const Reply& reply) {
   if (upcall.get_thread() == kUnknownThread) {
-    record_unidentified_reply(upcall, reply);
+    record_unidentified_reply(upcall, operand, reply);
     return false;
   }
   if (is_stale(reply)) return !upcall.get_caller().is_daemon;
@@ -71,11 +84,12 @@ bool CallTimer::record_reply(const Upcall& upcall, const Reply& reply) {
 }
 
 // A used entry stays, so that the retry after its ESTALE takes no other caller's wait for its own.
-void CallTimer::record_unidentified_reply(const Upcall& upcall, const Reply& reply) {
+void CallTimer::record_unidentified_reply(const Upcall& upcall, const Operand& operand,
+                                          const Reply& reply) {
   const UpcallHeader& header = upcall.get_header();
   MountState& state = upcall.get_state();
   if (needs_start_time(upcall) && !lookup_waits_.empty()) {
-    const auto wait = lookup_waits_.find(state.nodes.get_object(header.node));
+    const auto wait = lookup_waits_.find(find_file(upcall, &operand));
     if (wait != lookup_waits_.end()) wait->second.start_time.reset();
   }
   const auto* entry = std::get_if<fuse_entry_param>(&reply);
@@ -84,7 +98,11 @@ void CallTimer::record_unidentified_reply(const Upcall& upcall, const Reply& rep
   if (now - header.arrival_time < kMinUnidentifiedWaitDuration) return;
   absl::erase_if(lookup_waits_,
                  [&](const auto& wait) { return now - wait.second.end_time > kMaxUpcallGap; });
-  lookup_waits_.try_emplace(ObjectId{entry->attr.st_ino}, LookupWait{header.arrival_time, now});
+  absl::erase_if(looked_up_files_,
+                 [&](const auto& file) { return !lookup_waits_.contains(file.second); });
+  const ObjectId file{entry->attr.st_ino};
+  lookup_waits_.try_emplace(file, LookupWait{header.arrival_time, now});
+  looked_up_files_[std::pair(operand.node, operand.name)] = file;
 }
 
 Task<void> CallTimer::record_wait(const Upcall& upcall, const Reply& reply) {

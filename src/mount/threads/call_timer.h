@@ -4,9 +4,12 @@
 
 #include <cstddef>
 #include <optional>
+#include <string>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 
+#include "mount/io_error_log.h"
 #include "mount/reply.h"
 #include "runtime/event_loop.h"
 #include "tetherfs/task.h"
@@ -21,14 +24,16 @@ class Upcall;
 // rerun. /proc is read only for a thread whose upcall was slow or has failed with ESTALE.
 class CallTimer {
  public:
-  // Returns whether `upcall` opens, changes or publishes a file by its name or its inode.
+  // Returns whether `upcall` opens, changes, publishes or unlinks a file by its name or its inode.
   [[nodiscard]] static bool needs_start_time(const Upcall& upcall);
   // For kUnknownThread, only a slow LOOKUP of the same file precedes the arrival of `upcall`.
-  Task<runtime::MonotonicTime> find_start_time(const Upcall& upcall);
+  // A LINK, RENAME or UNLINK needs its `operand`, which must outlive the Task.
+  Task<runtime::MonotonicTime> find_start_time(const Upcall& upcall,
+                                               const Operand* operand = nullptr);
 
   // Call with the reply to each upcall. If this returns true, await record_wait before that is
   // sent.
-  [[nodiscard]] bool record_reply(const Upcall& upcall, const Reply& reply);
+  [[nodiscard]] bool record_reply(const Upcall& upcall, const Operand& operand, const Reply& reply);
   Task<void> record_wait(const Upcall& upcall, const Reply& reply);
 
  private:
@@ -43,7 +48,9 @@ class CallTimer {
   [[nodiscard]] runtime::MonotonicTime get_start_time(const Upcall& upcall,
                                                       std::size_t signature) const;
 
-  void record_unidentified_reply(const Upcall& upcall, const Reply& reply);
+  void record_unidentified_reply(const Upcall& upcall, const Operand& operand, const Reply& reply);
+  // Returns the key in `lookup_waits_` for `upcall`, or 0 if no slow LOOKUP has found its name.
+  [[nodiscard]] ObjectId find_file(const Upcall& upcall, const Operand* operand) const;
 
   // A slow LOOKUP of a file by kUnknownThread. It counts only for the next change of that file.
   struct LookupWait {
@@ -53,6 +60,8 @@ class CallTimer {
 
   absl::flat_hash_map<pid_t, Wait> waits_;
   absl::flat_hash_map<ObjectId, LookupWait> lookup_waits_;
+  // The keys of `lookup_waits_`, by the directory's node and the name.
+  absl::flat_hash_map<std::pair<fuse_ino_t, std::string>, ObjectId> looked_up_files_;
   runtime::MonotonicTime prune_time_;
 };
 

@@ -22,7 +22,8 @@ bool contains_file(const Tree& tree, const Object& object, ObjectId file_id) {
   return file == &object;
 }
 
-// True if the rename or link of `operation` would publish one of its marked files.
+// True if the rename or link of `operation` would publish one of its marked files, or its unlink
+// would remove one.
 bool publishes_marked_file(const Tree& tree, const Operation& operation) {
   const auto is_marked = [&](const Object* object) {
     return object && std::ranges::any_of(operation.marked_files, [&](ObjectId file) {
@@ -39,6 +40,11 @@ bool publishes_marked_file(const Tree& tree, const Operation& operation) {
     return std::ranges::count(operation.marked_files, link->object) > 0 && file &&
            (file->has_name() || file->inode.is_linkable_orphan ||
             !operation.result.has_error(Error::kWriteLost));
+  }
+  if (const auto* unlink = std::get_if<calls::Unlink>(&operation.call)) {
+    const Object* parent = tree.find_object(unlink->directory);
+    const Object* file = parent ? tree.find_child(*parent, unlink->name) : nullptr;
+    return file && !file->is_directory() && is_marked(file);
   }
   const auto* rename = std::get_if<calls::Rename>(&operation.call);
   return rename && (is_entry_marked(rename->source_directory, rename->source_name) ||

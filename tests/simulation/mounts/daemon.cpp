@@ -133,7 +133,10 @@ Task<Result<kernel::Reply>> Daemon::create_directory(Request request, ObjectId p
 }
 
 Task<Result<kernel::Reply>> Daemon::rename_entry(Request request, ObjectId parent) {
-  const auto status = co_await client_.rename(kContext, parent, request.name, directory_,
+  // Without an operation id, the request would have the short lifetime of a library's rename.
+  Context context = kContext;
+  context.operation_id = 1;
+  const auto status = co_await client_.rename(context, parent, request.name, directory_,
                                               request.new_name, RenameMode::kReplace);
   if (!status) co_return status.error();
   co_return Reply{};

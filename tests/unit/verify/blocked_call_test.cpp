@@ -13,13 +13,12 @@ constexpr Attributes kOtherFile{.id = ObjectId{3}, .mode = 0644, .link_count = 1
 
 struct BlockedCallHistory {
   Attributes truncated_file = kOutput;
-  bool is_rename = false;
+  Call call = calls::SetAttributes{kOutput.id, {.mode = 0600}};
   bool is_concurrent = true;
   std::chrono::milliseconds event_interval = 1s;
 };
 
-// A change of the mode or a rename fails with Error::kWriterRevoked, during or after a truncation
-// to zero.
+// `options.call` fails with Error::kWriterRevoked, during or after a truncation to zero.
 Verdict check_blocked_call(BlockedCallHistory options) {
   HistoryRecorder recorder;
   recorder.record_return(recorder.record_invocation(0, {}, calls::CreateFile{kRootId, "a", {}}),
@@ -31,10 +30,7 @@ Verdict check_blocked_call(BlockedCallHistory options) {
     recorder.record_return(recorder.record_invocation(0, {}, truncation), options.truncated_file);
   };
   if (!options.is_concurrent) record_truncation();
-  const auto change = recorder.record_invocation(
-      1, {},
-      options.is_rename ? Call(calls::Rename{kRootId, "a", kRootId, "c", RenameMode::kReplace})
-                        : Call(calls::SetAttributes{kOutput.id, {.mode = 0600}}));
+  const auto change = recorder.record_invocation(1, {}, options.call);
   if (options.is_concurrent) record_truncation();
   recorder.record_return(change, Error::kWriterRevoked);
   const auto get_elapsed_time = [&](EventIndex first, EventIndex last) {
@@ -46,9 +42,13 @@ Verdict check_blocked_call(BlockedCallHistory options) {
 TEST(BlockedCallHistoryTest, MayFailOnlyAfterALongWaitBesideATruncationOfItsFile) {
   EXPECT_EQ(check_blocked_call({}), Verdict::kLinearizable);
   EXPECT_EQ(check_blocked_call({.truncated_file = kOtherFile}), Verdict::kViolation);
-  EXPECT_EQ(check_blocked_call({.is_rename = true}), Verdict::kLinearizable);
-  EXPECT_EQ(check_blocked_call({.truncated_file = kOtherFile, .is_rename = true}),
-            Verdict::kViolation);
+  for (const Call& call : {Call(calls::Rename{kRootId, "a", kRootId, "c", RenameMode::kReplace}),
+                           Call(calls::Unlink{kRootId, "a"})}) {
+    EXPECT_EQ(check_blocked_call({.call = call}), Verdict::kLinearizable);
+    EXPECT_EQ(check_blocked_call({.truncated_file = kOtherFile, .call = call}),
+              Verdict::kViolation);
+    EXPECT_EQ(check_blocked_call({.call = call, .event_interval = 500ms}), Verdict::kViolation);
+  }
   EXPECT_EQ(check_blocked_call({.event_interval = 500ms}), Verdict::kViolation);
   EXPECT_EQ(check_blocked_call({.is_concurrent = false, .event_interval = 5s}),
             Verdict::kViolation);

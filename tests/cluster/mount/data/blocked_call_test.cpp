@@ -45,11 +45,18 @@ class BlockedCallTest : public ProxiedMountTest {
       if (is_discarded && (request.has_query() || request.has_mutation())) is_blocked_ = true;
       return is_discarded;
     });
-    is_blocked_ = false;
-    auto error = std::async(std::launch::async, std::move(call));
-    EXPECT_TRUE(wait_until([this] { return is_blocked_.load(); }));
-    EXPECT_EQ(error.wait_for(4s), std::future_status::timeout);
-    return error;
+    return wait_until_blocked(std::move(call));
+  }
+
+  // The same, but `call` waits in the lookup of `name`.
+  std::future<int> start_blocked_lookup(std::function<int()> call, const std::string& name) {
+    proxy->discard_frames([this, name](const ClusterProxy::Frame& frame) {
+      const bool is_lookup =
+          frame.host_index && frame.envelope.request().query().lookup().name() == name;
+      if (is_lookup) is_blocked_ = true;
+      return is_lookup;
+    });
+    return wait_until_blocked(std::move(call));
   }
 
   int finish_call(std::future<int> error) {
@@ -58,6 +65,14 @@ class BlockedCallTest : public ProxiedMountTest {
   }
 
  private:
+  std::future<int> wait_until_blocked(std::function<int()> call) {
+    is_blocked_ = false;
+    auto error = std::async(std::launch::async, std::move(call));
+    EXPECT_TRUE(wait_until([this] { return is_blocked_.load(); }));
+    EXPECT_EQ(error.wait_for(4s), std::future_status::timeout);
+    return error;
+  }
+
   std::atomic<bool> is_blocked_ = false;
 };
 
@@ -70,6 +85,7 @@ class BlockedNameCallTest : public BlockedCallTest,
     if (call == "rename") return try_rename(path, a / "done");
     if (call == "directory_rename") return try_rename(a / "job", a / "done");
     if (call == "link") return get_errno(link(path.c_str(), (a / "done").c_str()));
+    if (call == "unlink") return get_errno(unlink(path.c_str()));
     if (call == "truncate") return get_errno(truncate(path.c_str(), 0));
     if (call == "chmod") return get_errno(chmod(path.c_str(), 0400));
     return try_open(path, O_WRONLY | O_CREAT | O_TRUNC);
@@ -77,7 +93,7 @@ class BlockedNameCallTest : public BlockedCallTest,
 };
 INSTANTIATE_TEST_SUITE_P(Calls, BlockedNameCallTest,
                          testing::Values("rename", "directory_rename", "link", "truncate", "chmod",
-                                         "open"));
+                                         "open", "unlink"));
 
 TEST_P(BlockedNameCallTest, FailsOnlyIfARerunHasBegun) {
   auto error = start_blocked_call([this] { return make_call(); });
@@ -90,6 +106,31 @@ TEST_P(BlockedNameCallTest, FailsOnlyIfARerunHasBegun) {
   error = start_blocked_call([this] { return make_call(); });
   EXPECT_EQ(try_write(open_file(b / "job/out", O_WRONLY | O_APPEND), "line"), 0);
   EXPECT_EQ(finish_call(std::move(error)), 0);
+}
+
+class UnidentifiedNameCallTest : public BlockedNameCallTest {
+ protected:
+  UnidentifiedNameCallTest() { pid_namespace = PidNamespace::kOwn; }
+};
+INSTANTIATE_TEST_SUITE_P(Calls, UnidentifiedNameCallTest,
+                         testing::Values("rename", "link", "unlink"));
+
+TEST_P(UnidentifiedNameCallTest, WaitInTheLookupOfItsFileCountsOnce) {
+  auto error = start_blocked_lookup([this] { return make_call(); }, "out");
+  write_text_file(b / "job/out", "rerun");
+  EXPECT_EQ(finish_call(std::move(error)), EIO);
+  EXPECT_EQ(read_content(b / "job/out"), "rerun");
+  EXPECT_EQ(try_stat(b / "done"), ENOENT);
+  EXPECT_EQ(make_call(), 0);
+}
+
+TEST_F(BlockedCallTest, RelativeUnlinkDoesNotRemoveThePublishedRerun) {
+  const FileDescriptor directory = open_file(a / "job", O_PATH);
+  auto error = start_blocked_call([&] { return get_errno(unlinkat(directory.get(), "out", 0)); });
+  write_text_file(b / "job/out", "rerun");
+  EXPECT_EQ(try_rename(b / "job", b / "done"), 0);
+  EXPECT_EQ(finish_call(std::move(error)), EIO);
+  EXPECT_EQ(read_content(b / "done/out"), "rerun");
 }
 
 TEST_F(BlockedCallTest, RelativeOpenDoesNotEmptyThePublishedRerun) {
@@ -143,9 +184,21 @@ TEST_F(KnownIssueBlockedCallTest, UnidentifiedOpenThatWaitsInAnInnerLookupEmptie
                      "the published file is empty");
 }
 
-TEST_F(KnownIssueBlockedCallTest, UnlinkThatWaitsRemovesTheFileOfThePublishedRerun) {
+TEST_F(KnownIssueBlockedCallTest, WaitOfAnUnidentifiedStatFailsTheNextChange) {
+  auto error = start_blocked_lookup(
+      [this] {
+        EXPECT_EQ(try_stat(a / "job/out"), 0);
+        return get_errno(chmod((a / "job/out").c_str(), 0600));
+      },
+      "out");
+  write_text_file(b / "job/out", "complete");
+  expect_known_issue(finish_call(std::move(error)) == EIO, "chmod gives EIO");
+}
+
+TEST_F(KnownIssueBlockedCallTest, UnlinkThatWaitsRemovesAFileThatTheRerunHasCreated) {
   const FileDescriptor directory = open_file(a / "job", O_PATH);
   auto error = start_blocked_call([&] { return get_errno(unlinkat(directory.get(), "out", 0)); });
+  ASSERT_EQ(get_errno(unlink((b / "job/out").c_str())), 0);
   write_text_file(b / "job/out", "rerun");
   ASSERT_EQ(try_rename(b / "job", b / "done"), 0);
   expect_known_issue(finish_call(std::move(error)) == 0 && try_stat(b / "done/out") == ENOENT,

@@ -65,6 +65,28 @@ TEST_F(IdentifiedRevokedDescriptorTest, FailsNoTruncationByName) {
   EXPECT_EQ(read_content(b / "out"), "re");
 }
 
+TEST_F(IdentifiedRevokedDescriptorTest, ChangesNoAttributeBesideTheDescriptorOfAnotherProcess) {
+  const FileDescriptor file = open_revoked_descriptor();
+  const Process writer({"bash", "-c", R"(exec 3>>"$0" && echo >&3 && exec sleep 100)", a / "out"});
+  ASSERT_TRUE(wait_until([&] { return read_content(b / "out") == "rerun\n"; }));
+  const timespec change_time = get_stat(b / "out").st_ctim;
+  EXPECT_EQ(get_errno(fchmod(file.get(), 0600)), EIO);
+  EXPECT_EQ(get_errno(fsetxattr(file.get(), "user.sum", "old", 3, 0)), EIO);
+  EXPECT_EQ(get_stat(b / "out").st_ctim.tv_nsec, change_time.tv_nsec);
+  EXPECT_EQ(get_errno(chmod((a / "out").c_str(), 0640)), 0);
+  // touch(1) calls futimens(2) on a writable descriptor of its own.
+  EXPECT_EQ(run_command({"touch", a / "out"}).exit_status, 0);
+}
+
+using KnownIssueReopenedFileTest = IdentifiedRevokedDescriptorTest;
+
+TEST_F(KnownIssueReopenedFileTest, RevokedDescriptorOfTheSameProcessChangesTheRerun) {
+  const FileDescriptor file = open_revoked_descriptor();
+  ASSERT_EQ(get_errno(fchmod(file.get(), 0600)), EIO);
+  const FileDescriptor later_file = open_file(a / "out", O_WRONLY);
+  expect_known_issue(fchmod(file.get(), 0600) == 0 && read_mode() == 0600, "the mode is changed");
+}
+
 class UnidentifiedRevokedDescriptorTest : public RevokedDescriptorTest {
  protected:
   UnidentifiedRevokedDescriptorTest() { pid_namespace = PidNamespace::kOwn; }

@@ -1,12 +1,18 @@
 // Calls that a mount receives between the revocation of its key and the arrival of a new one.
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <csignal>
+#include <fstream>
 #include <future>
 #include <optional>
+#include <tuple>
 
 #include <gmock/gmock.h>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/security/key_commands.h"
@@ -88,13 +94,13 @@ TEST_F(MountRevokedKeyTest, UnlockAfterTheLeasePeriodReachesTheServers) {
 }
 
 class MountRevokedKeyWriteTest : public MountRevokedKeyTest,
-                                 public testing::WithParamInterface<int> {
+                                 public testing::WithParamInterface<std::tuple<int, PidNamespace>> {
  protected:
-  MountRevokedKeyWriteTest() { pid_namespace = PidNamespace::kShared; }
+  MountRevokedKeyWriteTest() { pid_namespace = std::get<PidNamespace>(GetParam()); }
 
   // The output has neither buffered bytes nor a registration when the key is revoked.
   [[nodiscard]] FileDescriptor open_output() const {
-    FileDescriptor file = open_file(a / "output", O_WRONLY | O_CREAT | GetParam());
+    FileDescriptor file = open_file(a / "output", O_WRONLY | O_CREAT | std::get<int>(GetParam()));
     EXPECT_EQ(try_write(file, "first"), 0);
     EXPECT_EQ(get_errno(fsync(file.get())), 0);
     const auto client = create_client(*cluster);
@@ -119,7 +125,10 @@ TEST_P(MountRevokedKeyWriteTest, RefusedWriteBlocksPublicationBeforeItReturns) {
       testing::HasSubstr("/output"));
 }
 
-TEST_P(MountRevokedKeyWriteTest, SignalEndsTheWaitOfARefusedWrite) {
+using IdentifiedRevokedKeyWriteTest = MountRevokedKeyWriteTest;
+using KnownIssueRevokedKeyWriteTest = MountRevokedKeyWriteTest;
+
+TEST_P(IdentifiedRevokedKeyWriteTest, SignalEndsTheWaitOfARefusedWrite) {
   const FileDescriptor file = open_output();
   ASSERT_EQ(get_errno(fcntl(file.get(), F_SETFD, 0)), 0);
   const std::string script = "exec /bin/echo second >&" + std::to_string(file.get());
@@ -127,7 +136,37 @@ TEST_P(MountRevokedKeyWriteTest, SignalEndsTheWaitOfARefusedWrite) {
   EXPECT_EQ(get_errno(fsync(file.get())), EPROTO);
 }
 
-INSTANTIATE_TEST_SUITE_P(OpenFlags, MountRevokedKeyWriteTest, testing::Values(0, O_APPEND, O_SYNC));
+TEST_P(KnownIssueRevokedKeyWriteTest, UnidentifiedWriterSurvivesSigkillUntilTheNewKey) {
+  const FileDescriptor file = open_output();
+  ASSERT_EQ(get_errno(fcntl(file.get(), F_SETFD, 0)), 0);
+  const Process writer({"bash", "-c", "exec /bin/echo second >&" + std::to_string(file.get())});
+  const auto has_exited = [&] { return !is_process_running(writer.get_pid()); };
+  const auto is_writing = [&] {
+    long number = -1;
+    int descriptor = -1;
+    std::ifstream(fmt::format("/proc/{}/syscall", writer.get_pid())) >> number >> std::hex >>
+        descriptor;
+    return number == SYS_write && descriptor == STDOUT_FILENO;
+  };
+  EXPECT_TRUE(wait_until(is_writing));
+  EXPECT_FALSE(wait_until(has_exited, std::chrono::seconds(2)));
+  kill(writer.get_pid(), SIGKILL);
+  // A fatal signal ends the call of an identified caller within 5 s.
+  const bool has_survived = !wait_until(has_exited, std::chrono::seconds(7));
+  replace_key();
+  ASSERT_TRUE(wait_until(has_exited));
+  expect_known_issue(has_survived, "SIGKILL does not end the write");
+}
+
+INSTANTIATE_TEST_SUITE_P(OpenFlags, MountRevokedKeyWriteTest,
+                         testing::Combine(testing::Values(0, O_APPEND, O_SYNC),
+                                          testing::Values(PidNamespace::kShared,
+                                                          PidNamespace::kOwn)));
+INSTANTIATE_TEST_SUITE_P(OpenFlags, IdentifiedRevokedKeyWriteTest,
+                         testing::Combine(testing::Values(0, O_APPEND, O_SYNC),
+                                          testing::Values(PidNamespace::kShared)));
+INSTANTIATE_TEST_SUITE_P(OpenFlags, KnownIssueRevokedKeyWriteTest,
+                         testing::Values(std::tuple(0, PidNamespace::kOwn)));
 
 }  // namespace
 }  // namespace tetherfs::cluster_test

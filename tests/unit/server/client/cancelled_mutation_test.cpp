@@ -27,11 +27,12 @@ TEST_P(CancelledMutationTest, RenameThatWaitsInAServerIsNotAppliedAfterItsExpiry
           .id;
   ASSERT_TRUE(simulation.run_task(caller->create_file({}, results, "out.tmp", {})));
 
+  const Context mount_context{.timeout = std::nullopt, .operation_id = 1};
   // The request arrives shortly before its expiry, and then waits for a silent reader's lease.
   simulation.get_network().block_direction(process.get_address(), entry_address);
-  ASSERT_FALSE(simulation.try_run_task(caller->rename({.timeout = std::nullopt}, results, "out.tmp",
-                                                      results, "out", RenameMode::kReplace),
-                                       10ms));
+  ASSERT_FALSE(simulation.try_run_task(
+      caller->rename(mount_context, results, "out.tmp", results, "out", RenameMode::kReplace),
+      10ms));
   simulation.run_for(1700ms);
   const auto reader = cluster.create_client();
   for (int count = 0; count < 10; ++count) {

@@ -19,11 +19,12 @@ class LateMutationTest : public testing::Test {
         .id;
   }
 
-  void start_and_cancel_rename() {
-    EXPECT_FALSE(
-        simulation_.try_run_task(caller_->rename({.timeout = std::nullopt}, source_, "out.tmp",
-                                                 target_, "out", RenameMode::kReplace),
-                                 10ms));
+  // Only a mount has an `operation_id`.
+  void start_and_cancel_rename(std::uint64_t operation_id = 0) {
+    EXPECT_FALSE(simulation_.try_run_task(
+        caller_->rename({.timeout = std::nullopt, .operation_id = operation_id}, source_, "out.tmp",
+                        target_, "out", RenameMode::kReplace),
+        10ms));
   }
 
   Result<Attributes> lookup_target() {
@@ -76,7 +77,7 @@ TEST_F(LateMutationTest, LateRenameOfALibraryJobDoesNotPublishItsRerun) {
 class LateDirectoryRenameTest : public LateMutationTest {
  protected:
   // Another process has written the output. Returns whether the rename has followed the rerun.
-  bool is_rerun_published() {
+  bool is_rerun_published(bool has_concurrent_mutation = false) {
     const auto rerun = cluster_.create_client();
     const ObjectId directory = create_directory(source_, "out.tmp", 0);
     const ObjectId output =
@@ -86,6 +87,11 @@ class LateDirectoryRenameTest : public LateMutationTest {
     for (int count = 0; count < 10; ++count)
       EXPECT_TRUE(simulation_.run_task(caller_->lookup({}, source_, "out.tmp")));
     network_.partition_hosts({process_.get_address()}, servers_);
+    runtime::TaskScope scope;
+    const auto create_log = [](Client& client, ObjectId parent) -> Task<void> {
+      std::ignore = co_await client.create_file({}, parent, "log", {});
+    };
+    if (has_concurrent_mutation) scope.spawn(create_log(*caller_, source_));
     start_and_cancel_rename();
     simulation_.run_for(200ms);
     EXPECT_TRUE(simulation_.run_task(rerun->set_attributes({}, output, {.size = 0}, Via::kHandle)));
@@ -104,8 +110,12 @@ TEST_F(LateDirectoryRenameTest, LibraryJobDoesNotPublishTheRerunOfAFileThatItHas
   EXPECT_FALSE(is_rerun_published());
 }
 
-TEST_F(KnownIssueLateDirectoryRenameTest, ClientThatHasOpenedNoFilePublishesTheRerun) {
-  EXPECT_TRUE(is_rerun_published());
+TEST_F(LateDirectoryRenameTest, ClientThatHasOpenedNoFileDoesNotPublishTheRerun) {
+  EXPECT_FALSE(is_rerun_published());
+}
+
+TEST_F(KnownIssueLateDirectoryRenameTest, ConcurrentClientThatHasOpenedNoFilePublishesTheRerun) {
+  EXPECT_TRUE(is_rerun_published(/*has_concurrent_mutation=*/true));
 }
 
 // The parameter is the call that publishes "out.tmp/part".
@@ -163,7 +173,7 @@ TEST_F(LateMutationTest, DirectoryMoveIsNotAppliedAfterTheExitOfItsCaller) {
   // The request arrives shortly before its expiry. After the validation of its ancestors, it waits
   // for a disconnected reader's lease on the target name.
   network_.partition_hosts({process_.get_address()}, servers_);
-  start_and_cancel_rename();
+  start_and_cancel_rename(/*operation_id=*/1);
   simulation_.run_for(1700ms);
   const auto reader = cluster_.create_client();
   for (int count = 0; count < 10; ++count) {

@@ -16,6 +16,8 @@ class TruncationGuardTest : public testing::TestWithParam<std::string_view> {
     directory_ =
         run_task(other_->create_directory({}, kRootId, "job", {.partition = 1})).value().id;
     file_ = run_task(other_->create_file({}, directory_, "out", {})).value().attributes;
+    // The file is in another partition than this name.
+    EXPECT_TRUE(run_task(other_->create_link({}, file_.id, kRootId, "alias")));
     EXPECT_TRUE(run_task(job_->set_xattr({}, file_.id, "user.old", "", {}, Via::kHandle)));
     EXPECT_TRUE(run_task(job_->open_file(file_, std::nullopt)->append({}, "first")));
     simulation_.run_for(5s);
@@ -44,6 +46,8 @@ class TruncationGuardTest : public testing::TestWithParam<std::string_view> {
       return record_status(job_->set_xattr(context_, id, "user.sum", "old", {}, Via::kHandle));
     if (call == "remove_xattr")
       return record_status(job_->remove_xattr(context_, id, "user.old", Via::kHandle));
+    if (call == "unlink") return record_status(job_->unlink(context_, directory_, "out"));
+    if (call == "remote_unlink") return record_status(job_->unlink(context_, kRootId, "alias"));
     if (call == "link") return record_status(job_->create_link(context_, id, kRootId, "done"));
     return record_status(
         call == "rename"
@@ -86,7 +90,8 @@ class TruncationGuardTest : public testing::TestWithParam<std::string_view> {
 };
 INSTANTIATE_TEST_SUITE_P(Calls, TruncationGuardTest,
                          testing::Values("write", "truncate", "chmod", "set_xattr", "remove_xattr",
-                                         "link", "rename", "directory_rename"));
+                                         "link", "rename", "directory_rename", "unlink",
+                                         "remote_unlink"));
 
 TEST_P(TruncationGuardTest, CallThatWaitsThroughARerunFails) {
   disconnect_job();
