@@ -9,10 +9,13 @@ using namespace std::chrono_literals;
 // On a server without data disks, the addition starts the evacuation of the data directory.
 DataDisks::Disk* MembershipFaults::choose_data_disk(ServerNode& target, bool fills_disk) {
   std::vector<DataDisks::Disk*> disks = target.get_data_disks().list_healthy_disks();
-  // A long stall detaches a disk. A server with only full disks left gives Error::kNoSpace, which
-  // the workloads treat as a violation.
-  if (fills_disk || target.get_data_disks().has_full_disk())
-    std::erase_if(disks, [](const DataDisks::Disk* disk) { return disk->stall_count > 0; });
+  // A long stall detaches a disk, until update_data_disks follows its end. A server with only full
+  // disks left gives Error::kNoSpace, which the workloads treat as a violation.
+  if (fills_disk || target.get_data_disks().has_full_disk()) {
+    std::erase_if(disks, [&](const DataDisks::Disk* disk) {
+      return disk->stall_count > 0 || target.has_detached_disk(disk->id);
+    });
+  }
   if (disks.size() >= 2) return random_.choose_element(disks);
   target.get_data_disks().add_disk();
   target.update_data_disks();

@@ -69,6 +69,19 @@ Task<void> remove_other_copies(LocalChunk chunk, const DiskList& holders, const 
   }
 }
 
+// As write_to_disk, but whatever the last periodic measurement of the space has shown.
+Task<Result<void>> measure_and_write(DiskCall call, SharedChunk content, WriteKind kind) {
+  DataDisk& disk = call.disk;
+  const std::size_t byte_count = kChunkHeaderBytes + content->data().size();
+  std::shared_ptr<void> reservation = disk.reserve_queue(byte_count);
+  call.directory_mode = DataDisk::DirectoryMode::kCreate;
+  co_return co_await call_disk(call, [&disk, content = std::move(content), byte_count, kind,
+                                      reservation =
+                                          std::move(reservation)](runtime::Disk& directory) {
+    return disk.run_write(byte_count, kind, [&] { return write_chunk_file(directory, *content); });
+  });
+}
+
 // Returns the first of `disks` that has taken `content`.
 Task<Result<DataDisk*>> write_to_first_disk(LocalChunk chunk, DiskList disks, SharedChunk content,
                                             WriteKind kind) {
@@ -88,7 +101,15 @@ Task<Result<DataDisk*>> write_to_first_disk(LocalChunk chunk, DiskList disks, Sh
         disk->is_stalled() && disk->is_writable() && disk->has_space(content->data().size(), kind);
     has_skipped_disk |= disk->is_writable();
   }
-  co_return has_stalled_disk ? Error::kUnavailable : error;
+  if (has_stalled_disk) co_return Error::kUnavailable;
+  if (error != Error::kNoSpace || kind != WriteKind::kNewChunk) co_return error;
+  // This error can fail a client's write, and a measurement is up to kDiskTickInterval old.
+  for (DataDisk* disk : disks) {
+    if (disk->is_builtin() || !disk->is_writable() || disk->is_stalled()) continue;
+    if (co_await measure_and_write(make_call(chunk, *disk, Queue::kWrite), content, kind))
+      co_return disk;
+  }
+  co_return error;
 }
 
 Task<Result<PartialChunk>> read_disk_blocks(LocalChunk chunk, DataDisk& disk, Queue queue) {
@@ -137,13 +158,7 @@ Task<Result<void>> write_to_disk(DiskCall call, SharedChunk content, WriteKind k
   const std::size_t byte_count = kChunkHeaderBytes + content->data().size();
   if (!disk.is_writable() || disk.is_stalled()) co_return Error::kUnavailable;
   if (!disk.is_builtin() && !disk.has_space(byte_count, kind)) co_return Error::kNoSpace;
-  std::shared_ptr<void> reservation = disk.reserve_queue(byte_count);
-  call.directory_mode = DataDisk::DirectoryMode::kCreate;
-  co_return co_await call_disk(call, [&disk, content = std::move(content), byte_count, kind,
-                                      reservation =
-                                          std::move(reservation)](runtime::Disk& directory) {
-    return disk.run_write(byte_count, kind, [&] { return write_chunk_file(directory, *content); });
-  });
+  co_return co_await measure_and_write(call, std::move(content), kind);
 }
 
 Task<Result<void>> write_copy(LocalChunk chunk, SharedChunk content, WriteKind kind,

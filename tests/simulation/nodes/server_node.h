@@ -57,6 +57,10 @@ class ServerNode {
   void ensure_running();
   // Calls DataDisks::update_disks if the server runs.
   void update_data_disks();
+  // Returns whether the server runs without that data disk.
+  [[nodiscard]] bool has_detached_disk(chunk::DiskId id) {
+    return is_running() && !server_->get_disks().is_attached(id);
+  }
   // Cuts the power until enable, which starts the server.
   void disable();
   void enable();

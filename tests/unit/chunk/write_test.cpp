@@ -160,6 +160,40 @@ TEST(ChunkWriteTest, OneFullReplicaGivesNoSpaceUntilItHasSpaceOrIsDown) {
   }
 }
 
+TEST(ChunkWriteTest, DataDiskThatWasJustFreedTakesAChunk) {
+  constexpr std::uint64_t kDiskBytes = std::uint64_t{1} << 40;
+  simulation::Random random(1);
+  simulation::SimulatedDisk files(random);
+  bool is_full = true;
+  const auto measure_space = [&is_full] {
+    proto::Space space;
+    space.set_total_bytes(kDiskBytes);
+    space.set_available_bytes(is_full ? 0 : kDiskBytes);
+    return space;
+  };
+  ChunkCluster cluster;
+  Machine& machine = cluster.get_machine(1);
+  simulation::SimulatedExecutor& executor = machine.process->create_executor();
+  ASSERT_TRUE(machine.server->get_disks().attach_disk(
+      {.id = 1,
+       .directory = files.open_subdirectory("chunks"),
+       .executors = {.writers = {&executor}, .readers = {&executor}},
+       .measure_space = measure_space,
+       .initial_space = measure_space(),
+       .is_empty = true}));
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    // Only the first write may finish before the refusal arrives.
+    std::ignore = cluster.write_chunk("first");
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.write_chunk("data").has_error(Error::kNoSpace));
+    cluster.run_for(1s);
+    is_full = false;
+    EXPECT_TRUE(cluster.write_chunk("data"));
+    cluster.run_for(1s);
+    is_full = true;
+  }
+}
+
 TEST(ChunkWriteTest, FullMinorityCatchesUpOnceItHasSpace) {
   ChunkCluster cluster;
   cluster.stop_server(1);
