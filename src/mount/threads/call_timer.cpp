@@ -1,13 +1,16 @@
 #include "mount/threads/call_timer.h"
 
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <chrono>
 #include <variant>
 
 #include "mount/threads/current_call.h"
 #include "mount/upcall.h"
+#include "preload/ioctls.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -27,13 +30,35 @@ bool has_entry_operand(std::uint32_t opcode) {
   return opcode == FUSE_RENAME || opcode == FUSE_RENAME2 || opcode == FUSE_UNLINK;
 }
 
+bool is_call_tag(std::uint64_t value) { return value >> 32 == preload::kCallTagPrefix; }
+
+// Returns the same value for all system calls of one rename or unlink, which share the address of
+// its path. mv(1) first tries RENAME_NOREPLACE, and the preload library first opens the parents.
+std::size_t identify_call(const SystemCall& call) {
+  const SystemCall::Arguments& arguments = call.arguments;
+  if (call.number == SYS_renameat || call.number == SYS_renameat2 || call.number == SYS_unlinkat)
+    return preload::make_call_tag(arguments[1]);
+  if (call.is_rename) return preload::make_call_tag(arguments[0]);
+  // The register of another call may still hold a tag.
+  const bool may_be_of_library = call.number == SYS_ioctl || call.number == SYS_faccessat2 ||
+                                 (call.number == SYS_openat && (arguments[2] & O_DIRECTORY) != 0);
+  return may_be_of_library && is_call_tag(arguments[5]) ? arguments[5] : call.signature;
+}
+
+// After a token or an error, the preload library continues with another system call.
+bool is_unfinished_ioctl(const Upcall& upcall, const Reply& reply) {
+  const auto* result = std::get_if<DataReply>(&reply);
+  return upcall.get_header().opcode == FUSE_IOCTL &&
+         (result == nullptr || result->data.size() > sizeof(fuse_ioctl_out));
+}
+
 }  // namespace
 
 bool CallTimer::needs_start_time(const Upcall& upcall) {
   const std::uint32_t opcode = upcall.get_header().opcode;
   return opcode == FUSE_OPEN || opcode == FUSE_CREATE || opcode == FUSE_SETATTR ||
          opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR || opcode == FUSE_LINK ||
-         has_entry_operand(opcode);
+         opcode == FUSE_IOCTL || has_entry_operand(opcode);
 }
 
 ObjectId CallTimer::find_file(const Upcall& upcall, const Operand* operand) const {
@@ -54,7 +79,7 @@ Task<runtime::MonotonicTime> CallTimer::find_start_time(const Upcall& upcall,
   }
   if (!waits_.contains(upcall.get_thread())) co_return upcall.get_header().arrival_time;
   const SystemCall call = co_await wait_for_system_call(upcall);
-  co_return get_start_time(upcall, call.signature);
+  co_return get_start_time(upcall, identify_call(call));
 }
 
 bool CallTimer::record_reply(const Upcall& upcall, const Operand& operand, const Reply& reply) {
@@ -63,7 +88,7 @@ bool CallTimer::record_reply(const Upcall& upcall, const Operand& operand, const
     return false;
   }
   if (is_stale(reply)) return !upcall.get_caller().is_daemon;
-  if (needs_start_time(upcall)) {
+  if (needs_start_time(upcall) && !is_unfinished_ioctl(upcall, reply)) {
     waits_.erase(upcall.get_thread());
     return false;
   }
@@ -77,7 +102,9 @@ bool CallTimer::record_reply(const Upcall& upcall, const Operand& operand, const
     }
   }
   const bool is_of_path_walk = header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||
-                               header.opcode == FUSE_GETXATTR || header.opcode == FUSE_READLINK;
+                               header.opcode == FUSE_GETXATTR || header.opcode == FUSE_READLINK ||
+                               header.opcode == FUSE_OPENDIR || header.opcode == FUSE_ACCESS ||
+                               header.opcode == FUSE_IOCTL;
   return is_of_path_walk &&
          upcall.get_state().loop.get_monotonic_time() - header.arrival_time >= kMinWaitDuration &&
          !upcall.get_caller().is_daemon;
@@ -107,7 +134,13 @@ void CallTimer::record_unidentified_reply(const Upcall& upcall, const Operand& o
 
 Task<void> CallTimer::record_wait(const Upcall& upcall, const Reply& reply) {
   const SystemCall call = co_await wait_for_system_call(upcall);
-  const runtime::MonotonicTime start_time = get_start_time(upcall, call.signature);
+  std::size_t signature = identify_call(call);
+  // mv(1) calls stat(2) between its two renames.
+  if (const auto earlier = waits_.find(upcall.get_thread());
+      call.is_stat && earlier != waits_.end() && is_call_tag(earlier->second.signature)) {
+    signature = earlier->second.signature;
+  }
+  const runtime::MonotonicTime start_time = get_start_time(upcall, signature);
   const runtime::MonotonicTime now = upcall.get_state().loop.get_monotonic_time();
   if (now >= prune_time_) {
     // The thread of an old wait may be blocked in the next upcall of the same call.
@@ -121,7 +154,7 @@ Task<void> CallTimer::record_wait(const Upcall& upcall, const Reply& reply) {
       !is_stale(reply) && (std::holds_alternative<Error>(reply)
                                ? upcall.get_header().opcode == FUSE_LOOKUP
                                : wait.has_failed_lookup && wait.start_time == start_time);
-  wait = {call.signature, start_time, now, has_failed_lookup};
+  wait = {signature, start_time, now, has_failed_lookup};
   if (is_stale(reply)) upcall.get_client().record_stale_call(start_time);
 }
 

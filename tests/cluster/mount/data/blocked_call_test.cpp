@@ -8,12 +8,14 @@
 #include <future>
 #include <thread>
 
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
+#include "cluster/support/build_paths.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -28,7 +30,8 @@ class BlockedCallTest : public ProxiedMountTest {
   void SetUp() override {
     ProxiedMountTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
-    mount_a.emplace(*cluster, "job", Arguments{"--config", proxy->add_client_host()},
+    mount_a.emplace(*cluster, "job",
+                    Arguments{"--config", proxy->add_client_host(), "--allow-preload"},
                     pid_namespace);
     a = mount_a->get_path();
     std::filesystem::create_directory(b / "job");
@@ -106,6 +109,46 @@ TEST_P(BlockedNameCallTest, FailsOnlyIfARerunHasBegun) {
   error = start_blocked_call([this] { return make_call(); });
   EXPECT_EQ(try_write(open_file(b / "job/out", O_WRONLY | O_APPEND), "line"), 0);
   EXPECT_EQ(finish_call(std::move(error)), 0);
+}
+
+// Each command makes other system calls before the one that changes the name.
+class BlockedCommandTest : public BlockedCallTest,
+                           public testing::WithParamInterface<std::string_view> {
+ protected:
+  [[nodiscard]] int run_blocked_command() const {
+    const std::string_view name = GetParam();
+    Arguments command = {"env", "LC_ALL=C"};
+    if (name.starts_with("preloaded")) {
+      command.push_back("LD_PRELOAD=" + std::filesystem::path(kTetherfsBinary)
+                                            .replace_filename("libtetherfs_preload.so")
+                                            .string());
+    }
+    if (name.ends_with("unlink")) {
+      command.insert(command.end(), {"unlink", a / "job/out"});
+    } else if (name.ends_with("directory_mv")) {
+      command.insert(command.end(), {"mv", a / "job", a / "done"});
+    } else {
+      command.insert(command.end(), {"mv", a / "job/out", a / "result"});
+    }
+    const CommandResult result = run_command(command);
+    return absl::StrContains(result.error_output, "Input/output error") ? EIO : result.exit_status;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Commands, BlockedCommandTest,
+                         testing::Values("mv", "preloaded_mv", "preloaded_directory_mv",
+                                         "preloaded_unlink"));
+
+TEST_P(BlockedCommandTest, FailsOnlyIfARerunHasBegun) {
+  write_text_file(b / "result", "earlier");
+  auto error = start_blocked_call([this] { return run_blocked_command(); });
+  write_text_file(b / "job/out", "rerun");
+  ASSERT_EQ(finish_call(std::move(error)), EIO);
+  EXPECT_EQ(read_content(b / "job/out"), "rerun");
+  EXPECT_EQ(read_content(b / "result"), "earlier");
+
+  error = start_blocked_call([this] { return run_blocked_command(); });
+  EXPECT_EQ(finish_call(std::move(error)), 0);
+  EXPECT_EQ(try_stat(b / "job/out"), ENOENT);
 }
 
 class UnidentifiedNameCallTest : public BlockedNameCallTest {
