@@ -96,23 +96,51 @@ Task<Result<void>> rename_current_source(Session& session, FileTable& files, con
                             {.publisher_session = publisher_session, .truncation_limit = limit});
 }
 
+Task<Result<void>> check_moved_objects(Session& session, FileTable& files, const Call& call,
+                                       const EntryOperand& source, const EntryOperand& target,
+                                       RenameMode mode, Timestamp limit) {
+  const auto objects = co_await find_moved_objects(session, call, source, target, mode);
+  if (!objects) co_return objects.error();
+  for (const DirectoryEntry& object : *objects) {
+    const auto status = co_await check_truncations(session, files, call, object.id, limit);
+    if (!status) co_return status;
+  }
+  co_return {};
+}
+
 // The servers apply no limit below a directory, and refuse its rename if the limit is old. After a
-// refusal, the client therefore makes the check itself.
+// refusal, the client therefore makes the check itself. The next request has the start of that
+// check as its limit, so a wait in either causes a second check. The last request has no limit,
+// because a rename whose check or barrier is always slow must not starve.
+Task<Result<void>> repeat_rename(Session& session, FileTable& files, const Call& call,
+                                 const EntryOperand& source, const EntryOperand& target,
+                                 RenameMode mode, OutputFences& fences, TruncationLimit limit,
+                                 runtime::MonotonicTime start_time) {
+  for (bool is_last = false;; is_last = true) {
+    const TruncationLimit request_limit =
+        is_last ? TruncationLimit() : session.estimate_commit_time();
+    const runtime::Duration duration = session.get_loop().get_monotonic_time() - start_time;
+    if (!limit && duration >= kMinOutageDuration) limit = estimate_start_time(session, duration);
+    if (limit) {
+      const auto status =
+          co_await check_moved_objects(session, files, call, source, target, mode, *limit);
+      if (!status) co_return status;
+    }
+    const auto status = co_await rename_current_source(session, files, call, source, target, mode,
+                                                       fences, request_limit);
+    if (is_last || !status.has_error(Error::kWriterRevoked)) co_return status;
+  }
+}
+
 Task<Result<void>> send_rename(Session& session, FileTable& files, const Call& call,
                                const EntryOperand& source, const EntryOperand& target,
                                RenameMode mode, OutputFences& fences, TruncationLimit limit,
-                               bool& is_refused) {
-  if (is_refused && limit) {
-    const auto objects = co_await find_moved_objects(session, call, source, target, mode);
-    if (!objects) co_return objects.error();
-    for (const DirectoryEntry& object : *objects) {
-      const auto status = co_await check_truncations(session, files, call, object.id, *limit);
-      if (!status) co_return status;
-    }
-    limit.reset();
-  }
-  const auto status =
-      co_await rename_current_source(session, files, call, source, target, mode, fences, limit);
+                               runtime::MonotonicTime start_time, bool& is_refused) {
+  Task<Result<void>> attempt =
+      is_refused
+          ? repeat_rename(session, files, call, source, target, mode, fences, limit, start_time)
+          : rename_current_source(session, files, call, source, target, mode, fences, limit);
+  const auto status = co_await attempt;
   is_refused = status.has_error(Error::kWriterRevoked);
   co_return status;
 }
@@ -136,6 +164,9 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
   if (std::max(source.name.size(), target.name.size()) > kMaxNameBytes)
     co_return Error::kNameTooLong;
   const runtime::MonotonicTime start_time = files.get_start_time(call);
+  // The C API sets the id only for that time. Session shortens the lifetime of a rename without
+  // one.
+  if (!files.is_mount()) call.operation_id = 0;
   LostWrites& lost_writes = files.get_lost_writes();
   if ((files.has_running_writer() || !lost_writes.is_empty()) &&
       !is_already_published(session, call)) {
@@ -151,7 +182,8 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
   OutputFences fences(session, files);
   bool is_refused = false;
   const auto status = co_await publish<void>(session, call, start_time, [&](TruncationLimit limit) {
-    return send_rename(session, files, call, source, target, mode, fences, limit, is_refused);
+    return send_rename(session, files, call, source, target, mode, fences, limit, start_time,
+                       is_refused);
   });
   co_await fences.release_all();
   if (!status.has_error(Error::kWriteLost)) co_return status;

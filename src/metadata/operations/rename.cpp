@@ -164,7 +164,9 @@ MutationResult plan_rename(const proto::Mutation& mutation, Execution& execution
   if (mode == RenameMode::kExchange) {
     if (const auto status = check_subtree(execution, target_entry); !status) return status.error();
     const LinkMove reverse_move(execution, target_entry, target, source,
-                                get_step_barrier_time(request));
+                                get_step_barrier_time(request),
+                                /*expected_change_time=*/std::nullopt, /*is_repair=*/false,
+                                get_max_truncation_time(mutation));
     if (const auto status = reverse_move.check_step_result(); !status) return status.error();
     const auto reverse_retagged = reverse_move.inherit_project(source_entry->project);
     if (retagged) retagged = reverse_retagged;

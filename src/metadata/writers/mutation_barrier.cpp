@@ -88,12 +88,14 @@ Task<Result<void>> MutationBarrier::flush_object(EntryTarget object,
   Barrier barrier = make_barrier(Barrier::PUBLICATION);
   if (!object.is_directory())
     co_return co_await monitor_.flush_any_file(object.id, std::move(barrier), deadline);
-  if (mutation_.has_max_truncation_time() &&
+  const auto status = co_await subtrees_.flush_directory(object.id, std::move(barrier));
+  // An earlier refusal would move the rest of the barrier's wait behind the sender's comparison.
+  if (status && mutation_.has_max_truncation_time() &&
       protocol::decode_time(mutation_.max_truncation_time()) <
           term_.shard.clock.get_time() - kMaxDirectoryRenameAge) {
     co_return Error::kWriterRevoked;
   }
-  co_return co_await subtrees_.flush_directory(object.id, std::move(barrier));
+  co_return status;
 }
 
 Result<void> MutationBarrier::convert_verdict(Result<void> verdict) const {

@@ -25,7 +25,9 @@ TEST_P(CancelledMutationTest, RenameThatWaitsInAServerIsNotAppliedAfterItsExpiry
       simulation.run_task(caller->create_directory({}, kRootId, "results", {.partition = 0}))
           .value()
           .id;
-  ASSERT_TRUE(simulation.run_task(caller->create_file({}, results, "out.tmp", {})));
+  const auto output = simulation.run_task(caller->create_file({}, results, "out.tmp", {}));
+  // This makes the caller a mount, whose renames have the usual lifetime.
+  ASSERT_TRUE(caller->open_descriptor(output.value().attributes, {}));
 
   const Context mount_context{.timeout = std::nullopt, .operation_id = 1};
   // The request arrives shortly before its expiry, and then waits for a silent reader's lease.

@@ -19,11 +19,11 @@ class LateMutationTest : public testing::Test {
         .id;
   }
 
-  // Only a mount has an `operation_id`.
-  void start_and_cancel_rename(std::uint64_t operation_id = 0) {
+  // Mounts and the C API set an operation id.
+  void start_and_cancel_rename() {
     EXPECT_FALSE(simulation_.try_run_task(
-        caller_->rename({.timeout = std::nullopt, .operation_id = operation_id}, source_, "out.tmp",
-                        target_, "out", RenameMode::kReplace),
+        caller_->rename({.timeout = std::nullopt, .operation_id = 1}, source_, "out.tmp", target_,
+                        "out", RenameMode::kReplace),
         10ms));
   }
 
@@ -169,11 +169,14 @@ TEST_P(LatePublicationTest, KilledLibraryJobDoesNotPublishItsRerun) {
 
 TEST_F(LateMutationTest, DirectoryMoveIsNotAppliedAfterTheExitOfItsCaller) {
   create_directory(source_, "out.tmp", 0);
+  // This makes the caller a mount, whose renames have the usual lifetime.
+  const auto log = simulation_.run_task(caller_->create_file({}, kRootId, "log", {}));
+  ASSERT_TRUE(caller_->open_descriptor(log.value().attributes, {}));
   simulation_.run_for(5s);
   // The request arrives shortly before its expiry. After the validation of its ancestors, it waits
   // for a disconnected reader's lease on the target name.
   network_.partition_hosts({process_.get_address()}, servers_);
-  start_and_cancel_rename(/*operation_id=*/1);
+  start_and_cancel_rename();
   simulation_.run_for(1700ms);
   const auto reader = cluster_.create_client();
   for (int count = 0; count < 10; ++count) {

@@ -16,6 +16,7 @@ class TruncationGuardTest : public testing::TestWithParam<std::string_view> {
     directory_ =
         run_task(other_->create_directory({}, kRootId, "job", {.partition = 1})).value().id;
     file_ = run_task(other_->create_file({}, directory_, "out", {})).value().attributes;
+    EXPECT_TRUE(run_task(other_->create_file({}, kRootId, "old", {})));
     // The file is in another partition than this name.
     EXPECT_TRUE(run_task(other_->create_link({}, file_.id, kRootId, "alias")));
     EXPECT_TRUE(run_task(job_->set_xattr({}, file_.id, "user.old", "", {}, Via::kHandle)));
@@ -48,6 +49,10 @@ class TruncationGuardTest : public testing::TestWithParam<std::string_view> {
       return record_status(job_->remove_xattr(context_, id, "user.old", Via::kHandle));
     if (call == "unlink") return record_status(job_->unlink(context_, directory_, "out"));
     if (call == "remote_unlink") return record_status(job_->unlink(context_, kRootId, "alias"));
+    if (call == "exchange") {
+      return record_status(
+          job_->rename(context_, kRootId, "old", directory_, "out", RenameMode::kExchange));
+    }
     if (call == "link") return record_status(job_->create_link(context_, id, kRootId, "done"));
     return record_status(
         call == "rename"
@@ -91,7 +96,7 @@ class TruncationGuardTest : public testing::TestWithParam<std::string_view> {
 INSTANTIATE_TEST_SUITE_P(Calls, TruncationGuardTest,
                          testing::Values("write", "truncate", "chmod", "set_xattr", "remove_xattr",
                                          "link", "rename", "directory_rename", "unlink",
-                                         "remote_unlink"));
+                                         "remote_unlink", "exchange"));
 
 TEST_P(TruncationGuardTest, CallThatWaitsThroughARerunFails) {
   disconnect_job();
@@ -142,6 +147,62 @@ TEST_P(TruncationGuardTest, LoopOfTruncationsFailsNoCallWithoutAnOutage) {
   simulation_.run_for(100ms);
   run_task(make_call());
   EXPECT_TRUE(status_);
+}
+
+// The rename of "job" waits for a third client, which has buffered a write to "job/log".
+class SlowBarrierTest : public TruncationGuardTest {
+ protected:
+  SlowBarrierTest() {
+    // The job holds no fence on an output that another process has written.
+    file_ = run_task(other_->create_file({}, directory_, "part", {})).value().attributes;
+    const auto log = run_task(writer_->create_file({}, directory_, "log", {}));
+    log_ = writer_->open_file(log.value().attributes, std::nullopt);
+    EXPECT_TRUE(run_task(log_->write({}, 0, "line")));
+    writer_process_.pause();
+    scope_.spawn(make_call());
+  }
+
+  void resume_writer() {
+    writer_process_.resume();
+    simulation_.run_for(10s);
+  }
+
+  simulation::Process writer_process_{simulation_, "client:2"};
+  std::unique_ptr<Client> writer_ =
+      client::create_client(writer_process_.get_loop(), writer_process_.get_network(),
+                            {.servers = {{ServerId{1}, SimulatedCluster::get_address(1)}}});
+  std::unique_ptr<File> log_;
+};
+INSTANTIATE_TEST_SUITE_P(Calls, SlowBarrierTest, testing::Values("directory_rename"));
+
+TEST_P(SlowBarrierTest, RerunLateInTheWaitFailsTheRename) {
+  simulation_.run_for(8s);
+  rerun_job();
+  resume_writer();
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  expect_untouched_rerun();
+}
+
+TEST_P(SlowBarrierTest, RenameSucceedsWithoutARerun) {
+  simulation_.run_for(8s);
+  resume_writer();
+  EXPECT_TRUE(status_);
+}
+
+TEST_P(SlowBarrierTest, RerunDuringTheRepetitionFailsTheRename) {
+  // The refusal after the first barrier reaches the job once the writer is paused again.
+  simulation_.run_for(4500ms);
+  job_.get_process().pause();
+  writer_process_.resume();
+  simulation_.run_for(200ms);
+  ASSERT_TRUE(run_task(log_->write({}, 0, "next")));
+  writer_process_.pause();
+  job_.get_process().resume();
+  simulation_.run_for(6s);
+  rerun_job();
+  resume_writer();
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  expect_untouched_rerun();
 }
 
 }  // namespace
