@@ -60,7 +60,7 @@ acknowledgement would avoid that, but server 3 is down, and a majority must acce
 ## A lost catalog
 
 A stripe with 4 parity fragments survives the loss of four servers, but its catalog has three replicas by default. Rebuilding the catalog from headers in the fragments would restore no file, however slowly it ran:
-the extents that name the chunks are in a partition, which has as many replicas on as few servers. The promise for both is a minority of their replicas. With one replica left, `force-recovery` finds every stripe, and `configure --replicas` raises the count.
+the extents that name the chunks are in a partition, which has as many replicas on as few servers. The promise for both is a minority of their replicas. With one replica left, `force-recovery` finds every stripe, and `configure --replicas` raises the count. `KnownIssueLostCatalogTest` shows the case.
 
 ## Restored memory
 

@@ -32,6 +32,6 @@ It cannot tell an idle or dead holder from one that has lost bytes, so the fence
 Such a report also marks a file that was accepted before the writer's client learned of the recovery, because the log does not show whether the publication preceded the lost commits.
 
 **What remains.** A file that was opened after the end of the surviving log keeps its earlier content without a mark, until its writer's client learns of the recovery, or for good if it was closed before. That log equals one of a run without the writer, and this is the loss which `--accept-data-loss` accepts. `KnownIssueWriterRecoveryTest` shows it.
-A mount of release 0.2.0 has no fence, so it can still write behind lost commits if it held no registration at the end of that log.
+A mount of release 0.2.0 has no fence, so it can still write behind lost commits if it held no registration at the end of that log. The same suite shows that.
 
 **Tests.** `WriterRecoveryTest`, `RecoveredWriterTest` and `UnloggedWriterTest`.

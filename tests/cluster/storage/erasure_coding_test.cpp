@@ -1,9 +1,11 @@
 // The commands of erasure coding, on real servers and disks.
 #include <filesystem>
+#include <set>
 #include <string>
 
 #include <gmock/gmock.h>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"
 #include "cluster/storage/data_disk_fixture.h"
@@ -235,6 +237,46 @@ TEST(RetainedStripeTest, RemovalIsRefusedUntilStripesOfAWiderCodeCanBeConverted)
   cluster.expect_success({"configure", "--fragment-collection=on"});
   cluster.expect_success({"remove-server", "5"});
   EXPECT_TRUE(get_value(create_client(cluster)->read_file(kRootId, "f")).data == content);
+}
+
+// The lost server has one of the four fragments of each stripe, and the only replica of a catalog.
+TEST(KnownIssueLostCatalogTest, FileIsUnreadableAlthoughThreeOfItsFragmentsAreIntact) {
+  RestorableCluster cluster(4, {"--partitions=1", "--replicas=1"});
+  cluster.expect_success({"configure", "--erasure-code=2+2", "--encode-after-seconds=0"});
+  constexpr int kFileCount = 64;
+  const std::string content(300 * kKibibyte, 'x');
+  for (int index = 0; index < kFileCount; ++index) {
+    const auto client = create_client(cluster);
+    const ObjectId file =
+        get_value(client->create_file(kRootId, std::to_string(index))).attributes.id;
+    ASSERT_TRUE(client->write(file, 0, content));
+  }
+  ASSERT_TRUE(wait_until([&] { return get_status(cluster)["coding"]["replicated_bytes"] == 0; }));
+  cluster.wait_until_settled();
+  std::set<int> catalog_servers;
+  const nlohmann::json groups = get_status(cluster).at("groups");
+  for (const auto& group : groups) catalog_servers.insert(group.at("servers")[0].get<int>());
+  for (const auto& group : groups) {
+    if (group.at("kind") != "chunk") catalog_servers.erase(group.at("servers")[0].get<int>());
+  }
+  ASSERT_FALSE(catalog_servers.empty());
+
+  cluster.stop();
+  fs::remove_all(cluster.get_data_path(*catalog_servers.begin()));
+  cluster.start_servers({1, 2, 3, 4});
+  ASSERT_TRUE(wait_until([&] {
+    return run_admin_command(cluster, {"force-recovery", "--accept-data-loss"}).exit_status == 0;
+  }));
+  const auto client = create_client(cluster);
+  int lost_count = 0;
+  for (int index = 0; index < kFileCount; ++index) {
+    const ObjectId file = get_value(client->lookup(kRootId, std::to_string(index))).id;
+    const auto read = client->read(file, 0, content.size());
+    ASSERT_TRUE(read || read.has_error(Error::kCorrupt)) << describe_result(read);
+    lost_count += read ? 0 : 1;
+  }
+  ASSERT_LT(lost_count, kFileCount);
+  expect_known_issue(lost_count > 0, "the stripes of a lost catalog are unreadable");
 }
 
 TEST_F(CodedClusterTest, RestoreOfABackupWithoutACodeReportsTheFragments) {

@@ -97,5 +97,17 @@ TEST_F(KnownIssueWriterRecoveryTest, FileThatWasOpenedAndClosedInTheLostEntriesI
   EXPECT_TRUE(send(make_publication())) << "the known issue is fixed: replace this test";
 }
 
+// These are the requests of a mount of release 0.2.0.
+TEST_F(KnownIssueWriterRecoveryTest, WriterWithoutAFenceCommitsBehindItsLostBytes) {
+  const FakeReplica::Image image = get_replica().capture_image();
+  ASSERT_TRUE(send_update(Update::REGISTER, "lost"));
+  ASSERT_TRUE(send_update(Update::RELEASE));
+  force_recovery(image);
+  ASSERT_TRUE(send_update(Update::REGISTER, "later"))
+      << "the known issue is fixed: replace this test";
+  ASSERT_TRUE(send_update(Update::RELEASE));
+  EXPECT_TRUE(send(make_publication())) << "the known issue is fixed: replace this test";
+}
+
 }  // namespace
 }  // namespace tetherfs::metadata

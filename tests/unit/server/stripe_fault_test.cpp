@@ -325,6 +325,31 @@ TEST_F(KnownIssueStripeTest, ConversionUsesThreeReplacedDataDirectories) {
   })) << "the known issue is fixed: replace this test";
 }
 
+// PeriodicScrubRepeatsWhatAnOutageMadeItSkip, with a new leader in each group.
+TEST_F(KnownIssueStripeTest, PeriodicScrubForgetsSkippedFragmentsAfterALeaderChange) {
+  constexpr runtime::Duration kScrubPeriod = 20min;
+  ServerOptions options;
+  options.chunk.scrub_period = kScrubPeriod;
+  start_cluster(4, {.replica_count = 4}, options);
+  set_lost_server_seconds(24h / 1s);
+  write_files(32);
+  enable_coding();
+  cluster_->stop_server(4);
+  run_for(kScrubPeriod + 1min);
+  for (const std::uint32_t server : {1, 2, 3}) {
+    cluster_->stop_server(server);
+    cluster_->restart_server(server);
+    run_for(10s);
+  }
+  cluster_->restart_server(4);
+  run_for(1min);
+  ASSERT_NO_FATAL_FAILURE(expect_complete_stripes());
+  EXPECT_LT(sum_counters("fragments_scrubbed"), count_listed_fragments() / 4)
+      << "the known issue is fixed: replace this test";
+  run_for(kScrubPeriod);
+  EXPECT_GE(sum_counters("fragments_scrubbed"), count_listed_fragments());
+}
+
 // Without a majority of the control group, servers 1 and 2 cannot finish their recovery.
 TEST_F(StripeFaultTest, RecoveringServersGetNoFragments) {
   start_cluster(6, {.replica_count = 3, .partition_count = 6});
