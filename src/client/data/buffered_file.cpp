@@ -8,6 +8,8 @@
 
 #include "client/data/file_reader.h"
 #include "client/operations/queries.h"
+#include "runtime/task_scope.h"
+#include "runtime/timer.h"
 
 namespace tetherfs::client {
 namespace {
@@ -17,6 +19,7 @@ using Release = FileWriter::Release;
 
 // Outlasts a failover.
 constexpr std::chrono::seconds kUnwrittenCloseTimeout{2};
+constexpr std::chrono::seconds kFeaturePollInterval{1};
 
 // Unchanged bytes at the end must not extend the file.
 void trim_unchanged_suffix(std::string& baseline, std::string& data) {
@@ -46,6 +49,8 @@ class BufferedFile final : public ExtendedFile {
     has_fence_ = is_writable_descriptor_ ||
                  (follows_other_writers_ && !is_page_cache && state_->fence.is_held());
     set_fence_user(has_fence_);
+    if (is_writable_descriptor_ && state_->fence.get_number() == 0)
+      scope_.spawn(request_fence_after_activation());
     if (!cache) return;
     cache_position_ = external_caches_.add_cache(std::move(*cache));
     writer_.handle_cache_change();
@@ -331,6 +336,19 @@ class BufferedFile final : public ExtendedFile {
     co_return status;
   }
 
+  // For a descriptor from before Feature::kWriterFences. It may have a mapping without a page
+  // fault, which only a fence shows to a seal.
+  Task<void> request_fence_after_activation() {
+    do {
+      co_await runtime::sleep_for(session_.get_loop(), kFeaturePollInterval);
+      if (!co_await session_.load_cluster_map(runtime::kNoDeadline)) co_return;
+    } while (!session_.is_feature_active(protocol::Feature::kWriterFences));
+    // A new fence would hide an earlier revocation of the registration.
+    std::ignore = co_await writer_.wait_until_confirmed(runtime::kNoDeadline);
+    if (is_revoked() || writer_.is_unconfirmed()) co_return;
+    const WriterFence::Change empty_change(state_->fence);
+  }
+
   Task<Result<void>> follow_other_writers(const Call& call) {
     if (follows_other_writers_ || is_revoked()) co_return {};
     if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
@@ -430,6 +448,7 @@ class BufferedFile final : public ExtendedFile {
   std::optional<std::uint64_t> append_end_offset_;
   std::optional<ExternalCaches::Position> cache_position_;
   FileReader reader_{content_, id_};
+  runtime::TaskScope scope_;
 };
 
 }  // namespace

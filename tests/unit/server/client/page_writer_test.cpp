@@ -543,5 +543,14 @@ TEST_F(UpgradingPageWriterTest, ClientHoldsNoUnstoredByteBeforeTheActivation) {
   EXPECT_EQ(read_file(file_.id).data, "store");
 }
 
+TEST_F(UpgradingPageWriterTest, IdleDescriptorFromBeforeTheActivationPreventsASeal) {
+  restart_servers(protocol::Feature::kWriterFences);
+  simulation_.run_for(30s);
+  const auto sealer = cluster_.create_client();
+  EXPECT_TRUE(run_task(sealer->seal_tree({}, file_.id, nullptr)).has_error(Error::kWritesPending));
+  descriptor_.reset();
+  EXPECT_TRUE(run_task(sealer->seal_tree({}, file_.id, nullptr)));
+}
+
 }  // namespace
 }  // namespace tetherfs::server
