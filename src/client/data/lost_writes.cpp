@@ -227,7 +227,8 @@ Task<Result<void>> LostWrites::check_files_below(const Call& call, ObjectId dire
     if (is_first_link_outside && objects[index] && objects[index]->link_count == 1) continue;
     const auto status = co_await check_record(call, file);
     if (status) continue;
-    if (is_first_link_outside) {
+    // A path outside the key's projects is refused, but it may be that of an inner project.
+    if (is_first_link_outside || path.has_error(Error::kAccessDenied)) {
       const auto is_below = co_await has_link_below(session_, root_call, directory, file);
       if (is_below && !*is_below) continue;
     }

@@ -8,9 +8,11 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/security/key_commands.h"
+#include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
 #include "cluster/support/run_as.h"
 
@@ -79,6 +81,27 @@ TEST_F(MountKeyScopeTest, WriteToAFileThatLeftTheProjectFailsAndIsNotPublished) 
   }
   EXPECT_EQ(read_content(b / "moved"), "inside");
   EXPECT_EQ(try_rename(b / "moved", b / "published"), EIO);
+}
+
+TEST_F(MountKeyScopeTest, LostWriteOutsideTheProjectFailsNoUnrelatedDirectoryRename) {
+  TestMount writer(*cluster, "writer", {"--config", write_config("1.key", {"--project", "lab"})});
+  {
+    const FileDescriptor file = open_file(writer.get_path() / "run/output", O_CREAT | O_WRONLY);
+    ASSERT_EQ(try_write(file, "first run"), 0);
+    ASSERT_EQ(get_errno(fsync(file.get())), 0);
+    {
+      // The truncation revokes the mount, and the rename ends its failure mark.
+      const auto client = create_client(*cluster);
+      const ObjectId run = get_value(client->lookup_path("/labs/one/run")).id;
+      const ObjectId output = get_value(client->lookup_path("/labs/one/run/output")).id;
+      const auto pause = pause_daemon(writer.get_pid());
+      ASSERT_TRUE(client->set_attributes(output, {.size = 0}));
+      ASSERT_TRUE(client->rename(run, "output", kRootId, "moved"));
+    }
+    ASSERT_TRUE(try_write(file, "lost") != 0 || get_errno(fsync(file.get())) != 0);
+  }
+  fs::create_directory(writer.get_path() / "staging");
+  EXPECT_EQ(try_rename(writer.get_path() / "staging", writer.get_path() / "done"), 0);
 }
 
 TEST_F(MountKeyScopeTest, SquashedDescriptorHasTheOpenersGroups) {
