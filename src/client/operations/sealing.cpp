@@ -25,6 +25,8 @@ constexpr std::size_t kMaxConcurrentObjects = 256;
 // 10 s after its last poll, which lasts 3 s.
 constexpr std::chrono::seconds kFenceTimeout{15};
 constexpr std::chrono::milliseconds kFencePollInterval{50};
+// Each inspection that has waited for a close is followed by another.
+constexpr int kMaxInspectionCount = 4;
 
 Task<Result<void>> check_feature(Session& session, Call call) {
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
@@ -42,14 +44,11 @@ class TreeSealer {
       : session_(session), context_(std::move(context)), report_(report) {}
 
   Task<Result<void>> seal_tree(ObjectId id) {
-    const auto top = co_await get_attributes(session_, start_call(), id, Via::kHandle);
-    if (!top) co_return top.error();
     std::deque<Level> levels;
-    add_name(*top, /*parent=*/nullptr, "");
-    while (!next_level_.empty()) {
-      levels.push_back(std::exchange(next_level_, {}));
-      const auto status = co_await visit_level(levels.back(), &TreeSealer::inspect_object);
-      if (!status) co_return status;
+    // A writer may change the tree before its close, after the change times were read.
+    for (int count = 0; count == 0 || has_waited_for_close_; ++count) {
+      if (count == kMaxInspectionCount) co_return Error::kWouldBlock;
+      if (const auto status = co_await inspect_tree(id, levels); !status) co_return status;
     }
     if (!has_unsealed_object_) co_return {};
     for (const Level& level : levels) {
@@ -76,6 +75,23 @@ class TreeSealer {
   using Visitor = Task<Result<void>> (TreeSealer::*)(const Name&);
 
   [[nodiscard]] Call start_call() const { return session_.start_call(context_); }
+
+  // Replaces `levels` and all other results of an earlier call.
+  Task<Result<void>> inspect_tree(ObjectId id, std::deque<Level>& levels) {
+    levels.clear();
+    link_counts_.clear();
+    checked_fence_indexes_.clear();
+    has_unsealed_object_ = has_waited_for_close_ = false;
+    const auto top = co_await get_attributes(session_, start_call(), id, Via::kHandle);
+    if (!top) co_return top.error();
+    add_name(*top, /*parent=*/nullptr, "");
+    while (!next_level_.empty()) {
+      levels.push_back(std::exchange(next_level_, {}));
+      const auto status = co_await visit_level(levels.back(), &TreeSealer::inspect_object);
+      if (!status) co_return status;
+    }
+    co_return {};
+  }
 
   void add_name(const Attributes& object, const Name* parent, std::string bytes) {
     has_unsealed_object_ |= !object.is_sealed;
@@ -126,6 +142,7 @@ class TreeSealer {
         co_return {};
       }
       if (is_last_attempt) co_return Error::kWritesPending;
+      has_waited_for_close_ = true;
       co_await runtime::sleep_for(loop, kFencePollInterval);
     }
   }
@@ -160,6 +177,8 @@ class TreeSealer {
     const auto& files = response->list_writers().files();
     if (files.empty() || files[0].writers().empty()) co_return response->list_writers();
     const Writer::State state = files[0].writers(0).state();
+    if (state == Writer::REGISTERED && response->list_writers().has_live_fence())
+      co_return response->list_writers();
     if (state == Writer::LOST) co_return Error::kWriteLost;
     co_return state == Writer::ABANDONED ? Error::kFileAbandoned : Error::kWritesPending;
   }
@@ -187,6 +206,7 @@ class TreeSealer {
   SealReport& report_;
   Level next_level_;
   bool has_unsealed_object_ = false;
+  bool has_waited_for_close_ = false;
   absl::flat_hash_map<ObjectId, std::uint64_t> checked_fence_indexes_;
   absl::flat_hash_map<ObjectId, std::uint32_t> link_counts_;  // Within the tree.
 };

@@ -48,6 +48,15 @@ class SealedTreeTest : public testing::Test {
     mutation.mutable_seal()->set_expected_change_time(protocol::encode_time(change_time));
     ASSERT_TRUE(cluster_.call_leader(get_partition(id), request));
   }
+  // The fence would be released if the event loop continued between the two calls.
+  Task<std::unique_ptr<client::ExtendedFile>> open_descriptor(const RemoteClient& mount,
+                                                              Attributes file) {
+    const auto prepared = co_await mount->prepare_writable_open(context_, file, {});
+    co_return mount->open_descriptor(prepared.value(), {.is_writable = true});
+  }
+  Task<void> run_seal(std::optional<Result<void>>& status) {
+    status = co_await client_->seal_tree(context_, top_, &report_);
+  }
   Result<void> seal_top() { return run(client_->seal_tree(context_, top_, &report_)); }
 
   SimulatedCluster cluster_;
@@ -112,13 +121,29 @@ TEST_F(SealedTreeTest, RepeatedSealRefusesASealedFileWithALinkFromOutside) {
 
 TEST_F(SealedTreeTest, FileThatIsOpenForWritingIsSealedOnlyAfterItsClose) {
   const RemoteClient mount(cluster_);
-  auto descriptor = mount->open_descriptor(
-      run(mount->prepare_writable_open(context_, get_attributes(file_), {})).value(),
-      {.is_writable = true});
+  auto descriptor = run(open_descriptor(mount, get_attributes(file_)));
   EXPECT_TRUE(seal_top().has_error(Error::kWritesPending));
   EXPECT_EQ(report_.sealed_object_count, 0);
   descriptor.reset();
   EXPECT_TRUE(seal_top());
+}
+
+TEST_F(SealedTreeTest, WriteAndCloseDuringTheWaitPrecedeTheSeal) {
+  create_file(inner_, "sibling");
+  const RemoteClient mount(cluster_);
+  auto descriptor = run(open_descriptor(mount, get_attributes(file_)));
+  std::optional<Result<void>> status;
+  runtime::TaskScope scope;
+  scope.spawn(run_seal(status));
+  run_for(1s);
+  ASSERT_TRUE(run(descriptor->write({}, 0, "last")));
+  run_for(500ms);
+  ASSERT_TRUE(run(descriptor->flush({})));
+  descriptor.reset();
+  ASSERT_TRUE(cluster_.get_simulation().run_until([&] { return status.has_value(); }, 30s));
+  EXPECT_TRUE(*status) << get_message(status->error());
+  EXPECT_EQ(report_.sealed_object_count, 5);
+  EXPECT_EQ(run(client_->read_file({}, inner_, "file")).value().data, "last");
 }
 
 TEST_F(SealedTreeTest, UnstoredWriteSealsNothing) {
