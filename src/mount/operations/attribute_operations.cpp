@@ -23,6 +23,8 @@ namespace {
 // The daemon opens a file to write back its pages, which must also work in an outage. After this
 // timeout, the kernel checks that open against the attributes that it already has.
 constexpr std::chrono::milliseconds kOwnOpenTimeout{200};
+// The caller holds the lock of its inode meanwhile.
+constexpr std::chrono::seconds kOwnerRefreshTimeout{1};
 
 // link(2) sends a GETATTR after it has looked up its source, and fails with ENOENT if the inode
 // then has no links, although a rename may only have replaced that name. stat(2) takes its values
@@ -133,6 +135,28 @@ Task<Result<Attributes>> clear_privilege_bits(const Upcall& upcall, Context cont
   co_return co_await upcall.get_client().clear_privilege_bits(context, id);
 }
 
+Task<void> wait_for_refresh_end(MountState& state, fuse_ino_t node,
+                                runtime::MonotonicTime deadline) {
+  // delay_write returns when a refresh ends, or after a short timeout.
+  while (state.permissions.is_refreshing(node) && state.loop.get_monotonic_time() < deadline)
+    co_await state.permissions.delay_write();
+}
+
+// The kernel checks a call on a descriptor against the owner in that descriptor's inode, without an
+// upcall. The reply to a chown(2) updates only the inode of its own name.
+Task<void> refresh_other_owners(const Upcall& upcall, const Attributes& file) {
+  MountState& state = upcall.get_state();
+  if (file.type == ObjectType::kDirectory || !state.descriptors.is_open(file.id)) co_return;
+  const runtime::MonotonicTime deadline = state.loop.get_monotonic_time() + kOwnerRefreshTimeout;
+  for (const fuse_ino_t node : state.nodes.list_nodes(file.id)) {
+    if (node == upcall.get_header().node) continue;
+    // A refresh in progress may install the previous owner.
+    co_await wait_for_refresh_end(state, node, deadline);
+    state.permissions.refresh_owner(node, file.uid);
+    co_await wait_for_refresh_end(state, node, deadline);
+  }
+}
+
 Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object,
                                            AttributeChanges changes, bool has_descriptor) {
   client::ExtendedClient& client = upcall.get_client();
@@ -170,7 +194,9 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
     if (const auto status = co_await check_caller_descriptor(upcall, object); !status)
       co_return status.error();
   }
-  co_return co_await client.set_attributes(context, object, changes, Via::kDescriptor);
+  const auto result = co_await client.set_attributes(context, object, changes, Via::kDescriptor);
+  if (result && changes.uid) co_await refresh_other_owners(upcall, *result);
+  co_return result;
 }
 
 // With FUSE_HANDLE_KILLPRIV the kernel sends no mode to clear setuid and setgid, which would undo a

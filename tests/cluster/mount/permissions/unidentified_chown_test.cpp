@@ -1,4 +1,4 @@
-// chown(path, -1, -1) by a caller outside the daemon's PID namespace.
+// chown(2) by a caller outside the daemon's PID namespace.
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/support/run_as.h"
@@ -39,6 +39,16 @@ TEST_F(MountUnidentifiedChownTest, FallocateByANonOwnerClearsSetuid) {
     EXPECT_EQ(get_errno(fallocate(open_file(a / "file", O_WRONLY).get(), 0, 0, 1)), 0);
   });
   EXPECT_EQ(get_stat(b / "file").st_mode & ALLPERMS, 0777);
+}
+
+TEST_F(MountUnidentifiedChownTest, NewOwnerCanFchmodAfterAChownThroughAnotherName) {
+  create_file(0644);
+  const FileDescriptor file = open_file(a / "file", O_RDONLY);
+  ASSERT_EQ(try_link(b / "file", b / "link"), 0);
+  for (const uid_t uid : {1001, 1002, 1003}) {
+    ASSERT_EQ(get_errno(chown((a / "link").c_str(), uid, uid)), 0);
+    run_as({.uid = uid, .gid = uid}, [&] { EXPECT_EQ(get_errno(fchmod(file.get(), 0600)), 0); });
+  }
 }
 
 using KnownIssueUnidentifiedChownTest = MountUnidentifiedChownTest;
