@@ -45,12 +45,16 @@ reduce_test_compile_time(writer_detection_test)
 target_link_libraries(writer_detection_test PRIVATE tetherfs_server tetherfs_verify
                       tetherfs_simulated_mount GTest::gmock)
 
-# `test` must fail with `bug`.
+# `test` must fail with `bug`. A third argument is a pattern that the failure's message must match.
 function(add_writer_detection_test bug test)
+  set(failure_pattern "_test.cpp:[0-9]+: Failure")
+  if(ARGC GREATER 2)
+    set(failure_pattern "${ARGV2}")
+  endif()
   add_test(NAME writers.detects_${bug}
            COMMAND writer_detection_test --planted-bug ${bug} --gtest_filter=*.${test})
   set_tests_properties(writers.detects_${bug} PROPERTIES LABELS planted TIMEOUT 60
-                       PASS_REGULAR_EXPRESSION "_test.cpp:[0-9]+: Failure")
+                       PASS_REGULAR_EXPRESSION "${failure_pattern}")
 endfunction()
 
 if(TETHERFS_PLANTED_BUGS)
@@ -78,7 +82,8 @@ if(TETHERFS_PLANTED_BUGS)
   add_writer_detection_test(read-ignores-announced-write
                             ReaderThatSleepsOnTheLockedPageOfAnExtensionGetsNoPadding)
   add_writer_detection_test(append-beyond-end-skips-readers
-                            PreemptedReaderGetsNoPaddingAfterARemoteTruncation)
+                            PreemptedReaderGetsNoPaddingAfterARemoteTruncation
+                            "data[.]find[(].*std::string::npos.*in round [0-9]+")
   add_writer_detection_test(release-with-cached-pages
                             RegistrationLastsFromTheFirstFillToTheLastDescriptor)
 endif()

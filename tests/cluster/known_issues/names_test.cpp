@@ -56,10 +56,48 @@ TEST_F(KnownIssueNameTest, NewOwnerCannotFchmodAnEarlierDescriptor) {
   });
 }
 
+TEST_F(KnownIssueNameTest, WriteOfAMemberThroughAnotherUsersDescriptorClearsALaterSetgid) {
+  write_text_file(b / "file", "data");
+  ASSERT_EQ(get_errno(chown((b / "file").c_str(), 0, 3000)), 0);
+  // The daemon would count the opener as a member if the group could write.
+  ASSERT_EQ(get_errno(chmod((b / "file").c_str(), 0606)), 0);
+  FileDescriptor file;
+  run_as(kUser, [&] { file = open_file(a / "file", O_WRONLY); });
+  ASSERT_EQ(get_errno(chmod((a / "file").c_str(), 02666)), 0);
+  ASSERT_EQ(get_stat(b / "file").st_mode & ALLPERMS, 02666);
+  run_as({.uid = 1002, .gid = 3000}, [&] {
+    ASSERT_EQ(try_write(file, "x"), 0);
+    file = {};
+  });
+  ASSERT_EQ(read_content(b / "file"), "xata");
+  expect_known_issue((get_stat(b / "file").st_mode & ALLPERMS) == 0666, "the write clears setgid");
+}
+
 class KnownIssuePidNamespaceTest : public MountNameTest {
  protected:
   KnownIssuePidNamespaceTest() { pid_namespace = PidNamespace::kOwn; }
 };
+
+// The rename gets the kernel's rename lock between the two moves that update the path of `inner`.
+TEST_F(KnownIssuePidNamespaceTest, RenameBelowAFormerDescendantGivesEinval) {
+  create_directories({"locked", "unrelated"});
+  expect_known_issue_in_any_round("rename gives EINVAL", [&](const std::string& name) {
+    fs::create_directories(b / name / "outer/middle/inner");
+    fs::create_directories(b / name / "side/other");
+    const FileDescriptor base = open_file(a / name, O_RDONLY);
+    const FileDescriptor inner = open_file(a / name / "outer/middle/inner", O_RDONLY);
+    const FileDescriptor other = open_file(a / name / "side/other", O_RDONLY);
+    fs::rename(b / name / "side/other", b / name / "other");
+    fs::rename(b / name / "outer/middle", b / name / "other/middle");
+    const std::jthread other_caller([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) EXPECT_EQ(try_stat(a / "unrelated"), 0);
+    });
+    int error = 0;
+    run_with_overtaking_change(
+        [&] { error = get_errno(renameat(base.get(), "outer", inner.get(), "outer")); }, [] {});
+    return error == EINVAL;
+  });
+}
 
 TEST_F(KnownIssuePidNamespaceTest, SigkillDoesNotEndABlockedCall) {
   expect_known_issue_in_any_round("the killed caller stays blocked", [&](const std::string& name) {

@@ -55,6 +55,13 @@ class MountSealedTreeTest : public MountNameTest {
   }
 };
 
+TEST_F(MountSealedTreeTest, CommandPrintsTheCountOfNewlySealedObjects) {
+  EXPECT_EQ(run_fs_command({"seal", "/top/inner"}).output, "2 objects sealed\n");
+  write_text_file(b / "top/first", "");
+  write_text_file(b / "top/second", "");
+  EXPECT_EQ(run_fs_command({"seal", "/top"}).output, "3 objects sealed\n");
+}
+
 TEST_F(MountSealedTreeTest, ChangesFailAndReadsAndLocksWork) {
   const FileDescriptor earlier_descriptor = open_file(a / "top/inner/file", O_WRONLY);
   ASSERT_EQ(seal_without_mount_a(), 3);
