@@ -1,10 +1,17 @@
-# A cached read gives a zero behind another reader's unsent READ
+# A cached read gave a zero behind a READ that had not arrived
 
-**Found by** the simulator: `resizes` seed 66000118 at 3179a259. **Open.** It needs a kernel before Linux 6.6.
+**Found by** the simulator: `resizes` seed 66000118 at 3179a259.
 
-**Symptom.** A read gives a zero at the old end of a file to which another mount has appended.
+**Symptom.** A cached read gave a zero at the old end of a file to which another mount had appended.
 
-**Likely cause, from the trace.** The reader holds the padded last page, and sleeps on the next one. A second reader has locked that page, and is preempted for 50 ms before it sends its `READ`.
-The daemon takes the first reader's sleep for progress, knows of no `READ`, and raises the size. The first reader then copies the padding. This is a form of the [known limit](../limit-cached-zeros.md).
+**Cause.** The reader held the padded last page, and slept on the next one, which a truncation had left without data. A growth lets the `READ` of such a page finish, and then waits for the readers again.
+But the daemon saw the sleep in `/proc` while that `READ` was still in the kernel's queue. It knew of no `READ` and raised the size, so the reader copied the padding.
 
-No fix was tried, and only the seed shows it.
+**Fix.** After the wait for the readers' threads, the daemon sends a `FUSE_NOTIFY_RETRIEVE`, whose answer follows every upcall in that queue. An extending write through the page cache
+and an append beyond the end drew the same conclusion, and have the same step. No test has failed for those two.
+
+**Cost.** One more exchange with the kernel for each growth that waits for readers. Not measured.
+
+**Test.** `CachedReadRaceTest.ReaderThatSleepsOnAQueuedReadGetsNoPadding`, on the kernel model. The fix changes the schedule of the seed, so its pass proves nothing.
+
+**What remains.** The page may be locked by a preempted thread that the daemon [does not count as a reader](../limit-cached-zeros.md).

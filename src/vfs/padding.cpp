@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <tuple>
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
@@ -96,8 +97,14 @@ Task<bool> evict_unreferenced_page(Services& services, InodePointer inode, std::
 Task<void> wait_for_readers(Services& services, InodePointer inode) {
   if (!is_planted(PlantedBug::kNoUnobservableReaderWait))
     co_await wait_for_unobservable_readers(services, inode);
-  if (!inode->readers.empty() && !is_planted(PlantedBug::kNoReaderWait))
-    co_await services.kernel.wait_for_threads(list_readers(*inode));
+  if (inode->readers.empty() || is_planted(PlantedBug::kNoReaderWait)) co_return;
+  co_await services.kernel.wait_for_threads(list_readers(*inode));
+  co_await wait_for_sent_upcalls(services, inode);
+}
+
+// An offset beyond i_size makes the kernel take no reference to a page.
+Task<void> wait_for_sent_upcalls(Services& services, InodePointer inode) {
+  std::ignore = co_await services.kernel.is_page_up_to_date(inode->node, inode->size.get_max());
 }
 
 void record_reader(Services& services, const OpenFile& descriptor, ThreadId thread,

@@ -27,9 +27,12 @@ void record_reader(Services& services, const OpenFile& descriptor, ThreadId thre
 // Omits those whose last reply came before Inode::reader_count reached `min_count`.
 [[nodiscard]] std::vector<ThreadId> list_readers(const Inode& inode, std::uint64_t min_count = 0);
 
-// Waits until the recorded readers have dropped their references. The kernel also evicts referenced
-// pages, as before a direct write, so the absence of a page does not prove that.
+// Waits until the recorded readers have dropped their references, or sleep on a READ that is in
+// Inode::page_reads. The kernel also evicts referenced pages, as before a direct write, so the
+// absence of a page does not prove that.
 Task<void> wait_for_readers(Services& services, InodePointer inode);
+// Returns once each upcall that the kernel has already sent has arrived.
+Task<void> wait_for_sent_upcalls(Services& services, InodePointer inode);
 
 // Call when `pages` have been removed although they may be referenced. If one has padding,
 // wait_for_readers then allows for a reader that /proc does not show.

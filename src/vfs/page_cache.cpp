@@ -1,7 +1,6 @@
 #include "vfs/page_cache.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -45,7 +44,7 @@ Task<void> wait_for_arrived_write_backs(Inode& inode) {
 Task<void> send_modified_pages(Services& services, InodePointer inode) {
   if (co_await services.kernel.send_pages(inode->node)) co_return;
   co_await force_eviction(services, inode, /*offset=*/0, /*length=*/0);
-  std::ignore = co_await services.kernel.is_page_up_to_date(inode->node, /*offset=*/0);
+  co_await wait_for_sent_upcalls(services, inode);
 }
 
 Task<void> wait_and_notify(Services& services, NodeId node, bool& is_finished,

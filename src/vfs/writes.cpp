@@ -92,6 +92,7 @@ Task<void> prepare_append_beyond_end(Services& services, InodePointer inode,
     const std::uint64_t reader_count = inode->reader_count;
     co_await services.kernel.wait_for_threads(
         list_readers(*inode, inode->awaited_reader_count + 1));
+    co_await wait_for_sent_upcalls(services, inode);
     Guard guard = co_await inode->size_mutex.lock();
     co_await drain_padding(services, inode);
     const bool is_idle = inode->page_reads.empty() && inode->fill_count == fill_count;

@@ -12,11 +12,6 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kTruncatedSize = 10;
 constexpr std::uint64_t kAppendedSize = 20;
 
-template <typename T>
-Task<void> store_result(Task<Result<T>> call, std::optional<Result<T>>& result) {
-  result.emplace(co_await call);
-}
-
 class CachedReadRaceTest : public ModelMountTest {
  protected:
   // A cached read below i_size sends no upcall. So once a remote append has returned, no reply may
@@ -101,6 +96,29 @@ TEST_F(CachedReadRaceTest, ReaderThatSleepsOnTheLockedPageOfAnExtensionGetsNoPad
     const std::string data = run_task(reader.splice_file(*file, 0, content.size())).value().data;
     ASSERT_TRUE(simulation_.run_until([&] { return write.has_value(); }, 10s));
     ASSERT_TRUE(*write);
+    ASSERT_GE(data.size(), kInitialSize);
+    ASSERT_EQ(data, content.substr(0, data.size())) << "in round " << round;
+  }
+}
+
+// The reader keeps the padded page while it sleeps on the READ of the next one. The daemon can see
+// that sleep before the READ arrives.
+TEST_F(CachedReadRaceTest, ReaderThatSleepsOnAQueuedReadGetsNoPadding) {
+  Host host = create_host(0, /*max_preemption=*/40ms);
+  Application reader = create_thread(host);
+  const std::string content = std::string(kInitialSize, 'x') + std::string(kAppendedSize, 'y');
+  for (int round = 0; round < 500; ++round) {
+    const FilePointer file = run_task(reader.open_file(create_file(), O_RDONLY)).value();
+    ASSERT_TRUE(run_task(reader.read_file(*file, 0, kInitialSize)));
+    // As Kernel::raise_size leaves it if a truncation overtakes that.
+    kernel::unlock_page(*file->inode->add_page(1));
+    std::optional<Result<kernel::ReadResult>> read;
+    runtime::TaskScope calls;
+    calls.spawn(store_result(reader.splice_file(*file, 0, 2 * kPageSize), read));
+    ASSERT_TRUE(run_task(client_->write({}, ObjectId{file->inode->node}, std::nullopt,
+                                        content.substr(kInitialSize), Via::kHandle)));
+    ASSERT_TRUE(simulation_.run_until([&] { return read.has_value(); }, 10s));
+    const std::string& data = read->value().data;
     ASSERT_GE(data.size(), kInitialSize);
     ASSERT_EQ(data, content.substr(0, data.size())) << "in round " << round;
   }

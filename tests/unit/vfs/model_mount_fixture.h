@@ -8,6 +8,11 @@
 
 namespace tetherfs::simulation::mounts {
 
+template <typename T>
+Task<void> store_result(Task<Result<T>> call, std::optional<Result<T>>& result) {
+  result.emplace(co_await call);
+}
+
 // Simulated servers, and hosts with the model of a kernel before Linux 6.6.
 class ModelMountTest : public testing::Test {
  protected:
@@ -19,15 +24,21 @@ class ModelMountTest : public testing::Test {
     simulation_.run_for(std::chrono::seconds(5));
   }
 
+  // The result has no preemption point.
+  static kernel::KernelOptions make_kernel_options(Duration max_preemption,
+                                                   bool identifies_callers) {
+    return {.page_size = kPageSize,
+            .readahead_page_count = 1,
+            .has_direct_mmap = false,
+            .copies_pages_for_write_back = true,
+            .identifies_callers = identifies_callers,
+            .max_preemption = max_preemption};
+  }
+
   // Each thread is preempted before each request, for up to `max_preemption`.
   Host create_host(std::size_t index, Duration max_preemption = {},
                    bool identifies_callers = true) {
-    kernel::KernelOptions options{.page_size = kPageSize,
-                                  .readahead_page_count = 1,
-                                  .has_direct_mmap = false,
-                                  .copies_pages_for_write_back = true,
-                                  .identifies_callers = identifies_callers,
-                                  .max_preemption = max_preemption};
+    kernel::KernelOptions options = make_kernel_options(max_preemption, identifies_callers);
     options.preemption_probabilities.at(static_cast<std::size_t>(
         kernel::PreemptionPoint::kRequest)) = max_preemption > Duration{} ? 1 : 0;
     return {simulation_, configuration_, kRootId, index, options};

@@ -8,11 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-template <typename T>
-Task<void> store_result(Task<Result<T>> call, std::optional<Result<T>>& result) {
-  result.emplace(co_await call);
-}
-
 // Feature version 5 has no size watches, like a mount whose watch has ended. Only the size lease
 // then delays the append.
 class SizeLeaseRaceTest : public ModelMountTest {
