@@ -12,4 +12,8 @@
 
 **Cost.** None.
 
-**What remains.** While the program runs, that earlier descriptor shares its inode. `lseek` gives the old size, and `sendfile` the old bytes of cached pages.
+**The old size.** While the program runs, that earlier descriptor shares its inode, which keeps the program's size. So `lseek` with `SEEK_END` gave that size, and a cached `read` ended there.
+Their `GETATTR` now gives `ESTALE` if the file has another size (`SeekToTheEndOfAnOverwrittenProgramGivesNoOldSize`). `fstat` gives the file's size.
+
+**What remains.** `sendfile`, and a cached `read` below the old size, give the old bytes of the pages that the program has filled. They send no upcall, and an eviction lasts only until the program's next page fault.
+The calls that [stop at `i_size`](calls-stop-at-old-size.md) also keep the old size. A separate inode for each `execve` would end the `ETXTBSY` of local writers. `KnownIssueRunningProgramTest` shows the old bytes.

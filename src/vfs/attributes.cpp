@@ -8,6 +8,7 @@
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
+#include "vfs/running_programs.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -98,6 +99,11 @@ Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer i
   const auto status = co_await synchronize_size(services, inode, file.size, caller.thread,
                                                 services.get_time() + timeout);
   if (!status && descriptor != nullptr) co_return status.error();
+  // The inode keeps the size of the program, at which this read(2) or lseek(2) would end.
+  if (descriptor != nullptr && !descriptor->is_for_execution() &&
+      is_overwritten_program(*inode, file) && file.size != inode->size.get_recorded()) {
+    co_return Error::kStale;
+  }
   if (has_inode_lock) {
     inode->size.clear_replaced_sizes();
   } else if (inode->size.get_sequence() != sequence) {

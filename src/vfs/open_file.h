@@ -36,6 +36,7 @@ class OpenFile {
   // Returns KernelSize::get_sequence at that time.
   [[nodiscard]] std::uint64_t get_open_sequence() const { return open_sequence_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }
+  [[nodiscard]] bool is_for_execution() const { return (open_flags_ & kOpenForExecution) != 0; }
   [[nodiscard]] bool uses_direct_io() const { return uses_direct_io_; }
 
   // See write_back_file. The Task may outlive this descriptor.

@@ -1,11 +1,14 @@
 // Mount b changes the file of a program that runs on mount a.
 #include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/uio.h>
 #include <sys/xattr.h>
 
 #include <fstream>
 #include <list>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 
@@ -79,6 +82,21 @@ TEST_F(MountRunningProgramTest, FsyncDuringAnOverwrittenProgramLeavesNoOldPage) 
   EXPECT_EQ(read_content(reader).substr(0, 4), "nnnn");
 }
 
+TEST_F(MountRunningProgramTest, SeekToTheEndOfAnOverwrittenProgramGivesNoOldSize) {
+  ASSERT_NO_FATAL_FAILURE(start_program());
+  const std::size_t program_size = fs::file_size("/bin/sleep");
+  for (const std::size_t size : {program_size + 1, std::size_t{1}}) {
+    write_text_file(b / "program", std::string(size, 'n'));
+    EXPECT_EQ(get_errno(lseek(descriptor.get(), 0, SEEK_END)), ESTALE);
+    struct stat status{};
+    ASSERT_EQ(get_errno(fstat(descriptor.get(), &status)), 0);
+    EXPECT_EQ(status.st_size, size);
+    EXPECT_EQ(fault_in_header(), kHeader);
+  }
+  program.reset();
+  EXPECT_TRUE(wait_until([&] { return lseek(descriptor.get(), 0, SEEK_END) == 1; }));
+}
+
 TEST_F(MountRunningProgramTest, ProgramBeyondTheMemoryForCopiesGetsNoNewBytes) {
   std::list<Process> large_programs;
   for (int index = 0; index < 4; ++index) {
@@ -130,6 +148,18 @@ TEST_F(MountRunningProgramTest, ProgramCanBeRewrittenAndRunDirectlyAfterItsExit)
       ASSERT_EQ(run_command({a / "program"}).exit_status, exit_status);
     }
   }
+}
+
+using KnownIssueRunningProgramTest = MountRunningProgramTest;
+
+TEST_F(KnownIssueRunningProgramTest, SendfileOfAnEarlierDescriptorGivesTheOverwrittenBytes) {
+  ASSERT_NO_FATAL_FAILURE(start_program());
+  write_text_file(b / "program", std::string(fs::file_size("/bin/sleep"), 'n'));
+  ASSERT_EQ(fault_in_header(), kHeader);
+  const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
+  ASSERT_EQ(sendfile(output.get(), descriptor.get(), nullptr, kHeader.size()), kHeader.size());
+  expect_known_issue(read_content(output) == kHeader,
+                     "sendfile gives the bytes of the running program, and not those of its file");
 }
 
 }  // namespace
