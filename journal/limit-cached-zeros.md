@@ -38,7 +38,8 @@ A [size lease](size-leases.md) does not help. It keeps the lowered size true, bu
 | --- | --- |
 | Direct I/O for every descriptor | Before Linux 6.6 `fuse_file_mmap` then refuses every `MAP_SHARED`, also a read-only one |
 | `FUSE_AUTO_INVAL_DATA`, so that each `read` sends a `GETATTR` | It shows that a reader has started, but not when it has finished. The thread of a reader in another PID namespace stays unknown, and `splice` sends none |
+| Delay a growth for 200 ms after a truncation, as after a forced eviction | It covers only shorter preemptions. Each rewrite of a file that a container reads would take that long |
 | Store the appended bytes in the padded page | `fuse_notify_store` raises `i_size` before it copies, and cannot reach a removed page |
 | Never raise `i_size` again under a descriptor whose last page was removed | `sendfile` and `splice` would report the old end for good, with no error. Before Linux 6.6, each `tail -f` would fail at the first truncation of its log, and each SQLite connection after a `VACUUM` |
 
-**Tests.** In `tests/kernel_contract`, `ShrinkingDropsReferencedPagesBeyondSize`.
+**Tests.** In `tests/kernel_contract`, `ShrinkingDropsReferencedPagesBeyondSize`. On the kernel model, the expected failure `UnidentifiedReaderGetsZerosAfterATruncationAndAnAppend`.

@@ -54,6 +54,6 @@ The reaper holds its descriptors too, so a call keeps waiting through a crash. T
 | --- | --- |
 | A daemon without the marker does not wait for stores to mappings | The call sends it no upcall |
 | `syncfs` returns 0 after the daemon and its reaper were both killed, or after `umount -f` | The kernel discards the error of an inode's write-back. It keeps that of a page, but only a living process's mapping makes a page dirty, and a `WRITE` that is held until the end would block each wait for write-backs. Neither was built |
-| On Linux 7.3, `syncfs` can skip the marker | Its only pass of the flusher ends after as many pages as the host had dirty pages and used inodes at the start of the call. A mapping must modify that many more before the pass reaches it. Read in the source, and not reproduced |
+| On Linux 7.3, `syncfs` can skip the marker | Its only pass of the flusher ends after as many pages as the host had dirty pages and used inodes at the start of the call. A mapping must modify that many more before the pass reaches it. Read in the source, and not reproduced: the test machine had 249,000 used inodes, and limited a mount to 63,000 modified pages. The marker cannot be kept first in the pass, since each of its write-backs moves it to the end |
 
 **Tests.** `MountSyncTest`, `MountSyncSetupTest`, `MountSyncOutageTest`. They call `sync` itself only in a guest with Linux 6.1. Elsewhere they call `syncfs` on the sync device.

@@ -22,6 +22,7 @@ without `O_DIRECT` [stops at the size that the mount last saw](../limit-old-size
 
 One trigger of `EIO` on those kernels had no truncation. A `READ` waited for the proof that an unidentified `link` or `chmod` had returned, while the next holder of the inode's lock, a `write`, waited
 for that `READ`. The daemon now takes the lock itself right after such a reply. A `write` that gets the lock first still causes the error.
+So does a starved caller of the `chmod` alone. With preemptions of up to 2 s on the kernel model, 26 of 100 reads failed with the `write`, and 7 without it (`ReadFailsAfterAnUnidentifiedChmodAndARemoteAppend`).
 The tester's script waits for feature version 5. A copy that waits for version 6 had no failed read in 137 rounds.
 
 **Tests.** `MountUncachedReadTest`.

@@ -41,7 +41,7 @@ An independent tester (a model) found these.
 | A read-only key could not watch, so each `open` without a grant took 5 s | It may. It could already delay writers with a size lease | `MountWithAReadOnlyKeyHasTheSizeAfterEachAppend` |
 | Two mounts that truncated one open file waited 0.5 s for each other, and 6 of 20 rounds left a wrong size | See the table above | `BothMountsHaveTheSizeAfterConcurrentTruncations` |
 | A takeover or SIGTERM of an idle reader delayed a writer by 2.7 s | A successor's poll ends its predecessor's watches, and an exiting daemon its own | `TruncationWaitsForTheSuccessorInPlaceOfItsPredecessor` |
-| A `sendfile` reader at nice 19 on a busy processor slowed another host's appends from 4 to 180 ms | None. A growth must wait for each reader of the padded page, or that reader gets zeros | |
+| A `sendfile` reader at nice 19 on a busy processor slowed another host's appends from 4 to 180 ms | None. A growth must wait for each reader of the padded page, or that reader gets zeros. An eviction without references does not prove that none is left: an `mmap` may have removed the page just before, without an upcall | The expected failure `RemoteAppendWaitsForAPreemptedReader` |
 
 ## What remains
 

@@ -27,3 +27,5 @@ pinned page stays unless another client has changed that very page. In an outage
 
 **Cost.** Each such call reads every page that has a baseline, for up to 2 s. An independent tester (a model) mapped 128 MiB, and appended a byte on another mount before each call. On a loaded machine, `fstat` then took 363 to 571 ms
 and `open` 910 to 1,272 ms, against at most 7 ms before. A limit on the compared bytes would bring the loss back for large mappings.
+Comparing only the modified pages would bring it back for a read that pins a clean page between that check and the eviction. The servers do not report the ranges that a version has changed.
+`KnownIssuePinnedPageTest.StatAfterARemoteAppendReadsEachUsedPage` counts these reads.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a truncation takes 100 ms more if the new last page is modified. If the evicting thread gets no processor for that long, the page is still zeroed.
 
-**Tests.** `MountPaddingTest`.
+**Tests.** `MountPaddingTest`, and the expected failure `ReaderGetsZerosIfATruncationOvertakesTheEviction`.

@@ -15,6 +15,7 @@
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
+#include "cluster/support/cluster_access.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -100,6 +101,41 @@ TEST_F(KnownIssuePinnedPageTest, IoUringReadIntoAMappingIsLostAtALockAfterARemot
   append_remotely();
   const FileDescriptor lock = open_file(a / "lock", O_CREAT | O_RDONLY);
   expect_lost_io_uring_read([&] { EXPECT_EQ(get_errno(flock(lock.get(), LOCK_SH)), 0); });
+}
+
+// The pages are so far apart that each takes one query.
+TEST_F(KnownIssuePinnedPageTest, StatAfterARemoteAppendReadsEachUsedPage) {
+  constexpr std::uint64_t kPageCount = 64;
+  constexpr std::uint64_t kStrideBytes = 8 << 20;
+  const auto count_queries = [this] {
+    const nlohmann::json status = get_status(*cluster);
+    std::uint64_t query_count = 0;
+    for (const auto& server : status.at("servers"))
+      query_count += server.at("counters").at("queries").get<std::uint64_t>();
+    return query_count;
+  };
+  const auto count_queries_of_stat = [&](const std::string& name, int flags) {
+    write_text_file(a / name, "");
+    fs::resize_file(a / name, kPageCount * kStrideBytes);
+    const FileDescriptor file = open_file(a / name, flags);
+    auto* const address = static_cast<char*>(
+        mmap(nullptr, kPageCount * kStrideBytes, PROT_READ, MAP_SHARED, file.get(), 0));
+    if (address == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
+    EXPECT_EQ(get_errno(madvise(address, kPageCount * kStrideBytes, MADV_RANDOM)), 0);
+    for (std::uint64_t index = 0; index < kPageCount; ++index)
+      EXPECT_EQ(address[index * kStrideBytes], '\0');
+    EXPECT_EQ(try_write(open_file(b / name, O_WRONLY | O_APPEND), "b"), 0);
+    const std::uint64_t initial_count = count_queries();
+    EXPECT_EQ(fs::file_size(a / name), kPageCount * kStrideBytes + 1);
+    const std::uint64_t query_count = count_queries() - initial_count;
+    munmap(address, kPageCount * kStrideBytes);
+    return query_count;
+  };
+  expect_known_issue_in_any_round(
+      "stat reads each used page of an O_RDWR descriptor's mapping", [&](const std::string& name) {
+        return count_queries_of_stat(name + "-read-only", O_RDONLY) < kPageCount / 2 &&
+               count_queries_of_stat(name, O_RDWR) >= kPageCount;
+      });
 }
 
 using MountPinnedPageTest = KnownIssuePinnedPageTest;
