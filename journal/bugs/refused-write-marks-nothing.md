@@ -13,7 +13,8 @@ The cost: a file that any process of the mount tries to write under an expired l
 
 A tester found the same for a write that fails with `EPROTO` under a revoked key. That is now a loss too, as is a refusal in the steps before a write is buffered.
 The report is repeated each second until the client has a new key. Before that it can tell no server, so a job that ignored the error exited with 0, and another client published its file.
-Such a write now returns only after the report, unless the file has a registration, which the servers count as abandoned. The cost: the job waits for a new key or a fatal signal, as in an outage. In another PID namespace no signal ends that wait, so only a new key or the end of the mount does. That was kept, because the alternative publishes a partial file.
+Such a write now returns only after the report, unless the file has a registration, which the servers count as abandoned. The cost: the job waits for a new key or a fatal signal, as in an outage. In another PID namespace no signal ends that wait, so only a new key or the end of the mount does. That was kept, because the alternative publishes a partial file (`KnownIssueRevokedKeyWriteTest`).
+The kernel sends the same INTERRUPT for SIGKILL as for a handled signal, so ending the wait at any signal would let a job with a timer ignore the error and exit with 0.
 A library call with a timeout still fails at once. Closing that too would need the servers to find every fence of a revoked key, for which they have no index, and to tell it from one whose holder is about to reconnect with a rotated key.
 
 **Tests.** `RefusedWriteBlocksPublication`, `MountRevokedKeyWriteTest`, `WriteBackThroughADescriptorWithAnOldErrorIsStored`, `RefusedSessionCanReleaseAndReport`, `FailedWriteOfARevokedMountThatHadLostNothingBlocksPublication`, `WriteThatAnExpiredLockRefusesBlocksPublication`, `WriteThatAnExpiredLockRefusesDoesNotBlockALaterRerun`.

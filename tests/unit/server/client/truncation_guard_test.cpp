@@ -167,6 +167,17 @@ class SlowBarrierTest : public TruncationGuardTest {
     simulation_.run_for(10s);
   }
 
+  // The barrier ends after 4.5 s. Its refusal reaches the job once the writer is paused again.
+  void delay_next_request() {
+    simulation_.run_for(4500ms);
+    job_.get_process().pause();
+    writer_process_.resume();
+    simulation_.run_for(200ms);
+    EXPECT_TRUE(run_task(log_->write({}, 0, "next")));
+    writer_process_.pause();
+    job_.get_process().resume();
+  }
+
   simulation::Process writer_process_{simulation_, "client:2"};
   std::unique_ptr<Client> writer_ =
       client::create_client(writer_process_.get_loop(), writer_process_.get_network(),
@@ -190,19 +201,25 @@ TEST_P(SlowBarrierTest, RenameSucceedsWithoutARerun) {
 }
 
 TEST_P(SlowBarrierTest, RerunDuringTheRepetitionFailsTheRename) {
-  // The refusal after the first barrier reaches the job once the writer is paused again.
-  simulation_.run_for(4500ms);
-  job_.get_process().pause();
-  writer_process_.resume();
-  simulation_.run_for(200ms);
-  ASSERT_TRUE(run_task(log_->write({}, 0, "next")));
-  writer_process_.pause();
-  job_.get_process().resume();
+  delay_next_request();
   simulation_.run_for(6s);
   rerun_job();
   resume_writer();
   EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
   expect_untouched_rerun();
+}
+
+using KnownIssueSlowBarrierTest = SlowBarrierTest;
+INSTANTIATE_TEST_SUITE_P(Calls, KnownIssueSlowBarrierTest, testing::Values("directory_rename"));
+
+TEST_P(KnownIssueSlowBarrierTest, RerunDuringTheThirdWaitIsPublished) {
+  delay_next_request();
+  delay_next_request();
+  simulation_.run_for(6s);
+  rerun_job();
+  ASSERT_TRUE(status_.has_error(Error::kOutcomeUnknown));
+  resume_writer();
+  EXPECT_TRUE(status_);
 }
 
 }  // namespace
