@@ -4,8 +4,18 @@
 
 **Symptom.** Before Linux 6.6, with callers in another PID namespace, a `read` and a local `O_TRUNC` both waited 1.2 s, and the `read` then failed. Other hosts were appending.
 
-**Cause.** From the trace, and not confirmed by a change. The truncating thread had set `i_size` to 0, and waited for a page that a `READ` had locked. The file had meanwhile grown to 81 bytes.
-The daemon cannot see that an unidentified caller has set the size, so it did not trust its own raise of `i_size`, and repeated it until the `READ` ran out of attempts.
+**Cause.** The mount had earlier taken a lock, on another file. The first `READ` of each file after a lock refreshes its size, in case an outage kept the lock from doing so.
+This one found a remote append, and waited 500 ms for the truncation's caller to return, so that it could raise `i_size`. That caller was waiting for the page that the `READ` had locked.
+Meanwhile a `GETATTR` timed out and raised the size. The daemon cannot see whether an unidentified caller has set `i_size`, so it could then answer the `READ` for neither size.
 
-**Open.** No fix was tried, and there is no test. On the kernel model, up to 2,000 rounds of a preempted read, a local truncation and a remote append gave no error,
-also with a concurrent `open` and second read, so that cause is incomplete. The checker is not relaxed, so a seed can fail in this way. One of about 1,300 did.
+**Fix.** A truncation that begins after a lock counts as that refresh, since its size is newer than the lock. The `READ` is then answered at once, as on a mount that has never taken a lock.
+
+**Cost.** None. It saves a query.
+
+**Test.** `ReadBehindTruncationTest`, on the kernel model: 12 of 300 reads failed without the fix. Earlier attempts had failed to reproduce it because they took no lock.
+With the fix applied to that one file, the seed's trace is the same up to that `READ`, and the seed passes.
+
+## What may remain
+
+The same wait follows if a lock is granted during the truncation, or if the reader gets no processor between locking its page and sending the `READ` until the daemon raises the size.
+The kernel retries a failed read-ahead, so `EIO` needs two such `READ`s in a row. With the fix, 300 rounds of each case, with preemptions of up to 4 s, gave no error.

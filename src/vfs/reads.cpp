@@ -48,7 +48,7 @@ class PageRead {
     const runtime::MonotonicTime deadline = services_.get_time() + kPendingReplyTimeout;
     for (bool can_wait = true;;) {
       Guard guard = co_await lock_unless_beyond_end();
-      if (!guard) co_return {};
+      if (!guard || inode_->lock_grant_count >= grant_count) co_return {};
       const auto file = co_await services_.query_attributes(inode_->file);
       if (!file) co_return file.error();
       if (file->size <= inode_->size.get_recorded()) break;

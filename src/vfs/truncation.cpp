@@ -1,5 +1,6 @@
 #include "vfs/truncation.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
@@ -206,6 +207,7 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   }
   // The truncation names the current fence, which a later open may have acquired meanwhile.
   if (descriptor != nullptr && descriptor->get_file().is_revoked()) co_return Error::kWriterRevoked;
+  const std::uint64_t grant_count = services.lock_grant_count;
   auto file = co_await truncation;
   inode->is_awaiting_truncation = false;
   if (!file) co_return file;
@@ -225,6 +227,9 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
     lease = current->lease;
   }
   co_await prepare_reply(services, inode, *file, thread, guard);
+  // This size is newer than those locks. A READ that refreshed it again would wait for the caller,
+  // which waits for that READ's pages.
+  if (!keeps_size) inode->lock_grant_count = std::max(inode->lock_grant_count, grant_count);
   std::move(record_failure).Cancel();
   record_locked_reply(services, inode, thread, descriptor, lease);
   co_return file;
