@@ -271,6 +271,13 @@ def test_collection_of_a_cycle_stores_its_open_files(cluster, client, directory,
     assert read_file(client, f"{directory}/file") == b"data"
 
 
+def test_seek_before_the_start_gives_einval(client, directory):
+    write_file(client, f"{directory}/file", b"abc")
+    with client.open(f"{directory}/file") as file:
+        assert get_error_number(file.seek, -4, os.SEEK_END) == errno.EINVAL
+        assert file.read() == b"abc"
+
+
 def test_writable_open_follows_the_buffered_writes_of_another_client(client, other_client,
                                                                      directory):
     with other_client.open(f"{directory}/log", "wb") as first_file:

@@ -1,6 +1,7 @@
 """Open files, as streams of the io module."""
 
 import ctypes
+import errno
 import functools
 import io
 import os
@@ -114,6 +115,8 @@ class RawFile(io.RawIOBase):
                 offset += self.get_attributes().size
             elif whence != os.SEEK_SET:
                 raise ValueError(f"unsupported whence {whence}")
+            if offset < 0:
+                raise OSError(errno.EINVAL, f"position {offset} is negative", self.path)
             self._position = check_range("position", offset)
             if whence != os.SEEK_CUR:
                 self._reads.reset()
