@@ -65,6 +65,11 @@ void check_and_record_mount_point(const ServerConfig& config) {
   const fs::path directory = fs::weakly_canonical(fs::absolute(config.data_directory), error);
   if (error) return;  // Opening the directory reports it.
   fs::path mount_point = find_mount_point(directory);
+  // A container's volume stays a mount point if the host has not mounted the disk below it.
+  if (!mount_point.has_relative_path() ||
+      find_device(mount_point) == find_device(record_path.parent_path())) {
+    mount_point.clear();
+  }
 
   std::string line;
   std::getline(std::ifstream(record_path), line);
@@ -77,11 +82,8 @@ void check_and_record_mount_point(const ServerConfig& config) {
         config.data_directory.string(), line, record_path.string()));
   }
 
-  if (!mount_point.has_relative_path() ||
-      find_device(mount_point) == find_device(record_path.parent_path())) {
-    mount_point.clear();
-  }
-  if (mount_point == recorded_mount_point) return;
+  // A dangling symbolic link may lead to the recorded disk.
+  if (mount_point == recorded_mount_point || (!line.empty() && !find_device(directory))) return;
   try {
     write_mount_record(record_path, mount_point);
   } catch (const std::system_error& write_error) {

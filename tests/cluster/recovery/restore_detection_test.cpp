@@ -186,5 +186,40 @@ TEST(LateMountTest, ServerDoesNotStartOnTheMountPointOfItsDisk) {
   cluster.wait_until_replicated();
 }
 
+TEST(LateMountTest, MountRecordOutlastsADanglingLinkAndCoversABindMount) {
+  if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
+  const TemporaryDirectory scratch;
+  const LoopDisk disk(scratch.get_path() / "disk", 1024);
+  const LoopDisk config_disk(scratch.get_path() / "config", 64);
+  const RestorableCluster cluster(3, {"--partitions", "1"});
+  cluster.stop();
+  std::filesystem::remove_all(cluster.get_data_path(2));
+  const std::filesystem::path server_path = cluster.get_server_directory(2);
+  ASSERT_THAT(run_command({"cp", "-a", server_path / ".", config_disk.get_path()}),
+              has_exit_status(0));
+  std::filesystem::remove_all(server_path);
+  std::filesystem::create_directory_symlink(config_disk.get_path(), server_path);
+  const std::filesystem::path data_path = disk.get_path() / "data";
+  std::filesystem::create_directory(data_path);
+  std::filesystem::create_directory_symlink(data_path, cluster.get_data_path(2));
+  cluster.start();
+  cluster.wait_until_replicated();
+  cluster.stop();
+  ASSERT_TRUE(
+      wait_until([&] { return run_command({"umount", disk.get_path()}).exit_status == 0; }));
+
+  const auto run_server = [&] { return run_command(make_server_command(cluster, 2), 30s); };
+  EXPECT_THAT(run_server(), has_exit_status(1));
+  ASSERT_TRUE(std::filesystem::exists(server_path / "server.mount"));
+  std::filesystem::create_directory(data_path);
+  EXPECT_THAT(run_server(), has_failure(1, "server.mount"));
+
+  // A container's volume shows this if the host has not mounted the disk.
+  const std::filesystem::path host_path = config_disk.get_path() / "mount_point";
+  std::filesystem::create_directories(host_path / "data");
+  ASSERT_THAT(run_command({"mount", "--bind", host_path, disk.get_path()}), has_exit_status(0));
+  EXPECT_THAT(run_server(), has_failure(1, "server.mount"));
+}
+
 }  // namespace
 }  // namespace tetherfs::cluster_test
