@@ -83,9 +83,11 @@ std::optional<Refusal> check_code_capacity(const proto::ClusterMap& map,
     const auto& coding = observation.get_group(group.group()).coding;
     if (!coding || chunk::get_retention_term(map, GroupId{group.group()}) == 0) continue;
     for (const auto& total : coding->totals().codes()) {
-      if (auto refusal = check_code(map, total.code(),
-                                    "run configure --fragment-collection on once the forced "
-                                    "recovery is final, because earlier stripes keep that code")) {
+      if (auto refusal =
+              check_code(map, total.code(),
+                         "repeat the command once status shows no stripes of an earlier code. Only "
+                         "those from before the forced recovery wait until you declare it final "
+                         "with configure --fragment-collection on")) {
         return refusal;
       }
     }

@@ -233,7 +233,8 @@ TEST(RetainedStripeTest, RemovalIsRefusedUntilStripesOfAWiderCodeCanBeConverted)
 
   cluster.expect_success({"configure", "--erasure-code=2+2"});
   EXPECT_THAT(run_admin_command(cluster, {"remove-server", "5", "--timeout-seconds=20"}),
-              has_failure(1, "--fragment-collection on"));
+              testing::AllOf(has_failure(1, "--fragment-collection on"),
+                             has_failure(1, "once status shows no stripes of an earlier code")));
   cluster.expect_success({"configure", "--fragment-collection=on"});
   cluster.expect_success({"remove-server", "5"});
   EXPECT_TRUE(get_value(create_client(cluster)->read_file(kRootId, "f")).data == content);
