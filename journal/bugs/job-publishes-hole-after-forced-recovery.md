@@ -19,6 +19,9 @@ After a recovery, the next `fsync` or `close` therefore checks the fence, and ma
 **Third find.** A writer that had closed its file before the recovery made no further request, so nothing marked the file. An independent tester (a model) also published or sealed such files before their `close`.
 The recovery's entry now marks each file that has a fence. It finds them in a new index, which costs one more cell per open file, written at the `open` and erased at the release.
 It cannot tell an idle or dead holder from one that has lost bytes, so the fences that killed processes have left also mark their files. `fs incomplete list` shows them without a host.
+That includes files that were accepted and published long ago, because only a truncation to zero ends a dead holder's fence. `accept` cannot end it: the holder may be alive, and write again. `KnownIssueWriterRecoveryTest` shows this.
+
+An independent tester (a model) found that the entry skipped a file that an intent had locked, and published it. The resolution of that intent now marks it.
 
 **Fourth find.** If the surviving log lacks the fence, only the writer can mark the file. The same tester showed four gaps there.
 
@@ -29,6 +32,7 @@ It cannot tell an idle or dead holder from one that has lost bytes, so the fence
 | `fsync` and `close` returned 0 for a file that the recovery had lost, or that was sealed since | Those two replies to the check count as a revocation |
 | The report of a writer whose `O_TRUNC` was lost counted as superseded, because its truncation differed from the file's | After a recovery, a report with a later truncation than the file's marks it |
 
+The client checks 64 fences per partition at a time. All at once delayed its other calls for 6 s with 48,000 open files.
 Such a report also marks a file that was accepted before the writer's client learned of the recovery, because the log does not show whether the publication preceded the lost commits.
 
 **What remains.** A file that was opened after the end of the surviving log keeps its earlier content without a mark, until its writer's client learns of the recovery, or for good if it was closed before. That log equals one of a run without the writer, and this is the loss which `--accept-data-loss` accepts. `KnownIssueWriterRecoveryTest` shows it.

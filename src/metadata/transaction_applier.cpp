@@ -1,6 +1,7 @@
 #include "metadata/transaction_applier.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include <absl/algorithm/container.h>
@@ -10,6 +11,7 @@
 #include "metadata/operations/changed_items.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/small_arena.h"
+#include "metadata/writers/writer_updates.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -186,7 +188,9 @@ void TransactionApplier::resolve_intents(AttemptId attempt, const proto::Decisio
     state_.header.set_clock_time(decision.commit_time());
   const ApplyPoint commit_point{point_.index, protocol::decode_time(decision.commit_time())};
   const auto& indexes = decision.intent_indexes();
+  bool has_recovered_intent = false;
   state_.intents.visit_intents(attempt, [&](const IntentTable::Intent& intent) {
+    has_recovered_intent |= intent.index < state_.header->recovery_index();
     if (!intent.step) return;
     if (absl::c_linear_search(indexes, intent.index)) {
       apply_step(state_, *intent.step, commit_point);
@@ -199,7 +203,11 @@ void TransactionApplier::resolve_intents(AttemptId attempt, const proto::Decisio
       state_.objects.erase(intent.step->object);
     }
   });
+  const std::size_t first_lock_index = applied_.released_locks.size();
   state_.intents.erase(attempt, applied_.released_locks);
+  if (!has_recovered_intent) return;
+  for (const Lock& lock : std::span(applied_.released_locks).subspan(first_lock_index))
+    mark_unlocked_file(state_, lock.object);
 }
 
 void TransactionApplier::apply_resolution_batch(

@@ -20,6 +20,8 @@ constexpr std::chrono::seconds kMaxSilence{9};
 constexpr std::chrono::seconds kCallbackTimeout{30};
 // A pending change may itself wait for the truncation that has caused the callback.
 constexpr std::chrono::seconds kPendingChangeTimeout{5};
+// Per partition. Each sends mutations, behind which those of the applications wait.
+constexpr int kMaxRecoveryCallbackCount = 64;
 
 }  // namespace
 
@@ -74,12 +76,12 @@ void CallbackPoller::remove_registration(GroupId partition) {
 }
 
 void CallbackPoller::add_fence(ObjectId file) {
-  fenced_files_.insert(file);
   add_registration(get_partition(file));
+  partitions_.at(get_partition(file)).fenced_files.insert(file);
 }
 
 void CallbackPoller::remove_fence(ObjectId file) {
-  fenced_files_.erase(file);
+  partitions_.at(get_partition(file)).fenced_files.erase(file);
   remove_registration(get_partition(file));
 }
 
@@ -120,7 +122,7 @@ Task<void> CallbackPoller::poll_partition(GroupId id, Partition& partition) {
     for (const auto& [callback_id, callback] : acknowledged) {
       if (callback.awaits_changes()) partition.finished_callbacks.erase(callback_id);
     }
-    report_recovery();
+    report_recovery(partition);
     if (!response) continue;
     if (!*response) {
       co_await runtime::sleep_for(session_.get_loop(), kRetryDelay);
@@ -159,15 +161,22 @@ Task<void> CallbackPoller::send_poll(GroupId id, Partition& partition,
 }
 
 // The recovered log may lack a fence, and then only its holder can mark the file.
-void CallbackPoller::report_recovery() {
+void CallbackPoller::report_recovery(Partition& partition) {
   const std::uint64_t version = session_.get_recovery_version();
   if (!suspended_partitions_.empty() ||
-      std::exchange(reported_recovery_version_, version) == version)
+      std::exchange(partition.reported_recovery_version, version) == version)
     return;
-  for (const std::set<ObjectId> files = fenced_files_; const ObjectId file : files) {
+  partition.unreported_files.assign(partition.fenced_files.begin(), partition.fenced_files.end());
+  for (int count = 0; count < kMaxRecoveryCallbackCount; ++count)
+    scope_.spawn(run_recovery_callbacks(partition));
+}
+
+Task<void> CallbackPoller::run_recovery_callbacks(Partition& partition) {
+  while (!partition.unreported_files.empty()) {
     proto::WriterCallback callback;
-    callback.set_file(to_underlying(file));
-    scope_.spawn(handler_(std::move(callback)));
+    callback.set_file(to_underlying(partition.unreported_files.back()));
+    partition.unreported_files.pop_back();
+    co_await handler_(std::move(callback));
   }
 }
 

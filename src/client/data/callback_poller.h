@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "client/notifier.h"
 #include "client/session.h"
@@ -97,13 +98,17 @@ class CallbackPoller {
     runtime::MonotonicTime first_contact_time{};
     Callbacks running_callbacks{};
     Callbacks finished_callbacks{};  // Until a poll that lists them is answered.
+    std::set<ObjectId> fenced_files{};
+    std::uint64_t reported_recovery_version = 0;
+    std::vector<ObjectId> unreported_files{};  // They await their callback for that recovery.
   };
 
   [[nodiscard]] std::uint64_t get_session_id();
   Task<void> poll_partition(GroupId id, Partition& partition);
   Task<void> send_poll(GroupId id, Partition& partition,
                        std::optional<Result<proto::Response>>& response);
-  void report_recovery();
+  void report_recovery(Partition& partition);
+  Task<void> run_recovery_callbacks(Partition& partition);
   Task<void> run_callback(Partition& partition, CallbackId id, proto::WriterCallback callback);
 
   Session& session_;
@@ -112,8 +117,6 @@ class CallbackPoller {
   std::uint64_t last_number_ = 0;  // Of a registration, a fence or a barrier.
   std::uint64_t progress_ = 0;
   std::map<GroupId, Partition> partitions_;
-  std::set<ObjectId> fenced_files_;
-  std::uint64_t reported_recovery_version_ = 0;
   std::multiset<ObjectId> overdue_files_;
   std::set<GroupId> suspended_partitions_;
   // While changes are pending. It is runtime::kNoDeadline until a callback waits for them.

@@ -76,7 +76,24 @@ void revoke_fence(WriterTable& writers, Object& file, std::uint64_t session, std
 }
 
 // A holder of a fence may have written and closed its file in the lost entries, and then makes no
-// further request. A fence has no host.
+// further request. Considers the fences for which predates_recovery equals `is_fence_revoked`.
+void mark_fenced_file(PartitionState& state, ObjectId id, bool is_fence_revoked) {
+  auto file = state.objects.find(id);
+  // The result of a staged attempt must not change, so mark_unlocked_file follows its resolution.
+  if (!file || file->type != ObjectType::kFile || file->is_sealed || file->has_lost_write ||
+      state.intents.is_locked({id, Lock::Scope::kObject, {}}, std::nullopt)) {
+    return;
+  }
+  bool has_fence = false;
+  state.writers.visit_fences(*file, [&](std::uint64_t /*session*/, const auto& fence) {
+    has_fence = predates_recovery(state, fence) == is_fence_revoked;
+    return !has_fence;
+  });
+  if (!has_fence) return;
+  state.writers.mark_incomplete(*file, {});  // A fence has no host.
+  state.writers.put_file(*file);
+}
+
 void mark_fenced_files(PartitionState& state) {
   std::vector<ObjectId> ids;
   state.store.scan_row(kFenceIndexRow, {},
@@ -84,22 +101,7 @@ void mark_fenced_files(PartitionState& state) {
                          ids.push_back(ObjectId{read_big_endian(column)});
                          return true;
                        });
-  for (const ObjectId id : ids) {
-    auto file = state.objects.find(id);
-    // The result of a staged attempt must not change.
-    if (!file || file->is_sealed || file->has_lost_write ||
-        state.intents.is_locked({id, Lock::Scope::kObject, {}}, std::nullopt)) {
-      continue;
-    }
-    bool has_valid_fence = false;
-    state.writers.visit_fences(*file, [&](std::uint64_t /*session*/, const auto& fence) {
-      has_valid_fence = !predates_recovery(state, fence);
-      return !has_valid_fence;
-    });
-    if (!has_valid_fence) continue;
-    state.writers.mark_incomplete(*file, {});
-    state.writers.put_file(*file);
-  }
+  for (const ObjectId id : ids) mark_fenced_file(state, id, /*is_fence_revoked=*/false);
 }
 
 }  // namespace
@@ -302,6 +304,10 @@ void revoke_all_writers(PartitionState& state, LogIndex index) {
     }
     writers.put_file(*file);
   }
+}
+
+void mark_unlocked_file(PartitionState& state, ObjectId id) {
+  mark_fenced_file(state, id, /*is_fence_revoked=*/true);
 }
 
 bool predates_recovery(const PartitionState& state, const proto::WriterRecord& fence) {

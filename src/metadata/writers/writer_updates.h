@@ -39,8 +39,11 @@ MutationResult apply_accept_file(const proto::AcceptFileRequest& request,
 // Returns false if an intent locks the file: the result of a staged attempt must not change.
 bool apply_revocation(PartitionState& state, const proto::RevokeWritersCommand& command);
 // For a forced recovery at `index`, which may have lost commits of any writer. A later one would
-// then follow a hole. Marks each registered file as incomplete. Has no effect before kWriterFences.
+// then follow a hole. Marks each registered or fenced file as incomplete. Has no effect before
+// kWriterFences.
 void revoke_all_writers(PartitionState& state, LogIndex index);
+// Call for each object that an intent from before revoke_all_writers has locked, once it is erased.
+void mark_unlocked_file(PartitionState& state, ObjectId id);
 // Returns whether revoke_all_writers has revoked `fence`. Its cell stays until it is released.
 [[nodiscard]] bool predates_recovery(const PartitionState& state, const proto::WriterRecord& fence);
 

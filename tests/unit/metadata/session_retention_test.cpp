@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/state/header.h"
 #include "unit/metadata/partition_fixture.h"
 
 namespace tetherfs::metadata {
@@ -46,6 +47,21 @@ TEST_F(SessionRetentionTest, RetentionIsAtMostTheAgeOfAnExecutedRequest) {
     const std::chrono::milliseconds retention = get_retention(request);
     EXPECT_LE(retention, simulation_.get_time() - start_time) << round;
   }
+}
+
+// A leader of that version may have expired a session just after its last mutation.
+TEST_F(SessionRetentionTest, RetentionAtFeatureVersion4StartsAtTheLastExpiry) {
+  const proto::Request request = make_create(kRootId, "file");
+  create(request);
+  ASSERT_TRUE(simulation_.run_until([&] { return get_counter("sessions_expired") > 0; },
+                                    2 * kSessionTimeout));
+  cluster_map_.set_feature_version(4);
+  Header header(replicas_[0].get_store());
+  header.load();
+  header.update([](proto::PartitionHeader& record) { record.set_feature_version(4); });
+  replicas_[0].fail_over();
+  run_for(std::chrono::milliseconds(100));
+  EXPECT_LT(get_retention(request), std::chrono::seconds(1));
 }
 
 using KnownIssueSessionRetentionTest = SessionRetentionTest;

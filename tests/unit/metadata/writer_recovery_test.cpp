@@ -77,6 +77,28 @@ TEST_F(WriterRecoveryTest, FileThatWasClosedInTheSurvivingLogIsNotMarked) {
   EXPECT_TRUE(send(make_publication()));
 }
 
+TEST_F(WriterRecoveryTest, FileThatAnIntentLocksIsMarkedAtItsResolution) {
+  ASSERT_TRUE(send_fenced_write(Fence::ACQUIRE, 1));
+  is_held_ = [](const proto::Request& request) { return request.has_prepare(); };
+  start(add_host(make_rename(a_, "source", b_, "moved")));
+  run_for(std::chrono::milliseconds(10));
+  for (int step = 0; get_store().count_cells(kIntentRow) == 0; ++step) {
+    ASSERT_LT(step, 10000);
+    release_requests();
+    run_for(std::chrono::microseconds(50));
+  }
+  force_recovery(get_replica().capture_image());
+  release_requests();
+  run_for(std::chrono::seconds(30));
+  ASSERT_EQ(get_store().count_cells(kIntentRow), 0);
+
+  const bool is_moved = lookup(b_, "moved").has_value();
+  const ObjectId directory = is_moved ? b_ : a_;
+  EXPECT_TRUE(
+      send(add_host(make_rename(directory, is_moved ? "moved" : "source", directory, "out")))
+          .has_error(Error::kWriteLost));
+}
+
 TEST_F(WriterRecoveryTest, FreedFileLeavesTheFenceIndex) {
   ASSERT_TRUE(send_fenced_write(Fence::ACQUIRE, 1));
   ASSERT_EQ(get_store().count_cells(kFenceIndexRow), 1);
@@ -95,6 +117,16 @@ TEST_F(KnownIssueWriterRecoveryTest, FileThatWasOpenedAndClosedInTheLostEntriesI
   ASSERT_TRUE(send_fenced_write(Fence::RELEASE, 1));
   force_recovery(image);
   EXPECT_TRUE(send(make_publication())) << "the known issue is fixed: replace this test";
+}
+
+// Nothing but a truncation to zero ends the fence of a dead holder.
+TEST_F(KnownIssueWriterRecoveryTest, FenceOfADeadHolderMarksAnAcceptedFile) {
+  ASSERT_TRUE(send_fenced_write(Fence::ACQUIRE, 1));
+  run_for(std::chrono::minutes(5));
+  ASSERT_TRUE(send(make_acceptance()));
+  force_recovery(get_replica().capture_image());
+  EXPECT_TRUE(send(make_publication()).has_error(Error::kWriteLost))
+      << "the known issue is fixed: replace this test";
 }
 
 // These are the requests of a mount of release 0.2.0.
