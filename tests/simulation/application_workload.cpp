@@ -119,10 +119,18 @@ Task<void> ApplicationWorkload::publish_file(Session session) {
                                co_await change_file(session, id, *file, files_[id].content));
   }
   if (random_.generate_bool(0.5)) file.reset();
-  if (is_complete &&
-      check_status(session, "rename",
-                   co_await client.rename(context_, *directory_, name, *directory_,
-                                          choose_published_name(), RenameMode::kReplace))) {
+  Result<void> renamed;
+  if (is_complete) {
+    renamed = co_await client.rename(context_, *directory_, name, *directory_,
+                                     choose_published_name(), RenameMode::kReplace);
+  }
+  // This stands for a write with an unknown outcome only if a flush reports that.
+  if (renamed.has_error(Error::kWriteLost)) {
+    if (!file) file = client.open_file(created->attributes, std::nullopt);
+    const Result<void> flushed = co_await file->flush(context_);
+    if (flushed.has_error(Error::kOutcomeUnknown)) renamed = flushed;
+  }
+  if (is_complete && check_status(session, "rename", renamed)) {
     ++counters_["application.publications"];
   } else {
     std::ignore = co_await client.unlink(context_, *directory_, name);

@@ -24,6 +24,11 @@ constexpr std::size_t kMaxExplainedFileCount = 256;
 constexpr std::chrono::seconds kExplanationTimeout{1};
 constexpr std::uint32_t kPageEntryCount = 1024;
 
+// A refused rename or link has changed nothing, so its own outcome is known.
+Error get_publication_error(Error write_error) {
+  return write_error == Error::kOutcomeUnknown ? Error::kWriteLost : write_error;
+}
+
 void erase_range(std::map<std::uint64_t, std::uint64_t>& ranges, std::uint64_t offset,
                  std::uint64_t end_offset) {
   auto range = ranges.lower_bound(offset);
@@ -166,7 +171,7 @@ Task<Result<void>> LostWrites::check_publication(const Call& call, ObjectId file
 Task<Result<void>> LostWrites::check_record(const Call& call, ObjectId file) {
   const auto entry = records_.find(file);
   if (entry == records_.end() || is_planted(PlantedBug::kFailedJobPublishesRerun)) co_return {};
-  const Error error = entry->second.error;
+  const Error error = get_publication_error(entry->second.error);
   if (!is_enforced_by_servers(entry->second)) co_return error;
   // Without a truncation the servers' mark decides, which an operator may have removed.
   const auto rerun = co_await find_rerun(call, file);
@@ -183,7 +188,7 @@ Task<Result<void>> LostWrites::check_directory_publication(const Call& call, Obj
   }
   while (!records_.empty()) {
     const ObjectId file = records_.begin()->first;
-    const Error error = records_.begin()->second.error;
+    const Error error = get_publication_error(records_.begin()->second.error);
     const auto attributes = co_await get_attributes(session_, call, file, Via::kHandle);
     if (!attributes.has_error(Error::kStale)) co_return attributes ? error : attributes.error();
     erase_record(file);
@@ -250,7 +255,8 @@ bool LostWrites::is_enforced_by_servers(const Record& record) const {
 
 Error LostWrites::explain_error(ObjectId file, Error error) const {
   const auto record = records_.find(file);
-  return error == Error::kWriteLost && record != records_.end() ? record->second.error : error;
+  if (error != Error::kWriteLost || record == records_.end()) return error;
+  return get_publication_error(record->second.error);
 }
 
 Task<Result<LostWrites::Rerun>> LostWrites::find_rerun(const Call& call, ObjectId file) {

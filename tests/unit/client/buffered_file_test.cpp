@@ -530,6 +530,35 @@ TEST_F(BufferedFileTest, WriteBackThatTimesOutIsReportedAsLost) {
   EXPECT_THAT(writer_actions, testing::Contains(Update::REPORT_LOSS));
 }
 
+// The client refuses until the servers accept its report of the loss, and the servers afterwards.
+TEST_F(BufferedFileTest, PublicationAfterAWriteWithAnUnknownOutcomeHasADefiniteError) {
+  const auto expect_refusals = [&] {
+    EXPECT_TRUE(rename(kNested, "file").has_error(Error::kWriteLost));
+    EXPECT_TRUE(rename(kRootId, "inside").has_error(Error::kWriteLost));
+    EXPECT_TRUE(simulation.run_task(client->create_link({}, kFile, kRootId, "new"))
+                    .has_error(Error::kWriteLost));
+  };
+  ASSERT_TRUE(write(*file));
+  const auto serve = answer;
+  answer = [&](const proto::Request& request) {
+    if (!request.mutation().has_write()) return serve(request);
+    const bool is_report = request.mutation().write().writer().action() == Update::REPORT_LOSS;
+    return make_error(is_report ? Error::kNoSpace : Error::kOutcomeUnknown);
+  };
+  ASSERT_TRUE(flush(*file).has_error(Error::kOutcomeUnknown));
+  file.reset();
+  expect_refusals();
+
+  answer = [&](const proto::Request& request) {
+    const bool is_publication = request.mutation().has_rename() || request.mutation().has_link();
+    return is_publication ? make_error(Error::kWriteLost) : serve(request);
+  };
+  simulation.run_for(1min);
+  ASSERT_THAT(writer_actions, testing::Contains(Update::REPORT_LOSS));
+  expect_refusals();
+  answer = serve;
+}
+
 TEST_F(BufferedFileTest, TruncationKeepsTheErrorOfAWriteThatIsLostMeanwhile) {
   bool is_truncation_delayed = true;
   answer = [&, serve = answer](const proto::Request& request) {
