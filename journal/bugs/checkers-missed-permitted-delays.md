@@ -12,15 +12,16 @@
 | 66000472 | 1.0 lease, while the grant's reply was delayed | Was delayed beyond its timeout, while a query was answered | 1.14 leases |
 
 **Fix.** The network reports each frame that it loses or delays. A query no longer counts as contact if a renewal of that host, or its response, was lost or delayed at that time.
-A forwarded renewal counts for every client. An expiry still needs a whole lease without contact, and a renewal that the client fails to send excuses nothing.
+That excludes a short delay, a request to another partition, and the queries before a response. A frame between two servers counts for every client, and a response for every partition.
+An expiry still needs a whole lease without contact, and a renewal that the client fails to send excuses nothing.
 
-**Test.** `ContactHistoryTest`, and both seeds pass. With a leader that lets a lease lapse after 0.45 periods, this rule fails the same number of 80 `library` seeds as before, two.
+**Test.** `ContactHistoryTest`, and both seeds pass. With a leader that lets a lease lapse after 0.45 periods, the first, wider version of this rule failed the same number of 80 `library` seeds as the old rule, two.
 
 ## No new operation returned for 1.4 s
 
 **Cause.** A client had been killed while it held a fence. After the faults, the only running call truncated that file to zero, and so waited for the fence's revocation.
 That wait is [documented](../../docs/writers.md#fences), and at least 2 s of it follow the start of the truncation, however long ago the holder was killed.
 
-**Fix.** The limit is the documented 15 s while a running call truncates a file to zero that a killed client has changed through a `File`. Otherwise it remains 1.4 s.
+**Fix.** The limit is the documented 15 s while a running call truncates a file to zero that a client had changed through a `File` that was open at its kill, unless an earlier truncation has revoked that fence. Otherwise it remains 1.4 s.
 
-**Test.** The seed passes. It fails again with a leader that revokes after 20 s of silence.
+**Test.** The seed passes. With the first, wider version of the exception, it failed again with a leader that revokes after 20 s of silence.

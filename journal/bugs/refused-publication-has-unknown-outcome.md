@@ -12,3 +12,4 @@ But a caller reads `kOutcomeUnknown` as the outcome of the call that returns it.
 **Cost.** None.
 
 **Test.** `BufferedFileTest.PublicationAfterAWriteWithAnUnknownOutcomeHasADefiniteError`. The history checker had accepted each such result during faults, and now requires a failed change that explains it.
+The application workload treats `kWriteLost` as it treated the old error, but only if a `flush` of that file gives `kOutcomeUnknown`.

@@ -35,8 +35,10 @@ bool ApplicationWorkload::check_status(Session session, std::string_view call_na
   if (error == Error::kLockLost) hit_probe<"simulator.application_lost_lock">();
   const std::shared_ptr<ContactProbe> probe = share_contact_probe(session);
   if (is_success_required_ || !is_permitted_expiry(error, *probe)) {
+    const Duration gap =
+        error == Error::kLockLost ? probe->get_max_renewal_gap() : probe->get_max_gap();
     report_violation(fmt::format("{} failed after at most {} ms without contact: {}", call_name,
-                                 probe->get_max_gap() / 1ms, get_message(error)));
+                                 gap / 1ms, get_message(error)));
   }
   return false;
 }
@@ -59,10 +61,15 @@ void ApplicationWorkload::record_server_clock_offset(Duration offset) {
   max_clock_offset_ = std::max(max_clock_offset_, offset);
 }
 
-void ApplicationWorkload::record_renewal_delay(const Client& client, Duration delay) {
+void ApplicationWorkload::record_renewal_delay(const Client& client, const proto::Envelope& renewal,
+                                               Duration delay) {
+  if (renewal.has_request() &&
+      GroupId{renewal.request().group()} != get_partition(counter_file_.id))
+    return;
   const auto entry = contact_probes_.find(&client);
   if (entry == contact_probes_.end()) return;
-  if (const auto probe = entry->second.lock()) probe->record_renewal_delay(delay);
+  if (const auto probe = entry->second.lock())
+    probe->record_renewal_delay(renewal.has_response(), delay);
 }
 
 // The concurrent scenarios of a client share its lock lease and open files, and so their expiry.

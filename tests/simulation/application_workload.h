@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/rpc.pb.h"
 #include "simulation/configuration.h"
 #include "simulation/contact_probe.h"
 #include "simulation/outcome.h"
@@ -49,7 +50,7 @@ class ApplicationWorkload {
 
   void record_server_clock_offset(Duration offset);
   // The network delays a renewal of the lock lease of `client`, or its response, by `delay`.
-  void record_renewal_delay(const Client& client, Duration delay);
+  void record_renewal_delay(const Client& client, const proto::Envelope& renewal, Duration delay);
   // From now on an error is a violation.
   void require_success() { is_success_required_ = true; }
   // Throws SeedFailure if a scenario has found a violation.

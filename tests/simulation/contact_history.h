@@ -21,11 +21,18 @@ class ContactHistory {
     queries_.push_back({send_time, reply_time});
   }
 
-  // For a request or its response. The client sends no other renewal until `delay` has passed or
-  // this one has timed out. A query precedes the next renewal by up to one interval.
+  // A query precedes the next renewal by up to one interval. A leader keeps a lease for 1.1
+  // periods, which covers that interval and a delay of half an interval.
   void record_renewal_delay(runtime::MonotonicTime send_time, runtime::Duration delay) {
+    if (delay <= renewal_interval_ / 2) return;
     blocked_intervals_.push_back(
-        {send_time - renewal_interval_, send_time + std::min(delay, renewal_timeout_)});
+        {send_time - renewal_interval_, get_resume_time(send_time, delay)});
+  }
+
+  // The leader has received this renewal, so the delay matters only if it postpones the next one.
+  void record_response_delay(runtime::MonotonicTime send_time, runtime::Duration delay) {
+    if (delay <= renewal_interval_) return;
+    blocked_intervals_.push_back({send_time, get_resume_time(send_time, delay)});
   }
 
   [[nodiscard]] runtime::Duration get_max_renewal_gap(runtime::MonotonicTime now) const {
@@ -52,6 +59,12 @@ class ContactHistory {
     runtime::MonotonicTime start_time;
     runtime::MonotonicTime end_time;
   };
+
+  // The client sends no other renewal until `delay` has passed or this one has timed out.
+  [[nodiscard]] runtime::MonotonicTime get_resume_time(runtime::MonotonicTime send_time,
+                                                       runtime::Duration delay) const {
+    return send_time + std::min(delay, renewal_timeout_);
+  }
 
   runtime::MonotonicTime start_time_;
   runtime::Duration renewal_interval_;

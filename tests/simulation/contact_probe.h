@@ -21,7 +21,10 @@ class ContactProbe {
 
   // For a reply that was delayed while the queries were answered.
   void record_gap(Duration gap) { max_gap_ = std::max(max_gap_, gap); }
-  void record_renewal_delay(Duration delay) { history_.record_renewal_delay(get_time(), delay); }
+  void record_renewal_delay(bool is_response, Duration delay) {
+    if (is_response) return history_.record_response_delay(get_time(), delay);
+    history_.record_renewal_delay(get_time(), delay);
+  }
 
   [[nodiscard]] Duration get_age() const { return get_time() - start_time_; }
   [[nodiscard]] Duration get_max_gap() const {

@@ -42,6 +42,12 @@ std::optional<ObjectId> get_fenced_file(const verify::Operation& operation) {
   return std::nullopt;
 }
 
+// Returns the file if `operation` is a truncation to zero.
+std::optional<ObjectId> get_emptied_file(const verify::Operation& operation) {
+  const auto* call = std::get_if<verify::calls::SetAttributes>(&operation.call);
+  return call != nullptr && call->changes.size == 0 ? std::optional(call->object) : std::nullopt;
+}
+
 class LivenessPhase {
  public:
   explicit LivenessPhase(Testbed& testbed) : testbed_(testbed), simulation_(testbed.simulation) {}
@@ -202,17 +208,30 @@ class LivenessPhase {
     });
   }
 
-  // Returns whether a running call truncates a file to zero that a killed client has changed
-  // through a File. No delay before that call ends the fence: only the call itself revokes it.
+  // Returns whether `change` has acquired a fence that a kill has left behind: a call of the same
+  // File was running at the kill, and no truncation has revoked the fence since the restart.
+  [[nodiscard]] bool has_left_fence(const verify::History& history,
+                                    const verify::Operation& change) const {
+    const auto is_abandoned_call = [&](const verify::Operation& call) {
+      return call.client == change.client && call.opened_at == change.opened_at &&
+             call.returned_at == verify::kNeverReturned;
+    };
+    if (!is_killed(change) || std::ranges::none_of(history, is_abandoned_call)) return false;
+    const auto restart = std::ranges::find(history, change.client + ClientNode::kRunLabelStep,
+                                           &verify::Operation::client);
+    return std::none_of(restart, history.end(), [&](const verify::Operation& truncation) {
+      return truncation.result && get_emptied_file(truncation) == get_fenced_file(change);
+    });
+  }
+
+  // No delay before the truncation ends such a fence: only the truncation itself revokes it.
   [[nodiscard]] bool is_waiting_for_killed_fence_holder(const verify::History& history) const {
     return std::ranges::any_of(history, [&](const verify::Operation& truncation) {
-      const auto* call = std::get_if<verify::calls::SetAttributes>(&truncation.call);
-      if (call == nullptr || call->changes.size != 0 ||
-          truncation.returned_at != verify::kNeverReturned || is_killed(truncation)) {
+      const std::optional<ObjectId> file = get_emptied_file(truncation);
+      if (!file || truncation.returned_at != verify::kNeverReturned || is_killed(truncation))
         return false;
-      }
       return std::ranges::any_of(history, [&](const verify::Operation& change) {
-        return get_fenced_file(change) == call->object && is_killed(change);
+        return get_fenced_file(change) == file && has_left_fence(history, change);
       });
     });
   }

@@ -43,7 +43,8 @@ struct Testbed {
     const bool is_forwarded = std::ranges::none_of(clients, is_endpoint);
     for (ClientNode& client : clients) {
       if (is_forwarded || is_endpoint(client))
-        applications.record_renewal_delay(client.get_unrecorded_session().client, fault.delay);
+        applications.record_renewal_delay(client.get_unrecorded_session().client, envelope,
+                                          fault.delay);
     }
   }
 

@@ -39,7 +39,7 @@ void ClientNode::restart() {
   client_ = client::create_client(process.get_loop(), process.get_network(), config, options);
   unrecorded_client_ =
       client::create_client(process.get_loop(), process.get_network(), config, options);
-  recording_client_.emplace(*client_, recorder_, 100 * run_count_++ + index_);
+  recording_client_.emplace(*client_, recorder_, kRunLabelStep * run_count_++ + index_);
 }
 
 void ClientNode::queue_scenarios(std::uint32_t count) {

@@ -16,8 +16,10 @@ namespace tetherfs::simulation {
 // A machine that runs the production client and records the calls of `workload`.
 class ClientNode {
  public:
+  static constexpr std::uint32_t kRunLabelStep = 100;
+
   // The references must outlive the node. In the history, run n of the client has the
-  // label 100 * n + `index`.
+  // label kRunLabelStep * n + `index`.
   ClientNode(Simulation& simulation, const Configuration& configuration, Workload& workload,
              verify::HistoryRecorder& recorder, std::uint32_t index);
   ~ClientNode() { stop(); }
@@ -26,7 +28,7 @@ class ClientNode {
   void restart();
   // Returns whether a restart has ended the run that has `label` in the history.
   [[nodiscard]] bool is_killed_run(std::uint32_t label) const {
-    return label % 100 == index_ && label / 100 + 1 < run_count_;
+    return label % kRunLabelStep == index_ && label / kRunLabelStep + 1 < run_count_;
   }
   // Returns 0 if the client is not pinned.
   [[nodiscard]] ServerId get_pinned_server() const { return pinned_server_; }

@@ -47,6 +47,21 @@ TEST_F(ContactHistoryTest, QueryJustBeforeDelayedRenewalIsNoContact) {
   EXPECT_EQ(get_max_gap(), 1600ms);
 }
 
+TEST_F(ContactHistoryTest, ShortDelayOrLostResponseDoesNotDiscardAnEarlierQuery) {
+  record_queries(0ms, 1000ms);
+  record_queries(2400ms, 5000ms);
+  history.record_renewal_delay(kStartTime + 2410ms, 50ms);
+  history.record_response_delay(kStartTime + 2420ms, Duration::max());
+  EXPECT_EQ(get_max_gap(), 1400ms);
+}
+
+TEST_F(ContactHistoryTest, LostResponseBeforePauseExtendsGap) {
+  record_queries(0ms, 1000ms);
+  record_queries(2400ms, 5000ms);
+  history.record_response_delay(kStartTime + 810ms, Duration::max());
+  EXPECT_EQ(get_max_gap(), 1600ms);
+}
+
 TEST_F(ContactHistoryTest, LostRenewalAtAnotherTimeDoesNotExtendGap) {
   record_queries(0ms, 1000ms);
   record_queries(2400ms, 5000ms);
