@@ -11,7 +11,7 @@
 An older one is repeated with a fresh estimate of that time, and its second refusal is final. The retry of a slow `open` compares the same time with the reply that gives it its fence.
 A refused truncation to zero still succeeds if the file is empty, because the other one may be the change of a fence holder for which it has waited.
 On a mount the call starts with its [first slow upcall](slow-open-uses-the-retry.md). In another PID namespace it starts with a slow lookup of its file, which a `rename` or an `unlink` finds by the directory and the name.
-The step of an `unlink` returns the file's truncation time, and its plan compares that. Except for a write or a truncation, the client raises the time to that of its own last truncation, so only another client's fails the call.
+The step of an `unlink` returns the file's truncation time, and its plan compares that. Only another client's truncation fails it.
 
 The servers refuse a directory's rename if that time is 3 s old. After any refusal of a slow rename, its client lists what it moves, and asks for the truncation time of each file that has changed since ([details](slow-directory-rename-publishes-rerun.md)).
 A library job's directory rename also expires after 0.1 s instead of 2 s, and a living caller repeats it with a longer lifetime.
@@ -28,7 +28,8 @@ A library client without a `File` does not look its source up, so it gives that 
 
 **Cost.** Counted, not measured: 9 bytes per mutation and step, a second log entry for a call that overlaps a truncation to zero, and a listing of the subtree for a directory rename that takes 3 s.
 Of two mounts whose `O_TRUNC` of one file has waited 3 s, the later can get `EIO` if the earlier has already written to it.
-Any truncation by another client counts, also that of a heartbeat file below a renamed directory. A rerun on the same mount is therefore not noticed, as with a fence.
+Any truncation counts, also that of a heartbeat file below a renamed directory, and except for an `open` or an `unlink` one by the same mount (`KnownIssueOwnTruncationTest`).
+Exempting the mount's own truncation from every call was tried and undone: an independent tester's (a model's) blocked `rename` then published a rerun on the same mount.
 The servers' time stands still after one clock has been ahead. A call that has waited in its path walk can then fail for a truncation that preceded it (`KnownIssueStandingClockTest`).
 So can any slow call on a file that a clock has stamped while it was ahead, because the file's times only rise. That is the likely cause of `mounts` seed 67000976 at 69046e8d.
 Both stay, because a truncation before the call and one during it then get the same time, and accepting both would publish the rerun.
@@ -40,5 +41,5 @@ The late directory rename of a library client that has opened no `File` still pu
 In another PID namespace, the wait of a slow `stat` passes to the next unidentified change of that file within 3 s, which then gives a false `EIO` (`WaitOfAnUnidentifiedStatFailsTheNextChange`).
 A second lookup of the file could end that wait. But the daemon gets the same upcalls if the change has waited itself and another process has looked the file up, and that change would then reach the rerun.
 
-**Tests.** `TruncationGuardTest`, `OwnTruncationTest`, `BlockedNameCallTest`, `UnidentifiedNameCallTest`, `RelativeUnlinkDoesNotRemoveThePublishedRerun`, `RelativeOpenDoesNotEmptyThePublishedRerun`, `LateDirectoryRenameTest`. The history checker permits the error only beside such a truncation (`verify/blocked_calls.h`).
+**Tests.** `TruncationGuardTest`, `OwnTruncationUnlinkTest`, `BlockedNameCallTest`, `UnidentifiedNameCallTest`, `RelativeUnlinkDoesNotRemoveThePublishedRerun`, `RelativeOpenDoesNotEmptyThePublishedRerun`, `LateDirectoryRenameTest`. The history checker permits the error only beside such a truncation (`verify/blocked_calls.h`).
 The simulator's mount checker permits it only beside a truncation to zero of the call's file, or of one below its directory (planted bug `slow-open-is-refused`).

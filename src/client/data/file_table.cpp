@@ -439,9 +439,7 @@ Task<Result<T>> FileTable::change_metadata(const Call& call, ObjectId object, Vi
       co_return drained.error();
   }
   if (!change) {
-    const auto send_unfenced = [&](TruncationLimit limit) {
-      return send(nullptr, exclude_own_truncation(object, limit));
-    };
+    const auto send_unfenced = [&](TruncationLimit limit) { return send(nullptr, limit); };
     co_return co_await run_with_truncation_guard<T>(session_, call, start_time, send_unfenced);
   }
   const proto::WriterFence fence = poller_.make_fence(change->get_fence_number());

@@ -217,8 +217,7 @@ Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Cal
   const auto linked =
       co_await publish<Attributes>(session, call, start_time, [&](TruncationLimit limit) {
         return create_link(session, call, object, entry.directory, entry.name,
-                           files.get_poller().get_marked_session(),
-                           files.exclude_own_truncation(object, limit));
+                           files.get_poller().get_marked_session(), limit);
       });
   co_await fences.release_all();
   if (!linked) co_return files.get_lost_writes().explain_error(object, linked.error());
