@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -51,6 +52,8 @@ struct WriteRequest {
   bool fills_pages = false;    // The kernel has copied `data` into its cache before this upcall.
   // It is stored at once. Its failure is no loss, and an earlier loss does not fail it.
   bool ignores_losses = false;
+  // If set, it runs once `data` is buffered, and returns whether the write waits for its commit.
+  std::function<Task<bool>()> query_needs_commit;
 };
 
 struct AllocateRequest {

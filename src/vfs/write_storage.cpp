@@ -27,10 +27,20 @@ Task<Result<void>> store_without_descriptor(Services& services, Context context,
   co_return {};
 }
 
+Task<Result<void>> buffer_before_query(Context context, OpenFile& descriptor,
+                                       WriteRequest request) {
+  client::ExtendedFile& file = descriptor.get_file();
+  const auto buffered = co_await file.write(context, request.offset, std::move(request.data));
+  if (!buffered || !co_await request.query_needs_commit()) co_return buffered;
+  co_return co_await file.commit_writes(std::move(context));
+}
+
 Task<Result<void>> store_at_offset(Context context, OpenFile& descriptor, WriteRequest request) {
   client::ExtendedFile& file = descriptor.get_file();
   if (is_synchronous(request))
     return file.write_synchronously(std::move(context), request.offset, std::move(request.data));
+  if (request.query_needs_commit)
+    return buffer_before_query(std::move(context), descriptor, std::move(request));
   return file.write(std::move(context), request.offset, std::move(request.data));
 }
 

@@ -115,8 +115,7 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
                             .is_write_back = file.writepage != 0,
                             .fills_pages = file.lock_owner == 0,
                             .ignores_losses = state.wal_indexes.is_sqlite_index(id)};
-  if (!file.writepage && co_await may_commit_transaction(upcall, file.fh, request))
-    request.flags |= O_DSYNC;
+  if (!file.writepage) require_database_commit(upcall, file.fh, request);
   if (!file.writepage && !co_await state.sync_barrier.may_buffer_write()) request.flags |= O_DSYNC;
   Context context = get_write_context(upcall, file.fh);
   if (!file.writepage && replaces_root(upcall, context))

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <chrono>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -41,6 +42,23 @@ Task<std::optional<bool>> query_sqlite_header(const Upcall& upcall, Context cont
   co_return content->data == kSqliteHeader;
 }
 
+// Queries what the match of `descriptor` lacks, and returns whether its file is a database or a
+// log.
+Task<bool> complete_database_match(const Upcall& upcall, std::uint64_t descriptor,
+                                   bool is_readable) {
+  DescriptorTable& descriptors = upcall.get_state().descriptors;
+  const ObjectId file = descriptors.get_object(descriptor);
+  DatabaseMatch& match = descriptors.get_database_match(descriptor);
+  if (!match.has_log_name.has_value()) match.has_log_name = co_await is_database_log(upcall, file);
+  if (match.has_log_name == true) co_return true;
+  if (!is_readable) co_return false;
+  if (!match.has_header.has_value()) {
+    match.has_header = co_await query_sqlite_header(
+        upcall, vfs::FileSystem::get_context(*descriptors.find_open_file(descriptor)), file);
+  }
+  co_return match.has_header == true;
+}
+
 }  // namespace
 
 Task<DatabaseMatch> query_database_match(const Upcall& upcall, Context context, ObjectId file) {
@@ -51,24 +69,25 @@ Task<DatabaseMatch> query_database_match(const Upcall& upcall, Context context, 
   co_return match;
 }
 
-Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor,
-                                  const vfs::WriteRequest& request) {
+void require_database_commit(const Upcall& upcall, std::uint64_t descriptor,
+                             vfs::WriteRequest& request) {
   MountState& state = upcall.get_state();
-  const ObjectId file = state.descriptors.get_object(descriptor);
-  if (state.client.get_recovery().has_locks(file)) co_return true;
-  const bool is_readable = (request.flags & O_ACCMODE) == O_RDWR;
-  if (!is_readable && !state.client.get_lock_fence().has_locks()) co_return false;
-  DatabaseMatch& match = state.descriptors.get_database_match(descriptor);
-  if (!match.has_log_name.has_value()) match.has_log_name = co_await is_database_log(upcall, file);
-  if (match.has_log_name == true) co_return true;
-  if (!is_readable) co_return false;
-  if (request.offset == 0 && match.has_header != true)
-    match.has_header = request.data.starts_with(kSqliteHeader);
-  if (!match.has_header.has_value()) {
-    match.has_header = co_await query_sqlite_header(
-        upcall, vfs::FileSystem::get_context(*state.descriptors.find_open_file(descriptor)), file);
+  if (state.client.get_recovery().has_locks(state.descriptors.get_object(descriptor))) {
+    request.flags |= O_DSYNC;
+    return;
   }
-  co_return match.has_header == true;
+  const bool is_readable = (request.flags & O_ACCMODE) == O_RDWR;
+  if (!is_readable && !state.client.get_lock_fence().has_locks()) return;
+  DatabaseMatch& match = state.descriptors.get_database_match(descriptor);
+  if (is_readable && request.offset == 0 && match.has_header != true)
+    match.has_header = request.data.starts_with(kSqliteHeader);
+  if (match.has_log_name == true || (is_readable && match.has_header == true)) {
+    request.flags |= O_DSYNC;
+  } else if (!match.has_log_name.has_value() || (is_readable && !match.has_header.has_value())) {
+    // No fence would cover the write during a query that precedes it.
+    request.query_needs_commit =
+        std::bind_front(complete_database_match, std::cref(upcall), descriptor, is_readable);
+  }
 }
 
 }  // namespace tetherfs::mount

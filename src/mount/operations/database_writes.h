@@ -18,10 +18,10 @@ namespace tetherfs::mount {
 // first write through its descriptor needs no server.
 Task<DatabaseMatch> query_database_match(const Upcall& upcall, Context context, ObjectId file);
 
-// Returns whether `request`, a write through `descriptor`, must be stored before it returns: the
-// mount has a lock on its file, or the file is a SQLite database or a log. SQLite may also lock
-// with a directory, or not at all, and always opens its files with O_RDWR.
-Task<bool> may_commit_transaction(const Upcall& upcall, std::uint64_t descriptor,
-                                  const vfs::WriteRequest& request);
+// Makes `request`, a write through `descriptor`, wait for its commit if the mount has a lock on its
+// file, or the file is a SQLite database or a log. SQLite may also lock with a directory, or not at
+// all, and always opens its files with O_RDWR. `upcall` must outlive `request`.
+void require_database_commit(const Upcall& upcall, std::uint64_t descriptor,
+                             vfs::WriteRequest& request);
 
 }  // namespace tetherfs::mount

@@ -1,12 +1,15 @@
 // A job whose mount stops answering while its output is open, and the rerun of that job.
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
+#include <future>
 
 #include <gmock/gmock.h>
 
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/proxied_mount_fixture.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -34,6 +37,31 @@ TEST_F(MountWriterFenceTest, AppenderContinuesAfterATruncationAndATakeover) {
   write_text_file(b / "log", "");
   EXPECT_EQ(try_write(log, "second"), 0);
   EXPECT_EQ(read_content(b / "log"), "second");
+}
+
+class MountDatabaseQueryTest : public ProxiedMountTest {
+ protected:
+  std::atomic<bool> has_header_query = false;
+};
+
+// While the start of an O_RDWR file is unwritten, each write asks whether it has a SQLite header.
+TEST_F(MountDatabaseQueryTest, WriteThatWaitsForTheHeaderDoesNotChangeItsRerun) {
+  const FileDescriptor file = open_file(a / "out.tmp", O_RDWR | O_CREAT);
+  // The cache knows the start of an empty file without a query.
+  ASSERT_EQ(get_errno(ftruncate(file.get(), 1 << 20)), 0);
+  proxy->discard_frames([this](const ClusterProxy::Frame& frame) {
+    const bool is_read = frame.envelope.request().query().has_read();
+    if (is_read) has_header_query = true;
+    return is_read;
+  });
+  auto write = std::async(std::launch::async,
+                          [&] { return get_errno(pwrite(file.get(), "old", 3, /*offset=*/80)); });
+  EXPECT_TRUE(wait_until([&] { return has_header_query.load(); }));
+  write_text_file(b / "out.tmp", "rerun");
+  proxy->heal();
+  EXPECT_EQ(write.get(), 0);
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
+  EXPECT_EQ(read_content(b / "out.tmp"), "rerun");
 }
 
 }  // namespace
