@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** `ls` gives DuckDB base names. DuckDB's later source takes the base name itself, and accepts both. With 1.5.1, 32 combinations of formats, layouts and overwrite modes gave the results of a local directory.
 
-**Cost.** A Python function that a DuckDB query calls also gets base names if it passes a `tetherfs://` URL to a detailed `ls`.
+**Cost.** A Python function that a DuckDB query calls also gets base names if it passes a `tetherfs://` URL to a detailed `ls`. The native stack does not tell that call from DuckDB's own (`test_function_that_duckdb_calls_lists_paths`, expected to fail).
 
 **Test.** `test_duckdb_lists_base_names`.

@@ -22,10 +22,12 @@ An independent tester (a model) then showed two faults of that fix.
 
 **Cause.** `close` used `sys.exc_info()`. In those context managers it keeps a suppressed exception, and lacks one that an earlier callback has raised.
 
-**Fix.** The arguments of fsspec's `__exit__` decide for its own file. For any other `close`, both the innermost `__exit__` call's exception and `sys.exc_info()` discard the file.
+**Fix.** Both the innermost `__exit__` call's exception and `sys.exc_info()` discard the file.
 That is silent only if this `__exit__` has received the exception, and no generator lies between the two calls. Otherwise `close` raises it.
 
-**Cost.** A direct `close` in a context manager that has suppressed the exception raises it again, as in an `except` clause.
+A first version published if fsspec's `__exit__` had received `None`. An independent tester (a model) showed that `ExitStack.close` passes `None` during a failure too, which published a partial file. That rule was removed.
 
-**Tests.** `test_exception_that_a_generator_handles_inside_the_block_is_no_failure`, `test_exception_that_an_exit_stack_suppresses_is_no_failure`, `test_discard_after_a_suppressed_exception_is_reported`,
-`test_exception_from_an_inner_exit_of_an_exit_stack_discards`. They pass on Python 3.10, 3.11 and 3.13.
+**Open.** In the first case the complete output is still discarded, but `close` now raises the handled exception again, as in an `except` clause. The `with` block of `file_system.open` publishes it.
+
+**Tests.** `test_exit_without_arguments_during_an_exception_discards`, `test_discard_after_a_suppressed_exception_is_reported`,
+`test_exception_from_an_inner_exit_of_an_exit_stack_discards`. Expected to fail: the two tests whose names end in `is_no_failure`.

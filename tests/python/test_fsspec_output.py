@@ -85,6 +85,7 @@ def test_file_that_is_opened_in_an_except_clause_is_published(cluster, client, o
 
 
 @MODES
+@pytest.mark.xfail(strict=True, raises=EOFError, reason="close takes it for a failure, and raises")
 def test_exception_that_a_generator_handles_inside_the_block_is_no_failure(
         cluster, client, old_file, mode, data):
     @contextlib.contextmanager
@@ -99,6 +100,7 @@ def test_exception_that_a_generator_handles_inside_the_block_is_no_failure(
     assert read_file(client, old_file) == b"data"
 
 
+@pytest.mark.xfail(strict=True, raises=EOFError, reason="close takes it for a failure, and raises")
 def test_exception_that_an_exit_stack_suppresses_is_no_failure(cluster, client, old_file):
     with contextlib.ExitStack() as stack:
         file = stack.enter_context(fsspec.open(f"tetherfs://{old_file}", "wb",
@@ -128,6 +130,20 @@ def test_discard_after_a_suppressed_exception_is_reported(file_system, client, o
             stack.enter_context(close_after_suppression())
         raise EOFError
     assert read_file(client, old_file) == b"old"
+
+
+@pytest.mark.parametrize("uses_exit_stack", [False, True])
+def test_exit_without_arguments_during_an_exception_discards(cluster, client, directory, old_file,
+                                                             uses_exit_stack):
+    context = fsspec.open(f"tetherfs://{old_file}", "wb", config=cluster.config)
+    stack = contextlib.ExitStack()
+    stack.enter_context(context).write(b"partial")
+    with pytest.raises(KeyError):
+        try:
+            raise KeyError
+        finally:
+            (stack if uses_exit_stack else context).__exit__(None, None, None)
+    assert read_directory(client, directory) == {"file": b"old"}
 
 
 def raise_key_error():
@@ -360,6 +376,12 @@ def test_duckdb_lists_base_names(file_system, directory, old_file, call_from_duc
     assert [entry["name"] for entry in call_from_duckdb(file_system.ls, url)] == ["file"]
     assert call_from_duckdb(file_system.glob, f"{url}/*") == [old_file]
     assert [entry["name"] for entry in file_system.ls(url)] == [old_file]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for DuckDB's own call")
+def test_function_that_duckdb_calls_lists_paths(file_system, directory, old_file, call_from_duckdb):
+    entries = call_from_duckdb(lambda: file_system.ls(f"tetherfs://{directory}"))
+    assert [entry["name"] for entry in entries] == [old_file]
 
 
 def test_cleanup_of_duckdb_keeps_the_old_file(file_system, client, directory, old_file,

@@ -108,17 +108,13 @@ def _get_exit_error(frame: FrameType | None) -> BaseException | None:
     return next((value for value in values if isinstance(value, BaseException)), None)
 
 
-def list_current_errors(file: object = None) -> list[BaseException]:
+def list_current_errors() -> list[BaseException]:
     """Returns the exception of the innermost __exit__ call, and the one that is being handled.
 
-    They differ in the contexts of contextlib. If fsspec.open ends `file`, only the first counts.
+    Each can be missing after a failure: ExitStack.close passes None, and an ExitStack does not
+    handle the exception of one callback during the next.
     """
-    frame = _find_exit_frame()
-    errors = [_get_exit_error(frame)]
-    is_owned_by_frame = (frame is not None and frame.f_globals.get("__name__") == "fsspec.core"
-                         and file in getattr(frame.f_locals.get("self"), "fobjects", ()))
-    if not is_owned_by_frame:
-        errors.append(sys.exc_info()[1])
+    errors = (_get_exit_error(_find_exit_frame()), sys.exc_info()[1])
     return [error for error in errors if error is not None]
 
 

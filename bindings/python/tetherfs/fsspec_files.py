@@ -86,7 +86,7 @@ class OutputFile(io.BufferedIOBase):
         if self._is_wrapper_finalizing or is_called_by_pyarrow_finalizer():
             self._is_wrapper_finalizing = False
             return
-        error = self._output.get_new_error(self)
+        error = self._output.get_new_error()
         if error is None or not self._output.is_open:
             self._output.close(super().close)
             return

@@ -42,9 +42,9 @@ class Output:
         self._opening_errors = list_current_errors()
         self._registration = OutputRegistration(client._config, path, final_path)
 
-    def get_new_error(self, file: object) -> BaseException | None:
-        """Returns the exception during which `file` is closed, unless it was opened during it."""
-        return next((error for error in list_current_errors(file)
+    def get_new_error(self) -> BaseException | None:
+        """Returns the exception that is in progress, unless the file was opened during it."""
+        return next((error for error in list_current_errors()
                      if not any(error is earlier for earlier in self._opening_errors)), None)
 
     def close(self, close_streams: CloseFunction) -> None:
