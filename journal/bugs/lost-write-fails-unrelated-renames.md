@@ -10,7 +10,7 @@ Independent testers (models) found these.
 A tester found a remainder under a project's key. The servers refuse the path of a file that has left the project, so every directory rename gave `EACCES` until the loss was reported.
 If a rename had ended the failure mark, they refused that report too, and the error lasted. The client now searches the renamed directory for such a file.
 
-**Cost.** While that file exists outside the project, the mount repeats the report each second, and each of its directory renames lists the renamed tree. A directory in that tree which the key cannot list still gives `EACCES`.
+**Cost.** While that file exists outside the project, the mount repeats the report each second, and each of its directory renames lists the renamed tree. If the key squashes root, it lists again with the caller's credentials. The rename still gives `EACCES` unless one of the two can list the whole tree.
 The report is not dropped, because the file may return to the project.
 
-**Tests.** `LostWriteOutsideTheProjectFailsNoUnrelatedDirectoryRename`, `LossDoesNotMakeUnrelatedRenamesDependOnItsFile`, `ManyLaterLossesDoNotLetAFailedJobPublishItsRerun`.
+**Tests.** `LostWriteOutsideTheProjectFailsNoUnrelatedDirectoryRename`, `LostWriteOutsideASquashedProjectFailsNoRenameOfAPrivateDirectory`, `LossDoesNotMakeUnrelatedRenamesDependOnItsFile`, `ManyLaterLossesDoNotLetAFailedJobPublishItsRerun`.

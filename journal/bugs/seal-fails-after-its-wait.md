@@ -2,12 +2,14 @@
 
 **Found by** an independent tester (a model).
 
-**Symptom.** A job wrote its last line and closed its log while `fs seal` waited for that. The command sealed the other files and exited with 1. If the file had unstored writes, it failed without the documented wait.
+**Symptom.** A job wrote its last line and closed its log while `fs seal` waited for that. The command sealed the other files and exited with 1.
 
-**Cause.** Each seal requires the change time that the check has read, and the check read it before the wait. A registration ended the wait at once.
+**Cause.** Each seal requires the change time that the check has read, and the check read it before the wait.
 
-**Fix.** A check that has waited is repeated from the top. If four checks wait, the command fails and seals nothing. The wait also covers the registration of a file that has a live fence.
+**Fix.** A check that has waited is repeated from the top. If four checks wait, the command fails and seals nothing.
 
-**Cost.** A tree with a file that was just closed is read twice. The refusal of a file with unstored writes takes 15 s.
+A first version also waited for a file with unstored writes. A tester showed that it then sealed a running job's tree in the gap between two of its outputs, in 8 of 8 runs. Unstored writes again refuse the seal at once.
 
-**Test.** `WriteAndCloseDuringTheWaitPrecedeTheSeal`.
+**Cost.** A tree with a file that was just closed is read twice.
+
+**Tests.** `ChangeAndCloseDuringTheWaitPrecedeTheSeal`, `WriteDuringTheWaitSealsNothing`.

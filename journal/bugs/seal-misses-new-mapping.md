@@ -12,6 +12,7 @@ A holder that is cut off for longer does not block the seal, and its mapping sti
 
 A tester then found that a descriptor from before feature version 6, or from before the takeover of a mount of 0.2.0, had no fence until its next change.
 It now checks the feature version each second, confirms its registration if it has one, and requests a fence. A seal still misses it until then, and an idle mount learns of the version only with its next request.
+A client sends one such request at a time. Sent together, those of three mounts with 50,000 descriptors each stalled their other calls for 14 to 18 s (`DescriptorsFromBeforeTheActivationRequestTheirFencesInTurn`).
 
 Asking each holder for its mappings would spare idle descriptors. It would miss an `mmap` just after the answer, and the mappings in another PID namespace.
 

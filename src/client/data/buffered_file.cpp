@@ -345,8 +345,14 @@ class BufferedFile final : public ExtendedFile {
     } while (!session_.is_feature_active(protocol::Feature::kWriterFences));
     // A new fence would hide an earlier revocation of the registration.
     std::ignore = co_await writer_.wait_until_confirmed(runtime::kNoDeadline);
+    // Thousands of simultaneous requests would delay the mutations of the applications.
+    const runtime::FifoMutex::Guard guard = co_await files_.get_activation_mutex().lock();
     if (is_revoked() || writer_.is_unconfirmed()) co_return;
-    const WriterFence::Change empty_change(state_->fence);
+    {
+      const WriterFence::Change empty_change(state_->fence);
+    }
+    std::ignore = co_await state_->fence.wait_for_release(session_.get_loop().get_monotonic_time() +
+                                                          kFeaturePollInterval);
   }
 
   Task<Result<void>> follow_other_writers(const Call& call) {

@@ -234,7 +234,10 @@ Task<Result<void>> LostWrites::check_files_below(const Call& call, ObjectId dire
     if (status) continue;
     // A path outside the key's projects is refused, but it may be that of an inner project.
     if (is_first_link_outside || path.has_error(Error::kAccessDenied)) {
-      const auto is_below = co_await has_link_below(session_, root_call, directory, file);
+      auto is_below = co_await has_link_below(session_, root_call, directory, file);
+      // The key may squash root.
+      if (is_below.has_error(Error::kAccessDenied))
+        is_below = co_await has_link_below(session_, call, directory, file);
       if (is_below && !*is_below) continue;
     }
     if (!status.has_error(Error::kUnavailable)) {

@@ -177,8 +177,6 @@ class TreeSealer {
     const auto& files = response->list_writers().files();
     if (files.empty() || files[0].writers().empty()) co_return response->list_writers();
     const Writer::State state = files[0].writers(0).state();
-    if (state == Writer::REGISTERED && response->list_writers().has_live_fence())
-      co_return response->list_writers();
     if (state == Writer::LOST) co_return Error::kWriteLost;
     co_return state == Writer::ABANDONED ? Error::kFileAbandoned : Error::kWritesPending;
   }

@@ -36,6 +36,22 @@ class MountKeyScopeTest : public MountTest {
   fs::path write_config(const std::string& name, const Arguments& options) {
     return write_config_for_key(*cluster, issue_key(*cluster, name, options));
   }
+
+  void lose_write_outside_project(const TestMount& writer) {
+    const FileDescriptor file = open_file(writer.get_path() / "run/output", O_CREAT | O_WRONLY);
+    ASSERT_EQ(try_write(file, "first run"), 0);
+    ASSERT_EQ(get_errno(fsync(file.get())), 0);
+    {
+      // The truncation revokes the mount, and the rename ends its failure mark.
+      const auto client = create_client(*cluster);
+      const ObjectId run = get_value(client->lookup_path("/labs/one/run")).id;
+      const ObjectId output = get_value(client->lookup_path("/labs/one/run/output")).id;
+      const auto pause = pause_daemon(writer.get_pid());
+      ASSERT_TRUE(client->set_attributes(output, {.size = 0}));
+      ASSERT_TRUE(client->rename(run, "output", kRootId, "moved"));
+    }
+    ASSERT_TRUE(try_write(file, "lost") != 0 || get_errno(fsync(file.get())) != 0);
+  }
 };
 
 TEST_F(MountKeyScopeTest, ProjectMountPublishesThroughAServerKill) {
@@ -85,23 +101,20 @@ TEST_F(MountKeyScopeTest, WriteToAFileThatLeftTheProjectFailsAndIsNotPublished) 
 
 TEST_F(MountKeyScopeTest, LostWriteOutsideTheProjectFailsNoUnrelatedDirectoryRename) {
   TestMount writer(*cluster, "writer", {"--config", write_config("1.key", {"--project", "lab"})});
-  {
-    const FileDescriptor file = open_file(writer.get_path() / "run/output", O_CREAT | O_WRONLY);
-    ASSERT_EQ(try_write(file, "first run"), 0);
-    ASSERT_EQ(get_errno(fsync(file.get())), 0);
-    {
-      // The truncation revokes the mount, and the rename ends its failure mark.
-      const auto client = create_client(*cluster);
-      const ObjectId run = get_value(client->lookup_path("/labs/one/run")).id;
-      const ObjectId output = get_value(client->lookup_path("/labs/one/run/output")).id;
-      const auto pause = pause_daemon(writer.get_pid());
-      ASSERT_TRUE(client->set_attributes(output, {.size = 0}));
-      ASSERT_TRUE(client->rename(run, "output", kRootId, "moved"));
-    }
-    ASSERT_TRUE(try_write(file, "lost") != 0 || get_errno(fsync(file.get())) != 0);
-  }
+  ASSERT_NO_FATAL_FAILURE(lose_write_outside_project(writer));
   fs::create_directory(writer.get_path() / "staging");
   EXPECT_EQ(try_rename(writer.get_path() / "staging", writer.get_path() / "done"), 0);
+}
+
+TEST_F(MountKeyScopeTest, LostWriteOutsideASquashedProjectFailsNoRenameOfAPrivateDirectory) {
+  for (const char* path : {"labs/one", "labs/one/run"}) fs::permissions(a / path, fs::perms::all);
+  TestMount writer(*cluster, "writer",
+                   {"--config", write_config("1.key", {"--project", "lab", "--root-squash"})});
+  ASSERT_NO_FATAL_FAILURE(lose_write_outside_project(writer));
+  run_as({.uid = 1001, .gid = 1001}, [&] {
+    ASSERT_EQ(get_errno(mkdir((writer.get_path() / "staging").c_str(), 0700)), 0);
+    EXPECT_EQ(try_rename(writer.get_path() / "staging", writer.get_path() / "done"), 0);
+  });
 }
 
 TEST_F(MountKeyScopeTest, SquashedDescriptorHasTheOpenersGroups) {

@@ -543,6 +543,28 @@ TEST_F(UpgradingPageWriterTest, ClientHoldsNoUnstoredByteBeforeTheActivation) {
   EXPECT_EQ(read_file(file_.id).data, "store");
 }
 
+TEST_F(UpgradingPageWriterTest, DescriptorsFromBeforeTheActivationRequestTheirFencesInTurn) {
+  constexpr int kFileCount = 200;
+  std::vector<Attributes> files;
+  files.reserve(kFileCount);
+  for (int index = 0; index < kFileCount; ++index) {
+    files.push_back(
+        run_task(other_->create_file({}, kRootId, std::to_string(index), {})).value().attributes);
+  }
+  std::vector<std::unique_ptr<client::ExtendedFile>> descriptors;
+  descriptors.reserve(kFileCount);
+  for (const Attributes& file : files)
+    descriptors.push_back(mount_->open_descriptor(file, {.is_writable = true}));
+  restart_servers(protocol::Feature::kWriterFences);
+  std::uint64_t total_count = 0;
+  for (int step = 0; step < 30'000; ++step) {
+    const std::uint64_t request_count = count_requests([&] { simulation_.run_for(1ms); });
+    ASSERT_LT(request_count, kFileCount / 2);
+    total_count += request_count;
+  }
+  EXPECT_GE(total_count, kFileCount);
+}
+
 TEST_F(UpgradingPageWriterTest, IdleDescriptorFromBeforeTheActivationPreventsASeal) {
   restart_servers(protocol::Feature::kWriterFences);
   simulation_.run_for(30s);

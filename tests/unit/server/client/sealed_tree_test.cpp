@@ -128,7 +128,7 @@ TEST_F(SealedTreeTest, FileThatIsOpenForWritingIsSealedOnlyAfterItsClose) {
   EXPECT_TRUE(seal_top());
 }
 
-TEST_F(SealedTreeTest, WriteAndCloseDuringTheWaitPrecedeTheSeal) {
+TEST_F(SealedTreeTest, ChangeAndCloseDuringTheWaitPrecedeTheSeal) {
   create_file(inner_, "sibling");
   const RemoteClient mount(cluster_);
   auto descriptor = run(open_descriptor(mount, get_attributes(file_)));
@@ -136,14 +136,29 @@ TEST_F(SealedTreeTest, WriteAndCloseDuringTheWaitPrecedeTheSeal) {
   runtime::TaskScope scope;
   scope.spawn(run_seal(status));
   run_for(1s);
-  ASSERT_TRUE(run(descriptor->write({}, 0, "last")));
-  run_for(500ms);
-  ASSERT_TRUE(run(descriptor->flush({})));
+  ASSERT_TRUE(run(mount->set_attributes(context_, file_, {.mode = 0400}, Via::kHandle)));
   descriptor.reset();
   ASSERT_TRUE(cluster_.get_simulation().run_until([&] { return status.has_value(); }, 30s));
   EXPECT_TRUE(*status) << get_message(status->error());
   EXPECT_EQ(report_.sealed_object_count, 5);
-  EXPECT_EQ(run(client_->read_file({}, inner_, "file")).value().data, "last");
+  EXPECT_EQ(get_attributes(file_).mode, 0400);
+}
+
+// The job may start its next output after the close.
+TEST_F(SealedTreeTest, WriteDuringTheWaitSealsNothing) {
+  const RemoteClient mount(cluster_);
+  auto descriptor = run(open_descriptor(mount, get_attributes(file_)));
+  std::optional<Result<void>> status;
+  runtime::TaskScope scope;
+  scope.spawn(run_seal(status));
+  run_for(1s);
+  ASSERT_TRUE(run(descriptor->write({}, 0, "part")));
+  run_for(500ms);
+  ASSERT_TRUE(run(descriptor->flush({})));
+  descriptor.reset();
+  ASSERT_TRUE(cluster_.get_simulation().run_until([&] { return status.has_value(); }, 30s));
+  EXPECT_TRUE(status->has_error(Error::kWritesPending));
+  EXPECT_EQ(report_.sealed_object_count, 0);
 }
 
 TEST_F(SealedTreeTest, UnstoredWriteSealsNothing) {
