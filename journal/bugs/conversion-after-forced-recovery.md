@@ -19,4 +19,4 @@ because waiting would risk more. Keeping the old files beside the new stripes wo
 **Regression.** An independent tester (a model) then configured a narrower code and ran `remove-server`. The retained stripes had no server for their fragments, so it timed out and advised adding a disk.
 The removal is now refused at once unless the remaining servers suffice for each code in a group with retained stripes, and the refusal names the command. Converting those stripes would delete what the retention keeps.
 The totals of a group do not tell retained stripes from later ones, so the refusal also lasts while later ones are converted. An independent tester (a model) found that it then advised only the irreversible command. It now first advises waiting.
-The test is `RetainedStripeTest.RemovalIsRefusedUntilStripesOfAWiderCodeCanBeConverted`.
+The test is `RetainedStripeTest.RemovalIsRefusedUntilStripesOfAWiderCodeCanBeConverted`. `KnownIssueRetainedStripeTest` shows the refusal for a later stripe.

@@ -17,5 +17,6 @@ Below feature version 6 the file is [named from its start](publication-on-earlie
 | A timeout of the link | `ETIMEDOUT`, because the target is unchanged. The next commit or the close uses or removes the name |
 
 **Tests.** `test_killed_writer_leaves_nothing_for_its_rerun`, `test_listing_omits_an_output_during_its_commit`, `test_discarded_output_frees_its_quota`.
+The expected failures are `test_known_issue_suspended_process_commits_its_publication` and `test_known_issue_killed_writer_leaves_its_quota_to_its_rerun`.
 
 **Cost.** One more log entry per publication, and its handle is stale until the commit.

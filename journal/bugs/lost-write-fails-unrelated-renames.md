@@ -13,4 +13,4 @@ If a rename had ended the failure mark, they refused that report too, and the er
 **Cost.** While that file exists outside the project, the mount repeats the report each second, and each of its directory renames lists the renamed tree. If the key squashes root, it lists again with the caller's credentials. The rename still gives `EACCES` unless one of the two can list the whole tree.
 The report is not dropped, because the file may return to the project.
 
-**Tests.** `LostWriteOutsideTheProjectFailsNoUnrelatedDirectoryRename`, `LostWriteOutsideASquashedProjectFailsNoRenameOfAPrivateDirectory`, `LossDoesNotMakeUnrelatedRenamesDependOnItsFile`, `ManyLaterLossesDoNotLetAFailedJobPublishItsRerun`.
+**Tests.** `LostWriteOutsideTheProjectFailsNoUnrelatedDirectoryRename`, `LostWriteOutsideASquashedProjectFailsNoRenameOfAPrivateDirectory`, `LossDoesNotMakeUnrelatedRenamesDependOnItsFile`, `ManyLaterLossesDoNotLetAFailedJobPublishItsRerun`. `KnownIssueKeyScopeTest` shows the remaining `EACCES`.

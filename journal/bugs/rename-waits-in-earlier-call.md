@@ -19,4 +19,4 @@ A slow `stat` between two renames continues their wait.
 
 **What remains.** A program that waits in an unrelated call is not protected: `shutil.move`, `mv` with several sources, or a `test -f` before the `mv`. Nor is any of these commands in another PID namespace, unless it waits in the lookup of the file.
 
-**Test.** `BlockedCommandTest`.
+**Tests.** `BlockedCommandTest`. `KnownIssueBlockedCommandTest` shows what remains.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What remains.** A successor has no page copies unless a write was lost, so `SIGBUS` is still possible after both an expiry and a takeover.
+**What remains.** A successor has no page copies unless a write was lost, so `SIGBUS` is still possible after both an expiry and a takeover (`KnownIssueWalIndexTest`).

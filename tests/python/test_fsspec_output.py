@@ -441,6 +441,30 @@ def test_discarded_output_frees_its_quota(file_system, full_directory):
         file.discard()
 
 
+class ChargedOrphanError(Exception):
+    """The file of a killed process counts toward a quota."""
+
+
+@pytest.mark.xfail(strict=True, raises=ChargedOrphanError, reason="it stays for the grace period")
+def test_known_issue_killed_writer_leaves_its_quota_to_its_rerun(cluster, file_system, client,
+                                                                 full_directory):
+    result = run_program(cluster, full_directory, """
+        import os, signal
+        file = file_system.open(path, "wb")
+        file.write(bytes(600))
+        file.flush()
+        file.raw.sync()
+        os.kill(os.getpid(), signal.SIGKILL)
+    """)
+    assert result.returncode == -signal.SIGKILL, result.stderr
+    assert client.listdir(full_directory) == []
+    try:
+        file_system.pipe_file(f"{full_directory}/file", bytes(600))
+    except OSError as error:
+        assert error.errno == errno.EDQUOT
+        raise ChargedOrphanError from error
+
+
 def test_killed_writer_leaves_nothing_for_its_rerun(cluster, file_system, client, directory):
     result = run_program(cluster, directory, """
         import os, signal

@@ -1,7 +1,14 @@
 import concurrent.futures
+import contextlib
 import gzip
+import json
+import os
 import signal
 import socket
+import subprocess
+import sys
+import textwrap
+import time
 
 import pytest
 
@@ -89,6 +96,57 @@ def test_publication_follows_its_directory_into_a_quota(pinned_cluster):
             cluster.run_admin_command("quota", "set", "--project", project_name, "--bytes", "1000")
             wait_for_quota(client, "/directory")
         assert read_file(client, "/directory/output") == b"data"
+
+
+class DeletedPublicationError(Exception):
+    """The servers have deleted the file of a publication whose process is alive."""
+
+
+def wait_for_report(cluster, command, key, is_expected):
+    """Returns once `is_expected` holds for `key` in the JSON output of the admin `command`."""
+    deadline = time.monotonic() + 90
+    while True:
+        with contextlib.suppress(subprocess.CalledProcessError):
+            if is_expected(json.loads(cluster.run_admin_command(command, "--json"))[key]):
+                return
+        assert time.monotonic() < deadline, f"timeout in the wait for {key} of {command}"
+        time.sleep(0.1)
+
+
+@pytest.fixture
+def short_grace_cluster(tmp_path):
+    """One server with unnamed files, whose orphan grace period is 2 s."""
+    cluster = Cluster(tmp_path / "cluster")
+    try:
+        cluster.run_command("cluster", "start", cluster.directory, "--servers=1", "--cores=1",
+                            "--partitions=1", "--orphan-grace-seconds=2")
+        yield cluster
+    finally:
+        cluster.run_command("cluster", "stop", cluster.directory)
+
+
+@pytest.mark.xfail(strict=True, raises=DeletedPublicationError, reason="its file is an orphan")
+def test_known_issue_suspended_process_commits_its_publication(short_grace_cluster):
+    cluster = short_grace_cluster
+    wait_for_report(cluster, "status", "feature_version", lambda version: version >= 6)
+    program = textwrap.dedent("""
+        import os, signal, sys, tetherfs
+        publication = tetherfs.Client(sys.argv[1]).publish("/output")
+        os.kill(os.getpid(), signal.SIGSTOP)
+        publication.commit()
+    """)
+    with subprocess.Popen([sys.executable, "-c", program, cluster.config], text=True,
+                          stderr=subprocess.PIPE) as process:
+        try:
+            state = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            assert state.si_code == os.CLD_STOPPED
+            wait_for_report(cluster, "fsck", "object_count", lambda count: count == 1)  # The root.
+        finally:
+            process.send_signal(signal.SIGCONT)
+        error_output = process.communicate(timeout=100)[1]
+    if "silent for the orphan grace period" in error_output:
+        raise DeletedPublicationError
+    assert process.returncode == 0, error_output
 
 
 def test_first_call_of_a_client_publishes_an_unnamed_file(client, other_client):

@@ -8,6 +8,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
@@ -114,6 +115,27 @@ TEST_F(MountKeyScopeTest, LostWriteOutsideASquashedProjectFailsNoRenameOfAPrivat
   run_as({.uid = 1001, .gid = 1001}, [&] {
     ASSERT_EQ(get_errno(mkdir((writer.get_path() / "staging").c_str(), 0700)), 0);
     EXPECT_EQ(try_rename(writer.get_path() / "staging", writer.get_path() / "done"), 0);
+  });
+}
+
+using KnownIssueKeyScopeTest = MountKeyScopeTest;
+
+TEST_F(KnownIssueKeyScopeTest, LostWriteOutsideTheProjectFailsTheRenameOfAnUnlistableTree) {
+  for (const char* path : {"labs/one", "labs/one/run"}) fs::permissions(a / path, fs::perms::all);
+  const TestMount writer(
+      *cluster, "writer",
+      {"--config", write_config("1.key", {"--project", "lab", "--root-squash"})});
+  const fs::path& root = writer.get_path();
+  const Credentials user{.uid = 1001, .gid = 1001};
+  run_as(user, [&] {
+    ASSERT_EQ(get_errno(mkdir((root / "control").c_str(), 0700)), 0);
+    ASSERT_EQ(get_errno(mkdir((root / "control/unlistable").c_str(), 0300)), 0);
+    ASSERT_EQ(try_rename(root / "control", root / "staging"), 0);
+  });
+  ASSERT_NO_FATAL_FAILURE(lose_write_outside_project(writer));
+  run_as(user, [&] {
+    expect_known_issue(try_rename(root / "staging", root / "done") == EACCES,
+                       "rename gives EACCES");
   });
 }
 

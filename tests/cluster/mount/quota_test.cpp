@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/limits.h"
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/support/command_matchers.h"
@@ -101,6 +102,26 @@ TEST_F(MountQuotaTest, RefusedLineOfALogFailsNoLaterCommand) {
   EXPECT_THAT(run_with_log("/bin/echo line"), has_exit_status(1));
   EXPECT_EQ(get_errno(close(dup(log.get()))), EDQUOT);
   EXPECT_EQ(try_rename(b / "log", b / "published"), EIO);
+}
+
+class KnownIssueUnidentifiedCloseTest : public MountQuotaTest {
+ protected:
+  KnownIssueUnidentifiedCloseTest() { pid_namespace = PidNamespace::kOwn; }
+};
+
+TEST_F(KnownIssueUnidentifiedCloseTest, RefusedLineOfALogFailsTheCloseOfEachLaterCommand) {
+  ASSERT_THAT(run_as_admin({"quota", "set", "--uid", std::to_string(getuid()), "--bytes", "0"}),
+              has_exit_status(0));
+  const FileDescriptor log = open_file(a / "log", O_CREAT | O_WRONLY | O_APPEND);
+  ASSERT_EQ(try_write(log, "line"), EDQUOT);
+  ASSERT_EQ(get_errno(fcntl(log.get(), F_SETFD, 0)), 0);
+  // sleep(1) writes nothing, and reports an error of the close of its standard output.
+  const Arguments command = {"env", "LC_ALL=C", "bash", "-c",
+                             fmt::format("exec sleep 0 >&{}", log.get())};
+  for (int count = 0; count < 2; ++count) {
+    expect_known_issue(testing::Value(run_command(command), has_failure(1, "Disk quota exceeded")),
+                       "close gives EDQUOT");
+  }
 }
 
 TEST_F(MountQuotaTest, MvCopiesATreeOutOfAProjectWithAQuotaUnlessAFileIsIncomplete) {

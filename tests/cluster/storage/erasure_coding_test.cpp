@@ -240,6 +240,52 @@ TEST(RetainedStripeTest, RemovalIsRefusedUntilStripesOfAWiderCodeCanBeConverted)
   EXPECT_TRUE(get_value(create_client(cluster)->read_file(kRootId, "f")).data == content);
 }
 
+TEST(KnownIssueRetainedStripeTest, RemovalIsRefusedForAStripeFromAfterTheForcedRecovery) {
+  RestorableCluster cluster(5, {"--partitions=1"});
+  // Servers 1 and 2 share a failure domain, so they can be drained together.
+  cluster.reformat_cluster({3, 4, 5},
+                           {"--partitions=1", "--address=" + get_address(cluster, 1) + "@rack",
+                            "--address=" + get_address(cluster, 2) + "@rack"});
+  cluster.start();
+  cluster.wait_until_settled();
+  cluster.stop();
+  const std::vector<int> servers = {1, 2, 3, 4, 5};
+  cluster.back_up_data(servers);
+  cluster.restore_data(servers);
+  cluster.start_servers(servers);
+  ASSERT_TRUE(wait_until([&] {
+    run_admin_command(cluster, {"force-recovery", "--accept-data-loss"});
+    return get_status(cluster)["state"] == "healthy";
+  }));
+  const auto repeat_command = [&](const Arguments& arguments) {
+    return wait_until([&] { return run_admin_command(cluster, arguments).exit_status == 0; });
+  };
+  ASSERT_TRUE(repeat_command({"configure", "--erasure-code=3+2", "--encode-after-seconds=0"}));
+  {
+    const auto client = create_client(cluster);
+    ASSERT_TRUE(client->write(get_value(client->create_file(kRootId, "f")).attributes.id, 0,
+                              std::string(300 * kKibibyte, 'x')));
+  }
+  ASSERT_TRUE(wait_until([&] { return get_status(cluster)["coding"]["stripe_count"] > 0; }));
+
+  // The conversion waits, because three servers cannot take four fragments.
+  for (const char* server : {"1", "2"}) ASSERT_TRUE(repeat_command({"drain", server}));
+  cluster.expect_success({"configure", "--erasure-code=2+2"});
+  ASSERT_TRUE(
+      wait_until([&] { return get_status(cluster)["coding"]["other_code_stripe_count"] > 0; }));
+  const CommandResult removal =
+      run_admin_command(cluster, {"remove-server", "1", "--timeout-seconds=20"});
+
+  // The stripe is not retained: its conversion needs no --fragment-collection.
+  ASSERT_TRUE(repeat_command({"undrain", "2"}));
+  ASSERT_TRUE(wait_until([&] {
+    nlohmann::json coding = get_status(cluster)["coding"];
+    return coding["stripe_count"] > 0 && coding["other_code_stripe_count"] == 0;
+  }));
+  expect_known_issue(testing::Value(removal, has_failure(1, "stripes of an earlier code")),
+                     "remove-server is refused");
+}
+
 // The lost server has one of the four fragments of each stripe, and the only replica of a catalog.
 TEST(KnownIssueLostCatalogTest, FileIsUnreadableAlthoughThreeOfItsFragmentsAreIntact) {
   RestorableCluster cluster(4, {"--partitions=1", "--replicas=1"});

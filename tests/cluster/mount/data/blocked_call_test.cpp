@@ -151,6 +151,28 @@ TEST_P(BlockedCommandTest, FailsOnlyIfARerunHasBegun) {
   EXPECT_EQ(try_stat(b / "job/out"), ENOENT);
 }
 
+// Each command waits in a path walk that precedes its change.
+using KnownIssueBlockedCommandTest = BlockedCallTest;
+
+TEST_F(KnownIssueBlockedCommandTest, RmRemovesTheRerun) {
+  auto exit_status =
+      start_blocked_call([this] { return run_command({"rm", a / "job/out"}).exit_status; });
+  write_text_file(b / "job/out", "rerun");
+  ASSERT_EQ(read_content(b / "job/out"), "rerun");
+  expect_known_issue(finish_call(std::move(exit_status)) == 0 && try_stat(b / "job/out") == ENOENT,
+                     "the rerun's output is removed");
+}
+
+TEST_F(KnownIssueBlockedCommandTest, MvWithATargetDirectoryPublishesTheRerun) {
+  std::filesystem::create_directory(b / "done");
+  auto exit_status = start_blocked_call(
+      [this] { return run_command({"mv", "-t", a / "done", a / "job/out"}).exit_status; });
+  write_text_file(b / "job/out", "half");
+  expect_known_issue(
+      finish_call(std::move(exit_status)) == 0 && read_content(b / "done/out") == "half",
+      "the rerun is published");
+}
+
 class UnidentifiedNameCallTest : public BlockedNameCallTest {
  protected:
   UnidentifiedNameCallTest() { pid_namespace = PidNamespace::kOwn; }

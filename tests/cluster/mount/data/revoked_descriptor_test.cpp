@@ -1,5 +1,6 @@
 // Changes of attributes on a mount whose idle descriptor a rerun has revoked.
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -85,6 +86,20 @@ TEST_F(KnownIssueReopenedFileTest, RevokedDescriptorOfTheSameProcessChangesTheRe
   ASSERT_EQ(get_errno(fchmod(file.get(), 0600)), EIO);
   const FileDescriptor later_file = open_file(a / "out", O_WRONLY);
   expect_known_issue(fchmod(file.get(), 0600) == 0 && read_mode() == 0600, "the mode is changed");
+}
+
+TEST_F(KnownIssueReopenedFileTest, ValidDescriptorThatAnotherProcessHasOpenedFails) {
+  const FileDescriptor revoked_file = open_revoked_descriptor();
+  ASSERT_EQ(get_errno(fchmod(revoked_file.get(), 0600)), EIO);
+  const Process writer({"bash", "-c", R"(exec 3>>"$0" && echo >&3 && exec sleep 300)", a / "out"});
+  ASSERT_TRUE(wait_until([&] { return read_content(b / "out") == "rerun\n"; }));
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, writer.get_pid(), 0)));
+  ASSERT_TRUE(process.is_open());
+  const FileDescriptor valid_file(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), 3, 0)));
+  if (!valid_file.is_open() && errno == EPERM) GTEST_SKIP() << "pidfd_getfd(2) is not permitted";
+  ASSERT_EQ(try_write(valid_file, "line"), 0);
+  ASSERT_EQ(get_errno(fsync(valid_file.get())), 0);
+  expect_known_issue(get_errno(fchmod(valid_file.get(), 0600)) == EIO, "fchmod gives EIO");
 }
 
 class UnidentifiedRevokedDescriptorTest : public RevokedDescriptorTest {

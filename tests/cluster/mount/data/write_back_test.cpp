@@ -13,6 +13,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
@@ -151,6 +152,30 @@ TEST_F(MountWithoutPathTest, FileThatIsMappedDuringALazyUnmountAndACrashCanBePub
   wait_for_exit_of_daemon_a();
   ASSERT_EQ(try_rename(b / "f", b / "published"), 0);
   EXPECT_EQ(read_content(b / "published"), "x");
+}
+
+using KnownIssueLazyUnmountTest = MountWriteBackTest;
+
+// A round misses the issue if another mount namespace has a copy of its mount.
+TEST_F(KnownIssueLazyUnmountTest, DaemonWithoutSysAdminMarksACompleteFile) {
+  if (geteuid() != 0) GTEST_SKIP() << "umount2(2) requires root";
+  expect_known_issue_in_any_round("rename gives EIO", [&](const std::string& name) {
+    remount_a_with_preload("no_sys_admin");
+    std::optional<SharedMapping> mapping(std::in_place, create_sparse_file(a / name, 1), 1);
+    fill_mapping(*mapping);
+    EXPECT_EQ(mapping->sync(), 0);
+    EXPECT_EQ(get_errno(umount2(a.c_str(), MNT_DETACH)), 0);
+    {
+      // The RELEASE must not be read before the end of the mount.
+      const auto pause = pause_daemon(mount_a->get_pid());
+      mapping.reset();
+    }
+    wait_for_exit_of_daemon_a();
+    EXPECT_EQ(read_content(b / name), "x");
+    const bool is_marked = try_rename(b / name, b / "published") == EIO;
+    mount_a->set_expected_exit_status(is_marked ? 1 : 0);
+    return is_marked;
+  });
 }
 
 TEST_F(MountWriteBackTest, AbortedConnectionMarksAMappedFileAsIncomplete) {

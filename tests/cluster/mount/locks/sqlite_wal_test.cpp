@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.h"
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/expired_lock_fixture.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
@@ -127,6 +128,26 @@ TEST_F(MountExpiredLockTest, WalIndexStaysMappedWhenAnotherMountTruncatesIt) {
   const FileDescriptor output(memfd_create("output", 0));
   EXPECT_EQ(try_write(output, mapping.get_bytes()), 0);
   EXPECT_EQ(try_lock_index(index), EIO);
+}
+
+using KnownIssueWalIndexTest = MountExpiredLockTest;
+
+TEST_F(KnownIssueWalIndexTest, TruncationAfterAnExpiryAndATakeoverEndsTheMapping) {
+  write_text_file(a / "db", "");
+  write_text_file(a / "db-shm", std::string(32 * kKibibyte, 'o'));
+  const FileDescriptor index = open_file(a / "db-shm", O_RDWR);
+  ASSERT_EQ(try_lock_index(index), 0);
+  const SharedMapping mapping(index, 32 * kKibibyte);
+  // An access by this process would raise SIGBUS where write(2) gives EFAULT.
+  const FileDescriptor output(memfd_create("output", 0));
+  const std::string_view last_byte = mapping.get_bytes().substr(32 * kKibibyte - 1);
+  ASSERT_EQ(try_write(output, last_byte), 0);
+  expire_lock_of_a("db-shm");
+  mount_a->restart_daemon();
+  fs::resize_file(b / "db-shm", 3);
+  const bool has_faulted = wait_until(
+      [&] { return fs::file_size(a / "db-shm") == 3 && try_write(output, last_byte) == EFAULT; });
+  expect_known_issue(has_faulted, "the access to the mapping faults");
 }
 
 TEST_F(MountSqliteWalTest, IndexGrowsOnceAQuotaNoLongerRefusesIt) {
