@@ -16,7 +16,8 @@ A swap of three disks to a backup and back does the same.
 | Of the data directories that have ever been recovered and lack a fragment of a stripe with an unreadable chunk, a new stripe uses at most m | Servers that do finish it. Deleting the unreadable files ends the limit |
 
 An independent tester (a model) got past the first rule twice. A dangling link to the disk deleted the record, and a container's volume counted as the disk although it showed the host's root.
-A missing directory now leaves the record alone, and the file system of the config never counts as the disk.
+A dangling link now leaves the record alone, and the file system of the config never counts as the disk.
+Another tester showed that this first kept the old record after a move to an empty disk, and refused a config that had moved onto its disk. Both are fixed.
 
 Data disks need none: each has an id, so an empty mount point is not taken for it.
 

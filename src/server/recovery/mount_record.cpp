@@ -40,6 +40,13 @@ bool is_at_or_below(const fs::path& path, const fs::path& directory) {
   return std::ranges::mismatch(directory, path).in1 == directory.end();
 }
 
+bool has_dangling_link(fs::path path) {
+  for (std::error_code error; !find_device(path); path = path.parent_path()) {
+    if (fs::is_symlink(path, error)) return true;
+  }
+  return false;
+}
+
 // An empty `mount_point` removes the record.
 void write_mount_record(const fs::path& record_path, const fs::path& mount_point) {
   const std::unique_ptr<runtime::Disk> disk = runtime::open_posix_disk(record_path.parent_path());
@@ -75,7 +82,9 @@ void check_and_record_mount_point(const ServerConfig& config) {
   std::getline(std::ifstream(record_path), line);
   const fs::path recorded_mount_point = line;
   if (!line.empty() && is_at_or_below(directory, recorded_mount_point) &&
-      !is_at_or_below(mount_point, recorded_mount_point)) {
+      !is_at_or_below(mount_point, recorded_mount_point) &&
+      // A record that has moved onto the disk shows that the disk is mounted.
+      !is_at_or_below(fs::weakly_canonical(record_path, error), recorded_mount_point)) {
     throw SetupError(fmt::format(
         "{}: the data directory was on a disk at {}, which is not mounted; mount it or its "
         "replacement, or delete {} to start without it",
@@ -83,7 +92,8 @@ void check_and_record_mount_point(const ServerConfig& config) {
   }
 
   // A dangling symbolic link may lead to the recorded disk.
-  if (mount_point == recorded_mount_point || (!line.empty() && !find_device(directory))) return;
+  if (mount_point == recorded_mount_point || (!line.empty() && has_dangling_link(directory)))
+    return;
   try {
     write_mount_record(record_path, mount_point);
   } catch (const std::system_error& write_error) {

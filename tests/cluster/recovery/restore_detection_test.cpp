@@ -1,6 +1,7 @@
 // A server notices each restore of its files without any peer, and nothing else counts as one.
 #include <chrono>
 #include <filesystem>
+#include <regex>
 #include <string>
 #include <thread>
 
@@ -184,6 +185,31 @@ TEST(LateMountTest, ServerDoesNotStartOnTheMountPointOfItsDisk) {
   ASSERT_TRUE(std::filesystem::remove(cluster.get_server_directory(2) / "server.mount"));
   cluster.start();
   cluster.wait_until_replicated();
+}
+
+TEST(LateMountTest, MountRecordFollowsTheDataAndTheConfigToANewDisk) {
+  if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
+  const TemporaryDirectory scratch;
+  const LoopDisk disk(scratch.get_path() / "disk", 1024);
+  const RestorableCluster cluster(3, {"--partitions", "1"});
+  cluster.stop();
+  const std::filesystem::path server_path = cluster.get_server_directory(2);
+  const std::filesystem::path record_path = server_path / "server.mount";
+  write_text_file(record_path, "/removed-disk\n");
+  const std::string data_setting = "data_directory = '" + disk.get_path().string() + "/data'";
+  write_text_file(server_path / "server.toml",
+                  std::regex_replace(read_text_file(server_path / "server.toml"),
+                                     std::regex("data_directory = .*"), data_setting));
+  {
+    const Process server(make_server_command(cluster, 2));
+    ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(disk.get_path() / "data"); }));
+    ASSERT_EQ(read_text_file(record_path), disk.get_path().string() + '\n');
+  }
+
+  ASSERT_THAT(run_command({"mv", server_path, disk.get_path() / "config"}), has_exit_status(0));
+  std::filesystem::create_directory_symlink(disk.get_path() / "config", server_path);
+  const Process server(make_server_command(cluster, 2));
+  EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(record_path); }));
 }
 
 TEST(LateMountTest, MountRecordOutlastsADanglingLinkAndCoversABindMount) {
