@@ -15,7 +15,18 @@ Meanwhile a `GETATTR` timed out and raised the size. The daemon cannot see wheth
 **Test.** `ReadBehindTruncationTest`, on the kernel model: 12 of 300 reads failed without the fix. Earlier attempts had failed to reproduce it because they took no lock.
 With the fix applied to that one file, the seed's trace is the same up to that `READ`, and the seed passes.
 
+## With identified callers
+
+**Found by** the simulator (`mounts` 68000503, at cf21b6ba). The symptom is the same, without a lock and on any kernel.
+
+**Cause.** When the truncation's caller waited for the page of the `READ`, the daemon released its size lease, but kept the old size as the upper bound of `i_size`.
+The `READ` needs equal bounds. A remote append then prevented the lowering that would have made them equal, and the waiting caller prevented a growth.
+
+**Fix.** That page wait proves that the caller has set `i_size`, so it lowers the bound, as the caller's return does. It costs nothing.
+
+**Test.** `ReadSucceedsAfterThePageWaitHasEndedTheSizeLease`, on the kernel model: 14 of 300 reads failed without the fix.
+
 ## What may remain
 
-The same wait follows if a lock is granted during the truncation, or if the reader gets no processor between locking its page and sending the `READ` until the daemon raises the size.
+The wait of the first case also follows if a lock is granted during the truncation, or if the reader gets no processor between locking its page and sending the `READ` until the daemon raises the size.
 The kernel retries a failed read-ahead, so `EIO` needs two such `READ`s in a row. With the fix, 300 rounds of each case, with preemptions of up to 4 s, gave no error.

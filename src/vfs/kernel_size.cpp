@@ -125,6 +125,9 @@ void KernelSize::record_page_wait(std::uint64_t sequence) {
   if (reply == replies_.end() || reply->type == Type::kWrite) return;
   reply->has_set_size = true;
   reply->size_lease.reset();
+  // The READ of that page needs an exact size, and no lowering is possible once the file has grown.
+  if (reply->type != Type::kSetAttributes || reply->is_superseded || reply->size != size_) return;
+  if (!has_conflict(size_)) max_size_ = size_;
 }
 
 void KernelSize::confirm_reply(std::uint64_t sequence) {

@@ -108,6 +108,17 @@ Task<void> extend_modified_page(Services& services, InodePointer inode, Attribut
   co_await resize_inode(services, inode, file.size, thread, guard);
 }
 
+// A truncation that leaves i_size unchanged drops no page. The caller of an earlier GETATTR may
+// have lowered i_size to `size`, and be yet to drop the pages beyond it.
+Task<void> wait_for_lowering(Services& services, InodePointer inode, std::uint64_t size,
+                             runtime::MonotonicTime deadline) {
+  const bool is_pending =
+      std::ranges::any_of(inode->size.get_replies(), [=](const PendingReply& reply) {
+        return reply.type == PendingReply::Type::kGetAttributes && reply.size == size;
+      });
+  if (is_pending) co_await wait_for_unlocked_replies(services, inode, deadline);
+}
+
 // The reply installs a smaller size, since the kernel accepts no other one during a truncation.
 Task<void> prepare_reply(Services& services, InodePointer inode, Attributes file, ThreadId thread,
                          Guard guard) {
@@ -197,8 +208,9 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   inode->has_capability_read = false;
   reset_alias_versions(services, *inode);
   absl::Cleanup record_failure = [&] { reset_page_version(*inode); };
-  const Guard guard =
-      co_await lock_for_growth(services, inode, size, services.get_time() + kPendingReplyTimeout);
+  const runtime::MonotonicTime deadline = services.get_time() + kPendingReplyTimeout;
+  co_await wait_for_lowering(services, inode, size, deadline);
+  const Guard guard = co_await lock_for_growth(services, inode, size, deadline);
   // A growth before the reply must be excluded, since only a smaller size drops modified pages.
   client::SizeLeasePointer lease;
   if (!keeps_size && needs_size_lease(services, *inode, size) &&

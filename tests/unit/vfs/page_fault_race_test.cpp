@@ -65,5 +65,30 @@ TEST_F(PageFaultRaceTest, FaultBelowEverySizeSucceedsWhileTwoMountsTruncate) {
   EXPECT_GT(truncation_count_, 100);
 }
 
+// The daemon's thread is preempted after it has lowered i_size to 0, and before it drops the pages.
+TEST_F(PageFaultRaceTest, LoadFailsAfterATruncationThatRepeatsARemoteOne) {
+  kernel::KernelOptions options = make_kernel_options(80ms, /*identifies_callers=*/true);
+  options.has_direct_mmap = true;
+  options.preemption_probabilities.at(
+      static_cast<std::size_t>(kernel::PreemptionPoint::kSizeChanged)) = 1;
+  Host host(simulation_, configuration_, kRootId, 0, options);
+  Application thread = create_thread(host);
+  int race_count = 0;
+  for (int round = 0; round < 50; ++round) {
+    const FilePointer file = run_task(thread.open_file(create_file(), O_RDWR)).value();
+    const kernel::Mapping mapping = run_task(thread.map_file(*file)).value();
+    ASSERT_EQ(run_task(thread.load_bytes(mapping, /*offset=*/0, /*length=*/1)).value(), "x");
+    ASSERT_TRUE(run_task(
+        client_->set_attributes({}, ObjectId{file->inode->node}, {.size = 0}, Via::kHandle)));
+    ASSERT_EQ(run_task(thread.stat_file(*file)).value(), 0);
+    race_count += file->inode->pages.empty() ? 0 : 1;
+    ASSERT_TRUE(run_task(thread.truncate_file(*file, /*size=*/0)));
+    const auto bytes = run_task(thread.load_bytes(mapping, /*offset=*/0, /*length=*/1));
+    failure_count_ += bytes.has_error(Error::kInvalidArgument) ? 0 : 1;
+  }
+  EXPECT_GT(race_count, 0);
+  EXPECT_EQ(failure_count_, 0);
+}
+
 }  // namespace
 }  // namespace tetherfs::simulation::mounts

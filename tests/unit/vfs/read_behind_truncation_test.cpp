@@ -1,5 +1,5 @@
-// Unidentified cached reads that race with a local truncation and a remote append, on the model of
-// a kernel before Linux 6.6.
+// Cached reads that race with a local truncation and a remote append, on the model of a kernel
+// before Linux 6.6.
 #include <fcntl.h>
 
 #include <optional>
@@ -43,8 +43,9 @@ class ReadBehindTruncationTest : public ModelMountTest {
       ASSERT_TRUE(simulation_.run_until([&] { return input->inode->size == 0; }, 60s));
       simulation_.run_for(100us);
       race_count += calls.get_task_count() == 2 ? 1 : 0;
-      // The open ends the size lease of the truncation, for which the append waits.
-      calls.spawn(open_file(opener, name));
+      // The append waits for the size lease of the truncation. An open ends that lease, and so does
+      // the page wait of an identified caller.
+      if (!writer.is_identified()) calls.spawn(open_file(opener, name));
       calls.spawn(append_pages(ObjectId{input->inode->node}));
       ASSERT_TRUE(simulation_.run_until([&] { return calls.get_task_count() == 0; }, 60s));
     }
@@ -80,6 +81,14 @@ TEST_F(ReadBehindTruncationTest, FirstReadAfterALockOfAnotherFileSucceeds) {
   const FilePointer locked_file = run_task(thread.open_file(create_file(), O_RDWR)).value();
   ASSERT_TRUE(run_task(thread.lock_file(*locked_file)));
   ASSERT_TRUE(run_task(thread.unlock_file(*locked_file)));
+  run_races(host);
+  EXPECT_EQ(failure_count_, 0);
+}
+
+TEST_F(ReadBehindTruncationTest, ReadSucceedsAfterThePageWaitHasEndedTheSizeLease) {
+  kernel::KernelOptions options = make_options();
+  options.identifies_callers = true;
+  Host host(simulation_, configuration_, kRootId, 0, options);
   run_races(host);
   EXPECT_EQ(failure_count_, 0);
 }

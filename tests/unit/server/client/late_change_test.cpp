@@ -111,6 +111,19 @@ TEST_F(KnownIssueOpenRetryTest, OpenThatPrecedesTheRetryTakesItsWait) {
   EXPECT_TRUE(retry_result_);
 }
 
+// The kernel repeats an open only once, so the second Error::kStale reaches the application.
+TEST_F(KnownIssueOpenRetryTest, SecondOfTwoSlowRetriesIsStaleAgain) {
+  const auto open_since = [&](runtime::MonotonicTime start_time) {
+    return run_task(mount_->prepare_writable_open({}, file_, {.start_time = start_time}));
+  };
+  // The first attempt of a second open. Unlike that of the fixture, it began after the truncation.
+  ASSERT_TRUE(open_since(get_time() - 3500ms).has_error(Error::kStale));
+  const runtime::MonotonicTime retry_time = get_time();
+  simulation_.run_for(4s);
+  ASSERT_TRUE(open_since(retry_time));
+  EXPECT_TRUE(open_since(retry_time + 1ms).has_error(Error::kStale));
+}
+
 TEST_F(LateChangeTest, ChangeThatHasYetToReachASuccessorPrecedesATruncation) {
   mount_->set_pending_changes(true);
   scope_.spawn(truncate_file());
