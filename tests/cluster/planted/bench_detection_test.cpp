@@ -51,10 +51,12 @@ TEST(BenchDetectionTest, IdentityReuseDetectsAMatchOfAStaleHandle) {
       HasSubstr("expected a stale error from server"));
 }
 
+// The old name remains or the new one is absent. Either can fill the ten printed violations.
 TEST(BenchDetectionTest, HotDirectoryDetectsAnInvisibleRename) {
   EXPECT_THAT(
       run_with_bug("read-ignores-intent", {"hot-directory", "--operations=3000", "--seconds=60"}),
-      HasSubstr("expected success, got \"no such"));
+      testing::AnyOf(HasSubstr("expected success, got \"no such"),
+                     HasSubstr("/staged: expected ENOENT, got id")));
 }
 
 }  // namespace
