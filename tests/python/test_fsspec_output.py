@@ -146,6 +146,46 @@ def test_exit_without_arguments_during_an_exception_discards(cluster, client, di
     assert read_directory(client, directory) == {"file": b"old"}
 
 
+@MODES
+def test_exit_stack_that_is_closed_during_an_exception_discards(file_system, client, directory,
+                                                                old_file, mode, data):
+    stack = contextlib.ExitStack()
+    stack.enter_context(file_system.open(old_file, mode)).write(data)
+    with pytest.raises(KeyError):
+        try:
+            raise KeyError
+        finally:
+            stack.close()
+    assert read_directory(client, directory) == {"file": b"old"}
+
+
+@pytest.mark.parametrize("uses_transaction", [False, True])
+def test_exit_stack_that_is_closed_during_an_exception_commits_nothing(
+        file_system, client, directory, old_file, uses_transaction):
+    stack = contextlib.ExitStack()
+    if uses_transaction:
+        stack.enter_context(file_system.transaction)
+        with file_system.open(old_file, "wb") as file:
+            file.write(b"first of two")
+    else:
+        stack.enter_context(client.publish(old_file)).write(b"partial")
+    with pytest.raises(KeyError):
+        try:
+            raise KeyError
+        except KeyError:
+            stack.close()
+    assert read_directory(client, directory) == {"file": b"old"}
+
+
+@MODES
+def test_exit_stack_that_is_closed_without_an_exception_publishes(file_system, client, old_file,
+                                                                  mode, data):
+    stack = contextlib.ExitStack()
+    stack.enter_context(file_system.open(old_file, mode)).write(data)
+    stack.close()
+    assert read_file(client, old_file) == b"data"
+
+
 def raise_key_error():
     raise KeyError
 

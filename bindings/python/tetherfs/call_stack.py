@@ -118,6 +118,22 @@ def list_current_errors() -> list[BaseException]:
     return [error for error in errors if error is not None]
 
 
+def find_new_error(opening_errors: list[BaseException]) -> BaseException | None:
+    """Returns the exception that is in progress, unless it is one of `opening_errors`."""
+    return next((error for error in list_current_errors()
+                 if not any(error is earlier for earlier in opening_errors)), None)
+
+
+def is_called_by_exit_stack_close() -> bool:
+    """Returns whether ExitStack.close has called __exit__. It passes None during a failure too."""
+    for frame in _iterate_frames(sys._getframe(1)):
+        if _get_package(frame) not in ("tetherfs", "contextlib"):
+            break
+        if _get_package(frame) == "contextlib" and frame.f_code.co_name in ("close", "aclose"):
+            return True
+    return False
+
+
 def is_leaving_with_block(error: BaseException) -> bool:
     """Returns whether the innermost __exit__ call has received `error`."""
     return _get_exit_error(_find_exit_frame()) is error

@@ -10,7 +10,8 @@ from typing import IO, Any, cast
 from fsspec.compression import compr
 
 from tetherfs._library import finalize_after
-from tetherfs.call_stack import is_called_by_pyarrow_finalizer, is_leaving_with_block
+from tetherfs.call_stack import (is_called_by_exit_stack_close, is_called_by_pyarrow_finalizer,
+                                 is_leaving_with_block)
 from tetherfs.failure_latch import FailureLatch
 from tetherfs.fsspec_output import Output, show_warning
 from tetherfs.raw_file import BUFFER_BYTES, RawFile
@@ -113,7 +114,9 @@ class OutputFile(io.BufferedIOBase):
 
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
                  traceback: TracebackType | None) -> None:
-        if error is None:
+        if error is None and is_called_by_exit_stack_close():
+            self.close()
+        elif error is None:
             self._output.close(super().close)
         elif message := self._output.abort(super().close, error):
             show_warning(message)

@@ -8,7 +8,7 @@ from typing import Any, Callable
 
 from fsspec.transaction import Transaction
 
-from tetherfs.call_stack import list_current_errors
+from tetherfs.call_stack import find_new_error, is_called_by_exit_stack_close, list_current_errors
 from tetherfs.client import Client
 from tetherfs.publication import Publication
 from tetherfs.unfinished_outputs import OutputRegistration
@@ -44,8 +44,7 @@ class Output:
 
     def get_new_error(self) -> BaseException | None:
         """Returns the exception that is in progress, unless the file was opened during it."""
-        return next((error for error in list_current_errors()
-                     if not any(error is earlier for earlier in self._opening_errors)), None)
+        return find_new_error(self._opening_errors)
 
     def close(self, close_streams: CloseFunction) -> None:
         if not self.is_open:
@@ -143,7 +142,8 @@ class OutputTransaction(Transaction):  # type: ignore[misc]
     def __init__(self, file_system: Any) -> None:
         super().__init__(file_system)
         self.files: list[Output] = []
-        self._block_start_indexes: list[int] = []
+        # For each `with` block: the index of its first file, and the exceptions at its start.
+        self._blocks: list[tuple[int, list[BaseException]]] = []
 
     def start(self) -> None:
         self.fs._intrans, self.fs._transaction = True, self
@@ -163,13 +163,19 @@ class OutputTransaction(Transaction):  # type: ignore[misc]
 
     def __enter__(self) -> "OutputTransaction":
         self.start()
-        self._block_start_indexes.append(len(self.files))
+        self._blocks.append((len(self.files), list_current_errors()))
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *error_details: object) -> None:
-        start_index = self._block_start_indexes.pop()
-        if not self._block_start_indexes:
-            self.complete(commit=error_type is None)
-        elif error_type is not None:
+        start_index, opening_errors = self._blocks.pop()
+        unreported_error = None
+        if error_type is None and is_called_by_exit_stack_close():
+            unreported_error = find_new_error(opening_errors)
+        has_failed = error_type is not None or unreported_error is not None
+        if not self._blocks:
+            self.complete(commit=not has_failed)
+        elif has_failed:
             for output in self.files[start_index:]:
                 output.discard()
+        if unreported_error is not None:
+            raise unreported_error

@@ -6,6 +6,7 @@ from types import TracebackType
 from typing import IO, Any
 
 from tetherfs._library import NO_REPLACE, TEMPORARY_NAME, OwnedPointer, call_function
+from tetherfs.call_stack import find_new_error, is_called_by_exit_stack_close, list_current_errors
 from tetherfs.raw_file import RawFile
 
 
@@ -23,6 +24,7 @@ class Publication:
         self.has_failed_write = raw.has_failed_write
         self._path = raw.path
         self._flags = 0 if replace else NO_REPLACE
+        self._opening_errors = list_current_errors()
 
     def close_file(self) -> None:
         """Closes `file`. Raises unless all its writes are durable."""
@@ -62,4 +64,7 @@ class Publication:
         if error_type is not None:
             self.discard()
         elif self._pointer is not None:
+            if is_called_by_exit_stack_close() and (error := find_new_error(self._opening_errors)):
+                self.discard()
+                raise error
             self.commit()
