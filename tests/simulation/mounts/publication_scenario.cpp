@@ -87,6 +87,7 @@ Task<void> PublicationScenario::write_file(Application application, Output& outp
   file = {.suffix = file.suffix,
           .mapper_opens = std::move(file.mapper_opens),
           .open_times = std::move(file.open_times),
+          .failed_hosts = std::move(file.failed_hosts),
           .host_index = application.get_host_index(),
           .content = generate_data(random.generate_between<std::uint64_t>(1, 4 * get_page_size())),
           .opened_at = opened_at,
@@ -104,6 +105,7 @@ Task<void> PublicationScenario::write_file(Application application, Output& outp
       co_await application.open_file(path, (uses_mapping ? O_RDWR : O_WRONLY) | O_CREAT | O_TRUNC);
   if (!check_unfenced_status(application, "open", path, descriptor)) co_return;
   file.is_truncating = false;
+  file.failed_hosts.erase(application.get_host_index());
   std::optional<kernel::Mapping> mapping;
   bool is_written = false;
   if (uses_mapping) {
@@ -118,6 +120,7 @@ Task<void> PublicationScenario::write_file(Application application, Output& outp
   co_await application.sleep_for(random.choose_value<Duration>({0ms, 5ms, 50ms}));
   if (mapping) co_await application.unmap_file(*mapping);
   const auto status = co_await application.close_file(**descriptor);
+  if (!status) file.failed_hosts.insert(application.get_host_index());
   if (check_status(application, "close", status) && file.opened_at == opened_at)
     file.is_closed = is_written;
 }
@@ -183,8 +186,9 @@ Task<void> PublicationScenario::publish_output(Application application, Output& 
     const auto open_time = file.open_times.find(host_index);
     return status.has_error(Error::kWriteLost) && file.host_index != host_index &&
            open_time != file.open_times.end() &&
-           get_fault_log().may_be_revoked(host_index,
-                                          {open_time->second, get_fault_log().get_time()});
+           (file.failed_hosts.contains(host_index) ||
+            get_fault_log().may_be_revoked(host_index,
+                                           {open_time->second, get_fault_log().get_time()}));
   };
   if (is_closed && std::ranges::all_of(output.files, follows_faults) &&
       std::ranges::none_of(output.files, may_have_failure_mark)) {

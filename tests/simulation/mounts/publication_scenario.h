@@ -17,7 +17,7 @@ namespace tetherfs::simulation::mounts {
 // if that writer's daemon has been killed, and no byte of an earlier writer. The call may refuse an
 // output only if one of its files is open or has failed, or if a host has had a fault since the
 // file's last open. It may also refuse the output of another host's rerun to a host that
-// may have been revoked since its own last open of the file.
+// may have been revoked, or whose close has failed, since its own last open of the file.
 class PublicationScenario final : public Scenario {
  public:
   using Scenario::Scenario;
@@ -32,6 +32,7 @@ class PublicationScenario final : public Scenario {
     // one of them loses may follow a later truncation, and marks the file.
     std::set<EventIndex> mapper_opens{};
     std::map<std::size_t, Duration> open_times{};  // By host, that of its last writer.
+    std::set<std::size_t> failed_hosts{};  // A close has failed since their last truncation.
     // The remaining fields are those of the last writer.
     std::size_t host_index = 0;
     std::string content{};
