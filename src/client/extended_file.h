@@ -49,10 +49,13 @@ class ExtendedFile : public File {
   virtual Task<Result<void>> write_synchronously(Context context, std::uint64_t offset,
                                                  std::string data) = 0;
 
-  // An unbuffered write at the offset `size`. Fails with Error::kWouldBlock unless the file has
-  // that size.
-  virtual Task<Result<void>> write_at_end(Context context, std::uint64_t size,
-                                          std::string data) = 0;
+  struct WriteCondition {
+    std::optional<std::uint64_t> expected_size{};
+    std::optional<Timestamp> max_truncation_time{};  // As in WriteRequest.
+  };
+  // An unbuffered write. Fails with Error::kWouldBlock unless the file meets `condition`.
+  virtual Task<Result<void>> write_conditionally(Context context, std::uint64_t offset,
+                                                 std::string data, WriteCondition condition) = 0;
   // Returns where this File's last append has ended, unless an earlier call has returned that.
   virtual std::optional<std::uint64_t> take_append_end_offset() = 0;
 

@@ -13,6 +13,9 @@ namespace tetherfs::vfs {
 namespace {
 
 constexpr int kMaxConditionalWriteAttempts = 64;
+// Later attempts to write into a hole omit expected_size, so that a growing file cannot starve
+// them.
+constexpr int kMaxExpectedSizeAttempts = 4;
 
 // O_SYNC includes the bit of O_DSYNC.
 bool is_synchronous(const WriteRequest& request) {
@@ -80,16 +83,18 @@ Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& d
     const auto file = co_await services.query_attributes(descriptor.get_inode()->file);
     // The write then meets the same refusal, and records it as a loss.
     if (!file && file.error() != Error::kIncompatible) co_return file.error();
+    client::ExtendedFile::WriteCondition condition{.expected_size = request.offset};
     if (file && file->size != request.offset) {
       const auto can_precede =
           co_await can_precede_extension(services, context, descriptor, request, file->size);
       if (!can_precede) co_return can_precede.error();
       if (!*can_precede) co_return co_await refuse_write(services, descriptor, file->size, request);
-      co_return co_await descriptor.get_file().write_synchronously(
-          std::move(context), request.offset, std::move(request.data));
+      // After a truncation, an append at request.offset would leave a hole.
+      condition = {.max_truncation_time = file->change_time};
+      if (attempt < kMaxExpectedSizeAttempts) condition.expected_size = file->size;
     }
-    const auto written =
-        co_await descriptor.get_file().write_at_end(context, request.offset, request.data);
+    const auto written = co_await descriptor.get_file().write_conditionally(
+        context, request.offset, request.data, condition);
     if (written) co_return {};
     if (!written.has_error(Error::kWouldBlock)) co_return written.error();
   }

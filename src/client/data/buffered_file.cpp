@@ -121,20 +121,22 @@ class BufferedFile final : public ExtendedFile {
     co_return {};
   }
 
-  Task<Result<void>> write_at_end(Context context, std::uint64_t size, std::string data) override {
+  Task<Result<void>> write_conditionally(Context context, std::uint64_t offset, std::string data,
+                                         WriteCondition condition) override {
     const Call call = start_call(context);
     if (const auto status = co_await acquire_fence(call); !status)
       co_return co_await fail_write(call, status.error());
     const WriterFence::Change running_change(state_->fence);
     const Mutation mutation = [&](RerunGuard guard) {
       WriteTarget target = get_write_target(guard);
-      target.expected_size = size;
-      return client::write(session_, call, target, size, data);
+      target.expected_size = condition.expected_size;
+      target.max_truncation_time = condition.max_truncation_time;
+      return client::write(session_, call, target, offset, data);
     };
     const auto change =
         co_await commit_write(call, writer_.commit_fenced(running_change, mutation));
     if (!change) co_return change.error();
-    files_.get_lost_writes().record_write(id_, size, data.size());
+    files_.get_lost_writes().record_write(id_, offset, data.size());
     co_return {};
   }
 

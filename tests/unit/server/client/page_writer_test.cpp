@@ -248,8 +248,9 @@ TEST_F(PageWriterTest, WriteBackThroughADescriptorWithAnOldErrorIsStored) {
     dynamic_cast<simulation::SimulatedDisk&>(cluster_.get_disk(server))
         .set_subdirectories_full(true);
   const std::string data(kMaxInlineBytes + 1, 'x');
-  ASSERT_TRUE(
-      run_task(descriptor_->write_at_end({}, page_.size(), data)).has_error(Error::kNoSpace));
+  ASSERT_TRUE(run_task(descriptor_->write_conditionally({}, page_.size(), data,
+                                                        {.expected_size = page_.size()}))
+                  .has_error(Error::kNoSpace));
   EXPECT_TRUE(publish_file().has_error(Error::kWriteLost));
   const auto later_descriptor = open_descriptor(file_);
   modify_page();

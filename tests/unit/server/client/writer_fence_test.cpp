@@ -86,7 +86,8 @@ class WriterFenceTest : public testing::Test {
   Task<void> change_file(std::string_view call) {
     if (call == "write") status_ = co_await descriptor_->write(context_, 1, "old");
     if (call == "append") status_ = co_await descriptor_->append(context_, "old");
-    if (call == "write_at_end") status_ = co_await descriptor_->write_at_end(context_, 5, "old");
+    if (call == "write_at_end")
+      status_ = co_await descriptor_->write_conditionally(context_, 5, "old", {.expected_size = 5});
     if (call == "extend") status_ = co_await descriptor_->extend(context_, 30);
     if (call == "punch_hole") status_ = co_await descriptor_->punch_hole(context_, 0, 3);
     if (call == "truncate_by_name") co_await truncate_by_name();
