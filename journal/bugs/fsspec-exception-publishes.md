@@ -27,6 +27,7 @@ That is silent only if this `__exit__` has received the exception, and no genera
 
 A first version published if fsspec's `__exit__` had received `None`. An independent tester (a model) showed that `ExitStack.close` passes `None` during a failure too, which published a partial file. That rule was removed.
 Another found the same for `file_system.open`, and it held for a transaction and `Client.publish` too. Their `__exit__` now looks for a current exception if `ExitStack.close` has called it, and then discards and raises (`test_exit_stack_that_is_closed_*`).
+A third showed that raising `SystemExit(0)` or `GeneratorExit` again reported nothing, so those give `ECANCELED`, and that the search must pass the generator of a `@contextmanager`.
 
 **Open.** In the first case the complete output is still discarded, but `close` now raises the handled exception again, as in an `except` clause. The `with` block of `file_system.open` publishes it.
 

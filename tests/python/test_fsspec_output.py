@@ -177,6 +177,36 @@ def test_exit_stack_that_is_closed_during_an_exception_commits_nothing(
     assert read_directory(client, directory) == {"file": b"old"}
 
 
+@pytest.mark.parametrize("uses_transaction", [False, True])
+def test_exit_stack_that_is_closed_during_a_successful_exit_reports_the_discard(
+        file_system, client, old_file, uses_transaction):
+    stack = contextlib.ExitStack()
+    stack.enter_context(file_system.transaction if uses_transaction else client.publish(old_file))
+    with pytest.raises((OSError, SystemExit)) as raised:
+        try:
+            raise SystemExit(0)
+        finally:
+            stack.close()
+    assert isinstance(raised.value, OSError) and raised.value.errno == errno.ECANCELED
+
+
+def test_exit_stack_that_is_closed_during_an_exception_discards_through_a_generator(
+        file_system, client, directory, old_file):
+    @contextlib.contextmanager
+    def open_output():
+        with file_system.open(old_file, "wb") as file:
+            yield file
+
+    stack = contextlib.ExitStack()
+    stack.enter_context(open_output()).write(b"partial")
+    with pytest.raises(KeyError):
+        try:
+            raise KeyError
+        finally:
+            stack.close()
+    assert read_directory(client, directory) == {"file": b"old"}
+
+
 @MODES
 def test_exit_stack_that_is_closed_without_an_exception_publishes(file_system, client, old_file,
                                                                   mode, data):

@@ -127,7 +127,9 @@ def find_new_error(opening_errors: list[BaseException]) -> BaseException | None:
 def is_called_by_exit_stack_close() -> bool:
     """Returns whether ExitStack.close has called __exit__. It passes None during a failure too."""
     for frame in _iterate_frames(sys._getframe(1)):
-        if _get_package(frame) not in ("tetherfs", "contextlib"):
+        # contextlib resumes the generator of a @contextmanager function.
+        if (_get_package(frame) not in ("tetherfs", "contextlib")
+                and not frame.f_code.co_flags & inspect.CO_GENERATOR):
             break
         if _get_package(frame) == "contextlib" and frame.f_code.co_name in ("close", "aclose"):
             return True

@@ -10,7 +10,7 @@ from fsspec.transaction import Transaction
 
 from tetherfs.call_stack import find_new_error, is_called_by_exit_stack_close, list_current_errors
 from tetherfs.client import Client
-from tetherfs.publication import Publication
+from tetherfs.publication import Publication, may_end_successful_writer, raise_discard_error
 from tetherfs.unfinished_outputs import OutputRegistration
 
 CloseFunction = Callable[[], None]
@@ -65,9 +65,7 @@ class Output:
         """Ends the writing after `error`. Returns a message for the user if it keeps the file."""
         if not self.is_open:
             return None
-        # These end a successful writer too, and a program takes none of them for a failure.
-        if (isinstance(error, (GeneratorExit, StopIteration))
-                or isinstance(error, SystemExit) and not error.code):
+        if may_end_successful_writer(error):
             self._registration.mark_lost()
             self._store(close_streams)
             return (f"{self.path!r} was closed during {error!r} and may be partial, so it is not "
@@ -178,4 +176,4 @@ class OutputTransaction(Transaction):  # type: ignore[misc]
             for output in self.files[start_index:]:
                 output.discard()
         if unreported_error is not None:
-            raise unreported_error
+            raise_discard_error(unreported_error)

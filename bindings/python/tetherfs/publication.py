@@ -3,11 +3,25 @@
 import contextlib
 import errno
 from types import TracebackType
-from typing import IO, Any
+from typing import IO, Any, NoReturn
 
 from tetherfs._library import NO_REPLACE, TEMPORARY_NAME, OwnedPointer, call_function
 from tetherfs.call_stack import find_new_error, is_called_by_exit_stack_close, list_current_errors
 from tetherfs.raw_file import RawFile
+
+
+def may_end_successful_writer(error: BaseException) -> bool:
+    """Returns whether a program would not take `error` for a failure."""
+    return (isinstance(error, (GeneratorExit, StopIteration))
+            or isinstance(error, SystemExit) and not error.code)
+
+
+def raise_discard_error(error: BaseException) -> NoReturn:
+    """Reports that ExitStack.close has discarded an output during `error`."""
+    if may_end_successful_writer(error):
+        raise OSError(errno.ECANCELED, f"ExitStack.close ran during {error!r}, so the output may "
+                      "be partial and is not published")
+    raise error
 
 
 class Publication:
@@ -66,5 +80,5 @@ class Publication:
         elif self._pointer is not None:
             if is_called_by_exit_stack_close() and (error := find_new_error(self._opening_errors)):
                 self.discard()
-                raise error
+                raise_discard_error(error)
             self.commit()

@@ -84,7 +84,7 @@ void check_and_record_mount_point(const ServerConfig& config) {
   if (!line.empty() && is_at_or_below(directory, recorded_mount_point) &&
       !is_at_or_below(mount_point, recorded_mount_point) &&
       // A record that has moved onto the disk shows that the disk is mounted.
-      !is_at_or_below(fs::weakly_canonical(record_path, error), recorded_mount_point)) {
+      find_mount_point(fs::weakly_canonical(record_path, error)) != recorded_mount_point) {
     throw SetupError(fmt::format(
         "{}: the data directory was on a disk at {}, which is not mounted; mount it or its "
         "replacement, or delete {} to start without it",

@@ -212,6 +212,23 @@ TEST(LateMountTest, MountRecordFollowsTheDataAndTheConfigToANewDisk) {
   EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(record_path); }));
 }
 
+TEST(LateMountTest, ConfigOnAnotherDiskBelowTheMountPointDoesNotCountAsTheDisk) {
+  if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
+  const TemporaryDirectory scratch;
+  const LoopDisk config_disk(scratch.get_path() / "config", 64);
+  const RestorableCluster cluster(3, {"--partitions", "1"});
+  cluster.stop();
+  std::filesystem::remove_all(cluster.get_data_path(2));
+  const std::filesystem::path server_path = cluster.get_server_directory(2);
+  const std::filesystem::path config_path = config_disk.get_path() / "server";
+  ASSERT_THAT(run_command({"mv", server_path, config_path}), has_exit_status(0));
+  std::filesystem::create_directory_symlink(config_path, server_path);
+  std::filesystem::create_directory(scratch.get_path() / "data");
+  std::filesystem::create_directory_symlink(scratch.get_path() / "data", config_path / "data");
+  write_text_file(config_path / "server.mount", scratch.get_path().string() + '\n');
+  EXPECT_THAT(run_command(make_server_command(cluster, 2), 30s), has_failure(1, "server.mount"));
+}
+
 TEST(LateMountTest, MountRecordOutlastsADanglingLinkAndCoversABindMount) {
   if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
   const TemporaryDirectory scratch;
