@@ -43,3 +43,5 @@ A second lookup of the file could end that wait. But the daemon gets the same up
 
 **Tests.** `TruncationGuardTest`, `OwnTruncationUnlinkTest`, `BlockedNameCallTest`, `UnidentifiedNameCallTest`, `RelativeUnlinkDoesNotRemoveThePublishedRerun`, `RelativeOpenDoesNotEmptyThePublishedRerun`, `LateDirectoryRenameTest`. The history checker permits the error only beside such a truncation (`verify/blocked_calls.h`).
 The simulator's mount checker permits it only beside a truncation to zero of the call's file, or of one below its directory (planted bug `slow-open-is-refused`).
+
+Together, the fixes from commit 3179a259 to e9f4f596 cost nothing measurable. Medians of four alternating runs of `DURATION=3 scripts/bench_mounts.sh`: `publish:1` 178 and 180 files/s, `publish:64` 1,400 and 1,390, `mix:64` 9,790 and 9,760 operations/s.
