@@ -1,10 +1,13 @@
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
-#include <csignal>
+#include <future>
+#include <optional>
 
 #include <gmock/gmock.h>
 
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
@@ -90,24 +93,58 @@ TEST_F(MountUnnamedCallerTest, GroupMemberOpensWithTruncation) {
 class MountRefusedWriteBackTest : public MountTest {
  protected:
   MountRefusedWriteBackTest() : MountTest({"--lock-lease-seconds", "2"}) {}
+
+  void SetUp() override {
+    MountTest::SetUp();
+    if (IsSkipped() || HasFatalFailure()) return;
+    write_text_file(a / "f", "a");
+    file = open_file(a / "f", O_RDWR);
+    ASSERT_EQ(lock_file(file), 0);
+    mapping.emplace(file, 1);
+    mapping->store("b");
+  }
+
+  static int lock_file(const FileDescriptor& descriptor) {
+    return get_errno(lockf(descriptor.get(), F_LOCK, 0));
+  }
+
+  void expect_released_lock_and_lost_write() const {
+    EXPECT_EQ(lock_file(open_file(a / "f", O_RDWR)), 0);
+    EXPECT_EQ(try_rename(a / "f", a / "published"), EIO);
+    EXPECT_EQ(read_content(b / "f"), "a");
+  }
+
+  FileDescriptor file;
+  std::optional<SharedMapping> mapping;
 };
 
+// The daemon evicts the page once it learns of the expiry. It stays stopped until close(2) has
+// started the write-back.
 TEST_F(MountRefusedWriteBackTest, CloseReportsTheLossAndReleasesLocks) {
-  const auto lock_file = [](const FileDescriptor& file) {
-    return get_errno(lockf(file.get(), F_LOCK, 0));
-  };
-  write_text_file(a / "f", "a");
-  FileDescriptor file = open_file(a / "f", O_RDWR);
-  ASSERT_EQ(lock_file(file), 0);
-  const SharedMapping mapping(file, 1);
-  mapping.store("b");
-  kill(mount_a->get_pid(), SIGSTOP);
-  EXPECT_EQ(lock_file(open_file(b / "f", O_RDWR)), 0);
-  kill(mount_a->get_pid(), SIGCONT);
-  mapping.store("c");
+  std::future<int> close_error;
+  {
+    const auto pause = pause_daemon(mount_a->get_pid());
+    EXPECT_EQ(lock_file(open_file(b / "f", O_RDWR)), 0);
+    const std::string blocked_close = fmt::format("{} {:#x} ", SYS_close, file.get());
+    close_error =
+        std::async(std::launch::async, [this] { return get_errno(close(file.release())); });
+    EXPECT_TRUE(
+        wait_until([&] { return has_thread_with(getpid(), "syscall", blocked_close.c_str()); }));
+  }
+  EXPECT_EQ(close_error.get(), EIO);
+  expect_released_lock_and_lost_write();
+}
+
+TEST_F(MountRefusedWriteBackTest, CloseAfterTheEvictionReportsTheLossAndReleasesLocks) {
+  {
+    const auto pause = pause_daemon(mount_a->get_pid());
+    EXPECT_EQ(lock_file(open_file(b / "f", O_RDWR)), 0);
+  }
+  // A system call gets EFAULT where a store gets SIGBUS.
+  EXPECT_TRUE(wait_until(
+      [&] { return get_errno(syscall(SYS_getrandom, mapping->get_address(), 1, 0)) == EFAULT; }));
   EXPECT_EQ(get_errno(close(file.release())), EIO);
-  EXPECT_EQ(lock_file(open_file(a / "f", O_RDWR)), 0);
-  EXPECT_EQ(try_rename(a / "f", a / "published"), EIO);
+  expect_released_lock_and_lost_write();
 }
 
 }  // namespace
