@@ -65,11 +65,6 @@ else()
   add_simulation_test(projects tetherfs_simulator --workload projects --seeds 40 --require-coverage
                       --coverage-prefix projects. trash. orphan.linked)
   add_simulation_test(resizes tetherfs_simulator --workload resizes --seeds 400)
-  # An expected failure: journal/bugs/publication-shortens-fence-callback.md.
-  add_simulation_test(KnownIssue.PublicationShortensTheFenceCallback tetherfs_simulator
-                      --workload writers --seed 70000477)
-  set_tests_properties(simulation.KnownIssue.PublicationShortensTheFenceCallback PROPERTIES
-                       PASS_REGULAR_EXPRESSION "has outlasted the truncation by attempt")
   add_simulation_test(missed_probe_fails_the_run ${CMAKE_COMMAND}
                       -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
                       -P ${CMAKE_CURRENT_SOURCE_DIR}/expect_missed_probe.cmake)

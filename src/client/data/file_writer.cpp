@@ -132,7 +132,8 @@ void FileWriter::request_release() {
 }
 
 std::optional<proto::WriterUpdate> FileWriter::start_registration() {
-  if (is_running_ || !can_register()) return std::nullopt;
+  if (is_running_ || !can_register() || fence_.has_ordinary_changes()) return std::nullopt;
+  fence_.set_registration_in_truncation(true);
   proto::WriterUpdate update = registration_.start_update(proto::WriterUpdate::REGISTER);
   wake();
   return update;
@@ -140,6 +141,7 @@ std::optional<proto::WriterUpdate> FileWriter::start_registration() {
 
 void FileWriter::finish_registration(const proto::WriterUpdate& update,
                                      const Result<FileChange>& result) {
+  fence_.set_registration_in_truncation(false);
   registration_.finish_update(update, result);
   release_time_ = loop_.get_monotonic_time() + kIdleTimeout;
   wake();

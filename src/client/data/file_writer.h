@@ -124,7 +124,8 @@ class FileWriter {
   Task<Result<void>> wait_until_confirmed(runtime::MonotonicTime deadline);
   // Stores the buffered writes and releases the registration, in the background.
   void request_release();
-  // Returns a REGISTER for another mutation to carry, if the writer is idle.
+  // Returns a REGISTER for a truncation to zero to carry, if the writer is idle and no ordinary
+  // change is running.
   [[nodiscard]] std::optional<proto::WriterUpdate> start_registration();
   // As Registration::finish_update, for such a REGISTER.
   void finish_registration(const proto::WriterUpdate& update, const Result<FileChange>& result);

@@ -26,7 +26,6 @@ constexpr std::chrono::seconds kMaxTruncationAge{14};
 WriterFence::Change::Change(WriterFence& fence, bool may_await_truncation)
     : fence_(fence), may_await_truncation_(may_await_truncation) {
   fence_.running_changes_.emplace(index_, this);
-  if (may_await_truncation) fence_.changed_.notify_all();
   if (fence_.is_enabled_ && fence_.state_ == State::kAbsent && fence_.user_count_ > 0 &&
       fence_.services_.session.is_feature_active(protocol::Feature::kWriterFences)) {
     fence_.is_requested_ = true;
@@ -98,20 +97,28 @@ void WriterFence::record_revocation(std::uint64_t number) {
   on_revocation_();
 }
 
+bool WriterFence::has_ordinary_changes() const {
+  return std::ranges::any_of(
+      running_changes_, [](const auto& entry) { return !entry.second->may_await_truncation_; });
+}
+
 // Two truncations to zero each wait for the other's callback. The older one waits longer here, and
-// so takes effect first. Any other change may wait for the registration that a truncation carries,
-// so it has the same limit.
+// so takes effect first. An ordinary change has no limit, unless it may wait for the registration
+// that such a truncation carries.
 Task<void> WriterFence::wait_for_changes() {
   const runtime::MonotonicTime callback_time = loop_.get_monotonic_time();
   const std::uint64_t last_index = change_count_;
   while (!running_changes_.empty() && running_changes_.begin()->first <= last_index) {
-    runtime::MonotonicTime deadline = runtime::kNoDeadline;
+    runtime::MonotonicTime deadline = callback_time;
     for (const auto& [index, change] : running_changes_) {
-      if (!change->may_await_truncation_) continue;
-      const runtime::Duration age = callback_time - change->start_time_;
-      deadline = callback_time +
-                 std::min<runtime::Duration>(age, kMaxTruncationAge) / kTruncationWaitDivisor;
-      break;
+      if (index > last_index) break;
+      if (!change->may_await_truncation_ && !is_registration_in_truncation_) {
+        deadline = runtime::kNoDeadline;
+        break;
+      }
+      const runtime::Duration age =
+          std::min<runtime::Duration>(callback_time - change->start_time_, kMaxTruncationAge);
+      deadline = std::max(deadline, callback_time + age / kTruncationWaitDivisor);
     }
     hit_probe<"client.callback_awaits_change">();
     if (!co_await changed_.wait(deadline)) co_return;

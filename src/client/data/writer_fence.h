@@ -97,6 +97,14 @@ class WriterFence {
   void adopt(std::uint64_t number, CallbackPoller::Confirmation confirmation);
   // Call when a mutation that has named `number` fails with Error::kWriterRevoked.
   void record_revocation(std::uint64_t number);
+  // Returns whether a Change without `may_await_truncation` exists.
+  [[nodiscard]] bool has_ordinary_changes() const;
+  // True while a truncation to zero carries the client's REGISTER. A change that begins meanwhile
+  // may wait for it, and so counts as `may_await_truncation`. True requires no ordinary changes.
+  void set_registration_in_truncation(bool is_in_truncation) {
+    is_registration_in_truncation_ = is_in_truncation;
+    changed_.notify_all();
+  }
   // Implements WriterCallback.awaits_changes.
   Task<void> wait_for_changes();
   // Sends no request while the fence is certain to be valid. Fails only at the deadline.
@@ -144,6 +152,7 @@ class WriterFence {
   bool is_polled_ = false;
   bool is_restoring_ = false;
   bool is_shut_down_ = false;
+  bool is_registration_in_truncation_ = false;
 
   std::map<std::uint64_t, const Change*> running_changes_;  // By index.
   std::uint64_t change_count_ = 0;

@@ -474,6 +474,128 @@ TEST_F(WriterFenceTest, CrossedTruncationsWithPageFillsRevokeNobody) {
   scope_.cancel_all();
 }
 
+// The rerun's client maps the file, and delays its callbacks. Those block each publication and each
+// truncation to zero by `mount_`, and the first change of a library File.
+class OverlappingChangeTest : public WriterFenceTest {
+ protected:
+  OverlappingChangeTest() {
+    const auto write_back = [this] { return write_back_pages(); };
+    auto& other = dynamic_cast<client::ExtendedClient&>(*other_);
+    EXPECT_TRUE(run_task(other.prepare_writable_open({}, file_, {})));
+    mapping_ = other.open_descriptor(
+        file_, {.is_writable = true, .cache = {.evict = write_back, .is_writable = true}});
+    EXPECT_TRUE(run_task(mapping_->prepare_page_fill({})));
+  }
+
+  void TearDown() override { scope_.cancel_all(); }
+
+  Task<void> write_back_pages() {
+    while (is_write_back_blocked_) co_await runtime::sleep_for(cluster_.get_client_loop(), 10ms);
+  }
+
+  void delay_callbacks() {
+    is_write_back_blocked_ = true;
+    dynamic_cast<client::ExtendedClient&>(*other_).set_pending_changes(true);
+  }
+
+  // The timeout precedes the end of the delay, so a truncation is never applied.
+  Task<void> run_blocked_call(client::ExtendedClient& client, std::string_view call) {
+    const Context context{.timeout = 2s};
+    if (call == "link") {
+      EXPECT_FALSE(co_await client.create_link(context, file_.id, kRootId, "link"));
+    } else if (call == "rename_directory") {
+      EXPECT_FALSE(
+          co_await client.rename(context, kRootId, "job", kRootId, "done", RenameMode::kReplace));
+    } else {
+      EXPECT_FALSE(
+          co_await client.set_attributes(context, file_.id, {.size = 0}, Via::kDescriptor));
+    }
+  }
+
+  void start_task(Task<void> task) {
+    scope_.spawn(std::move(task));
+    simulation_.run_for(100ms);
+  }
+
+  void set_chunk_stores_paused(bool is_paused) {
+    for (const std::uint32_t server : cluster_.list_running_servers())
+      cluster_.set_chunk_executors_paused(server, is_paused);
+  }
+
+  // Starts the rerun while the change that sets `status_` is blocked, and then ends all delays.
+  void run_overlapping_rerun() {
+    ASSERT_EQ(scope_.get_task_count(), 2);
+    scope_.spawn(rerun_job());
+    simulation_.run_for(3s);
+    is_write_back_blocked_ = false;
+    set_chunk_stores_paused(false);
+    simulation_.run_for(20s);
+    ASSERT_EQ(scope_.get_task_count(), 0);
+    ASSERT_TRUE(status_);
+  }
+
+  bool is_write_back_blocked_ = false;
+  std::unique_ptr<client::ExtendedFile> mapping_;
+};
+
+TEST_F(OverlappingChangeTest, BlockedAppendBeforeOwnTruncationPrecedesTheRerun) {
+  delay_callbacks();
+  set_chunk_stores_paused(true);
+  start_task(record_status(descriptor_->append(context_, std::string(kMaxChunkBytes, 'x'))));
+  start_task(run_blocked_call(*mount_.operator->(), "truncate_to_zero"));
+  run_overlapping_rerun();
+  EXPECT_EQ(read_file(), "rerun");
+}
+
+using KnownIssueOverlappingChangeTest = OverlappingChangeTest;
+
+// journal/bugs/publication-shortens-fence-callback.md
+TEST_F(KnownIssueOverlappingChangeTest, WriteBehindOwnTruncationOfAMountFollowsTheRerun) {
+  delay_callbacks();
+  start_task(run_blocked_call(*mount_.operator->(), "truncate_to_zero"));
+  start_task(change_file("write"));
+  run_overlapping_rerun();
+  ASSERT_TRUE(run_task(descriptor_->commit_writes({})));
+  EXPECT_EQ(read_file(), "roldn") << "the known issue is fixed: replace this test";
+}
+
+// The library client has written and closed the file. The parameter is its blocked call.
+class OverlappingLibraryChangeTest : public OverlappingChangeTest,
+                                     public testing::WithParamInterface<std::string_view> {
+ protected:
+  OverlappingLibraryChangeTest() {
+    descriptor_.reset();
+    EXPECT_TRUE(run_task(output_->write({}, 0, "first")) && run_task(output_->flush({})));
+    run_task(dynamic_cast<client::ExtendedFile&>(*output_).release_fence());
+  }
+
+  std::unique_ptr<Client> library_ = cluster_.create_client();
+  client::ExtendedClient& extended_library_ = dynamic_cast<client::ExtendedClient&>(*library_);
+  std::unique_ptr<File> output_ = library_->open_file(file_, std::nullopt);
+};
+INSTANTIATE_TEST_SUITE_P(Calls, OverlappingLibraryChangeTest,
+                         testing::Values("link", "rename_directory", "truncate_to_zero"));
+
+TEST_P(OverlappingLibraryChangeTest, BlockedWritePrecedesTheRerun) {
+  delay_callbacks();
+  start_task(run_blocked_call(extended_library_, GetParam()));
+  output_ = library_->open_file(file_, std::nullopt);
+  start_task(record_status(output_->write(context_, 1, "old")));
+  run_overlapping_rerun();
+  ASSERT_TRUE(run_task(output_->flush({})));
+  EXPECT_EQ(read_file(), "rerun");
+}
+
+TEST_P(OverlappingLibraryChangeTest, CallbackAwaitsTheWriteButNotTheBlockedCall) {
+  delay_callbacks();
+  start_task(run_blocked_call(extended_library_, GetParam()));
+  scope_.spawn(record_status(output_->write(context_, 1, "old")));
+  run_task(rerun_job());
+  EXPECT_TRUE(status_);
+  EXPECT_EQ(scope_.get_task_count(), 1);
+  EXPECT_EQ(read_file(), "rerun");
+}
+
 TEST_F(WriterFenceTest, RevokedJobPublishesTheFileOnlyAfterItsOwnTruncation) {
   disconnect_mount();
   run_task(rerun_job());
