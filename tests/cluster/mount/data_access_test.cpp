@@ -118,8 +118,8 @@ class MountRefusedWriteBackTest : public MountTest {
   std::optional<SharedMapping> mapping;
 };
 
-// The daemon evicts the page once it learns of the expiry. It stays stopped until close(2) has
-// started the write-back.
+// The writable open(2) on `b` revokes the daemon of `a`, which evicts the page once it learns of
+// that. It stays stopped until close(2) has started the write-back.
 TEST_F(MountRefusedWriteBackTest, CloseReportsTheLossAndReleasesLocks) {
   std::future<int> close_error;
   {

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
@@ -31,9 +32,10 @@ TEST_F(MountIoErrorLogTest, EachErrorHasOneLineWithTheFileAndTheReason) {
     const FileDescriptor file = open_file(b / "d/new\nline", O_RDWR);
     const SharedMapping mapping(file, 1);
     mapping.store("b");
-    kill(mount_b->get_pid(), SIGSTOP);
-    EXPECT_EQ(try_open(a / "d/new\nline", O_WRONLY), 0);
-    kill(mount_b->get_pid(), SIGCONT);
+    {
+      const auto pause = pause_daemon(mount_b->get_pid());
+      EXPECT_EQ(try_open(a / "d/new\nline", O_WRONLY), 0);
+    }
     ASSERT_EQ(get_errno(fsync(file.get())), EIO);
   }
   ASSERT_EQ(try_rename(a / "d/new\nline", a / "renamed"), EIO);

@@ -1,7 +1,6 @@
 // A rerun on another mount rewrites a file while the daemon of the first job is paused.
 #include <sys/file.h>
 
-#include <csignal>
 #include <functional>
 #include <memory>
 #include <string>
@@ -9,6 +8,7 @@
 #include <tuple>
 #include <vector>
 
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
@@ -19,9 +19,8 @@ namespace {
 class MountPausedDaemonTest : public MountTest {
  protected:
   void run_during_pause(const std::function<void()>& action) const {
-    kill(mount_a->get_pid(), SIGSTOP);
+    const auto pause = pause_daemon(mount_a->get_pid());
     action();
-    kill(mount_a->get_pid(), SIGCONT);
   }
 
   void rewrite_files_during_pause(const std::vector<std::string>& names) const {

@@ -40,6 +40,7 @@ void read_during_blocked_mmap(const std::filesystem::path& mapped_path,
   const FileDescriptor input = open_file(input_path, O_RDONLY);
   const SharedMapping mapping(file, 1);
   mapping.store("b");
+  kill(daemon, SIGSTOP);  // Precedes the start of `reader`, which ends the process.
   const std::jthread reader([&] {
     for (int round = 0; round < 50; ++round) {
       char byte = 0;
@@ -50,7 +51,6 @@ void read_during_blocked_mmap(const std::filesystem::path& mapped_path,
     }
     _exit(0);
   });
-  kill(daemon, SIGSTOP);
   usleep(100'000);
   const SharedMapping blocked_mapping(file, 1);
 }

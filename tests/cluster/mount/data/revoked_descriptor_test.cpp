@@ -4,11 +4,10 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include <csignal>
-
 #include <gmock/gmock.h>
 
 #include "cluster/known_issues/known_issue.h"
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 
@@ -21,9 +20,10 @@ class RevokedDescriptorTest : public MountTest {
   FileDescriptor open_revoked_descriptor() {
     write_text_file(b / "out", "first");
     FileDescriptor file = open_file(a / "out", O_WRONLY);
-    kill(mount_a->get_pid(), SIGSTOP);
-    write_text_file(b / "out", "rerun");
-    kill(mount_a->get_pid(), SIGCONT);
+    {
+      const auto pause = pause_daemon(mount_a->get_pid());
+      write_text_file(b / "out", "rerun");
+    }
     EXPECT_EQ(read_content(a / "out"), "rerun");
     return file;
   }

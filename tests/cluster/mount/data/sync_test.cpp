@@ -208,9 +208,12 @@ TEST_F(MountSyncSetupTest, SyncfsReportsALostWriteOnce) {
   // Before Linux 6.16, this open would store the page.
   const FileDescriptor remote_file = open_file(b / "f", O_RDONLY);
   const SharedMapping mapping(file, 1);
-  mapping.store("a");
+  ASSERT_EQ(get_errno(mlock(mapping.get_address(), 1)), 0);  // The store must send no upcall.
   {
+    // A write-back can outlast the first syncfs(2), and would store a page that was modified
+    // earlier.
     const auto pause = pause_daemon(mount_a->get_pid());
+    mapping.store("a");
     EXPECT_EQ(get_errno(set_flock_lock(remote_file.get())), 0);
   }
   EXPECT_EQ(get_errno(syncfs(directory.get())), EIO);

@@ -2,11 +2,11 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <csignal>
 #include <future>
 
 #include <gmock/gmock.h>
 
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
@@ -19,7 +19,7 @@ using MountWriterFenceTest = MountTest;
 TEST_F(MountWriterFenceTest, SuccessorKeepsAnIdleJobFromChangingOrPublishingItsRerun) {
   write_text_file(b / "out.tmp", "first");
   const FileDescriptor file = open_file(a / "out.tmp", O_WRONLY);
-  kill(mount_a->get_pid(), SIGSTOP);
+  pause_daemon(mount_a->get_pid()).Cancel();  // Stays stopped until it is killed.
   write_text_file(b / "out.tmp", "rerun");
   mount_a->restart_daemon();
   ASSERT_EQ(read_content(a / "out.tmp"), "rerun");

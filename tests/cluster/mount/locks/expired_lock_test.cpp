@@ -106,9 +106,7 @@ TEST_F(MountExpiredLockTest, AnotherMountDoesNotPublishAFileWithALostWrite) {
   const FileDescriptor file = open_file(a / "out.tmp", O_RDWR);
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_EX)), 0);
   const SharedMapping mapping(file, 3);
-  mapping.store("old");  // Maps the page while it can be read.
-  expire_lock_of_a("out.tmp");
-  mapping.store("new");
+  store_under_expired_lock("out.tmp", mapping, "new");
   ASSERT_EQ(mapping.sync(), EIO);
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
   write_text_file(b / "out.tmp", "rerun");
@@ -209,9 +207,7 @@ TEST_F(MountExpiredLockTest, StoreThatAReadersExpiredLockRefusesBlocksPublicatio
   absl::Cleanup stop_reader = [this] { std::filesystem::create_directory(b / "done"); };
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(b / "locked"); }));
   const SharedMapping mapping(open_file(a / "out.tmp", O_RDWR), 3);
-  ASSERT_EQ(get_errno(mlock(mapping.get_address(), 3)), 0);  // A later page fault would fail.
-  expire_lock_of_a("out.tmp");
-  mapping.store("new");
+  store_under_expired_lock("out.tmp", mapping, "new");
   ASSERT_EQ(mapping.sync(), EIO);
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
   std::move(stop_reader).Invoke();
@@ -241,9 +237,7 @@ TEST_F(MountExpiredLockTest, FsyncOfALaterDescriptorReportsALossThatOnlyCloseHas
     const FileDescriptor data = open_file(a / "data", O_RDWR);
     ASSERT_EQ(get_errno(flock(data.get(), LOCK_EX)), 0);
     const SharedMapping mapping(data, 3);
-    mapping.store("old");
-    expire_lock_of_a("data");
-    mapping.store("new");
+    store_under_expired_lock("data", mapping, "new");
     ASSERT_EQ(get_errno(flock(data.get(), LOCK_UN)), 0);
     ASSERT_EQ(get_errno(close(dup(data.get()))), EIO);
   }

@@ -68,7 +68,7 @@ TEST_F(TakeoverCommandTest, RefusalLeavesTheDaemonRunning) {
 }
 
 TEST_F(TakeoverCommandTest, ReplacesAStoppedDaemonAndUnmountsOnTermination) {
-  kill(mount_a->get_pid(), SIGSTOP);
+  pause_daemon(mount_a->get_pid()).Cancel();  // Stays stopped until it is killed.
   mount_a->set_expected_exit_status(128 + SIGKILL);
   mount_a->replace_daemon(*cluster);
   const FileDescriptor file = open_file(a / "f", O_WRONLY | O_CREAT);

@@ -8,6 +8,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
@@ -173,7 +174,7 @@ TEST_F(TakeoverStateTest, RevokedDescriptorKeepsFailing) {
   const FileDescriptor file = open_file(a / "tmp", O_WRONLY | O_CREAT);
   ASSERT_EQ(try_write(file, "first run"), 0);
   const FileDescriptor registration = open_registered_writer(a / "tmp");
-  kill(mount_a->get_pid(), SIGSTOP);
+  pause_daemon(mount_a->get_pid()).Cancel();  // Stays stopped until it is killed.
   write_text_file(b / "tmp", "rerun");
   for (int round = 0; round < 2; ++round) {
     mount_a->restart_daemon();
