@@ -28,8 +28,12 @@ That is silent only if this `__exit__` has received the exception, and no genera
 A first version published if fsspec's `__exit__` had received `None`. An independent tester (a model) showed that `ExitStack.close` passes `None` during a failure too, which published a partial file. That rule was removed.
 Another found the same for `file_system.open`, and it held for a transaction and `Client.publish` too. Their `__exit__` now looks for a current exception if `ExitStack.close` has called it, and then discards and raises (`test_exit_stack_that_is_closed_*`).
 A third showed that raising `SystemExit(0)` or `GeneratorExit` again reported nothing, so those give `ECANCELED`, and that the search must pass the generator of a `@contextmanager`.
+A fourth showed that it still stopped at an `@asynccontextmanager` and at a class that delegates `__exit__`, which published a partial file. It now covers the whole stack (`test_exit_stack_*close_discards_through_*`).
+That tester also found [discards that nothing reported](python-discard-taken-for-success.md).
 
 **Open.** In the first case the complete output is still discarded, but `close` now raises the handled exception again, as in an `except` clause. The `with` block of `file_system.open` publishes it.
+`ExitStack.close` still publishes if no exception is being handled: as the callback of a stack whose earlier callback has raised, and in `ctx.exit(1)` of click 8.2 and later, which closes before it raises.
 
 **Tests.** `test_exit_without_arguments_during_an_exception_discards`, `test_discard_after_a_suppressed_exception_is_reported`,
-`test_exception_from_an_inner_exit_of_an_exit_stack_discards`. Expected to fail: the two tests whose names end in `is_no_failure`.
+`test_exception_from_an_inner_exit_of_an_exit_stack_discards`. Expected to fail: the two tests whose names end in `is_no_failure`,
+`test_known_issue_exit_stack_that_is_closed_by_a_failed_one_discards` and `test_known_issue_failed_exit_of_a_click_context_discards`.

@@ -4,9 +4,12 @@ It reads only the calling thread's frames. Python 3.11 can free those of others 
 """
 
 import ctypes
+import dis
 import inspect
+import itertools
 import os
 import sys
+import traceback
 from types import FrameType
 from typing import Iterator
 
@@ -16,6 +19,9 @@ _ARROW_DESTRUCTOR_SYMBOL = b"_ZN5arrow2io8internal19CloseFromDestructorEPNS0_13F
 _POOL_WORKER_FUNCTIONS = (("multiprocessing.pool", "worker"),
                           ("concurrent.futures.process", "_process_worker"),
                           ("joblib.externals.loky.process_executor", "_process_worker"))
+# The tracebacks of the exception that click 8.1 and typer raise once a command has returned.
+_COMMAND_RETURN_TRACEBACKS = ([("click", "main"), ("click", "exit")],
+                              [("typer", "_main"), ("click", "exit")])
 
 
 class _SymbolInfo(ctypes.Structure):
@@ -108,6 +114,11 @@ def _get_exit_error(frame: FrameType | None) -> BaseException | None:
     return next((value for value in values if isinstance(value, BaseException)), None)
 
 
+def _is_command_return(error: BaseException) -> bool:
+    return [(_get_package(frame), frame.f_code.co_name)
+            for frame, _ in traceback.walk_tb(error.__traceback__)] in _COMMAND_RETURN_TRACEBACKS
+
+
 def list_current_errors() -> list[BaseException]:
     """Returns the exception of the innermost __exit__ call, and the one that is being handled.
 
@@ -115,7 +126,7 @@ def list_current_errors() -> list[BaseException]:
     handle the exception of one callback during the next.
     """
     errors = (_get_exit_error(_find_exit_frame()), sys.exc_info()[1])
-    return [error for error in errors if error is not None]
+    return [error for error in errors if error is not None and not _is_command_return(error)]
 
 
 def find_new_error(opening_errors: list[BaseException]) -> BaseException | None:
@@ -125,17 +136,25 @@ def find_new_error(opening_errors: list[BaseException]) -> BaseException | None:
 
 
 def is_called_by_exit_stack_close() -> bool:
-    """Returns whether ExitStack.close has called __exit__. It passes None during a failure too."""
-    for frame in _iterate_frames(sys._getframe(1)):
-        # contextlib resumes the generator of a @contextmanager function.
-        if (_get_package(frame) not in ("tetherfs", "contextlib")
-                and not frame.f_code.co_flags & inspect.CO_GENERATOR):
-            break
-        if _get_package(frame) == "contextlib" and frame.f_code.co_name in ("close", "aclose"):
-            return True
-    return False
+    """Returns whether ExitStack.close is running. It passes None to __exit__ in a failure too."""
+    return any(_get_package(frame) == "contextlib" and frame.f_code.co_name in ("close", "aclose")
+               for frame in _iterate_frames(sys._getframe(1)))
 
 
 def is_leaving_with_block(error: BaseException) -> bool:
     """Returns whether the innermost __exit__ call has received `error`."""
     return _get_exit_error(_find_exit_frame()) is error
+
+
+def may_exit_suppress_error() -> bool:
+    """Returns whether the code of the innermost __exit__ call can return a true value.
+
+    An ExitStack does so only for an outer context, as nested `with` blocks would.
+    """
+    frame = _find_exit_frame()
+    if frame is None or _get_package(frame) == "contextlib":
+        return False
+    return any(current.argval if current.opname == "RETURN_CONST"
+               else current.opname == "RETURN_VALUE" and (
+                   current.is_jump_target or previous.opname != "LOAD_CONST" or previous.argval)
+               for previous, current in itertools.pairwise(dis.get_instructions(frame.f_code)))

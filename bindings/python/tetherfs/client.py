@@ -67,7 +67,7 @@ class Client:
                             publication.output_parameter, file.output_parameter)
         raw = RawFile(file, path, mode)
         return Publication(publication, raw, open_stream(raw, mode, encoding, newline),
-                           replace=mode[0] == "w")
+                           replace=mode[0] == "w", config=self._config)
 
     def get_handle(self, path: AnyPath) -> Handle:
         return self.stat(path).handle

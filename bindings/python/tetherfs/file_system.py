@@ -74,6 +74,15 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         self._duckdb_files = DuckdbFiles()
 
     @property
+    def _intrans(self) -> bool:
+        """fsspec's flag. A forked child leaves its parent's transaction, which it cannot end."""
+        return self._transaction_process_id == os.getpid()
+
+    @_intrans.setter
+    def _intrans(self, is_in_transaction: bool) -> None:
+        self._transaction_process_id = os.getpid() if is_in_transaction else None
+
+    @property
     def transaction(self) -> OutputTransaction:
         if not self._intrans:
             self._transaction = OutputTransaction(self)
@@ -272,6 +281,7 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         output = Output(self.client, publication, path, autocommit,
                         get_final_path(path) if is_duckdb else path)
         if self._intrans and not autocommit:
+            output.is_in_transaction = True
             self.transaction.files.append(output)
         if raw.readable():
             return ReadWriteOutputFile(raw, output)

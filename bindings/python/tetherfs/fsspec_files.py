@@ -11,10 +11,12 @@ from fsspec.compression import compr
 
 from tetherfs._library import finalize_after
 from tetherfs.call_stack import (is_called_by_exit_stack_close, is_called_by_pyarrow_finalizer,
-                                 is_leaving_with_block)
+                                 is_leaving_with_block, may_exit_suppress_error)
 from tetherfs.failure_latch import FailureLatch
-from tetherfs.fsspec_output import Output, show_warning
+from tetherfs.fsspec_output import Output
+from tetherfs.publication import is_failure
 from tetherfs.raw_file import BUFFER_BYTES, RawFile
+from tetherfs.unfinished_outputs import show_warning
 
 
 class InputFile(io.BufferedReader):
@@ -91,9 +93,11 @@ class OutputFile(io.BufferedIOBase):
         if error is None or not self._output.is_open:
             self._output.close(super().close)
             return
-        if message := self._output.abort(super().close, error):
+        is_in_exit = is_leaving_with_block(error)
+        is_reported = not may_exit_suppress_error() if is_in_exit else is_failure(error)
+        if message := self._output.abort(super().close, error, is_reported):
             raise OSError(errno.ECANCELED, message)
-        if not is_leaving_with_block(error):
+        if not is_in_exit:
             # An `except` clause could otherwise continue as if the file were published.
             raise error
 

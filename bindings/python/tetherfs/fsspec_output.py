@@ -3,22 +3,17 @@
 import contextlib
 import errno
 import os
-import warnings
 from typing import Any, Callable
 
 from fsspec.transaction import Transaction
 
 from tetherfs.call_stack import find_new_error, is_called_by_exit_stack_close, list_current_errors
 from tetherfs.client import Client
-from tetherfs.publication import Publication, may_end_successful_writer, raise_discard_error
-from tetherfs.unfinished_outputs import OutputRegistration
+from tetherfs.publication import (Publication, is_failure, may_end_successful_writer,
+                                  raise_discard_error)
+from tetherfs.unfinished_outputs import OutputRegistration, show_warning
 
 CloseFunction = Callable[[], None]
-
-
-def show_warning(message: str) -> None:
-    """Unlike warnings.warn, it is not subject to the warning filters."""
-    warnings.showwarning(RuntimeWarning(message), RuntimeWarning, __file__, 0, line="")
 
 
 class Output:
@@ -34,6 +29,7 @@ class Output:
         self.is_open = True
         self.has_ended = False  # It was published or discarded.
         self.is_published = False
+        self.is_in_transaction = False  # Its registration then lasts until the transaction ends.
         self.may_ignore_close_error = False  # Raising it then does not report the loss.
         self._is_stored = False
         self._client = client
@@ -59,10 +55,15 @@ class Output:
             else:
                 self._registration.remove()
             raise
-        self._registration.remove()
+        if not self.is_in_transaction:
+            self._registration.remove()
 
-    def abort(self, close_streams: CloseFunction, error: BaseException) -> str | None:
-        """Ends the writing after `error`. Returns a message for the user if it keeps the file."""
+    def abort(self, close_streams: CloseFunction, error: BaseException,
+              is_reported: bool = True) -> str | None:
+        """Ends the writing after `error`. Returns a message for the user if it keeps the file.
+
+        Without `is_reported`, the program may take `error` for a success.
+        """
         if not self.is_open:
             return None
         if may_end_successful_writer(error):
@@ -70,7 +71,12 @@ class Output:
             self._store(close_streams)
             return (f"{self.path!r} was closed during {error!r} and may be partial, so it is not "
                     f"published; its content is in {self._keep_unpublished()!r}")
-        self.discard(close_streams)
+        if self._publication.has_failed_write():
+            self.abandon(close_streams)
+        elif is_reported:
+            self.discard(close_streams)
+        else:
+            self.discard_as_lost(error, close_streams)
         return None
 
     def release(self, close_streams: CloseFunction) -> None:
@@ -90,6 +96,8 @@ class Output:
     def commit(self) -> None:
         self.check_stored()
         self.has_ended = True
+        if self.is_in_transaction:
+            self._registration.remove()  # The caller gets the error of the commit.
         self._publication.commit()
         self.is_published = True
         self._registration.remove_with_predecessors()
@@ -98,6 +106,13 @@ class Output:
         self.has_ended = True
         self._registration.remove()
         self._remove_file(close_streams)
+
+    def discard_as_lost(self, error: BaseException,
+                        close_streams: CloseFunction = lambda: None) -> None:
+        """Keeps the registration, because the program may take `error` for a success."""
+        self.has_ended = True
+        self._remove_file(close_streams)
+        self._registration.report_discard(error)
 
     def abandon(self, close_streams: CloseFunction) -> None:
         """Discards the file after an error of its writer, which a transaction must report too."""
@@ -154,6 +169,10 @@ class OutputTransaction(Transaction):  # type: ignore[misc]
             for output in outputs:
                 cleanup.callback(output.discard)
             if commit:
+                # A retry replaces an attempt that could not be stored.
+                last_outputs = {output.path: output for output in outputs}
+                outputs = [output for output in outputs if output.is_open or output._is_stored
+                           or output is last_outputs[output.path]]
                 for output in outputs:
                     output.check_stored()
                 for output in outputs:
@@ -164,16 +183,23 @@ class OutputTransaction(Transaction):  # type: ignore[misc]
         self._blocks.append((len(self.files), list_current_errors()))
         return self
 
-    def __exit__(self, error_type: type[BaseException] | None, *error_details: object) -> None:
+    def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
+                 traceback: object) -> None:
         start_index, opening_errors = self._blocks.pop()
         unreported_error = None
         if error_type is None and is_called_by_exit_stack_close():
-            unreported_error = find_new_error(opening_errors)
+            error = unreported_error = find_new_error(opening_errors)
         has_failed = error_type is not None or unreported_error is not None
+        if error is not None and (may_end_successful_writer(error)
+                                  or error is unreported_error and not is_failure(error)):
+            for output in self.files[start_index if self._blocks else 0:]:
+                if not output.has_ended:
+                    output.discard_as_lost(error)
         if not self._blocks:
             self.complete(commit=not has_failed)
         elif has_failed:
             for output in self.files[start_index:]:
-                output.discard()
+                if not output.has_ended:
+                    output.discard()
         if unreported_error is not None:
             raise_discard_error(unreported_error)

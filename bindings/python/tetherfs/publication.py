@@ -2,18 +2,33 @@
 
 import contextlib
 import errno
+import os
 from types import TracebackType
 from typing import IO, Any, NoReturn
 
 from tetherfs._library import NO_REPLACE, TEMPORARY_NAME, OwnedPointer, call_function
 from tetherfs.call_stack import find_new_error, is_called_by_exit_stack_close, list_current_errors
 from tetherfs.raw_file import RawFile
+from tetherfs.unfinished_outputs import (OutputRegistration, allocate_sequence_number,
+                                         remove_registrations)
 
 
 def may_end_successful_writer(error: BaseException) -> bool:
     """Returns whether a program would not take `error` for a failure."""
     return (isinstance(error, (GeneratorExit, StopIteration))
-            or isinstance(error, SystemExit) and not error.code)
+            or isinstance(error, SystemExit) and not error.code
+            # The Exit of click and typer.
+            or isinstance(error, RuntimeError) and getattr(error, "exit_code", None) == 0)
+
+
+def is_failure(error: BaseException) -> bool:
+    """Returns whether the class of `error` denotes a failure, so that raising it reports a discard.
+
+    Any other exception may be control flow, which an outer frame takes for a success.
+    """
+    return not (may_end_successful_writer(error) or isinstance(error, EOFError)) and (
+        isinstance(error, (OSError, ValueError, TypeError, SystemExit))
+        or type(error).__name__.endswith(("Error", "Exception")))
 
 
 def raise_discard_error(error: BaseException) -> NoReturn:
@@ -31,7 +46,8 @@ class Publication:
     For one thread at a time.
     """
 
-    def __init__(self, pointer: OwnedPointer, raw: RawFile, file: IO[Any], replace: bool) -> None:
+    def __init__(self, pointer: OwnedPointer, raw: RawFile, file: IO[Any], replace: bool,
+                 config: str) -> None:
         self.file = file
         self.handle = raw.get_attributes().handle  # Valid from the commit on.
         self._pointer: OwnedPointer | None = pointer
@@ -39,6 +55,11 @@ class Publication:
         self._path = raw.path
         self._flags = 0 if replace else NO_REPLACE
         self._opening_errors = list_current_errors()
+        self._config = config
+        self._absolute_path = "/" + os.fsdecode(raw.path).lstrip("/")
+        self._process_id = os.getpid()
+        self._sequence_number = allocate_sequence_number()
+        self._loss: OutputRegistration | None = None
 
     def close_file(self) -> None:
         """Closes `file`. Raises unless all its writes are durable."""
@@ -56,6 +77,7 @@ class Publication:
             call_function("commit_publication", self._pointer, self._flags, path=self._path)
         finally:
             self.discard()
+        remove_registrations(self._config, self._absolute_path, self._sequence_number)
 
     def _link_temporary_name(self) -> None:
         """Makes `handle` valid without a commit. Requires close_file."""
@@ -63,6 +85,8 @@ class Publication:
 
     def discard(self) -> None:
         """Removes the file unless it was committed. During an outage the file can remain."""
+        if self._loss is not None:
+            self._loss.remove()
         pointer, self._pointer = self._pointer, None
         if pointer is not None:
             with contextlib.suppress(OSError):
@@ -70,15 +94,26 @@ class Publication:
             with contextlib.suppress(OSError):
                 pointer.close(self._path)
 
+    def _abort(self, error: BaseException, is_reported: bool) -> None:
+        """Discards the file. That is a loss unless `error` reports it."""
+        self.discard()
+        if not is_reported and self._process_id == os.getpid():
+            self._loss = OutputRegistration(self._config, self._absolute_path, self._absolute_path)
+            self._loss.report_discard(error)
+
     def __enter__(self) -> IO[Any]:
         return self.file
 
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
                  traceback: TracebackType | None) -> None:
-        if error_type is not None:
+        if self._pointer is None:
+            return
+        if error is not None and may_end_successful_writer(error):
+            self._abort(error, is_reported=False)
+        elif error_type is not None:
             self.discard()
-        elif self._pointer is not None:
-            if is_called_by_exit_stack_close() and (error := find_new_error(self._opening_errors)):
-                self.discard()
-                raise_discard_error(error)
+        elif is_called_by_exit_stack_close() and (error := find_new_error(self._opening_errors)):
+            self._abort(error, is_reported=is_failure(error))
+            raise_discard_error(error)
+        else:
             self.commit()

@@ -12,6 +12,7 @@ import os
 import posixpath
 import sys
 import threading
+import warnings
 from types import FrameType
 from typing import Any, NoReturn
 
@@ -26,6 +27,15 @@ _sequence_numbers = itertools.count()
 _exit_immediately = os._exit
 
 
+def show_warning(message: str) -> None:
+    """Unlike warnings.warn, it is not subject to the warning filters."""
+    warnings.showwarning(RuntimeWarning(message), RuntimeWarning, __file__, 0, line="")
+
+
+def allocate_sequence_number() -> int:
+    return next(_sequence_numbers)
+
+
 class OutputRegistration:
     """While it exists, the process exits with UNFINISHED_OUTPUT_STATUS instead of 0."""
 
@@ -34,7 +44,7 @@ class OutputRegistration:
         self.config, self.path = config, posixpath.normpath(path)
         self.final_path = posixpath.normpath(final_path)
         self.is_lost = False
-        self._sequence_number = next(_sequence_numbers)
+        self._sequence_number = allocate_sequence_number()
         self._worker_frame = find_pool_worker_frame()
         self._task_instruction = self._worker_frame and self._worker_frame.f_lasti
         if multiprocessing.parent_process() is not None:
@@ -48,11 +58,14 @@ class OutputRegistration:
             call_function("add_unfinished_outputs", -1, path=self.path)
 
     def remove_with_predecessors(self) -> None:
-        """The output is published, so the earlier attempts to write its path are obsolete."""
-        for registration in list(_registrations):
-            if ((registration.config, registration.path) == (self.config, self.path)
-                    and registration._sequence_number <= self._sequence_number):
-                registration.remove()
+        remove_registrations(self.config, self.path, self._sequence_number)
+
+    def report_discard(self, error: BaseException) -> None:
+        """Records a discard that `error` does not report, since it may end a successful writer."""
+        if self in _registrations:  # A forked child has none of its parent's.
+            self.mark_lost()
+            show_warning(f"{self.path!r} was ended during {error!r} and may be partial, so it is "
+                         "not published")
 
     def mark_lost(self) -> None:
         """Also fails the running task of a pool, which ignores the exit status of its workers."""
@@ -111,6 +124,14 @@ def _list_lost_outputs(config: str, path: str) -> list[OutputRegistration]:
     return [registration for registration in list(_registrations)
             if registration.is_lost and registration.config == config
             and f"{registration.path}/".startswith(prefix)]
+
+
+def remove_registrations(config: str, path: str, last_sequence_number: int) -> None:
+    """An output is published at `path`, so the earlier attempts to write it are obsolete."""
+    for registration in list(_registrations):
+        if ((registration.config, registration.path) == (config, posixpath.normpath(path))
+                and registration._sequence_number <= last_sequence_number):
+            registration.remove()
 
 
 def check_no_lost_output(config: str, path: str) -> None:
