@@ -19,7 +19,8 @@ An independent tester (a model) got past the first rule twice. A dangling link t
 A dangling link now leaves the record alone, and the file system of the config never counts as the disk.
 Another tester showed that this first kept the old record after a move to an empty disk, and refused a config that had moved onto its disk. Both are fixed.
 
-Data disks need none: each has an id, so an empty mount point is not taken for it.
+Each data disk has an id, so an empty mount point is not taken for it. [An earlier copy of it](copied-data-disks-lose-coded-files.md) is, and needs the third rule.
+[A link on another disk](link-on-unmounted-disk-deletes-mount-record.md) also got past the first rule.
 
 **Tests.** `LateMountTest`, `StripeFaultTest.RecoveringServersGetNoFragments`, `LostStripesAreCompleteOnceTheReplacedDataDirectoriesReturn` and `ReplacedDataDirectoriesGetStripesOnceTheUnreadableFilesAreDeleted`.
 

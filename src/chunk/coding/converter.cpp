@@ -4,6 +4,7 @@
 #include <chrono>
 #include <iterator>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/probe.h"
@@ -119,15 +120,19 @@ Task<void> Converter::convert_periodically() {
 }
 
 // A replacement may be an empty mount point or a backup. If the operator brings the originals back
-// to recover the lost stripes, the fragments on all those replacements vanish at once.
+// to recover the lost stripes, the fragments on all those replacements vanish at once. Any data
+// disk may be a replacement, because an earlier copy has the same id. A stripe has at most one
+// fragment per server.
 FragmentPlacement Converter::make_placement(const proto::StripeRecord& stripe,
                                             WriteKind kind) const {
   std::vector<OnlineDisk> disks;
-  std::uint32_t replacement_count = 0;
+  std::set<ServerId> replacement_servers;
   for (OnlineDisk& disk : shard_.cluster_disks.list_online_disks()) {
-    if (disk.is_writable && disk.is_replacement && data_loss_disks_.contains(disk.address) &&
-        ++replacement_count > stripe.code().parity_count()) {
-      continue;
+    const bool may_be_replacement = disk.is_replacement || disk.address.disk != kBuiltinDisk;
+    if (disk.is_writable && may_be_replacement && data_loss_disks_.contains(disk.address)) {
+      if (replacement_servers.size() < stripe.code().parity_count())
+        replacement_servers.insert(disk.address.server);
+      if (!replacement_servers.contains(disk.address.server)) continue;
     }
     if (kind == WriteKind::kConversion) {
       disk.free_bytes -=

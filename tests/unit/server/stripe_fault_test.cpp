@@ -1,8 +1,9 @@
-// Erasure coding under faults, on whole simulated servers without data disks.
+// Erasure coding under faults, on whole simulated servers, by default without data disks.
 #include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
@@ -29,6 +30,25 @@ class StripeFaultTest : public testing::Test {
                      const ServerOptions& options = {}) {
     cluster_ = std::make_unique<SimulatedCluster>(1, options, server_count, layout);
     client_ = cluster_->create_client();
+  }
+  // The disks are not attached again after a restart.
+  void attach_data_disks(std::uint32_t disks_per_server = 1) {
+    for (std::uint32_t index = 0; index < disks_per_server; ++index) {
+      const std::string name = fmt::format("data-disk-{}", index);
+      chunk_directory_names_.push_back(name);
+      for (const std::uint32_t server : cluster_->list_running_servers()) {
+        simulation::Process& process = cluster_->get_process(server);
+        ASSERT_TRUE(cluster_->get_server(server).get_disks().attach_disk(
+            {.id = (server * disks_per_server) + index,
+             .path = name,
+             .directory = cluster_->get_disk(server).open_subdirectory(name),
+             .executors = {.writers = {&process.create_executor()},
+                           .readers = {&process.create_executor()},
+                           .background = &process.create_executor()},
+             .is_empty = true}));
+      }
+    }
+    run_for(10s);
   }
   void change_membership(const proto::MembershipRequest& change) {
     proto::Request request;
@@ -72,14 +92,16 @@ class StripeFaultTest : public testing::Test {
 
   template <typename Function>
   void visit_fragment_directories(std::uint32_t server, Function visit) {
-    const auto chunks = cluster_->get_disk(server).open_subdirectory(kChunkDirectoryName);
-    for (const proto::ClusterMap map = cluster_->get_map();
-         const auto& group : map.chunk_groups()) {
-      const std::string name = fmt::format("{}.fragments", group.group());
-      if (!chunks->has_subdirectory(name)) continue;
-      const auto directory = chunks->open_subdirectory(name);
-      visit(*directory);
-      directory->sync_directory();
+    for (const std::string& chunk_directory_name : chunk_directory_names_) {
+      const auto chunks = cluster_->get_disk(server).open_subdirectory(chunk_directory_name);
+      for (const proto::ClusterMap map = cluster_->get_map();
+           const auto& group : map.chunk_groups()) {
+        const std::string name = fmt::format("{}.fragments", group.group());
+        if (!chunks->has_subdirectory(name)) continue;
+        const auto directory = chunks->open_subdirectory(name);
+        visit(*directory);
+        directory->sync_directory();
+      }
     }
   }
   // Returns their number.
@@ -110,6 +132,9 @@ class StripeFaultTest : public testing::Test {
       run_for(10s);
       ASSERT_FALSE(cluster_->get_server(server).get_shard_status(0).is_recovering());
     }
+    hide_fragments_of_three_servers();
+  }
+  void hide_fragments_of_three_servers() {
     for (const std::uint32_t server : {1, 2, 3}) swap_fragment_files(server);
     start_scrub();
     run_for(30s);
@@ -171,6 +196,7 @@ class StripeFaultTest : public testing::Test {
   std::unique_ptr<SimulatedCluster> cluster_;
   std::unique_ptr<Client> client_;
   std::map<std::string, TestFile> files_;
+  std::vector<std::string> chunk_directory_names_{kChunkDirectoryName};
 };
 
 TEST_F(StripeFaultTest, StalledConversionLogsNoFragmentThatHasVanishedSince) {
@@ -307,7 +333,82 @@ TEST_F(StripeFaultTest, ReplacedDataDirectoriesGetStripesOnceTheUnreadableFilesA
   expect_readable_files();
 }
 
+// An earlier copy of a data disk has its id, so it differs only by the absent fragments.
+TEST_F(StripeFaultTest, LostStripesAreCompleteOnceTheOriginalDataDisksReturn) {
+  start_cluster(4);
+  attach_data_disks();
+  write_files(64);
+  enable_coding();
+  ASSERT_NO_FATAL_FAILURE(hide_fragments_of_three_servers());
+  write_files(64);
+  for (const std::uint32_t server : {1, 2, 3}) swap_fragment_files(server);
+  start_scrub();
+  run_for(2min);
+  expect_readable_files();
+  EXPECT_EQ(count_absent_fragments(), 0);
+}
+
+TEST_F(StripeFaultTest, DataDisksGetStripesOnceTheUnreadableFilesAreDeleted) {
+  start_cluster(4);
+  attach_data_disks();
+  write_files(64);
+  enable_coding();
+  ASSERT_NO_FATAL_FAILURE(hide_fragments_of_three_servers());
+  std::erase_if(files_, [&](const auto& file) {
+    return !is_readable(file.first) && run_task(client_->unlink({}, kRootId, file.first));
+  });
+  ASSERT_FALSE(files_.empty());
+  run_for(4min);
+  EXPECT_EQ(count_absent_fragments(), 0);
+  expect_readable_files();
+}
+
+TEST_F(StripeFaultTest, ConversionUsesEveryDiskOfTwoServersThatHaveLostFragments) {
+  start_cluster(5);
+  attach_data_disks(/*disks_per_server=*/2);
+  enable_coding();
+  // Each round adds a stripe to a group, so that every disk gets fragments.
+  for (int round = 0; round < 8; ++round) write_files(8);
+  ASSERT_NO_FATAL_FAILURE(hide_fragments_of_three_servers());
+  const std::uint64_t initial_bytes = sum_counters("stripe_bytes_converted");
+  write_files(32, 64 * kKibibyte);
+  run_for(30s);
+  EXPECT_EQ(sum_counters("stripe_bytes_converted") - initial_bytes, 2 * kMebibyte);
+}
+
 using KnownIssueStripeTest = StripeFaultTest;
+
+// No stripe exists while the earlier copies are in use, so no fragment is absent from them.
+TEST_F(KnownIssueStripeTest, ConversionUsesEarlierCopiesOfThreeDataDisks) {
+  start_cluster(4);
+  attach_data_disks();
+  write_files(16);
+  enable_coding();
+  ASSERT_NO_FATAL_FAILURE(expect_complete_stripes());
+  for (const std::uint32_t server : {1, 2, 3}) swap_fragment_files(server);
+  EXPECT_FALSE(std::ranges::all_of(files_, [&](const auto& file) {
+    return is_readable(file.first);
+  })) << "the known issue is fixed: replace this test";
+}
+
+// The absent data fragments hold only deleted chunks, as after the operator has accepted a loss.
+TEST_F(KnownIssueStripeTest, StripesWithoutALostChunkMoveToEarlierCopiesOfThreeDataDisks) {
+  start_cluster(4);
+  attach_data_disks();
+  write_files(64);
+  enable_coding();
+  ASSERT_NO_FATAL_FAILURE(hide_fragments_of_three_servers());
+  std::erase_if(files_, [&](const auto& file) {
+    return !is_readable(file.first) && run_task(client_->unlink({}, kRootId, file.first));
+  });
+  run_for(4min);
+  ASSERT_FALSE(files_.empty());
+  ASSERT_EQ(count_absent_fragments(), 0);
+  for (const std::uint32_t server : {1, 2, 3}) swap_fragment_files(server);
+  EXPECT_FALSE(std::ranges::all_of(files_, [&](const auto& file) {
+    return is_readable(file.first);
+  })) << "the known issue is fixed: replace this test";
+}
 
 // No stripe exists when the directories are replaced, so none shows that they may be swapped back.
 TEST_F(KnownIssueStripeTest, ConversionUsesThreeReplacedDataDirectories) {
