@@ -14,6 +14,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/disk/posix_disk.h"
+#include "server/data_directory.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::server {
@@ -45,6 +46,13 @@ bool has_dangling_link(fs::path path) {
     if (fs::is_symlink(path, error)) return true;
   }
   return false;
+}
+
+// True if `directory` has no identity, and a symbolic link in its path may have vanished with an
+// unmounted disk. The mount point of that disk would be the parent of `directory` or above it.
+bool may_lack_link(const fs::path& directory) {
+  return !find_device(directory / kIdentityFileName) && !has_dangling_link(directory) &&
+         !is_at_or_below(find_mount_point(directory), directory.parent_path());
 }
 
 // An empty `mount_point` removes the record.
@@ -88,6 +96,14 @@ void check_and_record_mount_point(const ServerConfig& config) {
     throw SetupError(fmt::format(
         "{}: the data directory was on a disk at {}, which is not mounted; mount it or its "
         "replacement, or delete {} to start without it",
+        config.data_directory.string(), line, record_path.string()));
+  }
+
+  if (!line.empty() && !is_at_or_below(directory, recorded_mount_point) &&
+      may_lack_link(directory)) {
+    throw SetupError(fmt::format(
+        "{}: the data directory was on a disk at {}, but its path now leads to a missing or empty "
+        "directory elsewhere; mount every disk in that path, or delete {} to start there",
         config.data_directory.string(), line, record_path.string()));
   }
 

@@ -229,6 +229,36 @@ TEST(LateMountTest, ConfigOnAnotherDiskBelowTheMountPointDoesNotCountAsTheDisk) 
   EXPECT_THAT(run_command(make_server_command(cluster, 2), 30s), has_failure(1, "server.mount"));
 }
 
+TEST(LateMountTest, MountRecordOutlastsALinkOnAnotherUnmountedDisk) {
+  if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
+  const TemporaryDirectory scratch;
+  const LoopDisk parent_disk(scratch.get_path() / "parent", 1024);
+  const RestorableCluster cluster(3, {"--partitions", "1"});
+  cluster.stop();
+  const std::filesystem::path server_path = cluster.get_server_directory(2);
+  const std::string config = read_text_file(server_path / "server.toml");
+  // The disk at `mount_point` had a link `data` to /unmounted-disk/data.
+  for (const std::filesystem::path& mount_point :
+       {scratch.get_path() / "old", parent_disk.get_path() / "old"}) {
+    std::filesystem::create_directory(mount_point);
+    write_text_file(server_path / "server.mount", "/unmounted-disk\n");
+    write_text_file(server_path / "server.toml",
+                    std::regex_replace(config, std::regex("data_directory = .*"),
+                                       "data_directory = '" + mount_point.string() + "/data'"));
+    EXPECT_THAT(run_command(make_server_command(cluster, 2), 30s), has_failure(1, "server.mount"));
+    EXPECT_TRUE(std::filesystem::is_empty(mount_point));
+    ASSERT_EQ(read_text_file(server_path / "server.mount"), "/unmounted-disk\n");
+  }
+
+  // A directory that has moved with its files needs no deletion of the record.
+  ASSERT_THAT(run_command({"mv", cluster.get_data_path(2), parent_disk.get_path() / "old"}),
+              has_exit_status(0));
+  const Process server(make_server_command(cluster, 2));
+  EXPECT_TRUE(wait_until([&] {
+    return read_text_file(server_path / "server.mount") == parent_disk.get_path().string() + '\n';
+  }));
+}
+
 TEST(LateMountTest, MountRecordOutlastsADanglingLinkAndCoversABindMount) {
   if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
   const TemporaryDirectory scratch;
