@@ -149,13 +149,6 @@ void update_backup(const ServerConfig& config, const proto::ClusterMap& cluster_
   }
 }
 
-bool has_chunk_files(const std::filesystem::path& disk) {
-  const std::filesystem::path chunk_directory = disk / kChunkDirectoryName;
-  return std::filesystem::exists(chunk_directory) &&
-         std::any_of(std::filesystem::recursive_directory_iterator(chunk_directory), {},
-                     [](const auto& entry) { return entry.is_regular_file(); });
-}
-
 // The event loops and executors of a server, and its listening socket.
 class Threads {
  public:

@@ -21,6 +21,7 @@
 #include "protocol/cluster_map.h"
 #include "runtime/disk/posix_disk.h"
 #include "server/disk_state_file.h"
+#include "server/disks/disk_directory.h"
 #include "server/message_file.h"
 #include "server/recovery/quarantine.h"
 #include "server/server.h"
@@ -84,6 +85,53 @@ std::optional<pid_t> get_lock_owner(const runtime::FileDescriptor& file) {
   return lock.l_pid;
 }
 
+void validate_identity(const fs::path& path, const proto::DataDirectoryIdentity& identity,
+                       FileSystemId file_system, ServerId server) {
+  if (identity.format_version() != kDataDirectoryFormatVersion) {
+    throw_error(path, fmt::format("the data directory has format version {}, but this release "
+                                  "supports only version {}",
+                                  identity.format_version(), kDataDirectoryFormatVersion));
+  }
+  if (FileSystemId{identity.file_system_id()} != file_system) {
+    throw_error(path, fmt::format("the data directory belongs to another cluster: its file system "
+                                  "id is {}, but the config has file_system_id {}",
+                                  format_config_id(identity.file_system_id()),
+                                  format_config_id(to_underlying(file_system))));
+  }
+  if (ServerId{identity.server()} != server) {
+    throw_error(path, fmt::format("the data directory belongs to server {}, but the config has "
+                                  "server_id {}",
+                                  identity.server(), to_underlying(server)));
+  }
+}
+
+// Both layouts have a chunk directory, in which a server deletes the files that it does not need.
+void validate_layout(const fs::path& path, runtime::Disk& disk) {
+  for (const std::string& name : disk.list_files()) {
+    if (name != kDiskIdentityFileName && !name.starts_with(kOwnerFilePrefix)) continue;
+    throw_error(path, fmt::format("the directory is a data disk, because it has the file {}; "
+                                  "correct data_directory, or mount the right disk",
+                                  name));
+  }
+}
+
+// For a directory without an intact identity file. A stamp contains a copy of the identity.
+void validate_owner(const fs::path& path, runtime::Disk& disk, FileSystemId file_system,
+                    ServerId server) {
+  bool has_intact_stamp = false;
+  for (const char* name : kStampFileNames) {
+    proto::DataDirectoryIdentity identity;
+    if (!try_read_message_file(disk, name, identity)) continue;
+    validate_identity(path / name, identity, file_system, server);
+    has_intact_stamp = true;
+  }
+  if (has_intact_stamp || !has_chunk_files(path)) return;
+  throw_error(path, fmt::format("the directory has chunk files but no intact identity or stamp, so "
+                                "they may belong to another server or cluster; mount the disk of "
+                                "server {}, or move {}/ out of the directory",
+                                to_underlying(server), kChunkDirectoryName));
+}
+
 // A copy leaves its files in the page cache, and changes that the server acknowledges depend on
 // them.
 void sync_file_systems(std::initializer_list<fs::path> paths) {
@@ -110,6 +158,13 @@ void format_data_directory(const fs::path& path, ServerId server,
   write_message_file(
       *disk, kIdentityFileName,
       make_identity(FileSystemId{cluster_map.parameters().file_system_id()}, server));
+}
+
+bool has_chunk_files(const fs::path& disk) {
+  const fs::path chunk_directory = disk / kChunkDirectoryName;
+  return fs::exists(chunk_directory) &&
+         std::any_of(fs::recursive_directory_iterator(chunk_directory), {},
+                     [](const auto& entry) { return entry.is_regular_file(); });
 }
 
 std::optional<pid_t> find_data_directory_owner(const fs::path& path) {
@@ -163,12 +218,14 @@ DataDirectory::DataDirectory(fs::path path, const fs::path& backup_path, FileSys
                                    backup_path.string()));
   }
   disk_ = runtime::open_posix_disk(path_);
+  validate_layout(path_, *disk_);
   if (try_read_message_file(*disk_, kIdentityFileName, identity_)) {
-    validate_identity(file_system, server);
+    validate_identity(path_ / kIdentityFileName, identity_, file_system, server);
     if (backup_.has_started() && !identity_.has_storage()) {
       evidence_ = "the data directory is from before the server's first start";
     }
   } else {
+    validate_owner(path_, *disk_, file_system, server);
     identity_ = make_identity(file_system, server);
     evidence_ = "the data directory is missing or empty, or its identity file is corrupt";
   }
@@ -264,26 +321,6 @@ std::string DataDirectory::find_restore_evidence() const {
                        cluster_map_.version(), backup_.cluster_map().version());
   }
   return {};
-}
-
-void DataDirectory::validate_identity(FileSystemId file_system, ServerId server) const {
-  const fs::path path = path_ / kIdentityFileName;
-  if (identity_.format_version() != kDataDirectoryFormatVersion) {
-    throw_error(path, fmt::format("the data directory has format version {}, but this release "
-                                  "supports only version {}",
-                                  identity_.format_version(), kDataDirectoryFormatVersion));
-  }
-  if (FileSystemId{identity_.file_system_id()} != file_system) {
-    throw_error(path, fmt::format("the data directory belongs to another cluster: its file system "
-                                  "id is {}, but the config has file_system_id {}",
-                                  format_config_id(identity_.file_system_id()),
-                                  format_config_id(to_underlying(file_system))));
-  }
-  if (ServerId{identity_.server()} != server) {
-    throw_error(path, fmt::format("the data directory belongs to server {}, but the config has "
-                                  "server_id {}",
-                                  identity_.server(), to_underlying(server)));
-  }
 }
 
 void DataDirectory::acquire_lock() {

@@ -27,6 +27,9 @@ inline constexpr const char* kStoreDirectoryName = "store";
 void format_data_directory(const std::filesystem::path& path, ServerId server,
                            const proto::ClusterMap& cluster_map);
 
+// `disk` is a data directory or a data disk. Fragments count as chunk files.
+[[nodiscard]] bool has_chunk_files(const std::filesystem::path& disk);
+
 // Returns the process that has `path` open as a DataDirectory. Must not be called by that process.
 [[nodiscard]] std::optional<pid_t> find_data_directory_owner(const std::filesystem::path& path);
 
@@ -49,8 +52,9 @@ class DataDirectory {
   // Prepares `path` for a start, even if it is missing, empty or corrupt: a log and a store that
   // cannot be used are quarantined, and a lost map is replaced by the one in `backup_path`.
   //
-  // Throws SetupError if `path` belongs to another file system or server, has a newer format or is
-  // in use, and if data is lost that no other server can supply.
+  // Throws SetupError if `path` belongs to another file system or server, is a data disk, has
+  // chunks of an unknown owner, has a newer format or is in use, and if data is lost that no other
+  // server can supply.
   DataDirectory(std::filesystem::path path, const std::filesystem::path& backup_path,
                 FileSystemId file_system, ServerId server);
 
@@ -74,7 +78,6 @@ class DataDirectory {
   void refresh_witness() { witness_.refresh_witness(*disk_); }
 
  private:
-  void validate_identity(FileSystemId file_system, ServerId server) const;
   void acquire_lock();
   void load_cluster_map(const std::filesystem::path& backup_path);
   [[nodiscard]] std::vector<std::string> list_log_files() const;

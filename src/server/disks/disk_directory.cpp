@@ -62,7 +62,8 @@ void run_operation(std::uint64_t /*byte_count*/, DiskOperation operation) { oper
 
 // The name holds all the information, so no corruption of a file's content affects it.
 std::string get_owner_file_name(const ServerConfig& config) {
-  return fmt::format("owner-{}-{}", format_config_id(to_underlying(config.file_system)),
+  return fmt::format("{}{}-{}", kOwnerFilePrefix,
+                     format_config_id(to_underlying(config.file_system)),
                      to_underlying(config.server));
 }
 

@@ -13,6 +13,7 @@
 namespace tetherfs::server {
 
 inline constexpr const char* kDiskIdentityFileName = "disk-identity";
+inline constexpr const char* kOwnerFilePrefix = "owner-";
 
 class CorruptDiskIdentityError : public SetupError {
  public:

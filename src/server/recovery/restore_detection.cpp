@@ -127,7 +127,7 @@ void install_next_witness(runtime::Disk& disk, const runtime::FileDescriptor& de
 
 // The stamp's names alternate, so that a crash here leaves the recorded stamp.
 void create_stamp(runtime::Disk& disk, proto::DataDirectoryIdentity& identity) {
-  identity.set_stamp_name(identity.stamp_name() == "stamp-1" ? "stamp-2" : "stamp-1");
+  identity.set_stamp_name(kStampFileNames[identity.stamp_name() == kStampFileNames[0] ? 1 : 0]);
   write_message_file(disk, identity.stamp_name(), identity);
   *identity.mutable_stamp() = sync_and_identify(disk.get_path(identity.stamp_name()));
   identity.clear_witness();

@@ -13,6 +13,7 @@
 // - Replace it, or overwrite it with an earlier witness. Its header then names another inode.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
@@ -25,6 +26,8 @@
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::server {
+
+inline constexpr std::array kStampFileNames{"stamp-1", "stamp-2"};
 
 // Creates a new stamp and describes it in `identity`. The caller stores `identity` and then removes
 // the previous stamp.

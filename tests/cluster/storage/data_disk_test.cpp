@@ -261,6 +261,27 @@ TEST_F(DataDiskTest, AdditionRefusesAForeignDiskWithACorruptIdentity) {
   EXPECT_EQ(read_text_file(own_path / "disk-identity"), "corrupt identity");
 }
 
+TEST_F(DataDiskTest, DataDiskAndDataDirectoryAreNotInterchangeable) {
+  cluster_.emplace();
+  const fs::path disk_path = directory_.get_path() / "disk";
+  fs::create_directory(disk_path);
+  ASSERT_THAT(run_disk_add(*cluster_, 2, {"--allow-shared-file-system", disk_path}),
+              has_exit_status(0));
+  ASSERT_TRUE(write_files(5));
+  cluster_->stop();
+  EXPECT_THAT(
+      run_disk_add(*cluster_, 1,
+                   {"--allow-shared-file-system", cluster_->get_server_directory(3) / "data"}),
+      has_failure(1, "not empty"));
+
+  const fs::path data_path = cluster_->get_server_directory(1) / "data";
+  fs::remove_all(data_path);
+  fs::create_directory_symlink(disk_path, data_path);
+  EXPECT_THAT(run_command(make_server_command(*cluster_, 1), std::chrono::seconds(30)),
+              has_failure(1, "the directory is a data disk"));
+  EXPECT_FALSE(fs::exists(disk_path / "identity"));
+}
+
 TEST_F(DataDiskTest, WritesKeepThreeCopiesUntilOneServerIsFull) {
   cluster_.emplace(3, Arguments{"--orphan-grace-seconds=1"});
   const LoopDisk& small_disk = add_disk(1, 64);

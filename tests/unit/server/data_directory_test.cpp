@@ -75,6 +75,11 @@ class DataDirectoryTest : public testing::Test {
     ASSERT_EQ(std::system(("cd " + scratch_.get_path().string() + " && " + command).c_str()), 0);
   }
 
+  void write_chunk_file() const {
+    fs::create_directories(path_ / "chunks" / "7");
+    std::ofstream(path_ / "chunks" / "7" / "1-1") << "chunk";
+  }
+
   void expect_refusal(const std::string& message) const {
     EXPECT_THAT([this] { (void)open_directory(); },
                 testing::ThrowsMessage<SetupError>(testing::StartsWith(path_.string() + message)));
@@ -226,6 +231,55 @@ TEST_F(DataDirectoryTest, CorruptIdentityIsEvidenceAndKeepsTheLog) {
   std::fstream(path_ / "identity").seekp(-1, std::ios::end).put('\1');
   EXPECT_THAT(open_directory().get_old_disk_evidence(), HasSubstr("identity file is corrupt"));
   EXPECT_TRUE(fs::exists(path_ / kLogName));
+}
+
+TEST_F(DataDirectoryTest, DataDiskIsRefusedAndLeftUnchanged) {
+  write_server_backup(backup_path_, make_map(kFileSystem), /*has_started=*/true);
+  for (const std::string name : {"disk-identity", "owner-0000000000000abc-3"}) {
+    fs::remove_all(path_);
+    fs::create_directory(path_);
+    std::ofstream(path_ / name).close();
+    expect_refusal(": the directory is a data disk, because it has the file " + name);
+    fs::remove(path_ / name);
+    EXPECT_TRUE(fs::is_empty(path_));
+  }
+}
+
+// An earlier release may have started on the disk, whose owner still uses it.
+TEST_F(DataDirectoryTest, DataDiskIsRefusedEvenWithAnIdentity) {
+  start_server();
+  std::ofstream(path_ / "disk-identity").close();
+  expect_refusal(": the directory is a data disk");
+}
+
+TEST_F(DataDirectoryTest, StampIdentifiesTheOwnerIfTheIdentityIsCorrupt) {
+  for (const char* stamp_name : {"stamp-1", "stamp-2"}) {
+    start_server();
+    write_chunk_file();
+    fs::copy_file(path_ / "identity", scratch_.get_path() / "identity");
+    std::ofstream(path_ / "identity") << "corrupt identity";
+    EXPECT_THAT([this] { DataDirectory(path_, backup_path_, kFileSystem, ServerId{3}); },
+                testing::ThrowsMessage<SetupError>(HasSubstr(
+                    stamp_name + std::string(": the data directory belongs to server 2"))));
+    EXPECT_THAT([this] { DataDirectory(path_, backup_path_, FileSystemId{1}, kServer); },
+                testing::ThrowsMessage<SetupError>(HasSubstr("belongs to another cluster")));
+    EXPECT_THAT(open_directory().get_old_disk_evidence(), HasSubstr("identity file is corrupt"));
+    fs::rename(scratch_.get_path() / "identity", path_ / "identity");
+  }
+}
+
+TEST_F(DataDirectoryTest, ChunksOfAnUnknownOwnerAreRefusedUntilTheyAreMovedAway) {
+  start_server();
+  write_chunk_file();
+  run_shell("echo corrupt | tee data/identity > data/stamp-1");
+  expect_refusal(": the directory has chunk files but no intact identity or stamp");
+  run_shell("rm data/identity data/stamp-1");
+  expect_refusal(": the directory has chunk files but no intact identity or stamp");
+
+  run_shell("mv data/chunks saved-chunks && mkdir -p data/chunks/7");
+  EXPECT_THAT(start_server(), HasSubstr("missing or empty"));
+  run_shell("cp -a saved-chunks/. data/chunks");
+  EXPECT_EQ(start_server(), "");
 }
 
 TEST_F(DataDirectoryTest, LostDirectoryStartsOnlyWithABackup) {
