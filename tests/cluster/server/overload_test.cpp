@@ -92,6 +92,7 @@ class OverloadTest : public testing::Test {
 
   void run_overload(GreedyClient::Options options) const {
     cluster_.wait_until_replicated();
+    wait_for_preferred_leaders(cluster_);
     const std::uint64_t election_count = count_elections();
     const ObjectId directory = create_top_directory(*client_, "modest", 0);
     ConcurrentLoad load(cluster_);

@@ -1,5 +1,7 @@
 #include "cluster/support/cluster_access.h"
 
+#include <algorithm>
+
 #include "base/config_file.h"
 #include "client/config.h"
 
@@ -31,6 +33,16 @@ int find_leader(const TestCluster& cluster, int partition) {
   });
   if (!has_leader) throw std::runtime_error(fmt::format("partition {} has no leader", partition));
   return leader;
+}
+
+void wait_for_preferred_leaders(const TestCluster& cluster) {
+  const bool has_preferred_leaders = wait_until([&] {
+    const nlohmann::json groups = get_status(cluster)["groups"];
+    return !groups.empty() && std::ranges::all_of(groups, [](const nlohmann::json& group) {
+      return group["leader"] == group["servers"][0];
+    });
+  });
+  if (!has_preferred_leaders) throw std::runtime_error("a group lacks its preferred leader");
 }
 
 std::shared_ptr<runtime::TlsContext> load_client_key(const TestCluster& cluster) {

@@ -50,6 +50,9 @@ ObjectId create_top_directory(BlockingClient& client, const std::string& name,
 [[nodiscard]] nlohmann::json get_status(const TestCluster& cluster);
 // Waits until `partition` has a leader, and returns it.
 [[nodiscard]] int find_leader(const TestCluster& cluster, int partition);
+// Waits until each group is led by its preferred leader. Another replica can win the first
+// election, and hands the group over 3 s later.
+void wait_for_preferred_leaders(const TestCluster& cluster);
 
 [[nodiscard]] std::shared_ptr<runtime::TlsContext> load_client_key(const TestCluster& cluster);
 [[nodiscard]] std::shared_ptr<runtime::TlsContext> load_key(const TestCluster& cluster,
