@@ -119,6 +119,15 @@ proto::ClusterMap change_membership(const client::ClientConfig& config,
   }
 }
 
+void wait_for_map_version(const client::ClientConfig& config, std::uint64_t version,
+                          double timeout_seconds) {
+  wait_for_cluster(config, timeout_seconds, [version](const ClusterHealth& health) {
+    return health.map->version() >= version
+               ? ""
+               : fmt::format("waiting until a server has stored version {} of the map", version);
+  });
+}
+
 std::string describe_map_distribution(const ClusterHealth& health, std::uint64_t version) {
   const bool is_distributed = health.map->version() >= version &&
                               std::ranges::all_of(health.servers, [&](const ServerHealth& server) {

@@ -52,6 +52,11 @@ proto::ClusterMap change_membership(const client::ClientConfig& config,
                                     const proto::MembershipRequest& request,
                                     const std::string& action, double timeout_seconds);
 
+// Returns once `status` would use at least `version` of the map. A server reports a committed map
+// only after it has stored it.
+void wait_for_map_version(const client::ClientConfig& config, std::uint64_t version,
+                          double timeout_seconds);
+
 // Returns "" if every server that answered follows at least `version`, else a progress message.
 [[nodiscard]] std::string describe_map_distribution(const ClusterHealth& health,
                                                     std::uint64_t version);

@@ -27,7 +27,9 @@ int add_server(AddServerArguments& arguments) {
       join_cluster(config, parse_server(arguments.address), arguments.directory,
                    arguments.shard_count, membership.timeout_seconds);
   membership.server = to_underlying(files.server);
-  print_outcome(membership, fetch_cluster_map(config, membership.timeout_seconds),
+  const proto::ClusterMap map = fetch_cluster_map(config, membership.timeout_seconds);
+  wait_for_map_version(config, map.version(), membership.timeout_seconds);
+  print_outcome(membership, map,
                 fmt::format("Added server {}. On its machine, run: tetherfs server --config {}",
                             membership.server, files.get_config_path().string()));
   return kExitSuccess;

@@ -30,19 +30,27 @@ struct ConfigureArguments {
   std::optional<std::uint32_t> trash_purge_percent;
 };
 
+constexpr double kMapTimeoutSeconds = 60;
+
+proto::ClusterMap apply_setting(const client::ClientConfig& config,
+                                const proto::MembershipRequest& request,
+                                const std::string& action) {
+  proto::ClusterMap map = change_membership(config, request, action, kMaxTimeoutSeconds);
+  wait_for_map_version(config, map.version(), kMapTimeoutSeconds);
+  return map;
+}
+
 void set_lost_server_seconds(const client::ClientConfig& config, std::uint32_t seconds) {
   proto::MembershipRequest request;
   request.set_lost_server_seconds(seconds);
-  const proto::ClusterMap map =
-      change_membership(config, request, "configure the cluster", kMaxTimeoutSeconds);
+  const proto::ClusterMap map = apply_setting(config, request, "configure the cluster");
   fmt::print("A server is lost after {} s.\n", map.policy().lost_server_seconds());
 }
 
 void raise_replica_count(const client::ClientConfig& config, std::uint32_t replica_count) {
   proto::MembershipRequest request;
   request.set_replica_count(replica_count);
-  const proto::ClusterMap map =
-      change_membership(config, request, "change the replica count", kMaxTimeoutSeconds);
+  const proto::ClusterMap map = apply_setting(config, request, "change the replica count");
   fmt::print("Each group grows to {} replicas. `status --wait` returns when they are copied.\n",
              control::get_group_size(map));
   if (control::get_group_size(map) < replica_count) {
@@ -54,16 +62,14 @@ void raise_replica_count(const client::ClientConfig& config, std::uint32_t repli
 void set_leases(const client::ClientConfig& config, const std::string& setting) {
   proto::MembershipRequest request;
   request.set_are_leases_disabled(setting == "off");
-  const proto::ClusterMap map =
-      change_membership(config, request, "turn leases " + setting, kMaxTimeoutSeconds);
+  const proto::ClusterMap map = apply_setting(config, request, "turn leases " + setting);
   fmt::print("Leases are {}.\n", map.are_leases_disabled() ? "off" : "on");
 }
 
 void set_acls(const client::ClientConfig& config, const std::string& setting) {
   proto::MembershipRequest request;
   request.set_are_acls_enabled(setting == "on");
-  const proto::ClusterMap map =
-      change_membership(config, request, "turn ACLs " + setting, kMaxTimeoutSeconds);
+  const proto::ClusterMap map = apply_setting(config, request, "turn ACLs " + setting);
   wait_for_cluster(config, kMaxTimeoutSeconds, [&](const ClusterHealth& health) {
     return describe_map_distribution(health, map.version());
   });
@@ -92,8 +98,7 @@ void change_coding_policy(const client::ClientConfig& config, const ConfigureArg
   if (!arguments.fragment_collection.empty())
     request.mutable_coding()->set_resumes_fragment_collection(true);
   if (!request.has_coding()) return;
-  const proto::ClusterMap map =
-      change_membership(config, request, "configure erasure coding", kMaxTimeoutSeconds);
+  const proto::ClusterMap map = apply_setting(config, request, "configure erasure coding");
   fmt::print("{}\n", describe_coding_policy(map));
   if (request.coding().resumes_fragment_collection())
     fmt::print("Unlisted fragments are being deleted.\n");

@@ -1,10 +1,14 @@
 // New clusters cannot have two replicas, and existing ones grow to three while they serve.
+#include <cstdint>
 #include <filesystem>
+#include <vector>
 
 #include <gmock/gmock.h>
 
+#include "cli/loopback_ports.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"
+#include "cluster/support/build_paths.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
 #include "protocol/cluster_map.h"
@@ -52,6 +56,27 @@ TEST(ReplicaCountTest, CountOnlyRisesAndAShortageOfFailureDomainsIsReported) {
               has_failure(0, "5 replicas need 5 failure domains"));
   EXPECT_THAT(run_admin_command(cluster, {"configure", "--replicas=3"}),
               has_failure(1, "it can only rise"));
+}
+
+TEST(ReplicaCountTest, StatusHasTheMapOfACommandThatHasReturned) {
+  const RestorableCluster cluster(1, {"--partitions=1"});
+  cluster.kill_server(1);
+  Arguments command = make_server_command(cluster, 1);
+  command.insert(command.begin(), {"env", make_preload_variable("slow_map_store")});
+  const Process server(command);
+  const cli::PortReservation port(1);
+  for (const Arguments& change :
+       std::vector<Arguments>{{"configure", "--replicas=5"},
+                              {"configure", "--encode-after-seconds=7"},
+                              {"configure", "--lost-server-seconds=600"},
+                              {"configure", "--leases=off"},
+                              {"add-server", "--address=" + port.get_addresses()[0],
+                               cluster.get_scratch_directory() / "added"}}) {
+    cluster.wait_until_replicated();
+    const std::uint64_t previous_version = get_status(cluster)["map_version"];
+    cluster.expect_success(change);
+    EXPECT_GT(get_status(cluster)["map_version"], previous_version) << change[1];
+  }
 }
 
 }  // namespace
