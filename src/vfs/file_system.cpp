@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <utility>
 
 #include <absl/container/flat_hash_map.h>
@@ -24,6 +25,15 @@
 #include "vfs/writes.h"
 
 namespace tetherfs::vfs {
+namespace {
+
+bool has_writable_alias(const Services& services, const Inode& inode) {
+  return std::ranges::any_of(services.inodes.list_open_inodes(inode.file), [&](const auto& alias) {
+    return alias.get() != &inode && alias->writable_descriptor_count > 0;
+  });
+}
+
+}  // namespace
 
 struct FileSystem::Parts {
   Services services;
@@ -143,6 +153,12 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
   record_return(*inode, request.thread);
   const bool has_writers = inode->writable_descriptor_count > 0;
   auto descriptor = std::make_unique<OpenFile>(services, inode, file, request);
+  // A CREATE of an existing file has truncated it without a SETATTR.
+  if ((request.flags & O_TRUNC) != 0) co_await refresh_alias_sizes(services, inode);
+  // A write through an alias since the query of `file` has found no descriptor of this inode.
+  if (has_writable_alias(services, *inode)) {
+    if (const auto current = co_await services.query_attributes(file.id)) file.size = current->size;
+  }
   if (!is_planted(PlantedBug::kOpenKeepsOldSize))
     std::ignore = co_await synchronize_size(services, inode, file.size, request.thread);
   if (has_writers) {

@@ -117,7 +117,6 @@ struct Inode {
   bool is_awaiting_truncation = false;
   bool has_deferred_change = false;  // A watch has meanwhile acknowledged one without a resize.
   bool had_size_watch = false;       // In a predecessor.
-  bool is_changed_through_alias = false;  // Since the start of the watch, which does not report it.
 
   // attributes
   bool is_truncating = false;  // The kernel then writes no page back and accepts no GETATTR reply.

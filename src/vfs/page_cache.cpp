@@ -171,9 +171,7 @@ void reset_page_version(Inode& inode) {
 
 void reset_alias_versions(Services& services, const Inode& inode) {
   for (const InodePointer& alias : services.inodes.list_opened_inodes(inode.file)) {
-    if (alias.get() == &inode) continue;
-    reset_page_version(*alias);
-    alias->is_changed_through_alias = true;
+    if (alias.get() != &inode) reset_page_version(*alias);
   }
 }
 

@@ -18,6 +18,8 @@ constexpr std::chrono::seconds kConfirmationTimeout{5};
 constexpr std::chrono::milliseconds kCreationTimeout{400};
 // The holder of the inode's lock may wait for the refresh of another mount.
 constexpr std::chrono::milliseconds kLockTimeout{100};
+// The resize of an alias may wait for a call on it that waits for this change.
+constexpr std::chrono::seconds kAliasRefreshTimeout{1};
 
 // The reply to a CREATE sets i_size whenever its caller next runs.
 Task<bool> wait_for_creation(Services& services, InodePointer inode) {
@@ -68,10 +70,13 @@ Task<void> report_result(Task<bool> task, InodePointer inode,
 
 // The client's task may outlive `services`. A truncation on this mount blocks the resize, and may
 // wait for the mount whose change this is. It then takes the size itself, before its reply.
-Task<bool> run_in_background(Services& services, InodePointer inode, Task<bool> refresh) {
+Task<bool> run_in_background(Services& services, InodePointer inode, Task<bool> refresh,
+                             runtime::MonotonicTime deadline = runtime::kNoDeadline) {
   const auto result = std::make_shared<std::optional<bool>>();
   services.background.spawn(report_result(std::move(refresh), inode, result));
-  while (!*result && !inode->is_awaiting_truncation) co_await inode->changed.wait();
+  while (!*result && !inode->is_awaiting_truncation) {
+    if (!co_await inode->changed.wait(deadline)) break;
+  }
   // The truncation may be older than the change, even if that needs no resize yet.
   if (inode->is_awaiting_truncation) inode->has_deferred_change = true;
   co_return result->value_or(false);
@@ -103,7 +108,6 @@ Task<void> wait_for_reader_watch(Services& services, InodePointer inode) {
 void start_size_watch(Services& services, const InodePointer& inode) {
   if (inode->size_watch || !services.client.is_feature_active(protocol::Feature::kSizeWatches))
     return;
-  inode->is_changed_through_alias = false;
   inode->size_watch = services.client.watch_size(
       inode->file, [&services, weak_inode = std::weak_ptr(inode)](Attributes, bool follows_gap) {
         const InodePointer watched = weak_inode.lock();
@@ -115,9 +119,21 @@ void start_size_watch(Services& services, const InodePointer& inode) {
 
 Task<bool> confirm_size_watch(Services& services, InodePointer inode) {
   if (!inode->size_watch) co_return false;
-  const bool is_continuous =
-      co_await inode->size_watch->confirm_continuity(services.get_time() + kConfirmationTimeout);
-  co_return is_continuous && !inode->is_changed_through_alias;
+  co_return co_await inode->size_watch->confirm_continuity(services.get_time() +
+                                                           kConfirmationTimeout);
+}
+
+Task<void> refresh_alias_sizes(Services& services, InodePointer inode,
+                               std::optional<std::uint64_t> end_offset) {
+  const runtime::MonotonicTime deadline = services.get_time() + kAliasRefreshTimeout;
+  for (const InodePointer& alias : services.inodes.list_open_inodes(inode->file)) {
+    if (alias == inode || (alias->readable_descriptor_count == 0 && !alias->size_watch)) continue;
+    // A resize in progress may install a size from before the change.
+    if (end_offset && *end_offset <= alias->size.get_min() && !alias->size_mutex.is_locked())
+      continue;
+    co_await run_in_background(
+        services, alias, install_current_size(services, alias, /*follows_gap=*/false), deadline);
+  }
 }
 
 void end_watches(Services& services) {

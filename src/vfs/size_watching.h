@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "vfs/services.h"
 
@@ -24,6 +25,11 @@ void start_size_watch(Services& services, const InodePointer& inode);
 // Returns whether each change of the file's size that this inode has missed so far is concurrent
 // with the calls that have read its i_size. The caller must keep a writable descriptor open.
 Task<bool> confirm_size_watch(Services& services, InodePointer inode);
+
+// A watch does not report this mount's own changes. Await this after a change through `inode`, to
+// resize the file's other inodes. Pass `end_offset` if the change can raise the size only to that.
+Task<void> refresh_alias_sizes(Services& services, InodePointer inode,
+                               std::optional<std::uint64_t> end_offset = std::nullopt);
 
 // For an exit. No upcall may be in progress.
 void end_watches(Services& services);

@@ -11,6 +11,7 @@
 #include "vfs/page_cache.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
+#include "vfs/size_watching.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -221,6 +222,8 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   if (descriptor != nullptr && descriptor->get_file().is_revoked()) co_return Error::kWriterRevoked;
   const std::uint64_t grant_count = services.lock_grant_count;
   auto file = co_await truncation;
+  // While is_awaiting_truncation is set, the truncation of an alias does not wait for `guard`.
+  if (file && !keeps_size) co_await refresh_alias_sizes(services, inode);
   inode->is_awaiting_truncation = false;
   if (!file) co_return file;
   // A size lease has excluded later changes. Only a smaller size makes the kernel drop pages.

@@ -14,6 +14,7 @@
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 #include "vfs/saved_inodes.h"
+#include "vfs/size_watching.h"
 #include "vfs/write_storage.h"
 
 namespace tetherfs::vfs {
@@ -244,6 +245,7 @@ Task<Result<void>> serve_allocation(Services& services, Context context, OpenFil
     co_await evict_range(services, inode->file, request.offset, request.length);
   if ((request.mode & FALLOC_FL_KEEP_SIZE) == 0) {
     const std::uint64_t end_offset = request.offset + request.length;
+    co_await refresh_alias_sizes(services, inode, end_offset);
     const Guard guard = co_await lock_for_growth(services, inode, end_offset,
                                                  services.get_time() + kAllocationTimeout);
     if (end_offset > inode->size.get_recorded())

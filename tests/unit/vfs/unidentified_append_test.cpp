@@ -1,4 +1,4 @@
-// An unidentified write with RWF_APPEND races a remote extension and the truncation after it.
+// An unidentified write with RWF_APPEND races a remote extension, and the calls after that.
 #include <fcntl.h>
 
 #include "unit/vfs/model_mount_fixture.h"
@@ -58,6 +58,45 @@ TEST_P(UnidentifiedAppendTest, LeavesNoHoleAfterAConcurrentExtensionAndTruncatio
 }
 
 INSTANTIATE_TEST_SUITE_P(TruncatedSizes, UnidentifiedAppendTest, testing::Values(0, 10));
+
+// The parameter selects the call that follows the extension: an overwrite of the hole, or a read.
+class UnidentifiedAppendHoleTest : public ModelMountTest,
+                                   public testing::WithParamInterface<bool> {};
+
+TEST_P(UnidentifiedAppendHoleTest, KeepsAHoleThatAnotherClientHasReadOrFilled) {
+  constexpr std::uint64_t kExtendedSize = 200;
+  const std::string record = "yyyyy";
+  const bool fills_hole = GetParam();
+  Host host = create_host(0, /*max_preemption=*/10ms, /*identifies_callers=*/false);
+  Application writer = create_thread(host);
+  const auto read_range = [&](ObjectId file) {
+    return run_task(client_->read({}, file, kInitialSize, record.size(), Via::kHandle))
+        .value()
+        .data;
+  };
+  int refusal_count = 0;
+  for (int round = 0; round < 300; ++round) {
+    const FilePointer output = run_task(writer.open_file(create_file(), O_WRONLY)).value();
+    const ObjectId file{output->inode->node};
+    std::optional<Result<void>> status;
+    runtime::TaskScope calls;
+    calls.spawn(
+        store_result(writer.write_file(*output, 0, record, {.has_append_flag = true}), status));
+    simulation_.run_for(round % 30 * 500us);
+    ASSERT_TRUE(run_task(client_->set_attributes({}, file, {.size = kExtendedSize}, Via::kHandle)));
+    if (fills_hole)
+      ASSERT_TRUE(run_task(client_->write({}, file, kInitialSize, "zzzzz", Via::kHandle)));
+    const std::string expected = fills_hole ? "zzzzz" : read_range(file);
+    ASSERT_TRUE(simulation_.run_until([&] { return status.has_value(); }, 10s));
+    ASSERT_TRUE(*status || status->has_error(Error::kWouldBlock));
+    if (!*status) ++refusal_count;
+    ASSERT_TRUE(run_task(writer.close_file(*output)));
+    ASSERT_EQ(read_range(file), expected) << "in round " << round;
+  }
+  EXPECT_GT(refusal_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(FillsHole, UnidentifiedAppendHoleTest, testing::Bool());
 
 }  // namespace
 }  // namespace tetherfs::simulation::mounts
