@@ -5,6 +5,8 @@ import contextlib
 import errno
 import textwrap
 
+import fsspec
+import pandas
 import pytest
 
 from test_client import read_file, write_file
@@ -276,6 +278,48 @@ def test_transaction_publishes_the_retry_of_a_failed_write(file_system, client, 
     assert read_directory(client, directory) == {"file": b"new"}
 
 
+@pytest.fixture
+def cache_options(cluster, tmp_path):
+    return {"tetherfs": {"config": cluster.config}, "simplecache": {"cache_storage": str(tmp_path)}}
+
+
+@pytest.mark.parametrize("mode, data", [("wb", b"data"), ("w", "data")])
+def test_exception_prevents_the_upload_of_a_cache(client, path, cache_options, mode, data):
+    url = f"simplecache::tetherfs://{path}"
+    with pytest.raises(KeyError), fsspec.open(url, mode, **cache_options) as file:
+        file.write(data)
+        raise KeyError
+    assert read_file(client, path) == b"old"
+    try:
+        raise KeyError
+    except KeyError:
+        with fsspec.open(url, mode, **cache_options) as file:
+            file.write(data)
+    assert read_file(client, path) == b"data"
+
+
+@pytest.mark.skipif(int(pandas.__version__.partition(".")[0]) < 3,
+                    reason="pandas before 3.0 takes a chained URL for a local path")
+def test_exception_in_pandas_prevents_the_upload_of_a_cache(client, path, cache_options):
+    class Unprintable:
+        def __str__(self):
+            raise KeyError
+
+    with pytest.raises(KeyError):
+        pandas.DataFrame({"count": [1, Unprintable()]}).to_csv(
+            f"simplecache::tetherfs://{path}", storage_options=cache_options)
+    assert read_file(client, path) == b"old"
+
+
+def test_successful_exit_from_the_block_of_a_cache_fails_the_process(run_writer, tmp_path):
+    assert run_writer(f"""
+        from fsspec.implementations.cached import SimpleCacheFileSystem
+        cache = SimpleCacheFileSystem(fs=file_system, cache_storage="{tmp_path}")
+        with cache.open(path, "wb"):
+            sys.exit(0)
+    """) == (120, b"old")
+
+
 class UnreportedDiscardError(Exception):
     """A process has exited with 0, and its complete output is absent."""
 
@@ -316,5 +360,15 @@ def test_known_issue_failed_exit_of_a_click_context_discards(client, path, outpu
     stack.enter_context(output).write(b"partial")
     with pytest.raises(SystemExit):
         click["exit"](stack, 1)
+    if read_file(client, path) == b"partial":
+        raise PartialOutputError
+
+
+@pytest.mark.xfail(strict=True, raises=PartialOutputError, reason="the upload is a new output")
+def test_known_issue_close_during_an_exception_prevents_an_upload(client, path, cache_options):
+    context = fsspec.open(f"simplecache::tetherfs://{path}", "wb", **cache_options)
+    with pytest.raises(KeyError), contextlib.closing(context):
+        context.open().write(b"partial")
+        raise KeyError
     if read_file(client, path) == b"partial":
         raise PartialOutputError

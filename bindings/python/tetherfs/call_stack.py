@@ -146,6 +146,12 @@ def is_leaving_with_block(error: BaseException) -> bool:
     return _get_exit_error(_find_exit_frame()) is error
 
 
+def find_error_of_file_block() -> BaseException | None:
+    """Returns the exception of the innermost __exit__ call, if that belongs to fsspec or pandas."""
+    frame = _find_exit_frame()
+    return _get_exit_error(frame) if frame and _get_package(frame) in ("fsspec", "pandas") else None
+
+
 def may_exit_suppress_error() -> bool:
     """Returns whether the code of the innermost __exit__ call can return a true value.
 

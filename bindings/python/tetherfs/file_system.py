@@ -27,7 +27,7 @@ from tetherfs.fsspec_files import (CompressedAppendFile, CompressingFile, InputF
                                    PyarrowOutputFile, ReadWriteOutputFile, TextOutputFile,
                                    WriteOnlyOutputFile)
 from tetherfs.fsspec_moves import check_moves, is_pattern, plan_moves
-from tetherfs.fsspec_output import Output, OutputTransaction
+from tetherfs.fsspec_output import Output, OutputTransaction, check_no_failed_block
 from tetherfs.raw_file import parse_mode
 from tetherfs.unfinished_outputs import check_no_lost_output, forget_outputs
 
@@ -270,6 +270,7 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
                      is_duckdb: bool) -> Any:
         if is_duckdb:
             check_duckdb_path(path)
+        check_no_failed_block(self.client._config, path)
         if mode[0] == "x" and self.lexists(path):
             raise FileExistsError(errno.EEXIST, "name exists", path)
         publication = self.client.publish(path, mode)

@@ -7,13 +7,22 @@ from typing import Any, Callable
 
 from fsspec.transaction import Transaction
 
-from tetherfs.call_stack import find_new_error, is_called_by_exit_stack_close, list_current_errors
+from tetherfs.call_stack import (find_error_of_file_block, find_new_error,
+                                 is_called_by_exit_stack_close, list_current_errors)
 from tetherfs.client import Client
 from tetherfs.publication import (Publication, is_failure, may_end_successful_writer,
                                   raise_discard_error)
 from tetherfs.unfinished_outputs import OutputRegistration, show_warning
 
 CloseFunction = Callable[[], None]
+
+
+def check_no_failed_block(config: str, path: str) -> None:
+    """Raises the exception of a file's block, at whose end fsspec's caches upload it to `path`."""
+    if (error := find_error_of_file_block()) is not None:
+        if may_end_successful_writer(error):
+            OutputRegistration(config, path, path).report_discard(error)
+        raise error
 
 
 class Output:
