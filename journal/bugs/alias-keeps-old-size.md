@@ -14,4 +14,4 @@ An `open` queries the size again if another inode is writable, because a buffere
 On a loaded host, a buffered extending write took 0.28 ms instead of 0.09 ms, and an append 5.2 ms instead of 2.4 ms. Two threads that resized the file through both names made a fifth of their former calls.
 If the resize is blocked, as in an outage, each such change waits 1 s and then returns without it. That is the [limit of a watch](../../docs/mount-limits.md#calls-that-the-kernel-does-not-report) too.
 
-**Tests.** `MountAliasSizeTest`. None has the truncating `CREATE` or the race with an `open`.
+**Tests.** `MountAliasSizeTest`, and for the outage `KnownIssueUnidentifiedWriteTest.OtherNameKeepsItsSizeWhileQueriesAreUnanswered`. None has the truncating `CREATE` or the race with an `open`.

@@ -1,5 +1,6 @@
 // Appends and truncations of callers whose system calls the daemon cannot identify.
 #include <linux/aio_abi.h>
+#include <sys/ioctl.h>
 #include <sys/uio.h>
 #include <sys/xattr.h>
 
@@ -10,6 +11,7 @@
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
+#include "cluster/server/membership_fixture.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -192,6 +194,32 @@ TEST_F(KnownIssueUnidentifiedWriteTest, OneOfTwoConcurrentWritesAtTheEndFails) {
         run_concurrently(2, [&](int index) { errors.at(index) = try_write(files.at(index), "x"); });
         proxy->heal();
         return std::ranges::count(errors, EAGAIN) == 1;
+      });
+}
+
+TEST_F(KnownIssueUnidentifiedWriteTest, OtherNameKeepsItsSizeWhileQueriesAreUnanswered) {
+  // With a grant, the client would answer the query itself.
+  ASSERT_EQ(run_admin_command(*cluster, {"configure", "--leases", "off"}).exit_status, 0);
+  remount_b();
+  expect_known_issue_in_any_round(
+      "FIONREAD misses a write through another name on its mount", [&](const std::string& name) {
+        const std::string link = name + "-link";
+        write_text_file(a / name, "a");
+        std::filesystem::create_hard_link(a / name, a / link);
+        const FileDescriptor reader = open_file(b / name, O_RDONLY);
+        const FileDescriptor writer = open_file(b / link, O_WRONLY | O_DSYNC);
+        proxy->discard_frames([](const ClusterProxy::Frame& frame) {
+          return frame.envelope.request().query().has_get_attributes();
+        });
+        auto result =
+            std::async(std::launch::async, [&] { return pwrite(writer.get(), "b", 1, 2); });
+        const bool has_returned =
+            result.wait_for(std::chrono::seconds(5)) == std::future_status::ready;
+        int byte_count = 0;
+        EXPECT_EQ(get_errno(ioctl(reader.get(), FIONREAD, &byte_count)), 0);
+        proxy->heal();
+        EXPECT_EQ(result.get(), 1);
+        return has_returned && byte_count == 1;
       });
 }
 
