@@ -7,6 +7,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/known_issues/known_issue.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/storage/loop_disk.h"
 #include "cluster/support/cluster_access.h"
@@ -257,6 +258,17 @@ TEST(LateMountTest, MountRecordOutlastsALinkOnAnotherUnmountedDisk) {
   EXPECT_TRUE(wait_until([&] {
     return read_text_file(server_path / "server.mount") == parent_disk.get_path().string() + '\n';
   }));
+}
+
+// The data directory stands for an earlier copy, which a disk with a link to /unmounted-disk hid.
+TEST(KnownIssueLateMountTest, EarlierCopyBelowALinkOnAnUnmountedDiskCountsAsAMove) {
+  const RestorableCluster cluster(3, {"--partitions", "1"});
+  cluster.stop();
+  const std::filesystem::path record_path = cluster.get_server_directory(2) / "server.mount";
+  write_text_file(record_path, "/unmounted-disk\n");
+  cluster.start();
+  expect_known_issue(!std::filesystem::exists(record_path),
+                     "the server starts on the copy, and deletes server.mount");
 }
 
 TEST(LateMountTest, MountRecordOutlastsADanglingLinkAndCoversABindMount) {
