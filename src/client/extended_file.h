@@ -51,7 +51,6 @@ class ExtendedFile : public File {
 
   struct WriteCondition {
     std::optional<std::uint64_t> expected_size{};
-    std::optional<Timestamp> max_truncation_time{};  // As in WriteRequest.
   };
   // An unbuffered write. Fails with Error::kWouldBlock unless the file meets `condition`.
   virtual Task<Result<void>> write_conditionally(Context context, std::uint64_t offset,

@@ -130,7 +130,6 @@ class BufferedFile final : public ExtendedFile {
     const Mutation mutation = [&](RerunGuard guard) {
       WriteTarget target = get_write_target(guard);
       target.expected_size = condition.expected_size;
-      target.max_truncation_time = condition.max_truncation_time;
       return client::write(session_, call, target, offset, data);
     };
     const auto change =
