@@ -94,6 +94,8 @@ Attributes make_writable(const ImportState& state, BlockingClient& client,
   const std::uint32_t bits = target.type == ObjectType::kDirectory ? S_IRWXU : S_IRUSR | S_IWUSR;
   const std::uint32_t uid = state.credentials.uid;
   if (uid == 0 || uid != target.uid || (target.mode & bits) == bits) return target;
+  // The same request of a killed import would undo the final mode.
+  state.wait_for_late_requests();
   return require_success("make the target writable",
                          client.set_attributes(target.id, {.mode = target.mode | bits}));
 }

@@ -8,6 +8,7 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <type_traits>
 #include <utility>
 #include <vector>
@@ -70,9 +71,14 @@ struct ImportState {
     return clients[index % clients.size()];
   }
 
+  // Waits until the requests of a killed earlier import have expired.
+  // Servers accept a mutation for 2 s after it was sent, and for their own latency if overloaded.
+  void wait_for_late_requests() const { std::this_thread::sleep_until(late_request_deadline); }
+
   const ImportOptions options;
   const Credentials credentials;
-  const std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
+  const std::chrono::steady_clock::time_point late_request_deadline =
+      std::chrono::steady_clock::now() + std::chrono::seconds(5);
   std::deque<BlockingClient> clients;
   ImportCounters counters;
   SegmentWindow segment_window{std::chrono::duration<double>(options.timeout_seconds)};

@@ -1,8 +1,5 @@
 #include "cli/import/leaf_importer.h"
 
-#include <chrono>
-#include <thread>
-
 #include <fmt/core.h>
 
 #include "base/ids.h"
@@ -16,8 +13,6 @@ namespace {
 
 // Nobody else can open an object before it has its owner and mode.
 constexpr std::uint32_t kInitialMode = 0600;
-// Servers accept a mutation for 2 s after it was sent, and for their own latency if overloaded.
-constexpr std::chrono::seconds kMaxLateWriteDelay{5};
 
 void rename_to_target(const TargetEntry& target, const std::string& temporary_name) {
   const RenameMode mode = target.existing ? RenameMode::kReplace : RenameMode::kNoReplace;
@@ -79,11 +74,14 @@ ObjectId LeafImporter::import_object(const SourceEntry& source, const TargetEntr
   if (target.existing) {
     if (validate_existing(source, target) && claim_object(source, *target.existing)) {
       // The names of a verified source are unchanged, since a change would have raised its time.
-      if (!is_verified(source, *target.existing))
+      if (!is_verified(source, *target.existing) && target.existing->link_count > 1) {
+        state_.wait_for_late_requests();
         unverified_objects_.add_object(target.client, *target.existing);
+      }
       return finish_object(*target.existing, /*is_new=*/false);
     }
     require_overwrite();
+    state_.wait_for_late_requests();
     unverified_objects_.add_object(target.client, *target.existing);
   }
   const bool is_atomic = is_creation_atomic(source);
@@ -110,6 +108,7 @@ void LeafImporter::import_link(const SourceEntry& source, const TargetEntry& tar
   const std::string& name = target.existing ? temporary_name : target.name;
   if (target.existing) {
     if (!validate_existing(source, target)) require_overwrite();
+    state_.wait_for_late_requests();
     unverified_objects_.add_object(target.client, *target.existing);
     remove_temporary_name(target.client, target.directory, name);
   }
@@ -194,8 +193,6 @@ Attributes LeafImporter::open_temporary_file(const SourceEntry& source, const Ta
   const bool has_trusted_owner =
       file.uid == state_.credentials.uid || file.uid == source.get_attributes().uid;
   if (is_new || (file.type == ObjectType::kFile && file.link_count == 1 && has_trusted_owner)) {
-    // A late write of a killed import has the right bytes, but would change the final times.
-    if (!is_new) std::this_thread::sleep_until(state_.start_time + kMaxLateWriteDelay);
     return make_writable(state_, target.client, file);
   }
   remove_temporary_name(target.client, target.directory, name);

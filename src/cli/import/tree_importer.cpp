@@ -43,6 +43,17 @@ std::optional<Attributes> find_object(BlockingClient& client, ObjectId directory
   return require_success("look up the target", object);
 }
 
+// A late request of a killed import may still create `name` or its temporary file, or write to
+// that. So this reports an absent name only after those requests have expired.
+std::optional<Attributes> find_entry(const ImportState& state, BlockingClient& client,
+                                     ObjectId directory, const std::string& name) {
+  const bool is_final = std::chrono::steady_clock::now() >= state.late_request_deadline;
+  std::optional<Attributes> object = find_object(client, directory, name);
+  if (object || is_final) return object;
+  state.wait_for_late_requests();
+  return find_object(client, directory, name);
+}
+
 // Returns the directory that has the name afterwards, and whether this call has created it. Another
 // import can create it first.
 std::pair<Attributes, bool> create_or_find_directory(const TargetEntry& target,
@@ -221,7 +232,7 @@ void TreeImporter::import_entry(BlockingClient& client, const Job& job) {
   SourceEntry source(directory.source.get_descriptor(), job.name);
   const TargetEntry target{
       client, directory.target, job.name,
-      directory.is_new ? std::nullopt : find_object(client, directory.target, job.name)};
+      directory.is_new ? std::nullopt : find_entry(state_, client, directory.target, job.name)};
   if (source.get_attributes().type != ObjectType::kDirectory) {
     ImportCounters& counters = state_.counters;
     ++(leaves_.import_entry(directory.source, source, target) ? counters.created_entry_count
@@ -243,6 +254,7 @@ void TreeImporter::enter_directory(SharedDirectory parent, std::string path, Sou
   } else if (target.existing->type == ObjectType::kDirectory) {
     object = *target.existing;
   } else if (state_.options.should_overwrite) {
+    state_.wait_for_late_requests();
     unverified_objects_.add_object(target.client, *target.existing);
     object = replace_with_directory(parent->source, target);
     is_new = true;

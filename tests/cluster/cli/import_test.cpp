@@ -622,6 +622,38 @@ TEST(RepeatedImportTest, LateWriteOfAKilledImportChangesNoTime) {
   EXPECT_TRUE(keeps_time_after_late_write({std::chrono::milliseconds(1500)}));
 }
 
+TEST(RepeatedImportTest, LateCreationOfAKilledImportLeavesNoTemporaryFile) {
+  constexpr std::chrono::milliseconds kDelay{1500};
+  const TestCluster cluster(1);
+  std::atomic<bool> has_creation = false;
+  ClusterProxy proxy(cluster);
+  cluster.start();
+  const fs::path source = cluster.get_scratch_directory() / "source";
+  fs::create_directory(source);
+  write_at_offset(source / "sparse", kMebibyte, "x");
+  set_times(source, {}, {1000, 0});
+  proxy.delay_frames([&](const ClusterProxy::Frame& frame) {
+    const bool is_delayed =
+        frame.envelope.request().mutation().create().name().starts_with(".tetherfs-import-") &&
+        !has_creation.exchange(true);
+    return is_delayed ? kDelay : std::chrono::milliseconds();
+  });
+  const Arguments command = make_tetherfs_command(
+      {"fs", "import", "--config", cluster.get_client_config(), source, "/copy"});
+  Process import(command);
+  EXPECT_TRUE(wait_until([&] { return has_creation.load(); }));
+  const auto delivery_time = std::chrono::steady_clock::now() + kDelay;
+  // The proxy would drop the request with its connection, so the process is killed only afterwards.
+  kill(import.get_pid(), SIGSTOP);
+  EXPECT_THAT(run_command(command), has_exit_status(0));
+  std::this_thread::sleep_until(delivery_time + std::chrono::milliseconds(500));
+  kill(import.get_pid(), SIGKILL);
+  EXPECT_THAT(import.wait_for_exit(), has_exit_status(128 + SIGKILL));
+  const Attributes directory =
+      get_value(BlockingClient(cluster.get_client_config()).lookup_path("/copy"));
+  EXPECT_EQ(directory.modification_time, Timestamp(std::chrono::seconds(1000)));
+}
+
 // Concurrent uploads share a slow link, so that all of them would time out.
 TEST(SlowImportTest, StartsNoSecondUploadBeforeTheFirstHasFinished) {
   const TestCluster cluster(1);
