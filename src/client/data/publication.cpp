@@ -236,6 +236,7 @@ Task<Result<ObjectId>> unlink_file(Session& session, FileTable& files, Call call
 }
 
 Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, ObjectId file) {
+  const runtime::MonotonicTime start_time = files.get_start_time(call);
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
     co_return loaded;
   if (!session.is_feature_active(protocol::Feature::kRegisteredWriters))
@@ -246,6 +247,14 @@ Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, Ob
     attributes = co_await get_attributes(session, call, file, Via::kHandle, kAccessWrite);
   if (!attributes) co_return attributes.error();
   if (const auto drained = co_await files.drain(call, file); !drained) co_return drained;
+  // The servers apply no TruncationLimit to this mutation.
+  const runtime::Duration duration = session.get_loop().get_monotonic_time() - start_time;
+  if (duration >= kMinOutageDuration && !is_already_published(session, call) &&
+      session.is_feature_active(protocol::Feature::kWriterFences)) {
+    const auto status = co_await check_truncations(session, files, call, file,
+                                                   estimate_start_time(session, duration));
+    if (!status) co_return status;
+  }
   proto::Mutation mutation;
   mutation.mutable_accept_file()->set_object(to_underlying(file));
   const auto accepted = co_await mutate_object(session, call, file, std::move(mutation));

@@ -38,6 +38,7 @@ Task<void> SavedMount::recover() {
   state_.files.restore_baselines();
   attach_locks();
   state_.client.get_recovery().finish_recovery();
+  state_.call_timer.attach_store(*store_, state_);
   store_->commit();
 }
 
@@ -47,6 +48,7 @@ Task<void> SavedMount::clean_up_periodically() {
     remove_answered_upcalls();
     predecessors_.remove_exited_processes();
     threads_.mark_saved_keys_changed();
+    state_.call_timer.refresh_saved_waits();
     store_->commit();
     store_->release_unused_memory();
   }

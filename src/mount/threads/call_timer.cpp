@@ -11,6 +11,8 @@
 #include "mount/threads/current_call.h"
 #include "mount/upcall.h"
 #include "preload/ioctls.h"
+#include "protocol/saved_state.pb.h"
+#include "vfs/open_file.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -52,6 +54,34 @@ bool is_unfinished_ioctl(const Upcall& upcall, const Reply& reply) {
          (result == nullptr || result->data.size() > sizeof(fuse_ioctl_out));
 }
 
+// The kernel removes O_TRUNC from an OPEN, and sends a SETATTR after the reply. Only a writable
+// descriptor has a fence that covers that SETATTR.
+bool is_read_only_open(const Upcall& upcall, const Reply& reply) {
+  const auto* opened = std::get_if<fuse_file_info>(&reply);
+  if (upcall.get_header().opcode != FUSE_OPEN || opened == nullptr) return false;
+  const vfs::OpenFile* file = upcall.get_state().descriptors.find_open_file(opened->fh);
+  return file != nullptr && !file->is_writable();
+}
+
+bool is_finished(const auto& wait, const Upcall& upcall) {
+  return wait.final_upcall != 0 && wait.final_upcall != upcall.get_header().id;
+}
+
+void encode_wait(const auto& wait, runtime::MonotonicTime now, proto::SavedWait& saved) {
+  saved.set_start_time(std::chrono::nanoseconds(wait.start_time.time_since_epoch()).count());
+  saved.set_end_time(std::chrono::nanoseconds(wait.end_time.time_since_epoch()).count());
+  saved.set_is_recent(now - wait.end_time < kMaxUpcallGap);
+  saved.set_final_upcall(wait.final_upcall);
+}
+
+// No upcall arrives during a takeover, so its duration does not count towards kMaxUpcallGap.
+void decode_wait(const proto::SavedWait& saved, runtime::MonotonicTime now, auto& wait) {
+  wait.start_time = runtime::MonotonicTime(std::chrono::nanoseconds(saved.start_time()));
+  wait.end_time =
+      saved.is_recent() ? now : runtime::MonotonicTime(std::chrono::nanoseconds(saved.end_time()));
+  wait.final_upcall = saved.final_upcall();
+}
+
 }  // namespace
 
 bool CallTimer::needs_start_time(const Upcall& upcall) {
@@ -75,11 +105,19 @@ Task<runtime::MonotonicTime> CallTimer::find_start_time(const Upcall& upcall,
     const UpcallHeader& header = upcall.get_header();
     const auto wait = lookup_waits_.find(find_file(upcall, operand));
     if (wait != lookup_waits_.end() && header.arrival_time - wait->second.end_time < kMaxUpcallGap)
-      co_return wait->second.start_time.value_or(header.arrival_time);
+      co_return is_finished(wait->second, upcall) ? header.arrival_time : wait->second.start_time;
   }
-  if (!waits_.contains(upcall.get_thread())) co_return upcall.get_header().arrival_time;
+  const runtime::MonotonicTime arrival_time = upcall.get_header().arrival_time;
+  if (const auto wait = waits_.find(upcall.get_thread());
+      wait == waits_.end() || is_finished(wait->second, upcall)) {
+    co_return arrival_time;
+  }
   const SystemCall call = co_await wait_for_system_call(upcall);
-  co_return get_start_time(upcall, identify_call(call));
+  const runtime::MonotonicTime start_time = get_start_time(upcall, identify_call(call));
+  // The wait is of another call, and the reply to a read-only OPEN would not finish it.
+  if (upcall.get_header().opcode == FUSE_OPEN && start_time == arrival_time)
+    erase_wait(upcall.get_thread());
+  co_return start_time;
 }
 
 bool CallTimer::record_reply(const Upcall& upcall, const Operand& operand, const Reply& reply) {
@@ -87,24 +125,34 @@ bool CallTimer::record_reply(const Upcall& upcall, const Operand& operand, const
     record_unidentified_reply(upcall, operand, reply);
     return false;
   }
+  const UpcallHeader& header = upcall.get_header();
+  const pid_t thread = upcall.get_thread();
+  if (const auto wait = waits_.find(thread);
+      wait != waits_.end() && is_finished(wait->second, upcall)) {
+    erase_wait(thread);
+  }
   if (is_stale(reply)) return !upcall.get_caller().is_daemon;
-  if (needs_start_time(upcall) && !is_unfinished_ioctl(upcall, reply)) {
-    waits_.erase(upcall.get_thread());
+  const auto wait = waits_.find(thread);
+  if (needs_start_time(upcall) && !is_unfinished_ioctl(upcall, reply) &&
+      !is_read_only_open(upcall, reply)) {
+    if (wait != waits_.end()) {
+      wait->second.final_upcall = header.id;
+      saved_waits_.mark_changed(thread);
+    }
     return false;
   }
-  const UpcallHeader& header = upcall.get_header();
-  if (const auto wait = waits_.find(upcall.get_thread());
-      wait != waits_.end() && header.opcode == FUSE_LOOKUP) {
+  if (wait != waits_.end() && header.opcode == FUSE_LOOKUP) {
     if (std::holds_alternative<Error>(reply)) {
       wait->second.has_failed_lookup = true;
+      saved_waits_.mark_changed(thread);
     } else if (wait->second.has_failed_lookup) {
-      waits_.erase(wait);
+      erase_wait(thread);
     }
   }
   const bool is_of_path_walk = header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||
                                header.opcode == FUSE_GETXATTR || header.opcode == FUSE_READLINK ||
                                header.opcode == FUSE_OPENDIR || header.opcode == FUSE_ACCESS ||
-                               header.opcode == FUSE_IOCTL;
+                               header.opcode == FUSE_IOCTL || header.opcode == FUSE_OPEN;
   return is_of_path_walk &&
          upcall.get_state().loop.get_monotonic_time() - header.arrival_time >= kMinWaitDuration &&
          !upcall.get_caller().is_daemon;
@@ -115,9 +163,12 @@ void CallTimer::record_unidentified_reply(const Upcall& upcall, const Operand& o
                                           const Reply& reply) {
   const UpcallHeader& header = upcall.get_header();
   MountState& state = upcall.get_state();
-  if (needs_start_time(upcall) && !lookup_waits_.empty()) {
+  if (needs_start_time(upcall) && !lookup_waits_.empty() && !is_read_only_open(upcall, reply)) {
     const auto wait = lookup_waits_.find(find_file(upcall, &operand));
-    if (wait != lookup_waits_.end()) wait->second.start_time.reset();
+    if (wait != lookup_waits_.end() && wait->second.final_upcall == 0) {
+      wait->second.final_upcall = header.id;
+      saved_lookup_waits_.mark_changed(to_underlying(wait->first));
+    }
   }
   const auto* entry = std::get_if<fuse_entry_param>(&reply);
   if (header.opcode != FUSE_LOOKUP || entry == nullptr || !S_ISREG(entry->attr.st_mode)) return;
@@ -130,6 +181,7 @@ void CallTimer::record_unidentified_reply(const Upcall& upcall, const Operand& o
   const ObjectId file{entry->attr.st_ino};
   lookup_waits_.try_emplace(file, LookupWait{header.arrival_time, now});
   looked_up_files_[std::pair(operand.node, operand.name)] = file;
+  saved_lookup_waits_.mark_changed(to_underlying(file));
 }
 
 Task<void> CallTimer::record_wait(const Upcall& upcall, const Reply& reply) {
@@ -145,8 +197,11 @@ Task<void> CallTimer::record_wait(const Upcall& upcall, const Reply& reply) {
   if (now >= prune_time_) {
     // The thread of an old wait may be blocked in the next upcall of the same call.
     constexpr std::chrono::hours kRetention{1};
-    absl::erase_if(waits_,
-                   [&](const auto& entry) { return now - entry.second.end_time > kRetention; });
+    absl::erase_if(waits_, [&](const auto& entry) {
+      const bool is_expired = now - entry.second.end_time > kRetention;
+      if (is_expired) saved_waits_.mark_changed(entry.first);
+      return is_expired;
+    });
     prune_time_ = now + kRetention;
   }
   Wait& wait = waits_[upcall.get_thread()];
@@ -154,7 +209,10 @@ Task<void> CallTimer::record_wait(const Upcall& upcall, const Reply& reply) {
       !is_stale(reply) && (std::holds_alternative<Error>(reply)
                                ? upcall.get_header().opcode == FUSE_LOOKUP
                                : wait.has_failed_lookup && wait.start_time == start_time);
-  wait = {signature, start_time, now, has_failed_lookup};
+  std::uint64_t stale_upcall = wait.start_time == start_time ? wait.stale_upcall : 0;
+  if (stale_upcall == 0 && is_stale(reply)) stale_upcall = upcall.get_header().id;
+  wait = {signature, start_time, now, has_failed_lookup, /*final_upcall=*/0, stale_upcall};
+  saved_waits_.mark_changed(upcall.get_thread());
   if (is_stale(reply)) upcall.get_client().record_stale_call(start_time);
 }
 
@@ -163,8 +221,67 @@ runtime::MonotonicTime CallTimer::get_start_time(const Upcall& upcall,
   const runtime::MonotonicTime arrival_time = upcall.get_header().arrival_time;
   const auto wait = waits_.find(upcall.get_thread());
   const bool is_same_call = wait != waits_.end() && wait->second.signature == signature &&
+                            !is_finished(wait->second, upcall) &&
                             arrival_time - wait->second.end_time < kMaxUpcallGap;
   return is_same_call ? wait->second.start_time : arrival_time;
+}
+
+void CallTimer::erase_wait(pid_t thread) {
+  waits_.erase(thread);
+  saved_waits_.mark_changed(thread);
+}
+
+void CallTimer::attach_store(runtime::StateStore& store, MountState& state) {
+  const auto encode = [this, &state](pid_t thread, proto::SavedWait& saved) {
+    const auto wait = waits_.find(thread);
+    if (wait == waits_.end()) return false;
+    encode_wait(wait->second, state.loop.get_monotonic_time(), saved);
+    if (saved.is_recent()) recent_threads_.insert(thread);
+    saved.set_signature(wait->second.signature);
+    saved.set_has_failed_lookup(wait->second.has_failed_lookup);
+    saved.set_stale_upcall(wait->second.stale_upcall);
+    return true;
+  };
+  const auto restore = [&](pid_t thread, const proto::SavedWait& saved) {
+    Wait& wait = waits_[thread];
+    decode_wait(saved, state.loop.get_monotonic_time(), wait);
+    if (saved.is_recent()) recent_threads_.insert(thread);
+    wait.signature = saved.signature();
+    wait.has_failed_lookup = saved.has_failed_lookup();
+    // The kernel still has its retry if the reply with ESTALE was not sent.
+    if (!state.saved.get_upcalls().contains(saved.stale_upcall()))
+      wait.stale_upcall = saved.stale_upcall();
+    if (wait.stale_upcall != 0) state.client.record_stale_call(wait.start_time);
+  };
+  saved_waits_.attach<proto::SavedWait>(store, proto::SAVED_THREAD_WAIT, encode, restore);
+  attach_lookup_waits(store, state);
+  refresh_saved_waits();
+}
+
+void CallTimer::attach_lookup_waits(runtime::StateStore& store, MountState& state) {
+  const auto encode = [this, &state](std::uint64_t file, proto::SavedWait& saved) {
+    const auto wait = lookup_waits_.find(ObjectId{file});
+    if (wait == lookup_waits_.end()) return false;
+    encode_wait(wait->second, state.loop.get_monotonic_time(), saved);
+    for (const auto& [entry, object] : looked_up_files_) {
+      if (object != ObjectId{file}) continue;
+      proto::SavedEntry& saved_entry = *saved.add_entries();
+      saved_entry.set_parent(entry.first);
+      saved_entry.set_name(entry.second);
+    }
+    return true;
+  };
+  const auto restore = [&](std::uint64_t file, const proto::SavedWait& saved) {
+    decode_wait(saved, state.loop.get_monotonic_time(), lookup_waits_[ObjectId{file}]);
+    for (const proto::SavedEntry& entry : saved.entries())
+      looked_up_files_[std::pair(entry.parent(), entry.name())] = ObjectId{file};
+  };
+  saved_lookup_waits_.attach<proto::SavedWait>(store, proto::SAVED_LOOKUP_WAIT, encode, restore);
+}
+
+void CallTimer::refresh_saved_waits() {
+  for (const pid_t thread : std::exchange(recent_threads_, {})) saved_waits_.mark_changed(thread);
+  saved_lookup_waits_.mark_saved_keys_changed();
 }
 
 }  // namespace tetherfs::mount

@@ -1,6 +1,7 @@
 // A call by name waits in a mount that is cut off, while another mount runs its job again.
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -9,6 +10,7 @@
 #include <thread>
 
 #include <absl/strings/match.h>
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "cluster/known_issues/known_issue.h"
@@ -53,13 +55,40 @@ class BlockedCallTest : public ProxiedMountTest {
 
   // The same, but `call` waits in the lookup of `name`.
   std::future<int> start_blocked_lookup(std::function<int()> call, const std::string& name) {
-    proxy->discard_frames([this, name](const ClusterProxy::Frame& frame) {
-      const bool is_lookup =
-          frame.host_index && frame.envelope.request().query().lookup().name() == name;
-      if (is_lookup) is_blocked_ = true;
-      return is_lookup;
+    return start_blocked_request(std::move(call), [name](const proto::Request& request) {
+      return request.query().lookup().name() == name;
+    });
+  }
+
+  using RequestFilter = std::function<bool(const proto::Request&)>;
+
+  // The same, but `call` waits in a request that matches `filter`.
+  std::future<int> start_blocked_request(std::function<int()> call, const RequestFilter& filter) {
+    proxy->discard_frames([this, filter](const ClusterProxy::Frame& frame) {
+      const bool is_discarded = frame.host_index && filter(frame.envelope.request());
+      if (is_discarded) is_blocked_ = true;
+      return is_discarded;
     });
     return wait_until_blocked(std::move(call));
+  }
+
+  // Lets the blocked call continue. Returns once it waits in a request that matches `filter`.
+  void block_next_request(const RequestFilter& filter) {
+    const auto has_request = std::make_shared<std::atomic<bool>>(false);
+    proxy->discard_frames([has_request, filter](const ClusterProxy::Frame& frame) {
+      const bool is_discarded = frame.host_index && filter(frame.envelope.request());
+      if (is_discarded) *has_request = true;
+      return is_discarded;
+    });
+    EXPECT_TRUE(wait_until([&] { return has_request->load(); }));
+  }
+
+  static bool is_output_lookup(const proto::Request& request) {
+    return request.query().lookup().name() == "out";
+  }
+
+  [[nodiscard]] int accept_output() const {
+    return get_errno(setxattr((a / "job/out").c_str(), "system.tetherfs.accept", "", 0, 0));
   }
 
   int finish_call(std::future<int> error) {
@@ -91,12 +120,14 @@ class BlockedNameCallTest : public BlockedCallTest,
     if (call == "unlink") return get_errno(unlink(path.c_str()));
     if (call == "truncate") return get_errno(truncate(path.c_str(), 0));
     if (call == "chmod") return get_errno(chmod(path.c_str(), 0400));
+    if (call == "accept") return accept_output();
+    if (call == "read_only_open") return try_open(path, O_RDONLY | O_TRUNC);
     return try_open(path, O_WRONLY | O_CREAT | O_TRUNC);
   }
 };
 INSTANTIATE_TEST_SUITE_P(Calls, BlockedNameCallTest,
                          testing::Values("rename", "directory_rename", "link", "truncate", "chmod",
-                                         "open", "unlink"));
+                                         "open", "unlink", "read_only_open"));
 
 TEST_P(BlockedNameCallTest, FailsOnlyIfARerunHasBegun) {
   auto error = start_blocked_call([this] { return make_call(); });
@@ -109,6 +140,20 @@ TEST_P(BlockedNameCallTest, FailsOnlyIfARerunHasBegun) {
   error = start_blocked_call([this] { return make_call(); });
   EXPECT_EQ(try_write(open_file(b / "job/out", O_WRONLY | O_APPEND), "line"), 0);
   EXPECT_EQ(finish_call(std::move(error)), 0);
+}
+
+class ResumedNameCallTest : public BlockedNameCallTest {};
+INSTANTIATE_TEST_SUITE_P(Calls, ResumedNameCallTest,
+                         testing::Values("rename", "open", "unlink", "accept"));
+
+TEST_P(ResumedNameCallTest, SuccessorCountsTheWaitOfAnAnsweredLookup) {
+  auto error = start_blocked_lookup([this] { return make_call(); }, "job");
+  write_text_file(b / "job/out", "rerun");
+  block_next_request(is_output_lookup);
+  mount_a->restart_daemon();
+  EXPECT_EQ(finish_call(std::move(error)), EIO);
+  EXPECT_EQ(read_content(b / "job/out"), "rerun");
+  EXPECT_EQ(make_call(), 0);
 }
 
 // Each command makes other system calls before the one that changes the name.
@@ -178,7 +223,7 @@ class UnidentifiedNameCallTest : public BlockedNameCallTest {
   UnidentifiedNameCallTest() { pid_namespace = PidNamespace::kOwn; }
 };
 INSTANTIATE_TEST_SUITE_P(Calls, UnidentifiedNameCallTest,
-                         testing::Values("rename", "link", "unlink"));
+                         testing::Values("rename", "link", "unlink", "read_only_open"));
 
 TEST_P(UnidentifiedNameCallTest, WaitInTheLookupOfItsFileCountsOnce) {
   auto error = start_blocked_lookup([this] { return make_call(); }, "out");
@@ -339,6 +384,89 @@ TEST_F(BlockedCallTest, SuccessorCountsTheWaitOfAnInheritedOpen) {
   mount_a->restart_daemon();
   EXPECT_EQ(finish_call(std::move(error)), ENOENT);
   EXPECT_EQ(read_content(b / "done"), "rerun");
+}
+
+TEST_F(BlockedCallTest, SuccessorDoesNotFailTheSlowRetryOfAnOpen) {
+  write_text_file(b / "job/next", "second");
+  auto error = start_blocked_call([this] { return try_open(a / "job/out", O_WRONLY); },
+                                  /*only_fences=*/true);
+  // The retry then needs a request for its lookup, and another for its fence.
+  EXPECT_EQ(try_rename(b / "job/out", b / "done"), 0);
+  EXPECT_EQ(try_rename(b / "job/next", b / "job/out"), 0);
+  block_next_request(is_output_lookup);
+  EXPECT_EQ(error.wait_for(4s), std::future_status::timeout);
+  mount_a->restart_daemon();
+  EXPECT_EQ(finish_call(std::move(error)), 0);
+}
+
+// A daemon that is the first process of its PID namespace gets no successor, so a shell is that.
+class UnidentifiedTakeoverTest : public BlockedCallTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "a new PID namespace requires root";
+    BlockedCallTest::SetUp();
+    if (IsSkipped() || HasFatalFailure()) return;
+    mountpoint_ = a.parent_path() / "unidentified";
+    std::filesystem::create_directory(mountpoint_);
+    const std::string script = fmt::format(
+        "'{}' mount --foreground --timeout-seconds 60 --config '{}' '{}' & sleep 240",
+        std::string(kTetherfsBinary), std::string(proxy->add_client_host()), mountpoint_.string());
+    namespace_.emplace(
+        Arguments{"unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-c", script});
+    a = fmt::format("/proc/{}/root{}", namespace_->get_pid(), mountpoint_.string());
+    ASSERT_TRUE(wait_until([this] { return try_stat(a / "job") == 0; }));
+    daemon_ = wait_for_daemon(mountpoint_, /*predecessor=*/0);
+  }
+
+  void TearDown() override {
+    if (namespace_) {
+      kill(namespace_->get_pid(), SIGKILL);
+      std::ignore = namespace_->wait_for_exit();
+    }
+    BlockedCallTest::TearDown();
+  }
+
+  void restart_daemon() {
+    kill(daemon_, SIGKILL);
+    daemon_ = wait_for_daemon(mountpoint_, daemon_);
+  }
+
+ private:
+  std::filesystem::path mountpoint_;
+  std::optional<Process> namespace_;
+  pid_t daemon_ = 0;
+};
+using KnownIssueUnidentifiedTakeoverTest = UnidentifiedTakeoverTest;
+
+TEST_F(UnidentifiedTakeoverTest, SuccessorCountsTheWaitOfAnAnsweredLookup) {
+  auto error =
+      start_blocked_lookup([this] { return try_rename(a / "job/out", a / "done"); }, "out");
+  write_text_file(b / "job/out", "rerun");
+  block_next_request([](const proto::Request& request) { return request.mutation().has_rename(); });
+  restart_daemon();
+  EXPECT_EQ(finish_call(std::move(error)), EIO);
+  EXPECT_EQ(read_content(b / "job/out"), "rerun");
+}
+
+TEST_F(KnownIssueUnidentifiedTakeoverTest, SuccessorForgetsTheFirstAttemptOfAnOpen) {
+  auto error = start_blocked_call([this] { return try_open(a / "job/out", O_WRONLY | O_TRUNC); },
+                                  /*only_fences=*/true);
+  write_text_file(b / "job/out", "rerun");
+  // The retry then needs a request for its lookup.
+  EXPECT_EQ(try_rename(b / "job/out", b / "job/moved"), 0);
+  EXPECT_EQ(try_rename(b / "job/moved", b / "job/out"), 0);
+  block_next_request(is_output_lookup);
+  restart_daemon();
+  expect_known_issue(finish_call(std::move(error)) == 0 && read_content(b / "job/out").empty(),
+                     "the rerun's output is empty");
+}
+
+TEST_F(KnownIssueBlockedCommandTest, AcceptThatWaitsInItsMutationAcceptsTheRerun) {
+  auto error = start_blocked_request(
+      [this] { return accept_output(); },
+      [](const proto::Request& request) { return request.mutation().has_accept_file(); });
+  write_text_file(b / "job/out", "rerun");
+  expect_known_issue(finish_call(std::move(error)) == 0, "the rerun is accepted");
 }
 
 TEST_F(BlockedCallTest, InheritedWritesPrecedeTheTruncationsThatWaitForThem) {
