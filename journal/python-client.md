@@ -31,7 +31,7 @@ A failed `pickle.dump` drops its argument at the same instruction as a successfu
 | `close` while a new exception is handled | Discarded | `sys.exc_info` shows it through any wrapper. For `fsspec.open` and `ExitStack`, the [arguments of `__exit__`](bugs/fsspec-exception-publishes.md#the-context-managers-of-contextlib) do |
 | The same, outside an `__exit__` that has received the exception | Also raises it again | An `except` clause could continue. In `finally` it changes nothing. Raising in `__exit__` would keep `open_files` from closing its other files |
 | The exception is `GeneratorExit`, `StopIteration` or `SystemExit(0)` | Kept under another name. `close` raises `OSError` | They end successful and failed writers alike: a generator is also closed when its producer fails. The file's own `with` block only warns, since it never published in this case |
-| A discard that the program may take for a success | [Counts as a loss](bugs/python-discard-taken-for-success.md) | Raising the exception again tells nothing to a frame that expects it |
+| A discard that the program may take for a success | [Counts as a loss](bugs/python-discard-taken-for-success.md) | Raising the exception again tells nothing to a frame that expects it. Only the exceptions of the row above and click's `Exit(0)` count |
 | Dropped | Discarded, with a warning that no filter hides. It fails a transaction, [and its process or task](bugs/fsspec-released-output.md) | A copy beside the name was read by `table/*`, and a file under an unused name would publish a failed writer's output |
 | DuckDB writes gzip, zstd or an export's script | Refused, with an error that names the mount | It never closes those, so they never worked. The query now fails |
 | DuckDB closes a file | Published, whatever `sys.exc_info` says | It closes only after a success, from any of its threads |

@@ -30,6 +30,8 @@ Another found the same for `file_system.open`, and it held for a transaction and
 A third showed that raising `SystemExit(0)` or `GeneratorExit` again reported nothing, so those give `ECANCELED`, and that the search must pass the generator of a `@contextmanager`.
 A fourth showed that it still stopped at an `@asynccontextmanager` and at a class that delegates `__exit__`, which published a partial file. It now covers the whole stack (`test_exit_stack_*close_discards_through_*`).
 That tester also found [discards that nothing reported](python-discard-taken-for-success.md).
+A fifth showed that the search then matched a `with` block that began inside a callback of `ExitStack.close`, and discarded its complete output for a handled exception.
+A stack that was already closing at the `open` no longer counts (`test_handled_exception_in_a_callback_of_exit_stack_close_is_no_failure`).
 
 **Open.** In the first case the complete output is still discarded, but `close` now raises the handled exception again, as in an `except` clause. The `with` block of `file_system.open` publishes it.
 `ExitStack.close` still publishes if no exception is being handled: as the callback of a stack whose earlier callback has raised, and in `ctx.exit(1)` of click 8.2 and later, which closes before it raises.

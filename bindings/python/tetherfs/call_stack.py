@@ -4,9 +4,9 @@ It reads only the calling thread's frames. Python 3.11 can free those of others 
 """
 
 import ctypes
-import dis
 import inspect
 import itertools
+import opcode
 import os
 import sys
 import traceback
@@ -19,9 +19,7 @@ _ARROW_DESTRUCTOR_SYMBOL = b"_ZN5arrow2io8internal19CloseFromDestructorEPNS0_13F
 _POOL_WORKER_FUNCTIONS = (("multiprocessing.pool", "worker"),
                           ("concurrent.futures.process", "_process_worker"),
                           ("joblib.externals.loky.process_executor", "_process_worker"))
-# The tracebacks of the exception that click 8.1 and typer raise once a command has returned.
-_COMMAND_RETURN_TRACEBACKS = ([("click", "main"), ("click", "exit")],
-                              [("typer", "_main"), ("click", "exit")])
+_CLICK_PACKAGES = ("click", "rich_click", "typer")
 
 
 class _SymbolInfo(ctypes.Structure):
@@ -115,8 +113,15 @@ def _get_exit_error(frame: FrameType | None) -> BaseException | None:
 
 
 def _is_command_return(error: BaseException) -> bool:
-    return [(_get_package(frame), frame.f_code.co_name)
-            for frame, _ in traceback.walk_tb(error.__traceback__)] in _COMMAND_RETURN_TRACEBACKS
+    """Returns whether `error` is the Exit that click 8.1 raises once a command has returned."""
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    return (all(_get_package(frame) in _CLICK_PACKAGES for frame in frames)
+            and {frame.f_code.co_name.lstrip("_") for frame in frames} == {"main", "exit"})
+
+
+def is_raised_by_argument_parser(error: BaseException) -> bool:
+    return any(_get_package(frame) in _CLICK_PACKAGES and frame.f_code.co_name == "parse_args"
+               for frame, _ in traceback.walk_tb(error.__traceback__))
 
 
 def list_current_errors() -> list[BaseException]:
@@ -135,10 +140,18 @@ def find_new_error(opening_errors: list[BaseException]) -> BaseException | None:
                  if not any(error is earlier for earlier in opening_errors)), None)
 
 
-def is_called_by_exit_stack_close() -> bool:
-    """Returns whether ExitStack.close is running. It passes None to __exit__ in a failure too."""
-    return any(_get_package(frame) == "contextlib" and frame.f_code.co_name in ("close", "aclose")
-               for frame in _iterate_frames(sys._getframe(1)))
+def list_closing_exit_stacks() -> list[object]:
+    """Returns the exit stacks whose `close` or `aclose` is running."""
+    return [frame.f_locals.get("self") for frame in _iterate_frames(sys._getframe(1))
+            if _get_package(frame) == "contextlib" and frame.f_code.co_name in ("close", "aclose")]
+
+
+def is_called_by_exit_stack_close(opening_stacks: list[object]) -> bool:
+    """Returns whether ExitStack.close is running. It passes None to __exit__ in a failure too.
+
+    `opening_stacks` do not count: they were already closing when a callback opened the output.
+    """
+    return any(stack not in opening_stacks for stack in list_closing_exit_stacks())
 
 
 def is_leaving_with_block(error: BaseException) -> bool:
@@ -147,20 +160,18 @@ def is_leaving_with_block(error: BaseException) -> bool:
 
 
 def find_error_of_file_block() -> BaseException | None:
-    """Returns the exception of the innermost __exit__ call, if that belongs to fsspec or pandas."""
-    frame = _find_exit_frame()
-    return _get_exit_error(frame) if frame and _get_package(frame) in ("fsspec", "pandas") else None
-
-
-def may_exit_suppress_error() -> bool:
-    """Returns whether the code of the innermost __exit__ call can return a true value.
-
-    An ExitStack does so only for an outer context, as nested `with` blocks would.
-    """
-    frame = _find_exit_frame()
-    if frame is None or _get_package(frame) == "contextlib":
-        return False
-    return any(current.argval if current.opname == "RETURN_CONST"
-               else current.opname == "RETURN_VALUE" and (
-                   current.is_jump_target or previous.opname != "LOAD_CONST" or previous.argval)
-               for previous, current in itertools.pairwise(dis.get_instructions(frame.f_code)))
+    """Returns the exception of the `with` block whose end is closing a file of fsspec."""
+    exit_frame = _find_exit_frame()
+    if exit_frame and _get_package(exit_frame) in ("fsspec", "pandas", "pyarrow"):
+        return _get_exit_error(exit_frame)
+    *_, entry_frame = itertools.takewhile(
+        lambda frame: _get_package(frame) in ("tetherfs", "fsspec"),
+        _iterate_frames(sys._getframe(1)))
+    caller = entry_frame.f_back
+    if caller is None or entry_frame.f_code.co_name != "close":
+        return None
+    # The __exit__ of io's wrappers has no frame, so its caller shows how the block has ended.
+    if opcode.opname[caller.f_code.co_code[caller.f_lasti]] == "WITH_EXCEPT_START":
+        return sys.exc_info()[1]
+    is_contextlib = caller is exit_frame and _get_package(caller) == "contextlib"
+    return _get_exit_error(caller) if is_contextlib else None

@@ -19,7 +19,7 @@ from fsspec.config import apply_config
 from fsspec.core import get_compression
 
 from tetherfs.attributes import Attributes, convert_attributes
-from tetherfs.call_stack import may_be_called_by_copy_files
+from tetherfs.call_stack import find_error_of_file_block, may_be_called_by_copy_files
 from tetherfs.client import Client, resolve_config_path
 from tetherfs.errors import StaleHandleError
 from tetherfs.fsspec_duckdb import DuckdbFiles, check_duckdb_path, get_final_path, is_duckdb_call
@@ -27,7 +27,8 @@ from tetherfs.fsspec_files import (CompressedAppendFile, CompressingFile, InputF
                                    PyarrowOutputFile, ReadWriteOutputFile, TextOutputFile,
                                    WriteOnlyOutputFile)
 from tetherfs.fsspec_moves import check_moves, is_pattern, plan_moves
-from tetherfs.fsspec_output import Output, OutputTransaction, check_no_failed_block
+from tetherfs.fsspec_output import Output, OutputTransaction
+from tetherfs.publication import may_end_successful_writer
 from tetherfs.raw_file import parse_mode
 from tetherfs.unfinished_outputs import check_no_lost_output, forget_outputs
 
@@ -241,7 +242,7 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         text_options: Any = {key: kwargs.get(key) for key in ("encoding", "errors", "newline")}
         parse_mode(mode, text_options["encoding"] or "utf-8")
         file = self._open(path, mode.replace("t", "").replace("b", "") + "b",
-                          kwargs.get("autocommit", not self._intrans),
+                          kwargs.get("autocommit", None if self._intrans else True),
                           get_compression(path, compression), is_duckdb)
         if "b" in mode:
             return file
@@ -253,8 +254,9 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
             with file:
                 raise
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True,
+    def _open(self, path: str, mode: str = "rb", autocommit: bool | None = True,
               output_compression: str | None = None, is_duckdb: bool = False, **kwargs: Any) -> Any:
+        """If `autocommit` is None, `close` publishes unless the output joins a transaction."""
         if self.auto_mkdir and mode[0] != "r":
             self.makedirs(self._parent(path), exist_ok=True)
         if mode[0] in "wx":
@@ -266,11 +268,13 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
             return CompressedAppendFile(CompressingFile(file, output_compression))
         return InputFile(file.detach()) if mode == "rb" else file
 
-    def _open_output(self, path: str, mode: str, autocommit: bool, compression: str | None,
+    def _open_output(self, path: str, mode: str, autocommit: bool | None, compression: str | None,
                      is_duckdb: bool) -> Any:
         if is_duckdb:
             check_duckdb_path(path)
-        check_no_failed_block(self.client._config, path)
+        block_error = find_error_of_file_block()
+        if block_error is not None and not may_end_successful_writer(block_error):
+            raise block_error  # A cache of fsspec is uploading the file of a failed block.
         if mode[0] == "x" and self.lexists(path):
             raise FileExistsError(errno.EEXIST, "name exists", path)
         publication = self.client.publish(path, mode)
@@ -279,11 +283,13 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
             raw = publication.file = stream.detach()
         else:
             raw = CompressingFile(stream, compression)
-        output = Output(self.client, publication, path, autocommit,
-                        get_final_path(path) if is_duckdb else path)
-        if self._intrans and not autocommit:
-            output.is_in_transaction = True
-            self.transaction.files.append(output)
+        output = Output(self.client, publication, path, bool(autocommit),
+                        get_final_path(path) if is_duckdb else path, block_error)
+        # Another thread can end the transaction at any point.
+        if not autocommit and self._intrans and (transaction := self._transaction) is not None:
+            transaction.add_output(output)
+        if autocommit is None:
+            output.autocommit = not output.is_in_transaction
         if raw.readable():
             return ReadWriteOutputFile(raw, output)
         if is_duckdb:

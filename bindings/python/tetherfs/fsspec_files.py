@@ -10,13 +10,12 @@ from typing import IO, Any, cast
 from fsspec.compression import compr
 
 from tetherfs._library import finalize_after
-from tetherfs.call_stack import (is_called_by_exit_stack_close, is_called_by_pyarrow_finalizer,
-                                 is_leaving_with_block, may_exit_suppress_error)
+from tetherfs.call_stack import (find_error_of_file_block, is_called_by_exit_stack_close,
+                                 is_called_by_pyarrow_finalizer, is_leaving_with_block)
 from tetherfs.failure_latch import FailureLatch
 from tetherfs.fsspec_output import Output
-from tetherfs.publication import is_failure
 from tetherfs.raw_file import BUFFER_BYTES, RawFile
-from tetherfs.unfinished_outputs import show_warning
+from tetherfs.unfinished_outputs import show_discard_warning, show_warning
 
 
 class InputFile(io.BufferedReader):
@@ -93,11 +92,11 @@ class OutputFile(io.BufferedIOBase):
         if error is None or not self._output.is_open:
             self._output.close(super().close)
             return
-        is_in_exit = is_leaving_with_block(error)
-        is_reported = not may_exit_suppress_error() if is_in_exit else is_failure(error)
-        if message := self._output.abort(super().close, error, is_reported):
+        if message := self._output.abort(super().close, error):
             raise OSError(errno.ECANCELED, message)
-        if not is_in_exit:
+        if error is not find_error_of_file_block():
+            show_discard_warning(repr(self.path), error)
+        if not is_leaving_with_block(error):
             # An `except` clause could otherwise continue as if the file were published.
             raise error
 
@@ -118,7 +117,7 @@ class OutputFile(io.BufferedIOBase):
 
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
                  traceback: TracebackType | None) -> None:
-        if error is None and is_called_by_exit_stack_close():
+        if error is None and is_called_by_exit_stack_close(self._output.opening_stacks):
             self.close()
         elif error is None:
             self._output.close(super().close)

@@ -3,26 +3,18 @@
 import contextlib
 import errno
 import os
+import threading
 from typing import Any, Callable
 
 from fsspec.transaction import Transaction
 
-from tetherfs.call_stack import (find_error_of_file_block, find_new_error,
-                                 is_called_by_exit_stack_close, list_current_errors)
+from tetherfs.call_stack import (find_new_error, is_called_by_exit_stack_close,
+                                 list_closing_exit_stacks, list_current_errors)
 from tetherfs.client import Client
-from tetherfs.publication import (Publication, is_failure, may_end_successful_writer,
-                                  raise_discard_error)
+from tetherfs.publication import Publication, may_end_successful_writer, raise_discard_error
 from tetherfs.unfinished_outputs import OutputRegistration, show_warning
 
 CloseFunction = Callable[[], None]
-
-
-def check_no_failed_block(config: str, path: str) -> None:
-    """Raises the exception of a file's block, at whose end fsspec's caches upload it to `path`."""
-    if (error := find_error_of_file_block()) is not None:
-        if may_end_successful_writer(error):
-            OutputRegistration(config, path, path).report_discard(error)
-        raise error
 
 
 class Output:
@@ -32,7 +24,8 @@ class Output:
     """
 
     def __init__(self, client: Client, publication: Publication, path: str,
-                 autocommit: bool, final_path: str) -> None:
+                 autocommit: bool, final_path: str, block_error: BaseException | None) -> None:
+        """`block_error` has ended the block of the cached file that this output uploads."""
         self.path = path
         self.autocommit = autocommit
         self.is_open = True
@@ -44,7 +37,9 @@ class Output:
         self._client = client
         self._publication = publication
         self._process_id = os.getpid()
+        self._block_error = block_error
         self._opening_errors = list_current_errors()
+        self.opening_stacks = list_closing_exit_stacks()
         self._registration = OutputRegistration(client._config, path, final_path)
 
     def get_new_error(self) -> BaseException | None:
@@ -53,6 +48,10 @@ class Output:
 
     def close(self, close_streams: CloseFunction) -> None:
         if not self.is_open:
+            return
+        if self._block_error is not None:
+            if message := self.abort(close_streams, self._block_error):
+                show_warning(message)
             return
         try:
             self._store(close_streams)
@@ -67,12 +66,8 @@ class Output:
         if not self.is_in_transaction:
             self._registration.remove()
 
-    def abort(self, close_streams: CloseFunction, error: BaseException,
-              is_reported: bool = True) -> str | None:
-        """Ends the writing after `error`. Returns a message for the user if it keeps the file.
-
-        Without `is_reported`, the program may take `error` for a success.
-        """
+    def abort(self, close_streams: CloseFunction, error: BaseException) -> str | None:
+        """Ends the writing after `error`. Returns a message for the user if it keeps the file."""
         if not self.is_open:
             return None
         if may_end_successful_writer(error):
@@ -82,10 +77,8 @@ class Output:
                     f"published; its content is in {self._keep_unpublished()!r}")
         if self._publication.has_failed_write():
             self.abandon(close_streams)
-        elif is_reported:
-            self.discard(close_streams)
         else:
-            self.discard_as_lost(error, close_streams)
+            self.discard(close_streams)
         return None
 
     def release(self, close_streams: CloseFunction) -> None:
@@ -116,11 +109,10 @@ class Output:
         self._registration.remove()
         self._remove_file(close_streams)
 
-    def discard_as_lost(self, error: BaseException,
-                        close_streams: CloseFunction = lambda: None) -> None:
+    def discard_as_lost(self, error: BaseException) -> None:
         """Keeps the registration, because the program may take `error` for a success."""
         self.has_ended = True
-        self._remove_file(close_streams)
+        self._remove_file(lambda: None)
         self._registration.report_discard(error)
 
     def abandon(self, close_streams: CloseFunction) -> None:
@@ -164,19 +156,32 @@ class OutputTransaction(Transaction):  # type: ignore[misc]
     def __init__(self, file_system: Any) -> None:
         super().__init__(file_system)
         self.files: list[Output] = []
-        # For each `with` block: the index of its first file, and the exceptions at its start.
-        self._blocks: list[tuple[int, list[BaseException]]] = []
+        # For each `with` block: the index of its first file, and the exceptions and the closing
+        # exit stacks at its start.
+        self._blocks: list[tuple[int, list[BaseException], list[object]]] = []
+        self._is_active = False
+        self._lock = threading.RLock()  # Orders add_output with the end of the transaction.
 
     def start(self) -> None:
-        self.fs._intrans, self.fs._transaction = True, self
+        self._is_active = True
+        self.fs._transaction, self.fs._intrans = self, True
+
+    def add_output(self, output: Output) -> None:
+        """Does nothing if the transaction has ended."""
+        with self._lock:
+            if self._is_active:
+                output.is_in_transaction = True
+                self.files.append(output)
 
     def complete(self, commit: bool = True) -> None:
+        with self._lock:
+            self._is_active = self.fs._intrans = False
         outputs = [output for output in self.files if not output.has_ended]
         self.files = []
-        self.fs._intrans = False
         with contextlib.ExitStack() as cleanup:
             for output in outputs:
                 cleanup.callback(output.discard)
+                output._registration.remove()  # Each commit scans the remaining registrations.
             if commit:
                 # A retry replaces an attempt that could not be stored.
                 last_outputs = {output.path: output for output in outputs}
@@ -189,18 +194,17 @@ class OutputTransaction(Transaction):  # type: ignore[misc]
 
     def __enter__(self) -> "OutputTransaction":
         self.start()
-        self._blocks.append((len(self.files), list_current_errors()))
+        self._blocks.append((len(self.files), list_current_errors(), list_closing_exit_stacks()))
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, error: BaseException | None,
                  traceback: object) -> None:
-        start_index, opening_errors = self._blocks.pop()
+        start_index, opening_errors, opening_stacks = self._blocks.pop()
         unreported_error = None
-        if error_type is None and is_called_by_exit_stack_close():
+        if error_type is None and is_called_by_exit_stack_close(opening_stacks):
             error = unreported_error = find_new_error(opening_errors)
         has_failed = error_type is not None or unreported_error is not None
-        if error is not None and (may_end_successful_writer(error)
-                                  or error is unreported_error and not is_failure(error)):
+        if error is not None and may_end_successful_writer(error):
             for output in self.files[start_index if self._blocks else 0:]:
                 if not output.has_ended:
                     output.discard_as_lost(error)
@@ -211,4 +215,4 @@ class OutputTransaction(Transaction):  # type: ignore[misc]
                 if not output.has_ended:
                     output.discard()
         if unreported_error is not None:
-            raise_discard_error(unreported_error)
+            raise_discard_error(unreported_error, "the transaction")

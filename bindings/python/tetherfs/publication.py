@@ -7,35 +7,29 @@ from types import TracebackType
 from typing import IO, Any, NoReturn
 
 from tetherfs._library import NO_REPLACE, TEMPORARY_NAME, OwnedPointer, call_function
-from tetherfs.call_stack import find_new_error, is_called_by_exit_stack_close, list_current_errors
+from tetherfs.call_stack import (find_new_error, is_called_by_exit_stack_close,
+                                 is_raised_by_argument_parser, list_closing_exit_stacks,
+                                 list_current_errors)
 from tetherfs.raw_file import RawFile
 from tetherfs.unfinished_outputs import (OutputRegistration, allocate_sequence_number,
-                                         remove_registrations)
+                                         remove_registrations, show_discard_warning)
 
 
 def may_end_successful_writer(error: BaseException) -> bool:
     """Returns whether a program would not take `error` for a failure."""
     return (isinstance(error, (GeneratorExit, StopIteration))
             or isinstance(error, SystemExit) and not error.code
-            # The Exit of click and typer.
-            or isinstance(error, RuntimeError) and getattr(error, "exit_code", None) == 0)
+            # The Exit of click and typer. After --help, no command has run.
+            or isinstance(error, RuntimeError) and getattr(error, "exit_code", None) == 0
+            and not is_raised_by_argument_parser(error))
 
 
-def is_failure(error: BaseException) -> bool:
-    """Returns whether the class of `error` denotes a failure, so that raising it reports a discard.
-
-    Any other exception may be control flow, which an outer frame takes for a success.
-    """
-    return not (may_end_successful_writer(error) or isinstance(error, EOFError)) and (
-        isinstance(error, (OSError, ValueError, TypeError, SystemExit))
-        or type(error).__name__.endswith(("Error", "Exception")))
-
-
-def raise_discard_error(error: BaseException) -> NoReturn:
+def raise_discard_error(error: BaseException, subject: str) -> NoReturn:
     """Reports that ExitStack.close has discarded an output during `error`."""
     if may_end_successful_writer(error):
         raise OSError(errno.ECANCELED, f"ExitStack.close ran during {error!r}, so the output may "
                       "be partial and is not published")
+    show_discard_warning(subject, error)
     raise error
 
 
@@ -55,6 +49,7 @@ class Publication:
         self._path = raw.path
         self._flags = 0 if replace else NO_REPLACE
         self._opening_errors = list_current_errors()
+        self._opening_stacks = list_closing_exit_stacks()
         self._config = config
         self._absolute_path = "/" + os.fsdecode(raw.path).lstrip("/")
         self._process_id = os.getpid()
@@ -94,10 +89,10 @@ class Publication:
             with contextlib.suppress(OSError):
                 pointer.close(self._path)
 
-    def _abort(self, error: BaseException, is_reported: bool) -> None:
-        """Discards the file. That is a loss unless `error` reports it."""
+    def _abort(self, error: BaseException) -> None:
+        """Discards the file. That is a loss if the program may take `error` for a success."""
         self.discard()
-        if not is_reported and self._process_id == os.getpid():
+        if may_end_successful_writer(error) and self._process_id == os.getpid():
             self._loss = OutputRegistration(self._config, self._absolute_path, self._absolute_path)
             self._loss.report_discard(error)
 
@@ -108,12 +103,13 @@ class Publication:
                  traceback: TracebackType | None) -> None:
         if self._pointer is None:
             return
-        if error is not None and may_end_successful_writer(error):
-            self._abort(error, is_reported=False)
+        if error is not None:
+            self._abort(error)
         elif error_type is not None:
             self.discard()
-        elif is_called_by_exit_stack_close() and (error := find_new_error(self._opening_errors)):
-            self._abort(error, is_reported=is_failure(error))
-            raise_discard_error(error)
+        elif (is_called_by_exit_stack_close(self._opening_stacks)
+              and (error := find_new_error(self._opening_errors))):
+            self._abort(error)
+            raise_discard_error(error, repr(self._absolute_path))
         else:
             self.commit()

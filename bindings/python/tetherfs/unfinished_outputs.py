@@ -32,6 +32,10 @@ def show_warning(message: str) -> None:
     warnings.showwarning(RuntimeWarning(message), RuntimeWarning, __file__, 0, line="")
 
 
+def show_discard_warning(subject: str, error: BaseException) -> None:
+    show_warning(f"{subject} was ended during {error!r} and may be partial, so it is not published")
+
+
 def allocate_sequence_number() -> int:
     return next(_sequence_numbers)
 
@@ -64,8 +68,7 @@ class OutputRegistration:
         """Records a discard that `error` does not report, since it may end a successful writer."""
         if self in _registrations:  # A forked child has none of its parent's.
             self.mark_lost()
-            show_warning(f"{self.path!r} was ended during {error!r} and may be partial, so it is "
-                         "not published")
+            show_discard_warning(repr(self.path), error)
 
     def mark_lost(self) -> None:
         """Also fails the running task of a pool, which ignores the exit status of its workers."""
@@ -128,8 +131,9 @@ def _list_lost_outputs(config: str, path: str) -> list[OutputRegistration]:
 
 def remove_registrations(config: str, path: str, last_sequence_number: int) -> None:
     """An output is published at `path`, so the earlier attempts to write it are obsolete."""
+    path = posixpath.normpath(path)
     for registration in list(_registrations):
-        if ((registration.config, registration.path) == (config, posixpath.normpath(path))
+        if (registration.path == path and registration.config == config
                 and registration._sequence_number <= last_sequence_number):
             registration.remove()
 
