@@ -122,7 +122,17 @@ proto::ClusterMap change_membership(const client::ClientConfig& config,
 void wait_for_map_version(const client::ClientConfig& config, std::uint64_t version,
                           double timeout_seconds) {
   wait_for_cluster(config, timeout_seconds, [version](const ClusterHealth& health) {
-    return health.map->version() >= version
+    // `health.map` is from the servers of `config`, whose disks may all be stalled.
+    const auto is_stalled = [](const ServerHealth& server) {
+      return server.status.is_disk_stalled();
+    };
+    const auto has_version = [version](const ServerHealth& server) {
+      return server.status.map_version() >= version;
+    };
+    const bool is_stored =
+        health.map->version() >= version || (std::ranges::any_of(health.servers, is_stalled) &&
+                                             std::ranges::any_of(health.servers, has_version));
+    return is_stored
                ? ""
                : fmt::format("waiting until a server has stored version {} of the map", version);
   });

@@ -52,8 +52,8 @@ proto::ClusterMap change_membership(const client::ClientConfig& config,
                                     const proto::MembershipRequest& request,
                                     const std::string& action, double timeout_seconds);
 
-// Returns once `status` would use at least `version` of the map. A server reports a committed map
-// only after it has stored it.
+// Returns once `status` would use at least `version` of the map, or would report a stalled disk
+// while another server has that version. A server reports a map only after it has stored it.
 void wait_for_map_version(const client::ClientConfig& config, std::uint64_t version,
                           double timeout_seconds);
 

@@ -5,9 +5,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/config.h"
+#include "cluster/server/membership_fixture.h"
 #include "cluster/support/build_paths.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/cluster_proxy.h"
+#include "cluster/support/command_matchers.h"
 #include "cluster/support/concurrent_load.h"
 
 namespace tetherfs::cluster_test {
@@ -32,16 +35,21 @@ class PartialFailureTest : public testing::Test {
     return wait_until([&] { return (find_leader(cluster_, 0) == 1) == is_on_first_server; });
   }
 
+  // The disk of server 1 is stalled while the file `trigger` exists.
+  [[nodiscard]] Process restart_with_stall_trigger(const std::filesystem::path& trigger) const {
+    cluster_.kill_server(1);
+    Arguments command = make_server_command(cluster_, 1);
+    command.insert(command.begin(), {"env", make_preload_variable("stalled_sync"),
+                                     "STALLED_SYNC_TRIGGER=" + trigger.string()});
+    return Process(command);
+  }
+
   const TestCluster cluster_{3, {"--partitions", "1"}};
 };
 
 TEST_F(PartialFailureTest, LeadershipLeavesAStalledDiskAndReturnsAfterItRecovers) {
-  cluster_.kill_server(1);
   const std::filesystem::path trigger = cluster_.get_scratch_directory() / "trigger";
-  Arguments command = make_server_command(cluster_, 1);
-  command.insert(command.begin(), {"env", make_preload_variable("stalled_sync"),
-                                   "STALLED_SYNC_TRIGGER=" + trigger.string()});
-  const Process server(command);
+  const Process server = restart_with_stall_trigger(trigger);
   ConcurrentLoad load(cluster_);
   start_load(load);
 
@@ -52,6 +60,18 @@ TEST_F(PartialFailureTest, LeadershipLeavesAStalledDiskAndReturnsAfterItRecovers
   std::filesystem::remove(trigger);
   EXPECT_TRUE(wait_for_leadership(true));
   load.wait_for_progress();
+}
+
+TEST_F(PartialFailureTest, ConfigureSucceedsIfTheConfigListsOnlyAServerWithAStalledDisk) {
+  const std::filesystem::path trigger = cluster_.get_scratch_directory() / "trigger";
+  const Process server = restart_with_stall_trigger(trigger);
+  ASSERT_TRUE(wait_for_leadership(true));
+  const client::SeedServer seed{.id = ServerId{1}, .address = get_address(cluster_, 1)};
+  client::set_configured_servers(cluster_.get_admin_config(), {&seed, 1});
+  write_text_file(trigger, "");
+  EXPECT_THAT(run_admin_command(cluster_, {"configure", "--lost-server-seconds=900"}),
+              has_exit_status(0));
+  std::filesystem::remove(trigger);
 }
 
 class OneWayPartitionTest : public PartialFailureTest, public testing::WithParamInterface<bool> {
