@@ -8,11 +8,12 @@
 [The limit of m replacements per stripe](late-mount-loses-coded-files.md) applied only to data directories.
 
 **Fix.** The limit applies to every data disk that lacks a fragment of a stripe with an unreadable chunk. It counts servers, because a stripe has at most one fragment on each.
+A second tester (a model) lost 18 to 26 of 60 files with two or four disks per server, because the other copies had held no fragment of the lost stripes. The limit now covers every disk of such a server.
 
 **Cost.** After a real loss of fragments on working data disks of more than m servers, a small cluster pauses conversion, and the readable chunks of the lost stripes have no redundancy, until the unreadable files are deleted.
 A failed disk does not count, because its replacement has a new id.
 
-**Tests.** In `StripeFaultTest`: `LostStripesAreCompleteOnceTheOriginalDataDisksReturn`, `DataDisksGetStripesOnceTheUnreadableFilesAreDeleted` and `ConversionUsesEveryDiskOfTwoServersThatHaveLostFragments`.
+**Tests.** In stripe_fault_test.cpp: `LostStripesAreCompleteOnceTheOriginalDataDisksReturn`, `DataDisksGetStripesOnceTheUnreadableFilesAreDeleted` and `ConversionUsesEveryDiskOfTwoServersThatHaveLostFragments`.
 
 **What remains.** The limit needs an unreadable chunk in the group. `KnownIssueStripeTest` shows both cases without one:
 

@@ -121,15 +121,21 @@ Task<void> Converter::convert_periodically() {
 
 // A replacement may be an empty mount point or a backup. If the operator brings the originals back
 // to recover the lost stripes, the fragments on all those replacements vanish at once. Any data
-// disk may be a replacement, because an earlier copy has the same id. A stripe has at most one
-// fragment per server.
+// disk may be a replacement, because an earlier copy has the same id. So may the other disks of its
+// server. A stripe has at most one fragment per server.
 FragmentPlacement Converter::make_placement(const proto::StripeRecord& stripe,
                                             WriteKind kind) const {
+  std::vector<OnlineDisk> online_disks = shard_.cluster_disks.list_online_disks();
+  std::set<ServerId> data_loss_servers;
+  for (const OnlineDisk& disk : online_disks) {
+    const bool may_be_replacement = disk.is_replacement || disk.address.disk != kBuiltinDisk;
+    if (disk.is_writable && may_be_replacement && data_loss_disks_.contains(disk.address))
+      data_loss_servers.insert(disk.address.server);
+  }
   std::vector<OnlineDisk> disks;
   std::set<ServerId> replacement_servers;
-  for (OnlineDisk& disk : shard_.cluster_disks.list_online_disks()) {
-    const bool may_be_replacement = disk.is_replacement || disk.address.disk != kBuiltinDisk;
-    if (disk.is_writable && may_be_replacement && data_loss_disks_.contains(disk.address)) {
+  for (OnlineDisk& disk : online_disks) {
+    if (data_loss_servers.contains(disk.address.server)) {
       if (replacement_servers.size() < stripe.code().parity_count())
         replacement_servers.insert(disk.address.server);
       if (!replacement_servers.contains(disk.address.server)) continue;

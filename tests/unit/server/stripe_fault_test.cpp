@@ -334,9 +334,12 @@ TEST_F(StripeFaultTest, ReplacedDataDirectoriesGetStripesOnceTheUnreadableFilesA
 }
 
 // An earlier copy of a data disk has its id, so it differs only by the absent fragments.
-TEST_F(StripeFaultTest, LostStripesAreCompleteOnceTheOriginalDataDisksReturn) {
+class StripeDataDiskTest : public StripeFaultTest,
+                           public testing::WithParamInterface<std::uint32_t> {};
+
+TEST_P(StripeDataDiskTest, LostStripesAreCompleteOnceTheOriginalDataDisksReturn) {
   start_cluster(4);
-  attach_data_disks();
+  attach_data_disks(GetParam());
   write_files(64);
   enable_coding();
   ASSERT_NO_FATAL_FAILURE(hide_fragments_of_three_servers());
@@ -347,6 +350,8 @@ TEST_F(StripeFaultTest, LostStripesAreCompleteOnceTheOriginalDataDisksReturn) {
   expect_readable_files();
   EXPECT_EQ(count_absent_fragments(), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(DisksPerServer, StripeDataDiskTest, testing::Values(1, 2, 4));
 
 TEST_F(StripeFaultTest, DataDisksGetStripesOnceTheUnreadableFilesAreDeleted) {
   start_cluster(4);
