@@ -135,15 +135,16 @@ FragmentPlacement Converter::make_placement(const proto::StripeRecord& stripe,
   std::vector<OnlineDisk> disks;
   std::set<ServerId> replacement_servers;
   for (OnlineDisk& disk : online_disks) {
-    if (data_loss_servers.contains(disk.address.server)) {
-      if (replacement_servers.size() < stripe.code().parity_count())
-        replacement_servers.insert(disk.address.server);
-      if (!replacement_servers.contains(disk.address.server)) continue;
-    }
     if (kind == WriteKind::kConversion) {
       disk.free_bytes -=
           std::min(disk.free_bytes,
                    get_conversion_margin(disk.total_bytes, disk.address.disk == kBuiltinDisk));
+    }
+    if (!can_store_fragment(shard_.cluster_map, disk, stripe)) continue;
+    if (data_loss_servers.contains(disk.address.server)) {
+      if (replacement_servers.size() < stripe.code().parity_count())
+        replacement_servers.insert(disk.address.server);
+      if (!replacement_servers.contains(disk.address.server)) continue;
     }
     disks.push_back(disk);
   }

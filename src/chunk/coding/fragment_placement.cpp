@@ -8,13 +8,17 @@
 
 namespace tetherfs::chunk {
 
+bool can_store_fragment(const proto::ClusterMap& map, const OnlineDisk& disk,
+                        const proto::StripeRecord& stripe) {
+  return disk.is_writable && protocol::is_active(map, disk.address.server) &&
+         disk.free_bytes >= kChunkHeaderBytes + stripe.fragment_length();
+}
+
 FragmentPlacement::FragmentPlacement(const proto::ClusterMap& map, std::vector<OnlineDisk> disks,
                                      const proto::StripeRecord& stripe)
     : disks_(std::move(disks)), parity_count_(stripe.code().parity_count()) {
-  std::erase_if(disks_, [&](const OnlineDisk& disk) {
-    return !disk.is_writable || !protocol::is_active(map, disk.address.server) ||
-           disk.free_bytes < kChunkHeaderBytes + stripe.fragment_length();
-  });
+  std::erase_if(disks_,
+                [&](const OnlineDisk& disk) { return !can_store_fragment(map, disk, stripe); });
   std::map<protocol::FailureDomain, std::size_t> indexes;
   for (const proto::ServerInfo& server : map.servers()) {
     const protocol::FailureDomain domain = protocol::get_failure_domain(map, server.id());

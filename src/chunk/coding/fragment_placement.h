@@ -42,4 +42,7 @@ class FragmentPlacement {
   std::uint32_t parity_count_;
 };
 
+[[nodiscard]] bool can_store_fragment(const proto::ClusterMap& map, const OnlineDisk& disk,
+                                      const proto::StripeRecord& stripe);
+
 }  // namespace tetherfs::chunk

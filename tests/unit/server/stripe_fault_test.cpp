@@ -381,6 +381,22 @@ TEST_F(StripeFaultTest, ConversionUsesEveryDiskOfTwoServersThatHaveLostFragments
   EXPECT_EQ(sum_counters("stripe_bytes_converted") - initial_bytes, 2 * kMebibyte);
 }
 
+TEST_F(StripeFaultTest, DrainedServerDoesNotCountTowardTheLimitOnReplacements) {
+  start_cluster(5);
+  attach_data_disks();
+  enable_coding();
+  for (int round = 0; round < 8; ++round) write_files(8);
+  ASSERT_NO_FATAL_FAILURE(hide_fragments_of_three_servers());
+  proto::MembershipRequest drain;
+  drain.set_drain_server(1);
+  change_membership(drain);
+  run_for(30s);
+  const std::uint64_t initial_bytes = sum_counters("stripe_bytes_converted");
+  write_files(32, 64 * kKibibyte);
+  run_for(30s);
+  EXPECT_EQ(sum_counters("stripe_bytes_converted") - initial_bytes, 2 * kMebibyte);
+}
+
 using KnownIssueStripeTest = StripeFaultTest;
 
 // No stripe exists while the earlier copies are in use, so no fragment is absent from them.
