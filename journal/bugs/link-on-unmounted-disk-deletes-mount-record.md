@@ -15,3 +15,5 @@ Otherwise the server does not start. The format of the record is unchanged.
 
 **What remains.** An earlier copy of the data directory below `/old` has an `identity`, so it still counts as a move. The server recovers it as a restored directory, which is the known issue of [replaced data directories](late-mount-loses-coded-files.md).
 Telling the two apart needs the configured path in the record. `KnownIssueLateMountTest` shows this.
+
+An independent tester (a model) found that the fix refused a missing directory with a trailing slash (`ServerMovesToAMissingDirectoryWithATrailingSlashOnANewDisk`). The slash is now ignored.

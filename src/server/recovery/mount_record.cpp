@@ -77,8 +77,9 @@ void write_mount_record(const fs::path& record_path, const fs::path& mount_point
 void check_and_record_mount_point(const ServerConfig& config) {
   const fs::path record_path = fs::absolute(config.path).replace_extension(".mount");
   std::error_code error;
-  const fs::path directory = fs::weakly_canonical(fs::absolute(config.data_directory), error);
+  fs::path directory = fs::weakly_canonical(fs::absolute(config.data_directory), error);
   if (error) return;  // Opening the directory reports it.
+  if (!directory.has_filename()) directory = directory.parent_path();  // A trailing slash.
   fs::path mount_point = find_mount_point(directory);
   // A container's volume stays a mount point if the host has not mounted the disk below it.
   if (!mount_point.has_relative_path() ||

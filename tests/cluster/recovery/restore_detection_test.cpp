@@ -271,6 +271,24 @@ TEST(KnownIssueLateMountTest, EarlierCopyBelowALinkOnAnUnmountedDiskCountsAsAMov
                      "the server starts on the copy, and deletes server.mount");
 }
 
+TEST(LateMountTest, ServerMovesToAMissingDirectoryWithATrailingSlashOnANewDisk) {
+  if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
+  const TemporaryDirectory scratch;
+  const LoopDisk disk(scratch.get_path() / "disk", 1024);
+  const RestorableCluster cluster(3, {"--partitions", "1"});
+  cluster.stop();
+  const std::filesystem::path server_path = cluster.get_server_directory(2);
+  write_text_file(server_path / "server.mount", "/unmounted-disk\n");
+  write_text_file(server_path / "server.toml",
+                  std::regex_replace(read_text_file(server_path / "server.toml"),
+                                     std::regex("data_directory = .*"),
+                                     "data_directory = '" + disk.get_path().string() + "/data/'"));
+  const Process server(make_server_command(cluster, 2));
+  EXPECT_TRUE(wait_until([&] {
+    return read_text_file(server_path / "server.mount") == disk.get_path().string() + '\n';
+  }));
+}
+
 TEST(LateMountTest, MountRecordOutlastsADanglingLinkAndCoversABindMount) {
   if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
   const TemporaryDirectory scratch;
