@@ -17,7 +17,6 @@ Two reviewers (models) listed commits that had weakened a test. Each was tried a
 | No test inherited a mount with ACLs off, or an overlay | No fault | `tests/upgrade/inherited_permissions.py` |
 | The planted searches of `resizes` try 4,000 seeds instead of 400 | Not rerun | Unchanged. The rarest bug needs about 750 |
 | `HotDirectoryDetectsAnInvisibleRename` required an absent new name among the first ten violations | On a loaded machine all ten were the planted bug's other symptom, an old name that remains | It accepts either |
-| `ConcurrentWritersOfDisjointRangesSucceed` got a retry after `EINTR` | The write that it required [misplaced appends](bugs/unidentified-append-leaves-hole.md#cost) | A known issue with a test |
 
 ## An eviction that no longer happened
 

@@ -1,40 +1,27 @@
 # An unidentified `RWF_APPEND` was stored in a hole at the old end
 
-**Found by** the simulator (`mounts` seed 69000053 at 94dbefcb), and after a first fix by an independent tester (a model).
+**Found by** the simulator (`mounts` seed 69000053 at 94dbefcb), and after a first fix by an independent tester (a model). [Some cases](#what-remains) are open.
 
-**Symptom.** A log that had only appends and truncations to zero began with 143 zeros. After the first fix, beside another mount's `ftruncate` to a larger size:
+**Symptom.** A log that had only appends and truncations to zero began with 143 zeros. After the first fix, two appends beside another mount's `ftruncate` to a larger size succeeded at one offset in 168 of 553 rounds, and one was lost.
+An append also overwrote a `pwrite` that had returned, in 9 of 658 rounds.
 
-| Result | Rounds before | Rounds after |
-| --- | --- | --- |
-| Two appends succeed at one offset, and one is lost | 168 of 553 | 0 of 548 |
-| An append overwrites a `pwrite` that has returned | 9 of 658 | 0 of 377 |
-| An append appears where a reader has seen zeros | 158 of 505 | 0 of 497 |
-| An append follows zeros after a truncation to zero | 39 of 512 | 0 of 318 |
+**Cause.** An [unidentified write at the old end](unidentified-write-at-the-end.md) that finds a larger file is stored at its offset if that range is a hole, as if it had preceded the extension. The query of the size, the search for data
+and the write are three requests. Other clients could truncate the file or fill the hole between them.
 
-**Cause.** An [unidentified write at the old end](unidentified-write-at-the-end.md) that found a larger file was stored at its offset if that range was a hole, as if it had preceded the extension.
-Other clients could meanwhile truncate the file, fill the hole or read it. The first fix required the size and the time of the last truncation, which show neither of the last two.
+**Fix.** That write requires the size and the change time that the query has returned, and no truncation to zero since. Otherwise the mount starts again, and gives `EAGAIN` if the range is no longer a hole.
 
-**Fix.** The write is stored only while its offset is the size of the file, which the servers check in its log entry. The search for the hole remains, and only selects the error: `EINTR` instead of `EAGAIN`.
-
-| Rejected | Why |
-| --- | --- |
-| Require the change time of the query that has found the hole | It prevents the loss. A read changes no time, so a reader could still miss the append |
-| Acknowledge the extension only after the write | A third client can read the hole before that, and two such writers wait for each other |
-| `EAGAIN` | Runtimes do not retry it on a regular file |
-| A short write of 0 bytes | A program that ignores the count would lose its data |
+**Cost.** Such a write is repeated up to 12 times beside another writer. Not measured.
 
 **Tests.** `UnidentifiedAppendTest` and `UnidentifiedAppendHoleTest`, on the kernel model.
 
-## Cost
+## What remains
 
-A plain write from another PID namespace at the end of the file now fails with `EINTR` if another client extends the file beyond its range during the call. After its first `WRITE`, a larger call returns a short count instead.
-Three such mounts each wrote 8 disjoint blocks of 4 KiB to a file. These are the files with an error, of 100. Before the fix there was none.
-
-| Layout | Python's `os.pwrite`, which retries | C's `pwrite` without a retry |
+| Case | Why | Test |
 | --- | --- | --- |
-| One contiguous range per mount, in an empty file | 0 | 99 |
-| Interleaved blocks, in an empty file | 0 | 1 |
-| Contiguous ranges, after `ftruncate` to the final size | 0 | 0 |
+| The append appears where a reader has seen zeros | A read changes no time | `KnownIssueUnidentifiedAppendTest` |
+| It follows zeros, if the file is truncated and extended again before the query | The mount does not know the change time that belongs to the kernel's size | None |
+| It can overwrite another write if the file changes during each of 8 attempts, and leave a hole if the size changes during 4 more | Later attempts omit those conditions, because a busy file would otherwise fail writers of disjoint ranges | None |
 
-C's stdio does not retry either. `ConcurrentWritersOfDisjointRangesSucceedIfTheyRetryAfterEintr` formerly had no retry.
-`KnownIssueUnidentifiedWriteTest.WriteAtTheEndFailsBesideAWriteToALaterRange` shows the error. Avoiding it needs a protocol in which an extension waits for the watchers before its commit.
+**Refusing the write** ends all three, and a59102df did so with `EINTR`. But the daemon cannot tell an append from a plain write, so three mounts that each filled one range of a new file with C's `pwrite` failed for 99 of 100 files.
+Another tester (a model) then showed that stdio drops its buffer after that error and continues. A program that checked `fflush`, `fsync` and `fclose`, but not each `fprintf`, published shifted data in 20 of 20 runs.
+That needs only plain use, so the refusal was undone. Avoiding both needs a protocol in which an extension waits for the watchers before its commit.

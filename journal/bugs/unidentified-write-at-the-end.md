@@ -11,13 +11,13 @@ The two differ once another client has changed the size, before the call or whil
 
 1. Such a write is stored before it returns, on the condition that the file has that size. No later change can conflict with it.
 2. The mount holds a [size watch](../../docs/leases.md#size-watches). Another client's change returns only after `i_size` has followed it, so a later call has the right offset in either meaning.
-3. A write that still finds another size is refused. If a concurrent extension has left its range a hole, the error is `EINTR`, which most runtimes retry.
-   Such a write was first stored there, which [misplaced and lost appends](unidentified-append-leaves-hole.md).
+3. A write that still finds a larger size is concurrent with the extension. If its range is a hole, it is ordered first, where both meanings agree. The mount first asks the leader whether the watch has had a gap.
+   A [truncation since then](unidentified-append-leaves-hole.md) refuses the write.
 
 | Rejected | Why |
 | --- | --- |
 | Write into any hole, without a watch | An `RWF_APPEND` would land in the hole of an extension that had long returned |
-| `EINTR` for every refusal | A retried plain write would overwrite a remote append without an error |
+| `EINTR` instead of `EAGAIN` | Python and Go repeat the call, and C's stdio does not |
 | `FOPEN_PARALLEL_DIRECT_WRITES`, to tell an append by its exclusive lock | `fuse_dio_wr_exclusive_lock` takes that lock for every write beyond the end |
 | A watch for every writable descriptor, for io_uring | Each publication would take one more round trip, and every stopped mount would delay the writers of its open files. io_uring reports `EAGAIN` to programs that expect it |
 
@@ -29,6 +29,6 @@ Another client's write to that file waits for two messages and a query, or once 
 Let two hosts each start such a write at the size 0 before either daemon has an upcall. One is stored first. The other must then overwrite it if it is a plain write, and follow it if it is an append.
 Its `WRITE` is the same in both cases, and the kernel has chosen the offset before the daemon could delay anything. So it gets `EAGAIN`. The same holds beside a concurrent truncation, and after a gap in the watch.
 
-If the other host writes to a later range instead, a plain write belongs in the hole, and an append after that range. So it gets `EINTR`, at [this cost](unidentified-append-leaves-hole.md#cost).
+A third client can see an extension before the watcher has acknowledged it. An `RWF_APPEND` that starts only then, and before that acknowledgement, is still ordered before the extension.
 
 **Tests.** `MountUnidentifiedWriteTest`, `SizeWatchTest`, and for the remainder `KnownIssueUnidentifiedWriteTest`. The simulator no longer accepts a lost buffer, nor `EAGAIN` from a write that overlaps no other change.

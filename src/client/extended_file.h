@@ -51,6 +51,8 @@ class ExtendedFile : public File {
 
   struct WriteCondition {
     std::optional<std::uint64_t> expected_size{};
+    std::optional<Timestamp> expected_change_time{};
+    std::optional<Timestamp> max_truncation_time{};  // As in WriteRequest.
   };
   // An unbuffered write. Fails with Error::kWouldBlock unless the file meets `condition`.
   virtual Task<Result<void>> write_conditionally(Context context, std::uint64_t offset,

@@ -54,9 +54,6 @@ struct WriteRequest {
   bool ignores_losses = false;
   // If set, it runs once `data` is buffered, and returns whether the write waits for its commit.
   std::function<Task<bool>()> query_needs_commit;
-  // Optional output for Error::kWouldBlock: another client has only extended the file, so the
-  // caller may repeat the write without a check of the file.
-  bool* is_repeatable = nullptr;
 };
 
 struct AllocateRequest {

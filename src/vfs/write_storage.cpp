@@ -14,6 +14,10 @@ namespace tetherfs::vfs {
 namespace {
 
 constexpr int kMaxConditionalWriteAttempts = 64;
+// Later attempts to write into a hole omit expected_change_time, and then expected_size, so that a
+// changing file cannot starve them.
+constexpr int kMaxExpectedChangeTimeAttempts = 8;
+constexpr int kMaxExpectedSizeAttempts = 12;
 
 // O_SYNC includes the bit of O_DSYNC.
 bool is_synchronous(const WriteRequest& request) {
@@ -59,9 +63,9 @@ Task<Result<void>> refuse_write(Services& services, OpenFile& descriptor, std::u
   co_return status ? Error::kWouldBlock : status.error();
 }
 
-// Returns whether the range of `request` is a hole that a concurrent extension to `file_size` has
-// left. The result may be outdated, so it only selects the errno of the refusal.
-Task<Result<bool>> is_in_concurrent_hole(Services& services, Context context, OpenFile& descriptor,
+// Returns whether an append of `request` can be ordered before the changes that have extended the
+// file to `file_size`. It then has the same effect as a write at its offset.
+Task<Result<bool>> can_precede_extension(Services& services, Context context, OpenFile& descriptor,
                                          const WriteRequest& request, std::uint64_t file_size) {
   const std::uint64_t end_offset = request.offset + request.data.size();
   if (file_size < end_offset) co_return false;
@@ -72,7 +76,6 @@ Task<Result<bool>> is_in_concurrent_hole(Services& services, Context context, Op
   co_return co_await confirm_size_watch(services, descriptor.get_inode());
 }
 
-// An append and a write at request.offset agree only while that is the size of the file.
 Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& descriptor,
                                 WriteRequest request) {
   start_size_watch(services, descriptor.get_inode());
@@ -82,15 +85,21 @@ Task<Result<void>> store_at_end(Services& services, Context context, OpenFile& d
     const auto file = co_await services.query_attributes(descriptor.get_inode()->file);
     // The write then meets the same refusal, and records it as a loss.
     if (!file && file.error() != Error::kIncompatible) co_return file.error();
+    client::ExtendedFile::WriteCondition condition{.expected_size = request.offset};
     if (file && file->size != request.offset) {
-      const auto is_hole =
-          co_await is_in_concurrent_hole(services, context, descriptor, request, file->size);
-      if (!is_hole) co_return is_hole.error();
-      if (request.is_repeatable != nullptr) *request.is_repeatable = *is_hole;
-      co_return co_await refuse_write(services, descriptor, file->size, request);
+      const auto can_precede =
+          co_await can_precede_extension(services, context, descriptor, request, file->size);
+      if (!can_precede) co_return can_precede.error();
+      if (!*can_precede) co_return co_await refuse_write(services, descriptor, file->size, request);
+      // After a truncation, an append at request.offset would leave a hole.
+      condition = {.max_truncation_time = file->change_time};
+      if (attempt < kMaxExpectedSizeAttempts) condition.expected_size = file->size;
+      // Another client can fill the hole without a change of the size.
+      if (attempt < kMaxExpectedChangeTimeAttempts)
+        condition.expected_change_time = file->change_time;
     }
     const auto written = co_await descriptor.get_file().write_conditionally(
-        context, request.offset, request.data, {.expected_size = request.offset});
+        context, request.offset, request.data, condition);
     if (written) co_return {};
     if (!written.has_error(Error::kWouldBlock)) co_return written.error();
   }

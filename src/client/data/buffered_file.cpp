@@ -130,6 +130,8 @@ class BufferedFile final : public ExtendedFile {
     const Mutation mutation = [&](RerunGuard guard) {
       WriteTarget target = get_write_target(guard);
       target.expected_size = condition.expected_size;
+      target.expected_change_time = condition.expected_change_time;
+      target.max_truncation_time = condition.max_truncation_time;
       return client::write(session_, call, target, offset, data);
     };
     const auto change =

@@ -108,23 +108,19 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
   if (!file.writepage) {
     if (state.permissions.is_refreshing(node)) co_await state.permissions.delay_write();
   }
-  bool is_repeatable = false;
   vfs::WriteRequest request{.thread = upcall.get_thread(),
                             .offset = offset,
                             .data = std::move(data),
                             .flags = file.flags,
                             .is_write_back = file.writepage != 0,
                             .fills_pages = file.lock_owner == 0,
-                            .ignores_losses = state.wal_indexes.is_sqlite_index(id),
-                            .is_repeatable = &is_repeatable};
+                            .ignores_losses = state.wal_indexes.is_sqlite_index(id)};
   if (!file.writepage) require_database_commit(upcall, file.fh, request);
   if (!file.writepage && !co_await state.sync_barrier.may_buffer_write()) request.flags |= O_DSYNC;
   Context context = get_write_context(upcall, file.fh);
   if (!file.writepage && replaces_root(upcall, context))
     co_await restore_root_credentials(upcall, file.fh, context);
   const auto status = co_await state.files.write(std::move(context), open_file, std::move(request));
-  // Most runtimes repeat a write after EINTR, and report EAGAIN.
-  if (is_repeatable && status.has_error(Error::kWouldBlock)) co_return InterruptedReply{};
   if (!status && !file.writepage) co_await record_error(upcall, file.fh);
   if (!status) co_return status.error();
   if (!index_data.empty()) state.wal_indexes.record_write(id, offset, index_data);

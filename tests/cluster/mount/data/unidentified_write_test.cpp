@@ -31,7 +31,6 @@ class MountUnidentifiedWriteTest : public ProxiedMountTest {
   MountUnidentifiedWriteTest() { pid_namespace = PidNamespace::kOwn; }
 
   std::atomic<bool> has_blocked_truncation = false;
-  std::atomic<bool> has_delayed_write = false;
 };
 
 TEST_F(MountUnidentifiedWriteTest, FailedAppendAfterAChownKeepsARemoteAppend) {
@@ -121,15 +120,14 @@ TEST_F(MountUnidentifiedWriteTest, WritersOfDisjointRangesSucceed) {
   EXPECT_EQ(read_content(a / "f"), "abcd");
 }
 
-TEST_F(MountUnidentifiedWriteTest, ConcurrentWritersOfDisjointRangesSucceedIfTheyRetryAfterEintr) {
+TEST_F(MountUnidentifiedWriteTest, ConcurrentWritersOfDisjointRangesSucceed) {
   for (int round = 0; round < 30; ++round) {
     const std::string name = std::to_string(round);
     const std::array files{open_file(a / name, O_CREAT | O_WRONLY | O_DSYNC),
                            open_file(b / name, O_WRONLY | O_DSYNC)};
     run_concurrently(2, [&](int index) {
-      const char* data = index == 0 ? "a" : "b";
       for (off_t offset = index; offset < 8; offset += 2)
-        EXPECT_EQ(get_errno(TEMP_FAILURE_RETRY(pwrite(files.at(index).get(), data, 1, offset))), 0);
+        EXPECT_EQ(get_errno(pwrite(files.at(index).get(), index == 0 ? "a" : "b", 1, offset)), 0);
     });
     ASSERT_EQ(read_content(a / name), "abababab");
   }
@@ -220,28 +218,6 @@ TEST_F(KnownIssueUnidentifiedWriteTest, OtherNameKeepsItsSizeWhileQueriesAreUnan
         proxy->heal();
         EXPECT_EQ(result.get(), 1);
         return has_returned && byte_count == 1;
-      });
-}
-
-TEST_F(KnownIssueUnidentifiedWriteTest, WriteAtTheEndFailsBesideAWriteToALaterRange) {
-  expect_known_issue_in_any_round(
-      "a write(2) at the end gives EINTR without a signal", [&](const std::string& name) {
-        const FileDescriptor other_file = open_file(a / name, O_CREAT | O_WRONLY | O_DSYNC);
-        const FileDescriptor file = open_file(b / name, O_WRONLY);
-        has_delayed_write = false;
-        proxy->delay_frames([this](const ClusterProxy::Frame& frame) {
-          const bool is_delayed = frame.envelope.request().mutation().write().has_expected_size() &&
-                                  !has_delayed_write.exchange(true);
-          return std::chrono::milliseconds(is_delayed ? 300 : 0);
-        });
-        auto result = std::async(std::launch::async, [&] { return try_write(file, "b"); });
-        EXPECT_TRUE(wait_until([this] { return has_delayed_write.load(); }));
-        EXPECT_EQ(pwrite(other_file.get(), "a", 1, 1), 1);
-        const int error = result.get();
-        proxy->heal();
-        if (error != EINTR) return false;
-        EXPECT_EQ(read_content(a / name), std::string("\0a", 2));
-        return true;
       });
 }
 
