@@ -596,6 +596,93 @@ TEST_P(OverlappingLibraryChangeTest, CallbackAwaitsTheWriteButNotTheBlockedCall)
   EXPECT_EQ(read_file(), "rerun");
 }
 
+// The parameter is the first change of a library File.
+class FirstLibraryChangeTest : public OverlappingChangeTest,
+                               public testing::WithParamInterface<std::string_view> {
+ protected:
+  FirstLibraryChangeTest() {
+    descriptor_.reset();
+    file_ = run_task(library_->get_attributes({}, file_.id, Via::kHandle)).value();
+  }
+
+  void open_output() {
+    output_.reset(
+        &dynamic_cast<client::ExtendedFile&>(*library_->open_file(file_, std::nullopt).release()));
+  }
+
+  // As the C API does.
+  Task<void> open_output_with_fence() {
+    EXPECT_TRUE(co_await library_->prepare_writable_open({}, file_, {}));
+    open_output();
+    output_->keep_fence({});
+  }
+
+  Task<Result<void>> change_output() {
+    const Context context{.timeout = kChangeTimeout};
+    if (GetParam() == "write") co_return co_await output_->write(context, 1, "old");
+    if (GetParam() == "append") co_return co_await output_->append(context, "old");
+    if (GetParam() == "extend") co_return co_await output_->extend(context, 30);
+    if (const auto status = co_await output_->prepare_truncation(context); !status)
+      co_return status;
+    const auto file =
+        co_await library_->set_attributes(context, file_.id, {.size = 2}, Via::kDescriptor);
+    co_return file ? Result<void>() : file.error();
+  }
+
+  // A mount's kernel blocks write-backs until its truncation returns. Returns the rerun's duration.
+  runtime::Duration measure_rerun_during_change() {
+    is_write_back_blocked_ = true;
+    start_task(record_status(change_output()));
+    const runtime::Duration duration = measure_rerun();
+    is_write_back_blocked_ = false;
+    simulation_.run_for(1s);
+    return duration;
+  }
+
+  static constexpr std::chrono::seconds kChangeTimeout{30};
+  simulation::Process process_{simulation_, "library:1"};
+  std::unique_ptr<client::ExtendedClient> library_ =
+      client::create_client(process_.get_loop(), process_.get_network(),
+                            {.servers = {{ServerId{1}, SimulatedCluster::get_address(1)}}});
+  std::unique_ptr<client::ExtendedFile> output_;
+};
+using KnownIssueFirstLibraryChangeTest = FirstLibraryChangeTest;
+INSTANTIATE_TEST_SUITE_P(Calls, FirstLibraryChangeTest,
+                         testing::Values("write", "append", "extend", "truncate"));
+INSTANTIATE_TEST_SUITE_P(Calls, KnownIssueFirstLibraryChangeTest,
+                         testing::Values("write", "append", "extend"));
+
+TEST_P(FirstLibraryChangeTest, PrecedesATruncationThatBlocksWriteBacks) {
+  run_task(open_output_with_fence());
+  measure_rerun_during_change();
+  EXPECT_TRUE(status_);
+  EXPECT_TRUE(run_task(output_->flush({})));
+  EXPECT_EQ(read_file(), "rerun");
+}
+
+TEST_P(FirstLibraryChangeTest, FailsIfAnOutageBlocksItThroughTheRerun) {
+  run_task(open_output_with_fence());
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    simulation_.get_network().block_direction(process_.get_address(),
+                                              SimulatedCluster::get_address(server));
+  }
+  start_task(record_status(change_output()));
+  run_task(rerun_job());
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(kChangeTimeout);
+  EXPECT_TRUE(status_.has_error(Error::kWriterRevoked));
+  EXPECT_EQ(read_file(), "rerun");
+}
+
+// journal/bugs/first-library-change-deadlocks.md
+TEST_P(KnownIssueFirstLibraryChangeTest, DeadlocksWithATruncationThatBlocksWriteBacks) {
+  open_output();
+  EXPECT_GT(measure_rerun_during_change(), kChangeTimeout - 1s)
+      << "the known issue is fixed: replace this test";
+  EXPECT_TRUE(status_.has_error(Error::kUnavailable));
+  EXPECT_EQ(read_file(), "rerun");
+}
+
 TEST_F(WriterFenceTest, RevokedJobPublishesTheFileOnlyAfterItsOwnTruncation) {
   disconnect_mount();
   run_task(rerun_job());
