@@ -9,7 +9,7 @@
 
 **Fix.** The limit applies to every data disk that lacks a fragment of a stripe with an unreadable chunk. It counts servers, because a stripe has at most one fragment on each.
 A second tester (a model) lost 18 to 26 of 60 files with two or four disks per server, because the other copies had held no fragment of the lost stripes. The limit now covers every disk of such a server.
-That tester also showed that a full server used up one of the m. Only a server that can store the fragment now counts (`DrainedServerDoesNotCountTowardTheLimitOnReplacements`).
+That tester also showed that a full server used up one of the m. Only a server that can store the fragment now counts (`FullServerDoesNotCountTowardTheLimitOnReplacements`).
 
 **Cost.** After a real loss of fragments on working data disks of more than m servers, a small cluster pauses conversion, and the readable chunks of the lost stripes have no redundancy, until the unreadable files are deleted.
 A failed disk does not count, because its replacement has a new id.

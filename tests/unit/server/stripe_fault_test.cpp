@@ -45,6 +45,12 @@ class StripeFaultTest : public testing::Test {
              .executors = {.writers = {&process.create_executor()},
                            .readers = {&process.create_executor()},
                            .background = &process.create_executor()},
+             .measure_space =
+                 [this, server] {
+                   proto::Space space;
+                   if (server == full_server_) space.set_total_bytes(kMebibyte);
+                   return space;
+                 },
              .is_empty = true}));
       }
     }
@@ -193,6 +199,7 @@ class StripeFaultTest : public testing::Test {
     std::string content;
   };
 
+  std::uint32_t full_server_ = 0;  // Its data disks report no available space.
   std::unique_ptr<SimulatedCluster> cluster_;
   std::unique_ptr<Client> client_;
   std::map<std::string, TestFile> files_;
@@ -381,15 +388,13 @@ TEST_F(StripeFaultTest, ConversionUsesEveryDiskOfTwoServersThatHaveLostFragments
   EXPECT_EQ(sum_counters("stripe_bytes_converted") - initial_bytes, 2 * kMebibyte);
 }
 
-TEST_F(StripeFaultTest, DrainedServerDoesNotCountTowardTheLimitOnReplacements) {
+TEST_F(StripeFaultTest, FullServerDoesNotCountTowardTheLimitOnReplacements) {
   start_cluster(5);
   attach_data_disks();
   enable_coding();
   for (int round = 0; round < 8; ++round) write_files(8);
   ASSERT_NO_FATAL_FAILURE(hide_fragments_of_three_servers());
-  proto::MembershipRequest drain;
-  drain.set_drain_server(1);
-  change_membership(drain);
+  full_server_ = 1;
   run_for(30s);
   const std::uint64_t initial_bytes = sum_counters("stripe_bytes_converted");
   write_files(32, 64 * kKibibyte);
