@@ -15,3 +15,6 @@ On a loaded host, a buffered extending write took 0.28 ms instead of 0.09 ms, an
 If the resize is blocked, as in an outage, each such change waits 1 s and then returns without it. That is the [limit of a watch](../../docs/mount-limits.md#calls-that-the-kernel-does-not-report) too.
 
 **Tests.** `MountAliasSizeTest`, and for the outage `KnownIssueUnidentifiedWriteTest.OtherNameKeepsItsSizeWhileQueriesAreUnanswered`. None has the truncating `CREATE` or the race with an `open`.
+
+A second tester (a model) showed that, without direct mappings, the resize of an alias waited behind the size lease of the truncation itself: 9 of 15 truncations took 1 s, and blocked other mounts' appends.
+The aliases now use that lease, and the tester's script had no stall in 57. No test in the suite shows it. On such a mount, two loops of `pwrite` through two names also fell from about 6,500 calls in 2 s to 118, which was not traced.

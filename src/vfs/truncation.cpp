@@ -223,7 +223,13 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   const std::uint64_t grant_count = services.lock_grant_count;
   auto file = co_await truncation;
   // While is_awaiting_truncation is set, the truncation of an alias does not wait for `guard`.
-  if (file && !keeps_size) co_await refresh_alias_sizes(services, inode);
+  if (file && !keeps_size) {
+    // A new lease for an alias would be queued behind this one.
+    for (const InodePointer& alias : services.inodes.list_open_inodes(inode->file)) {
+      if (lease && alias != inode) alias->size_lease = lease;
+    }
+    co_await refresh_alias_sizes(services, inode);
+  }
   inode->is_awaiting_truncation = false;
   if (!file) co_return file;
   // A size lease has excluded later changes. Only a smaller size makes the kernel drop pages.
