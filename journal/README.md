@@ -53,7 +53,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Zeros in a cached read can be neither prevented nor reported](limit-cached-zeros.md)
 - [Before Linux 6.16, `munmap` returns before its pages are stored](limit-munmap.md)
 - [Answers about names and permissions that the kernel gives alone](limit-names.md)
-- [Calls that stop at `i_size` can be neither right nor an error](limit-old-size.md)
+- [Calls that stop at `i_size` can be neither right nor an error after a fault](limit-old-size.md)
 - [A read into a shared mapping can be neither right nor an error](limit-pinned-pages.md)
 - [`EIO` from a cached read while two mounts resize a file](limit-read-error.md)
 - [Which calls revoke a writer, and why some must](limit-revocation.md)

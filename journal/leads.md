@@ -38,3 +38,8 @@ Independent testers (models) named these, and had no time for them. The fixes th
 - A truncation does not drop the daemon's copies of a database's index pages.
 - `/var/tmp` on a device-mapper or NBD disk that the mount backs is not recognized.
 - No mount fix ran with a daemon that is not root, and the autofs map ran with no automounter.
+- `remove-server` may not wait for fragments that are retained after a forced recovery, or flagged as corrupt. The files of groups that a restore drops may never be freed.
+- In an outage, fsspec's `FSMap.clear` returned normally, `del` gave `KeyError`, and simplecache's `exists` gave `False`. `atexit.register(stack.close)` published after an uncaught exception.
+- `with fs.transaction` inside `start_transaction()` committed the outer one early. Appending with zip compression corrupted the archive. Each was seen once, without a script.
+- Without direct mappings, reads tore during truncations, and repeated faults gave stalls of 20 to 28 s.
+- One rename gave a false `EIO`, with a takeover and wrong clocks. A repeated restore after a killed one briefly showed extra hard links.
