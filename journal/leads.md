@@ -43,3 +43,4 @@ Independent testers (models) named these, and had no time for them. The fixes th
 - `with fs.transaction` inside `start_transaction()` committed the outer one early. Appending with zip compression corrupted the archive. Each was seen once, without a script.
 - Without direct mappings, reads tore during truncations, and repeated faults gave stalls of 20 to 28 s.
 - One rename gave a false `EIO`, with a takeover and wrong clocks. A repeated restore after a killed one briefly showed extra hard links.
+- A takeover may revive a call's wait that ended up to 8 s earlier. `rebalance_chunks` makes one pass, and does not repeat a move that has failed.

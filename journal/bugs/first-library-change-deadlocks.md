@@ -1,6 +1,6 @@
-# A library's first change deadlocked with a mount's truncation
+# A library's first change deadlocks with a mount's truncation
 
-**Found by** an independent tester (a model). It is fixed for the C API and Python, and [open](#what-remains) for a C++ `File`.
+**Found by** an independent tester (a model). It is open.
 
 **Symptom.** A mount truncated a file with modified pages to zero, while a Python stream began its first `write`. Without a fault, both blocked until the library's timeout, or for 60 s until the library client was revoked.
 
@@ -10,18 +10,12 @@
 2. The mount's kernel blocks their write-back until its truncation returns.
 3. The truncation waits for the library's fence callback, which waits for that `Change`.
 
-The C API had already run that barrier in its open, and ran it again.
+**Attempt.** The C API has already run that barrier in its open, so c91efaca skipped the second one, which ended the deadlock there. A second tester (a model) showed that a mount's earlier, unstored write
+then overwrote a stream's closed write, in 12 of 16 cases. That is worse than the deadlock, so the change was undone.
 
-**Fix.** A `File` that has its fence from `prepare_writable_open` skips the second barrier, as a mount's descriptor does. The callback still waits for each of its changes without a limit.
-A `File` without a fence gets no such callback. It keeps the second barrier, which also refreshes the change time for its timer.
+**Test.** `KnownIssueFirstLibraryChangeTest` shows the deadlock.
 
-**Cost.** The first change of a stream no longer follows the unstored writes that another client has made since the open. Only the open promises that order.
-
-**Tests.** `FirstLibraryChangeTest.PrecedesATruncationThatBlocksWriteBacks` fails without the fix. `FailsIfAnOutageBlocksItThroughTheRerun` shows that the fence alone protects the rerun.
-
-## What remains
-
-A C++ `File` of an existing file has no earlier barrier. `KnownIssueFirstLibraryChangeTest` shows the deadlock. These options were considered, and none was tried.
+These other options were considered, and none was tried.
 
 | Option | Drawback |
 | --- | --- |

@@ -16,7 +16,7 @@ That limit also applied to every other change of the file. The callback was answ
 | The window of stored replies | Only if the client has 8,192 mutations in progress in total. A change under a lock uses another session than a publication, but shares that of a truncation under a lock, whose window is full after 16,384 later mutations under locks. A truncation of any other file could already block it so |
 | The `REGISTER` that a mount's truncation to zero carries | Yes. So a truncation now carries none while an ordinary change of its file runs, and a change that begins while one is carried keeps the limit. A library's truncation never carries one |
 
-The first change of a C++ `File` can itself [wait for a truncating mount](first-library-change-deadlocks.md) that has modified pages, in the barrier of its open, until a timeout. It could before, unless such a call ran beside it.
+The first change of a library's `File` can itself [wait for a truncating mount](first-library-change-deadlocks.md) that has modified pages, in the barrier of its open, until a timeout. It could before, unless such a call ran beside it.
 
 **Cost.** Not measured. A truncation waits for such a write, as for any other. A mount that truncates a file to zero during another change of it needs one more log entry for its next write.
 

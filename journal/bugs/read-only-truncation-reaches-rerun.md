@@ -12,3 +12,6 @@ Found by an independent tester (a model).
 after each check was not built, because the mutation's barrier may need 15 s.
 
 **Tests.** The cases `read_only_open` and `accept` in `blocked_call_test.cpp`, and the expected failure `AcceptThatWaitsInItsMutationAcceptsTheRerun`.
+
+**Regression.** A second tester (a model) showed that the wait of a slow read-only `open` now counts for the next call, if the daemon cannot identify the calls. After an outage of 4.5 s, 8 of 8 such calls gave `EIO`
+for a file that another mount had rewritten meanwhile. A slow `stat` had that effect before. The fix stays, because it prevents lost data. No test shows the error.

@@ -238,7 +238,7 @@ class BufferedFile final : public ExtendedFile {
   void keep_fence(const Credentials& credentials) override {
     state_->fence.enable(credentials);
     set_fence_user(true);
-    has_fence_ = is_fenced_since_open_ = state_->fence.is_held();
+    has_fence_ = state_->fence.is_held();
   }
 
   Task<void> release_fence() override {
@@ -358,14 +358,11 @@ class BufferedFile final : public ExtendedFile {
                                                           kFeaturePollInterval);
   }
 
-  // The barrier runs inside a WriterFence::Change, so it deadlocks with the truncation of a mount
-  // that has modified pages. It must not repeat that of ExtendedClient::prepare_writable_open.
   Task<Result<void>> follow_other_writers(const Call& call) {
     if (follows_other_writers_ || is_revoked()) co_return {};
     if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
       co_return loaded;
-    if (!is_fenced_since_open_ &&
-        session_.is_feature_active(protocol::Feature::kRegisteredWriters)) {
+    if (session_.is_feature_active(protocol::Feature::kRegisteredWriters)) {
       const std::uint64_t start_sequence = files_.get_sequence();
       auto file = co_await get_attributes(session_, call, id_, Via::kDescriptor);
       if (!file) co_return file.error();
@@ -456,7 +453,6 @@ class BufferedFile final : public ExtendedFile {
   bool is_writer_;
   bool has_written_ = false;
   bool has_fence_ = false;  // It needs no acquisition, which the servers may also have refused.
-  bool is_fenced_since_open_ = false;  // It had a fence at keep_fence.
   bool is_fence_user_ = false;
   std::optional<std::uint64_t> append_end_offset_;
   std::optional<ExternalCaches::Position> cache_position_;

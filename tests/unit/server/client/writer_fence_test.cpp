@@ -652,14 +652,6 @@ INSTANTIATE_TEST_SUITE_P(Calls, FirstLibraryChangeTest,
 INSTANTIATE_TEST_SUITE_P(Calls, KnownIssueFirstLibraryChangeTest,
                          testing::Values("write", "append", "extend"));
 
-TEST_P(FirstLibraryChangeTest, PrecedesATruncationThatBlocksWriteBacks) {
-  run_task(open_output_with_fence());
-  measure_rerun_during_change();
-  EXPECT_TRUE(status_);
-  EXPECT_TRUE(run_task(output_->flush({})));
-  EXPECT_EQ(read_file(), "rerun");
-}
-
 TEST_P(FirstLibraryChangeTest, FailsIfAnOutageBlocksItThroughTheRerun) {
   run_task(open_output_with_fence());
   for (const std::uint32_t server : cluster_.list_running_servers()) {
@@ -676,7 +668,7 @@ TEST_P(FirstLibraryChangeTest, FailsIfAnOutageBlocksItThroughTheRerun) {
 
 // journal/bugs/first-library-change-deadlocks.md
 TEST_P(KnownIssueFirstLibraryChangeTest, DeadlocksWithATruncationThatBlocksWriteBacks) {
-  open_output();
+  run_task(open_output_with_fence());
   EXPECT_GT(measure_rerun_during_change(), kChangeTimeout - 1s)
       << "the known issue is fixed: replace this test";
   EXPECT_TRUE(status_.has_error(Error::kUnavailable));
