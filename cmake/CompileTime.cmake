@@ -1,10 +1,8 @@
-# Most of a source's compile time goes to its headers. ccache saves more than precompiled headers
-# do, and cannot cache their users.
-find_program(CCACHE_PROGRAM ccache)
-if(CCACHE_PROGRAM AND NOT DEFINED ENV{CCACHE_DISABLE})
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
-  set(CMAKE_DISABLE_PRECOMPILE_HEADERS ON)
-endif()
+# Most of a source's compile time goes to its headers. ccache caches the users of a precompiled
+# header only with this sloppiness, and only if that header holds no modification time.
+set(CMAKE_CXX_COMPILER_LAUNCHER
+    env CCACHE_DEPEND=1 CCACHE_SLOPPINESS=pch_defines,time_macros ccache)
+add_compile_options("SHELL:-Xclang -fno-pch-timestamp")
 
 # Precompiles the common headers and those in ARGN, if `target` has enough sources to gain from it.
 # ARGN names the large headers that most sources of `target` include, as <header> or as a path below

@@ -4,7 +4,7 @@
 set -euo pipefail
 
 packages=(
-  clang-19 lld-19 cmake ninja-build pkgconf protobuf-compiler fuse3
+  clang-19 lld-19 ccache cmake ninja-build pkgconf protobuf-compiler fuse3
   libabsl-dev libasio-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libjemalloc-dev
   libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libisal-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
