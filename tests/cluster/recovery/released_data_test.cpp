@@ -219,16 +219,18 @@ TEST_P(ReleasedFeaturesTest, StripesTrashQuotasAclsSealsAndMarksKeepTheirEffect)
               has_failure(1, "quota exceeded"));
 }
 
-// Written by commit 34beb6b2 with --features.
+// Written by commits 34beb6b2 and 7d169ffa with --features.
 INSTANTIATE_TEST_SUITE_P(, ReleasedFeaturesTest,
-                         testing::Values("feature-version-5-features.tar.xz"));
+                         testing::Values("feature-version-5-features.tar.xz",
+                                         "feature-version-6-features.tar.xz"));
 
-// Written by commits 1e70493, 41a3df7, 42d504e, which also ran with --recover, and 34beb6b2.
+// Written by commits 1e70493, 41a3df7, 42d504e, which also ran with --recover, 34beb6b2 and
+// 7d169ffa.
 INSTANTIATE_TEST_SUITE_P(, ReleasedDataTest,
                          testing::Values("release-0.1.0.tar.xz", "feature-version-3.tar.xz",
                                          "feature-version-4.tar.xz",
                                          "feature-version-4-recovered.tar.xz",
-                                         "feature-version-5.tar.xz"));
+                                         "feature-version-5.tar.xz", "feature-version-6.tar.xz"));
 
 }  // namespace
 }  // namespace tetherfs::cluster_test
