@@ -44,13 +44,18 @@ enum class Feature : std::uint32_t {
   kPromptQuotaRelease = 6,      // A closed orphan and dead extents make no write exceed a quota.
   kReplacedLinks = 6,           // Replacement.time and Replacement.has_other_links.
   kUnregisteredWriterRefusal = 6,  // Clients from before kRegisteredWriters can only read.
+  kRelayCaches = 7,                // LeaseRequest.relay.
+  kHeartbeats = 7,                 // One heartbeat renews all state of a client's session.
+  kCarriedFenceReleases = 7,       // Mutation.released_fences.
+  kHostEviction = 7,               // The epochs of hosts.
+  kTreeSnapshots = 7,              // Cut entries, and the epochs of intents and decisions.
 };
 
 // ClusterMap.feature_version from the format until the control group has chosen one.
 inline constexpr std::uint32_t kInitialFeatureVersion = 1;
 // The range of ClusterMap.feature_version in which this release serves clients.
 inline constexpr std::uint32_t kMinFeatureVersion = 4;
-inline constexpr std::uint32_t kMaxFeatureVersion = 6;
+inline constexpr std::uint32_t kMaxFeatureVersion = 7;
 
 // A leader checks this before it proposes a command that needs `feature`. The result never changes
 // from true to false. Applying a command must not depend on it.

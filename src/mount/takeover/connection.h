@@ -17,7 +17,7 @@ namespace tetherfs::mount {
 
 // The version in which a daemon saves its state. Raise it unless the last release reads each change
 // of the state correctly.
-inline constexpr std::uint32_t kSavedStateVersion = 2;
+inline constexpr std::uint32_t kSavedStateVersion = 3;
 // The oldest version of a predecessor's state that a daemon continues.
 inline constexpr std::uint32_t kMinSavedStateVersion = 1;
 
