@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "base/acl.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 
 namespace tetherfs {
 

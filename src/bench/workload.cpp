@@ -6,6 +6,7 @@
 #include <array>
 #include <functional>
 
+#include "base/content_limits.h"
 #include "base/ids.h"
 #include "bench/cold_start/cold_start.h"
 #include "bench/create/create.h"

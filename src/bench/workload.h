@@ -11,7 +11,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "bench/backends/backend.h"
 #include "bench/backends/client_pool.h"
 #include "rpc/routing/router.h"

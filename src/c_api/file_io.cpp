@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "c_api/open_file.h"
 
 namespace tetherfs::c_api {

@@ -6,7 +6,7 @@
 
 #include <absl/strings/str_split.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 
 namespace tetherfs::c_api {
 namespace {

@@ -8,7 +8,7 @@
 
 #include <fmt/format.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "c_api/open_file.h"
 #include "c_api/path_walk.h"
 #include "client/extended_client.h"

@@ -4,8 +4,10 @@
 #include <memory>
 #include <utility>
 
+#include "base/content_limits.h"
 #include "base/error_table.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
 
 namespace tetherfs::chunk {
 

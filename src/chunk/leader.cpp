@@ -5,7 +5,9 @@
 #include <chrono>
 #include <utility>
 
+#include "base/content_limits.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
 #include "chunk/distribution.h"
 #include "chunk/fencing.h"
 #include "protocol/cluster_map.h"

@@ -5,7 +5,7 @@
 #include <optional>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/units.h"
 
 namespace tetherfs::chunk {
 

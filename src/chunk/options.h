@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::chunk {

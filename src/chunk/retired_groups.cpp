@@ -13,6 +13,7 @@
 #include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
+#include "base/request_limits.h"
 #include "chunk/files/chunk_directory.h"
 #include "protocol/cluster_map.h"
 #include "rpc/routing/backoff.h"

@@ -13,6 +13,7 @@
 #include <fmt/format.h>
 
 #include "base/config_file.h"
+#include "base/namespace_limits.h"
 #include "client/config.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"

@@ -8,7 +8,7 @@
 #include <span>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "cli/server_directory.h"
 #include "control/placement/placement.h"
 #include "protocol/cluster.pb.h"

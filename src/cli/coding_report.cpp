@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "base/content_limits.h"
 #include "cli/disk_report.h"
 #include "protocol/stripe.h"
 #include "protocol/transfer_progress.h"

@@ -10,7 +10,7 @@
 #include <fmt/format.h>
 
 #include "base/config_file.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "protocol/space.h"
 
 namespace tetherfs::cli {

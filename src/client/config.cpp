@@ -11,6 +11,7 @@
 #include <fmt/core.h>
 
 #include "base/config_file.h"
+#include "base/units.h"
 
 namespace tetherfs::client {
 namespace {

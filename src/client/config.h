@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "client/host_identity.h"
 #include "rpc/routing/router.h"
 #include "runtime/tls/tls_context.h"

@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "client/data/buffered_file.h"
 #include "client/data/content_reader.h"
 #include "client/data/file_table.h"

@@ -4,7 +4,7 @@
 #include <tuple>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 

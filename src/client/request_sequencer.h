@@ -6,7 +6,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/request_limits.h"
 
 namespace tetherfs::client {
 

@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "control/digest_comparison.h"
 #include "control/missing_chunks.h"
 #include "protocol/cluster.pb.h"

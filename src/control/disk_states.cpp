@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/config_file.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "control/redundancy.h"
 #include "protocol/features.h"
 

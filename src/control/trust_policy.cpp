@@ -3,7 +3,7 @@
 #include <set>
 #include <string>
 
-#include "base/limits.h"
+#include "base/units.h"
 
 namespace tetherfs::control {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string_view>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "metadata/writers/subtree_reads.h"
 #include "protocol/request_cost.h"
 

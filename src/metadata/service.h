@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "metadata/state/entries/entry_history.h"
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"

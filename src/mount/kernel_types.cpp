@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <chrono>
 
-#include "base/limits.h"
 #include "base/planted_bug.h"
+#include "base/units.h"
 #include "vfs/requests.h"
 
 namespace tetherfs::mount {

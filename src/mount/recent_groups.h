@@ -9,7 +9,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 
 namespace tetherfs::mount {
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/acl.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "client/cache/cache_view.h"
 #include "mount/threads/current_call.h"
 #include "mount/threads/thread_progress.h"

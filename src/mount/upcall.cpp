@@ -11,7 +11,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/access.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "client/cache/cache_view.h"
 #include "mount/implied_groups.h"
 #include "mount/kernel_types.h"

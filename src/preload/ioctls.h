@@ -5,7 +5,7 @@
 #include <array>
 #include <cstdint>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 
 // The requests that libtetherfs_preload.so sends to a mount's daemon, each as an ioctl(2) on a
 // directory. The kernel holds no lock during one. See docs/preload.md. The library and the daemon

@@ -14,6 +14,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/namespace_limits.h"
 #include "preload/ioctls.h"
 
 namespace tetherfs::preload {

@@ -9,7 +9,7 @@
 
 #include <array>
 
-#include "base/limits.h"
+#include "base/units.h"
 
 namespace tetherfs::protocol {
 

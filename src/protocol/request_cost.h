@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "protocol/rpc.pb.h"
 
 namespace tetherfs::protocol {

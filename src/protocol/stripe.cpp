@@ -5,7 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "protocol/cluster_map.h"
 
 namespace tetherfs::protocol {

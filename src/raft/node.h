@@ -11,7 +11,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "protocol/raft.pb.h"
 #include "raft/log.h"
 #include "raft/membership.h"

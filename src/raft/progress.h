@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/units.h"
 
 namespace tetherfs::raft {
 

@@ -7,9 +7,9 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
+#include "base/transport_limits.h"
 #include "protocol/cluster_map.h"
 #include "protocol/group_placement.h"
 #include "protocol/history.h"

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <functional>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "raft/node.h"
 #include "replication/log/commit_policy.h"
 #include "runtime/event_loop.h"

@@ -8,7 +8,8 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
-#include "base/limits.h"
+#include "base/transport_limits.h"
+#include "base/units.h"
 
 namespace tetherfs::rpc {
 namespace {

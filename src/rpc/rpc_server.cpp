@@ -6,6 +6,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/units.h"
 #include "rpc/session.h"
 
 namespace tetherfs::rpc {

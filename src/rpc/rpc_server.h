@@ -10,7 +10,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "protocol/rpc.pb.h"
 #include "rpc/endpoint.h"
 #include "rpc/load_monitor.h"

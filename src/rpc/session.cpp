@@ -5,6 +5,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/namespace_limits.h"
+#include "base/transport_limits.h"
+#include "base/units.h"
 #include "protocol/request_cost.h"
 #include "rpc/authorization.h"
 #include "rpc/connections/handshake.h"

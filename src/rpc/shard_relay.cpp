@@ -3,6 +3,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/units.h"
 #include "rpc/wait_profile.h"
 #include "tetherfs/result.h"
 

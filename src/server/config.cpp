@@ -10,7 +10,7 @@
 #include <fmt/format.h>
 
 #include "base/config_file.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "chunk/disks/disk_set.h"
 #include "runtime/disk/posix_disk.h"
 #include "server/memory_budget.h"

@@ -25,6 +25,7 @@
 #include "base/check.h"
 #include "base/config_file.h"
 #include "base/corruption.h"
+#include "base/units.h"
 #include "metrics/endpoint.h"
 #include "protocol/cluster_map.h"
 #include "runtime/descriptor_limit.h"

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "runtime/event_loop.h"
 #include "runtime/timer.h"
 #include "storage/cache/page_loader.h"

@@ -4,8 +4,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/limits.h"
 #include "base/planted_bug.h"
+#include "base/units.h"
 #include "vfs/padding.h"
 #include "vfs/running_programs.h"
 #include "vfs/saved_inodes.h"

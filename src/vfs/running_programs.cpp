@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/limits.h"
 #include "base/logger.h"
+#include "base/units.h"
 
 namespace tetherfs::vfs {
 namespace {

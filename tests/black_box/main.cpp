@@ -14,7 +14,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "black_box/faults.h"
 #include "black_box/features.h"
 #include "black_box/mount/mapped_store.h"

@@ -13,7 +13,7 @@
 
 #include <fmt/core.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "tetherfs/blocking_client.h"
 
 namespace tetherfs::black_box {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "black_box/pending_calls.h"
 
 namespace tetherfs::black_box {

@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/error_table.h"
+#include "base/namespace_limits.h"
 #include "fuzz/generators.h"
 #include "protocol/chunk_checksum.h"
 #include "rpc/routing/router.h"

@@ -7,6 +7,8 @@
 #include <string_view>
 
 #include "base/check.h"
+#include "base/transport_limits.h"
+#include "base/units.h"
 #include "fuzz/generators.h"
 #include "runtime/net/receive_buffer.h"
 #include "runtime/net/tcp_format.h"

@@ -10,6 +10,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/check.h"
+#include "base/transport_limits.h"
 #include "fuzz/generators.h"
 #include "rpc/connections/handshake.h"
 #include "rpc/envelope.h"

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "fuzz/generators.h"
 #include "runtime/tls/tls_session.h"
 #include "unit/runtime/test_keys.h"

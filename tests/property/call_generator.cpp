@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <random>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
 #include "tetherfs/acl.h"
 
 namespace tetherfs::property_test {

@@ -4,7 +4,7 @@
 #include <cerrno>
 
 #include "base/acl.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 
 namespace tetherfs::property_test {
 namespace {

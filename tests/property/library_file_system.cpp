@@ -2,7 +2,8 @@
 
 #include <optional>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/request_limits.h"
 #include "property/file_system.h"
 
 namespace tetherfs::property_test {

@@ -8,6 +8,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/content_limits.h"
 #include "chunk/catalog.h"
 #include "chunk/catalog_tables.h"
 #include "chunk/files/chunk_file.h"

@@ -7,8 +7,9 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "base/probe.h"
+#include "base/units.h"
 #include "runtime/timer.h"
 #include "verify/history_format.h"
 

@@ -4,7 +4,9 @@
 
 #include <fmt/chrono.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
+#include "base/units.h"
 #include "control/placement/placement.h"
 #include "protocol/conversions.h"
 #include "protocol/features.h"

@@ -11,8 +11,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
 #include "simulation/leak_check.h"
 #include "simulation/stripe_checker.h"
 #include "verify/history_format.h"

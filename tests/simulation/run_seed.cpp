@@ -5,7 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "base/probe.h"
 #include "simulation/liveness_phase.h"
 #include "simulation/projects/project_workload.h"

@@ -5,8 +5,9 @@
 
 #include <fmt/core.h>
 
-#include "base/limits.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
+#include "base/units.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 #include "simulation/discard_result.h"

@@ -4,8 +4,9 @@
 #include <optional>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "base/probe.h"
+#include "base/units.h"
 #include "simulation/discard_result.h"
 #include "simulation/workload.h"
 

@@ -7,8 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/content_limits.h"
 #include "base/ids.h"
-#include "base/limits.h"
 #include "bench/checks.h"
 #include "client/factory.h"
 #include "runtime/net/tcp_network.h"

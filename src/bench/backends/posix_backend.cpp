@@ -15,7 +15,7 @@
 #include <memory>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "runtime/file_descriptor.h"
 
 namespace tetherfs::bench {

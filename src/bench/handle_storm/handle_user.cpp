@@ -5,7 +5,8 @@
 
 #include <fmt/format.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
+#include "base/units.h"
 #include "bench/checks.h"
 #include "runtime/when_all.h"
 

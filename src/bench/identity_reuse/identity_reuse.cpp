@@ -7,7 +7,7 @@
 
 #include <fmt/format.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "bench/checks.h"
 #include "bench/identity_reuse/reuse_client.h"
 #include "bench/measurement.h"

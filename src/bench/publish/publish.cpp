@@ -8,7 +8,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "bench/checks.h"
 #include "bench/publish/sequence.h"
 

@@ -6,7 +6,7 @@
 
 #include <fmt/format.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "bench/checks.h"
 #include "bench/measurement.h"
 

@@ -7,7 +7,9 @@
 #include <set>
 #include <utility>
 
+#include "base/content_limits.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
 #include "chunk/coding/computation.h"
 #include "chunk/coding/fragment_writer.h"
 #include "chunk/coding/reed_solomon.h"

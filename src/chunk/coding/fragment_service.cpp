@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/content_limits.h"
 #include "base/error_table.h"
 #include "base/planted_bug.h"
 #include "chunk/disks/chunk_copies.h"

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <utility>
 
+#include "base/units.h"
 #include "chunk/memory_budget.h"
 #include "runtime/task_scope.h"
 #include "runtime/timer.h"

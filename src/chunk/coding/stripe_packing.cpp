@@ -5,7 +5,8 @@
 #include <span>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/request_limits.h"
 
 namespace tetherfs::chunk {
 namespace {

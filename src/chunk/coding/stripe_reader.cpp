@@ -6,6 +6,7 @@
 #include <span>
 #include <tuple>
 
+#include "base/content_limits.h"
 #include "base/probe.h"
 #include "chunk/coding/background_call.h"
 #include "chunk/coding/computation.h"

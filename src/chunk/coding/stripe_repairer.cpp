@@ -7,6 +7,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/content_limits.h"
 #include "base/probe.h"
 #include "chunk/coding/fragment_writer.h"
 #include "chunk/disks/rebalancing.h"

@@ -9,6 +9,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/units.h"
 #include "chunk/disks/repair_reserve.h"
 #include "chunk/files/chunk_file.h"
 

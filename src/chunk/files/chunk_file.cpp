@@ -19,6 +19,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/big_endian.h"
+#include "base/content_limits.h"
 #include "base/planted_bug.h"
 #include "protocol/chunk_checksum.h"
 #include "runtime/descriptor_limit.h"

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "chunk/files/chunk_key.h"
 #include "protocol/chunk.pb.h"
 #include "runtime/disk/disk.h"

@@ -10,6 +10,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/content_limits.h"
 #include "base/probe.h"
 #include "rpc/routing/backoff.h"
 #include "runtime/timer.h"

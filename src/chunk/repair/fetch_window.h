@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::chunk {

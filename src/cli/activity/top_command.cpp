@@ -11,7 +11,7 @@
 #include <fmt/core.h>
 
 #include "base/escape.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "cli/activity/activity_query.h"
 #include "cli/commands.h"
 #include "cli/options.h"

@@ -11,8 +11,8 @@
 
 #include <fmt/format.h>
 
+#include "base/content_limits.h"
 #include "base/escape.h"
-#include "base/limits.h"
 #include "bench/backends/library_backend.h"
 #include "bench/backends/posix_backend.h"
 #include "bench/benchmark.h"

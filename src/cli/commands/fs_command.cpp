@@ -15,8 +15,9 @@
 
 #include <fmt/format.h>
 
+#include "base/content_limits.h"
 #include "base/escape.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "client/process_credentials.h"

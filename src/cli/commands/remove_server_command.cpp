@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "base/units.h"
 #include "cli/coding_report.h"
 #include "cli/commands.h"
 #include "cli/membership.h"

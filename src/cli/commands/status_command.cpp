@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/config_file.h"
+#include "base/units.h"
 #include "cli/cluster_health.h"
 #include "cli/coding_report.h"
 #include "cli/commands.h"

@@ -9,8 +9,8 @@
 #include <absl/functional/function_ref.h>
 #include <fmt/core.h>
 
+#include "base/content_limits.h"
 #include "base/ids.h"
-#include "base/limits.h"
 
 namespace tetherfs::cli {
 namespace {

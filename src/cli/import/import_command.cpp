@@ -7,7 +7,7 @@
 
 #include <fmt/core.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "cli/commands.h"
 #include "cli/import/tree_importer.h"
 #include "cli/options.h"

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/content_limits.h"
 #include "base/ids.h"
-#include "base/limits.h"
 #include "cli/import/attribute_copy.h"
 #include "cli/import/content_copy.h"
 #include "cli/import/temporary_names.h"

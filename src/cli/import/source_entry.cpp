@@ -19,7 +19,7 @@
 
 #include "base/acl.h"
 #include "base/escape.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 
 namespace tetherfs::cli {
 namespace {

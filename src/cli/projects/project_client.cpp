@@ -9,7 +9,7 @@
 #include <fmt/format.h>
 
 #include "base/escape.h"
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "cli/partition_caller.h"
 #include "runtime/timer.h"
 

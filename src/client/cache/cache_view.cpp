@@ -5,7 +5,7 @@
 
 #include "base/access.h"
 #include "base/acl.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "rpc/authorization.h"
 
 namespace tetherfs::client {

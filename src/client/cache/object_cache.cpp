@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::client {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "client/session.h"
 
 namespace tetherfs::client {

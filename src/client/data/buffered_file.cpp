@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/content_limits.h"
 #include "client/data/file_reader.h"
 #include "client/operations/queries.h"
 #include "runtime/task_scope.h"

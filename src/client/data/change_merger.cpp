@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "base/content_limits.h"
 #include "client/data/dirty_ranges.h"
 #include "runtime/when_all.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/limits.h"
+#include "base/units.h"
 
 namespace tetherfs::client {
 namespace {

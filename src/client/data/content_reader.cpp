@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "base/probe.h"
 #include "client/data/range_assembler.h"
 #include "client/operations/lookups.h"

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/content_limits.h"
 #include "base/probe.h"
 #include "client/operations/mutations.h"
 #include "client/operations/queries.h"

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "base/shared_bytes.h"
 #include "client/data/file_change.h"
 #include "client/session.h"

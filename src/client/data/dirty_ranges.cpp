@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "base/content_limits.h"
+
 namespace tetherfs::client {
 
 std::size_t DirtyRanges::get_free_bytes() const {

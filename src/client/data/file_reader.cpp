@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 
 namespace tetherfs::client {
 namespace {

@@ -6,6 +6,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/content_limits.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
 #include "client/data/change_merger.h"

@@ -4,8 +4,8 @@
 #include <iterator>
 #include <ranges>
 
+#include "base/content_limits.h"
 #include "base/escape.h"
-#include "base/limits.h"
 #include "base/logger.h"
 #include "base/planted_bug.h"
 #include "client/data/writer_requests.h"

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "client/data/output_fences.h"
 #include "client/data/truncated_files.h"
 #include "client/data/truncation_guard.h"

@@ -4,7 +4,7 @@
 #include <thread>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "client/session.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/net/tcp_network.h"

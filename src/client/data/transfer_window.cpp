@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <chrono>
 
+#include "base/content_limits.h"
+#include "base/units.h"
+
 namespace tetherfs::client {
 namespace {
 

@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "client/notifier.h"
 
 namespace tetherfs::client {

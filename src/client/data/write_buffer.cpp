@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/content_limits.h"
 #include "base/logger.h"
+#include "base/units.h"
 #include "client/data/change_merger.h"
 #include "client/operations/queries.h"
 

@@ -9,7 +9,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/error_table.h"
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "protocol/conversions.h"
 #include "rpc/routing/backoff.h"
 #include "runtime/timer.h"

@@ -4,8 +4,8 @@
 #include <optional>
 #include <utility>
 
-#include "base/limits.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
 #include "client/notifier.h"
 #include "client/operations/handle_batches.h"
 #include "client/operations/page_queue.h"

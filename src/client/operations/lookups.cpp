@@ -9,7 +9,8 @@
 #include <absl/strings/str_split.h>
 
 #include "base/access.h"
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
 #include "client/operations/listings.h"
 #include "client/operations/queries.h"
 #include "protocol/conversions.h"

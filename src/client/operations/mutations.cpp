@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
 #include "base/whiteout.h"
 #include "client/operations/lookups.h"
 #include "client/operations/queries.h"

@@ -9,7 +9,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
+#include "base/request_limits.h"
 #include "client/operations/handle_batches.h"
 #include "client/operations/listings.h"
 #include "client/operations/queries.h"

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/acl.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "base/xattr_names.h"
 
 namespace tetherfs::client {

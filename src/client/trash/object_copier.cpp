@@ -9,6 +9,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/acl.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "client/data/content_writer.h"
 #include "client/operations/mutations.h"
 #include "client/operations/queries.h"

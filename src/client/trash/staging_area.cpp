@@ -9,7 +9,7 @@
 
 #include <fmt/core.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "client/operations/listings.h"
 #include "client/operations/lookups.h"
 #include "client/operations/mutations.h"

@@ -13,7 +13,8 @@
 
 #include "base/access.h"
 #include "base/error_table.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
+#include "base/request_limits.h"
 #include "client/operations/handle_batches.h"
 #include "client/operations/queries.h"
 #include "client/run_concurrently.h"

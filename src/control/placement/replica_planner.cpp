@@ -9,9 +9,10 @@
 #include <utility>
 #include <vector>
 
+#include "base/content_limits.h"
 #include "base/ids.h"
-#include "base/limits.h"
 #include "base/probe.h"
+#include "base/units.h"
 #include "control/cluster_monitor.h"
 #include "control/placement/load_table.h"
 #include "protocol/cluster_map.h"

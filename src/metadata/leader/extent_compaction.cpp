@@ -8,7 +8,10 @@
 #include <utility>
 #include <vector>
 
+#include "base/content_limits.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
+#include "base/units.h"
 #include "protocol/extent.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"

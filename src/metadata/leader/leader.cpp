@@ -6,6 +6,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/content_limits.h"
 #include "base/error_table.h"
 #include "base/probe.h"
 #include "metadata/leader/extent_compaction.h"

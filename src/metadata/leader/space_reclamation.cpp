@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/request_limits.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::metadata {

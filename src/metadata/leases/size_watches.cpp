@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/request_limits.h"
 #include "protocol/conversions.h"
 #include "protocol/key_scope.h"
 

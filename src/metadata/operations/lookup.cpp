@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/operations/queries.h"
 #include "protocol/conversions.h"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/content_limits.h"
 #include "base/error_table.h"
-#include "base/limits.h"
 #include "metadata/operations/permissions.h"
 #include "protocol/conversions.h"
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/operations/queries.h"
 #include "protocol/conversions.h"

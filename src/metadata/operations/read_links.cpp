@@ -3,7 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "metadata/operations/queries.h"
 
 namespace tetherfs::metadata {

@@ -1,6 +1,6 @@
 #include <limits>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "metadata/operations/acls.h"
 #include "metadata/operations/queries.h"
 #include "metadata/projects/retag_steps.h"

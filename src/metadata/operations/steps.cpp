@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "base/probe.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/projects/link_history.h"

@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "base/access.h"
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
+#include "base/request_limits.h"
 #include "base/xattr_names.h"
 #include "metadata/scan/sum_sketch.h"
 #include "protocol/lease.h"

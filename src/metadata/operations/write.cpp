@@ -2,7 +2,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/writers/buffer_reports.h"

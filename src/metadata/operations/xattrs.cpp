@@ -1,7 +1,7 @@
 #include <sys/stat.h>
 
 #include "base/acl.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "base/planted_bug.h"
 #include "base/xattr_names.h"
 #include "metadata/operations/acls.h"

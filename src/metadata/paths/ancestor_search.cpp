@@ -5,7 +5,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "metadata/shard_context.h"
 #include "runtime/timer.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::metadata {

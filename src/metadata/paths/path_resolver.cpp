@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/error_table.h"
-#include "base/limits.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
 #include "metadata/paths/link_collector.h"
 #include "protocol/key_scope.h"
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 
 namespace tetherfs::metadata {
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/content_limits.h"
 #include "base/hash_fields.h"
 #include "protocol/extent.h"
 

@@ -5,8 +5,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include "base/content_limits.h"
 #include "base/ids.h"
-#include "base/limits.h"
 #include "protocol/scan.pb.h"
 
 namespace tetherfs::metadata {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "base/units.h"
 #include "metadata/operations/queries.h"
 
 namespace tetherfs::metadata {

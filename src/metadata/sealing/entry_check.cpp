@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/error_table.h"
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "metadata/operations/permissions.h"
 #include "protocol/conversions.h"
 #include "runtime/when_all.h"

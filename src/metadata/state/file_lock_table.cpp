@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <string>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "protocol/lock_ranges.h"
 
 namespace tetherfs::metadata {

@@ -6,7 +6,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "base/planted_bug.h"
 #include "metadata/state/serial_ranges.h"
 

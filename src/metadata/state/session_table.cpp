@@ -6,9 +6,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/ids.h"
-#include "base/limits.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
 #include "storage/wire_record.h"
 #include "tetherfs/result.h"
 

@@ -14,7 +14,7 @@
 
 #include "base/big_endian.h"
 #include "base/check.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "storage/record.h"
 #include "storage/row_store.h"
 

@@ -5,7 +5,6 @@
 #include <optional>
 #include <ranges>
 
-#include "base/limits.h"
 #include "base/planted_bug.h"
 
 namespace tetherfs::metadata {

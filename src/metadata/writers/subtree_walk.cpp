@@ -5,9 +5,9 @@
 #include <set>
 #include <utility>
 
-#include "base/limits.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
 #include "metadata/shard_context.h"
 #include "runtime/when_all.h"
 

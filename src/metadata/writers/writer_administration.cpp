@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/namespace_limits.h"
 #include "metadata/writers/buffer_reports.h"
 #include "metadata/writers/writer_updates.h"
 #include "runtime/when_all.h"

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/namespace_limits.h"
 #include "metadata/state/tables.h"
 #include "metadata/writers/fence_index.h"
 

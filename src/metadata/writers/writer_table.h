@@ -7,7 +7,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "metadata/state/header.h"
 #include "metadata/state/object_table.h"
 #include "protocol/partition.pb.h"

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "base/planted_bug.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/writers/fence_index.h"

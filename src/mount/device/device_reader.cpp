@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "client/recovery/recovery.h"
 #include "mount/operations/syncfs.h"
 #include "mount/root_binding.h"

@@ -3,7 +3,8 @@
 #include <absl/algorithm/container.h>
 
 #include "base/access.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
+#include "base/units.h"
 #include "mount/cache/system_call.h"
 #include "mount/implied_groups.h"
 #include "mount/kernel_types.h"

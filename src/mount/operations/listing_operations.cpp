@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/units.h"
 #include "mount/data/spill_directory.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"

@@ -5,8 +5,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
 #include "base/probe.h"
+#include "base/units.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::replication {

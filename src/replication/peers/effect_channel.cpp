@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/big_endian.h"
+#include "base/units.h"
 #include "replication/replica.h"
 #include "storage/effects.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "protocol/history.h"
 
 namespace tetherfs::replication {

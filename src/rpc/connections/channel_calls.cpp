@@ -5,6 +5,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/units.h"
 #include "rpc/connections/channel.h"
 #include "rpc/envelope.h"
 #include "rpc/wait_profile.h"

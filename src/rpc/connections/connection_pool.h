@@ -12,7 +12,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/any_invocable.h>
 
-#include "base/limits.h"
+#include "base/transport_limits.h"
+#include "base/units.h"
 #include "protocol/rpc.pb.h"
 #include "rpc/endpoint.h"
 #include "runtime/event_loop.h"

@@ -5,7 +5,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
-#include "base/limits.h"
+#include "base/transport_limits.h"
 #include "runtime/tls/certificate.h"
 
 namespace tetherfs::rpc {

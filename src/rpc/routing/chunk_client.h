@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <string>
 
-#include "base/limits.h"
 #include "base/shared_bytes.h"
+#include "base/units.h"
 #include "protocol/content.pb.h"
 #include "runtime/event_loop.h"
 #include "tetherfs/result.h"

@@ -10,6 +10,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/content_limits.h"
 #include "base/error_table.h"
 #include "protocol/chunk_checksum.h"
 #include "protocol/cluster_map.h"

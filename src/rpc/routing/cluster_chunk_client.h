@@ -9,6 +9,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/units.h"
 #include "rpc/connections/connection_pool.h"
 #include "rpc/routing/chunk_client.h"
 #include "rpc/routing/router.h"

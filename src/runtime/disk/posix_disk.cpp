@@ -15,7 +15,8 @@
 
 #include <fmt/core.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 
 namespace tetherfs::runtime {
 namespace {

@@ -9,6 +9,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "base/units.h"
 #include "runtime/descriptor_limit.h"
 #include "runtime/net/tcp_format.h"
 #include "runtime/net/tcp_socket.h"

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/transport_limits.h"
+#include "base/units.h"
 #include "runtime/net/tcp_format.h"
 
 namespace tetherfs::runtime {

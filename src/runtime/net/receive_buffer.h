@@ -6,7 +6,7 @@
 #include <span>
 #include <string_view>
 
-#include "base/limits.h"
+#include "base/units.h"
 
 namespace tetherfs::runtime {
 

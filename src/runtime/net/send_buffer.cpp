@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/units.h"
 #include "runtime/net/receive_buffer.h"
 
 namespace tetherfs::runtime {

@@ -11,6 +11,8 @@
 
 #include "base/check.h"
 #include "base/logger.h"
+#include "base/transport_limits.h"
+#include "base/units.h"
 #include "runtime/net/tcp_format.h"
 #include "runtime/net/tcp_socket.h"
 

@@ -16,7 +16,7 @@
 
 #include "base/check.h"
 #include "base/config_file.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "runtime/disk/posix_disk.h"
 #include "runtime/tls/openssl.h"
 #include "tetherfs/result.h"

@@ -10,7 +10,7 @@
 
 #include <openssl/bio.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "runtime/tls/tls_context.h"
 
 namespace tetherfs::runtime {

@@ -17,7 +17,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/big_endian.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "runtime/disk/posix_disk.h"
 #include "server/message_file.h"
 

@@ -3,7 +3,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "runtime/when_all.h"
 #include "tetherfs/result.h"
 

@@ -17,7 +17,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "chunk/disks/repair_reserve.h"
 #include "runtime/file_descriptor.h"
 #include "server/recovery/quarantine.h"

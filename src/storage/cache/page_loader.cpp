@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
-#include "base/limits.h"
 #include "base/probe.h"
+#include "base/units.h"
 #include "storage/background.h"
 
 namespace tetherfs::storage {

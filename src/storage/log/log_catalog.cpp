@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-#include "base/limits.h"
+#include "base/units.h"
 
 namespace tetherfs::storage {
 namespace {

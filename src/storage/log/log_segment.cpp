@@ -9,9 +9,9 @@
 
 #include "base/big_endian.h"
 #include "base/corruption.h"
-#include "base/limits.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
+#include "base/units.h"
 
 namespace tetherfs::storage {
 namespace {

@@ -14,8 +14,8 @@
 
 #include "base/check.h"
 #include "base/corruption.h"
-#include "base/limits.h"
 #include "base/probe.h"
+#include "base/units.h"
 #include "runtime/descriptor_limit.h"
 
 namespace tetherfs::storage {

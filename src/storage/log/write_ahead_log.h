@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "runtime/disk/disk.h"
 #include "runtime/event_loop.h"
 #include "runtime/future.h"

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/limits.h"
+#include "base/transport_limits.h"
 #include "protocol/storage.pb.h"
 #include "storage/cell_validator.h"
 #include "storage/wire_record.h"

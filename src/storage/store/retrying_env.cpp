@@ -12,7 +12,7 @@
 #include <absl/functional/function_ref.h>
 #include <rocksdb/file_system.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "runtime/descriptor_limit.h"
 #include "runtime/file_descriptor.h"
 

@@ -20,6 +20,7 @@
 
 #include "base/check.h"
 #include "base/corruption.h"
+#include "base/units.h"
 #include "runtime/disk/pinned_directory.h"
 #include "storage/store/retrying_env.h"
 #include "storage/store/rocksdb_table_builder.h"

@@ -6,7 +6,7 @@
 #include <functional>
 #include <memory>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "storage/store/key_value_store.h"
 
 namespace tetherfs::storage {

@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "base/units.h"
 #include "runtime/threads/thread_main.h"
 
 namespace tetherfs::storage {

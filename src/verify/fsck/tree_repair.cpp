@@ -11,7 +11,7 @@
 
 #include <fmt/format.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "protocol/features.h"

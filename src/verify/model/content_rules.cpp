@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
 #include "verify/model/permissions.h"
 #include "verify/model/rules.h"
 

@@ -2,7 +2,8 @@
 
 #include <utility>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
 #include "base/whiteout.h"
 #include "verify/model/permissions.h"
 #include "verify/model/rules.h"

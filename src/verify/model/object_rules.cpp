@@ -1,6 +1,6 @@
 // The calls that read and change the attributes of one object.
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "verify/model/permissions.h"
 #include "verify/model/rules.h"
 

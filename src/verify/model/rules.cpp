@@ -4,7 +4,7 @@
 
 #include <absl/strings/str_split.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "verify/model/permissions.h"
 
 namespace tetherfs::verify {

@@ -3,7 +3,7 @@
 #include <string_view>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "verify/model/permissions.h"
 #include "verify/model/rules.h"
 

@@ -4,7 +4,7 @@
 #include <tuple>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "black_box/library/promises.h"
 #include "black_box/library/round.h"
 #include "runtime/timer.h"

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "base/units.h"
 #include "client/factory.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"

@@ -6,7 +6,8 @@
 
 #include <fmt/format.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "black_box/library/promises.h"
 #include "black_box/library/retention.h"
 #include "black_box/library/transcript.h"

@@ -3,7 +3,8 @@
 
 #include <utility>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "black_box/contact_monitor.h"
 #include "black_box/library/promises.h"
 #include "black_box/library/transcript.h"

@@ -9,7 +9,9 @@
 
 #include <fmt/format.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/request_limits.h"
+#include "base/units.h"
 #include "black_box/library/promises.h"
 #include "black_box/library/transcript.h"
 

@@ -6,7 +6,8 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/request_limits.h"
+#include "base/units.h"
 #include "black_box/library/history_counts.h"
 #include "black_box/library/transcript.h"
 #include "storage/background.h"

@@ -11,7 +11,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "black_box/mount/round.h"
 
 namespace tetherfs::black_box::mount {

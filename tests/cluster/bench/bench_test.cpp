@@ -6,7 +6,7 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "bench/backends/client_pool.h"
 #include "bench/backends/library_backend.h"
 #include "bench/checks.h"

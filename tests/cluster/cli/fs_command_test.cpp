@@ -3,7 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "cluster/support/build_paths.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"

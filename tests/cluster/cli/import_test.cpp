@@ -20,8 +20,10 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "base/content_limits.h"
 #include "base/escape.h"
-#include "base/limits.h"
+#include "base/namespace_limits.h"
+#include "base/units.h"
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/support/cluster_access.h"

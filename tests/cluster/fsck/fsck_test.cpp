@@ -7,7 +7,8 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "cli/options.h"
 #include "cluster/server/linearizability_load.h"
 #include "cluster/support/cluster_access.h"

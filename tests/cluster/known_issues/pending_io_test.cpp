@@ -11,7 +11,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"

@@ -3,7 +3,8 @@
 
 #include <set>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
+#include "base/units.h"
 #include "client/config.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"

@@ -10,7 +10,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 

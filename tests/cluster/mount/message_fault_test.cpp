@@ -8,7 +8,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
 #include "cluster/support/cluster_access.h"

@@ -7,7 +7,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/security/key_commands.h"

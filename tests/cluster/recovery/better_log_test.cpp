@@ -5,6 +5,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/units.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/storage/data_disk_fixture.h"
 #include "cluster/storage/loop_disk.h"

@@ -9,7 +9,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "cluster/bench/bench_process.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"

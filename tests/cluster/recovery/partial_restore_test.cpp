@@ -9,7 +9,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "cli/admin_connection.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"

@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"
 #include "cluster/support/cluster_access.h"

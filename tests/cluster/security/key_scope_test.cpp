@@ -10,7 +10,8 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "cluster/security/key_commands.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"

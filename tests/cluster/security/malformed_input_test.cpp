@@ -7,7 +7,7 @@
 #include <gtest/gtest.h>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/transport_limits.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/concurrent_load.h"
 #include "cluster/support/raw_connection.h"

@@ -6,7 +6,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "cluster/security/key_commands.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/raw_connection.h"

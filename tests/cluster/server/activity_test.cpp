@@ -10,7 +10,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/support/command_matchers.h"
 #include "tetherfs/blocking_client.h"

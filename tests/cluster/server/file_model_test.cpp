@@ -5,7 +5,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/random_bytes.h"

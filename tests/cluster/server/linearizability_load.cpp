@@ -3,7 +3,7 @@
 #include <stdexcept>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "client/factory.h"
 
 namespace tetherfs::cluster_test {

@@ -4,7 +4,8 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/support/build_paths.h"
 #include "cluster/support/cluster_access.h"

@@ -5,7 +5,9 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/request_limits.h"
+#include "base/units.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/concurrent_load.h"
 #include "cluster/support/greedy_client.h"

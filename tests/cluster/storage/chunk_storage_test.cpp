@@ -11,7 +11,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
 

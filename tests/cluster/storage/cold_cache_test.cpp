@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "cluster/support/cluster_access.h"
 
 namespace tetherfs::cluster_test {

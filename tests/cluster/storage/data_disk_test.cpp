@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "cluster/bench/bench_process.h"
 #include "cluster/server/membership_fixture.h"
 #include "cluster/storage/data_disk_fixture.h"

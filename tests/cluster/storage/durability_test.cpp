@@ -6,7 +6,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "cluster/support/fault_fixture.h"
 #include "cluster/support/lost_reply.h"
 

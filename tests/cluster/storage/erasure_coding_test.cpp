@@ -5,6 +5,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"

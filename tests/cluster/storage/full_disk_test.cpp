@@ -14,7 +14,8 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_data_calls.h"

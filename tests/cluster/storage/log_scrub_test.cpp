@@ -7,7 +7,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "cluster/support/cluster_access.h"
 
 namespace tetherfs::cluster_test {

@@ -8,7 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "cluster/recovery/restore_fixture.h"
 #include "cluster/server/membership_fixture.h"
 #include "cluster/support/cluster_access.h"

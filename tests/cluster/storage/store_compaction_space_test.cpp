@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/random_bytes.h"
 #include "storage/store/rocksdb_store.h"

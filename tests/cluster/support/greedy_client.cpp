@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "client/config.h"
 #include "cluster/support/cluster_access.h"
 #include "rpc/connections/handshake.h"

@@ -3,7 +3,7 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "base/probe.h"
 #include "simulation/mounts/burst_scenario.h"
 #include "simulation/mounts/creation_scenario.h"

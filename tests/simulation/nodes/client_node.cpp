@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/units.h"
 #include "client/factory.h"
 
 namespace tetherfs::simulation {

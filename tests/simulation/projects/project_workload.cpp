@@ -4,7 +4,8 @@
 #include <tuple>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
+#include "base/request_limits.h"
 
 namespace tetherfs::simulation {
 namespace {

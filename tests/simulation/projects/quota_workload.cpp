@@ -4,8 +4,8 @@
 #include <string>
 #include <tuple>
 
-#include "base/limits.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
 
 namespace tetherfs::simulation {
 namespace {

@@ -5,8 +5,9 @@
 
 #include <fmt/ranges.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "base/probe.h"
+#include "base/request_limits.h"
 
 namespace tetherfs::simulation {
 namespace {

@@ -6,7 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "client/factory.h"
 #include "simulation/outcome.h"
 

@@ -8,7 +8,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "base/probe.h"
 #include "control/placement/placement.h"
 #include "protocol/features.h"

@@ -6,7 +6,8 @@
 #include <optional>
 
 #include "base/check.h"
-#include "base/limits.h"
+#include "base/transport_limits.h"
+#include "base/units.h"
 
 namespace tetherfs::simulation {
 

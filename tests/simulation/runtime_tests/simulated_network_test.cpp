@@ -5,7 +5,8 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/transport_limits.h"
+#include "base/units.h"
 #include "simulation/runtime/process.h"
 
 namespace tetherfs::simulation {

@@ -3,7 +3,8 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
 #include "base/probe.h"
 #include "simulation/testbed.h"
 #include "simulation/trace.h"

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "base/units.h"
 #include "client/factory.h"
 
 namespace tetherfs::simulation::writers {

@@ -8,6 +8,7 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "base/units.h"
 #include "bench/report.h"
 #include "tetherfs/result.h"
 #include "unit/bench/local_benchmark.h"

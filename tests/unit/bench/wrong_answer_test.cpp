@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "bench/benchmark.h"
 #include "unit/bench/local_benchmark.h"
 

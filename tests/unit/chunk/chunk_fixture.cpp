@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "base/namespace_limits.h"
 #include "chunk/files/chunk_file.h"
 #include "control/placement/placement.h"
 #include "protocol/conversions.h"

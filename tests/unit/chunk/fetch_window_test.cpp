@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/content_limits.h"
+
 namespace tetherfs::chunk {
 namespace {
 

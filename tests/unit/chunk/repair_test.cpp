@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/units.h"
 #include "chunk/files/chunk_file.h"
 #include "chunk_fixture.h"
 #include "control/trust_policy.h"

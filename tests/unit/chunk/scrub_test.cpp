@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/content_limits.h"
 #include "chunk/files/chunk_file.h"
 #include "chunk_fixture.h"
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/content_limits.h"
 #include "base/planted_bug.h"
 #include "chunk_fixture.h"
 #include "protocol/chunk_checksum.h"

@@ -5,7 +5,8 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "protocol/chunk_checksum.h"
 #include "protocol/extent.h"
 #include "protocol/features.h"

@@ -4,7 +4,9 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
+#include "base/request_limits.h"
 #include "unit/client/client_fixture.h"
 
 namespace tetherfs::client {

@@ -2,7 +2,7 @@
 #include <string>
 #include <vector>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "client/factory.h"
 #include "unit/rpc/consistent_map.h"
 #include "unit/rpc/simulated_rpc.h"

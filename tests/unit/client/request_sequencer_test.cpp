@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/request_limits.h"
+
 namespace tetherfs::client {
 namespace {
 

@@ -1,5 +1,5 @@
 // Uploads over a link that needs minutes for the client's buffers.
-#include "base/limits.h"
+#include "base/units.h"
 #include "client/extended_file.h"
 #include "unit/client/client_fixture.h"
 

@@ -4,7 +4,6 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
 #include "control/placement/topology.h"
 #include "unit/control/model_cluster.h"
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "protocol/cluster_map.h"
 #include "unit/control/model_cluster.h"
 

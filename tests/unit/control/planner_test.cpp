@@ -8,6 +8,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "control/placement/topology.h"
 #include "protocol/cluster_map.h"
 #include "protocol/features.h"

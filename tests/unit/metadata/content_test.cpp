@@ -1,7 +1,9 @@
 #include <algorithm>
 #include <random>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
+#include "base/units.h"
 #include "metadata/state/tables.h"
 #include "unit/metadata/partition_fixture.h"
 

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/limits.h"
+#include "base/units.h"
 #include "replication/replica.h"
 #include "runtime/future.h"
 #include "runtime/timer.h"

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/namespace_limits.h"
 #include "metadata/state/serial_ranges.h"
 #include "metadata/state/tables.h"
 #include "protocol/conversions.h"

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/namespace_limits.h"
 #include "metadata/state/partition_state.h"
 #include "unit/metadata/fake_replica.h"
 

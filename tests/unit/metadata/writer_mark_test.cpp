@@ -1,3 +1,4 @@
+#include "base/namespace_limits.h"
 #include "metadata/state/header.h"
 #include "metadata/state/tables.h"
 #include "storage/effects.h"

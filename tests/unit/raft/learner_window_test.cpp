@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "test_group.h"
 
 namespace tetherfs::raft {

@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "base/units.h"
 #include "protocol/features.h"
 #include "protocol/group_placement.h"
 #include "replication/leadership/lease_timing.h"

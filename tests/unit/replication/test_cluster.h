@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/units.h"
 #include "replication/peers/pool_transport.h"
 #include "replication/replica_host.h"
 #include "rpc/rpc_server.h"

@@ -1,6 +1,7 @@
 // A connection whose byte limit is used by bulk queries that do not finish.
 #include <gmock/gmock.h>
 
+#include "base/units.h"
 #include "unit/rpc/simulated_rpc.h"
 
 namespace tetherfs::rpc {

@@ -1,5 +1,7 @@
 #include <set>
 
+#include "base/transport_limits.h"
+#include "base/units.h"
 #include "rpc/connections/handshake.h"
 #include "rpc/envelope.h"
 #include "unit/rpc/simulated_rpc.h"

@@ -6,7 +6,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 
 namespace tetherfs::rpc {
 namespace {

@@ -1,3 +1,5 @@
+#include "base/transport_limits.h"
+#include "base/units.h"
 #include "rpc/connections/handshake.h"
 #include "rpc/envelope.h"
 #include "unit/rpc/simulated_rpc.h"

@@ -7,6 +7,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/transport_limits.h"
+#include "base/units.h"
 #include "runtime/net/tcp_format.h"
 
 namespace tetherfs::runtime {

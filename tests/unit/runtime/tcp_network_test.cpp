@@ -19,7 +19,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/transport_limits.h"
+#include "base/units.h"
 #include "runtime/net/tcp_address.h"
 #include "runtime/net/tcp_format.h"
 #include "runtime/net/tcp_listener.h"

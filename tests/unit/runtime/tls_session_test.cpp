@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 #include <openssl/err.h>
 
+#include "base/units.h"
 #include "unit/runtime/test_keys.h"
 
 namespace tetherfs::runtime {

@@ -7,6 +7,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "server/memory_budget.h"
 #include "tetherfs/result.h"
 #include "unit/storage/scratch_directory.h"

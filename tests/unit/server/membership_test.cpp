@@ -12,6 +12,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "protocol/cluster_map.h"
 #include "runtime/timer.h"
 #include "unit/server/simulated_cluster.h"

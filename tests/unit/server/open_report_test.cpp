@@ -1,7 +1,7 @@
 // Reports of open files, with the client library and whole simulated servers.
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {

@@ -9,6 +9,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error_table.h"
+#include "base/namespace_limits.h"
 #include "control/placement/placement.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"

@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "base/namespace_limits.h"
 #include "control/placement/placement.h"
 #include "protocol/conversions.h"
 #include "server/message_file.h"

@@ -5,6 +5,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/content_limits.h"
 #include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {

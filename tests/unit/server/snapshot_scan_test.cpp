@@ -6,6 +6,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/units.h"
 #include "chunk/catalog_tables.h"
 #include "metadata/state/tables.h"
 #include "protocol/partition.pb.h"

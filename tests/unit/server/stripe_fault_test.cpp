@@ -8,7 +8,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "control/cluster_health.h"
 #include "unit/server/client/tree_check.h"
 #include "unit/server/simulated_cluster.h"

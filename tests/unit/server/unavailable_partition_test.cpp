@@ -1,7 +1,7 @@
 // A partition without a majority blocks only the calls that need it.
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "runtime/task_scope.h"
 #include "unit/server/simulated_cluster.h"
 

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "simulation/runtime/simulated_key_value_store.h"
 #include "unit/storage/store_server.h"
 

@@ -8,6 +8,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "storage/store/rocksdb_store.h"
 
 namespace tetherfs::storage {

@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "simulation/runtime/simulated_key_value_store.h"
 #include "storage/store/rocksdb_store.h"
 #include "unit/storage/scratch_directory.h"

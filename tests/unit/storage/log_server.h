@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "simulation/runtime/process.h"
 #include "simulation/runtime/simulated_disk.h"
 #include "storage/log/write_ahead_log.h"

@@ -8,6 +8,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "runtime/disk/posix_disk.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/threads/thread_executor.h"

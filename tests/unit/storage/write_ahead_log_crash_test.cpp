@@ -6,6 +6,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "unit/storage/log_server.h"
 
 namespace tetherfs::storage {

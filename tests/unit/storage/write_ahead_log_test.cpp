@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/units.h"
 #include "storage/log/log_segment.h"
 #include "tetherfs/result.h"
 #include "unit/storage/log_server.h"

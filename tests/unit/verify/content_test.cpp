@@ -6,7 +6,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "simulation/runtime/random.h"
 
 namespace tetherfs::verify {

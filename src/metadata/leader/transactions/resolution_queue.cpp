@@ -3,7 +3,7 @@
 #include <chrono>
 #include <utility>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "metadata/small_arena.h"
 
 namespace tetherfs::metadata {

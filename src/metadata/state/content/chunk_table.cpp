@@ -1,7 +1,7 @@
 #include "metadata/state/content/chunk_table.h"
 
-#include "base/limits.h"
 #include "base/planted_bug.h"
+#include "base/request_limits.h"
 
 namespace tetherfs::metadata {
 namespace {

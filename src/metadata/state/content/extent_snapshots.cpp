@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "protocol/extent.h"
 
 namespace tetherfs::metadata {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/content_limits.h"
 #include "base/planted_bug.h"
+#include "base/units.h"
 #include "protocol/extent.h"
 #include "storage/wire_record.h"
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/content_limits.h"
 #include "metadata/state/content/chunk_table.h"
 #include "metadata/state/content/extent_snapshots.h"
 #include "metadata/state/content/window_marks.h"

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/content_limits.h"
 #include "base/ids.h"
-#include "base/limits.h"
 #include "metadata/state/tables.h"
 
 namespace tetherfs::metadata {

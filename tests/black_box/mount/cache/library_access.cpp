@@ -1,4 +1,5 @@
-#include "base/limits.h"
+#include "base/request_limits.h"
+#include "base/units.h"
 #include "black_box/mount/cache/path_access.h"
 #include "black_box/mount/library_caller.h"
 

@@ -11,7 +11,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"

@@ -12,7 +12,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_data_calls.h"

@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/expired_lock_fixture.h"
 #include "cluster/mount/support/mount_data_calls.h"

@@ -8,7 +8,7 @@
 #include <gmock/gmock.h>
 
 #include "base/ids.h"
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"

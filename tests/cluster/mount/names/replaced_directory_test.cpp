@@ -8,7 +8,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/units.h"
 #include "cluster/support/cluster_access.h"
 
 namespace tetherfs::cluster_test {

@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 

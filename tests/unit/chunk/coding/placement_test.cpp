@@ -3,6 +3,8 @@
 #include <absl/functional/function_ref.h>
 #include <gmock/gmock.h>
 
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "chunk/coding/fragment_placement.h"
 #include "chunk/coding/stripe_packing.h"
 #include "simulation/runtime/random.h"

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/units.h"
 #include "control/projects/project_table.h"
 #include "metadata/shard_context.h"
 #include "metadata/state/content/extent_table.h"

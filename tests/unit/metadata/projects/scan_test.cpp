@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/namespace_limits.h"
 #include "metadata/operations/queries.h"
 #include "metadata/trash/trash_requests.h"
 #include "unit/metadata/fake_replica.h"

@@ -5,7 +5,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "runtime/timer.h"
 #include "simulation/runtime/process.h"
 

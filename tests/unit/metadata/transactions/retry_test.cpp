@@ -2,7 +2,7 @@
 #include <cstdint>
 #include <set>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "metadata/state/tables.h"
 #include "unit/metadata/partition_fixture.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/limits.h"
+#include "base/namespace_limits.h"
 #include "unit/metadata/partition_fixture.h"
 
 namespace tetherfs::metadata {

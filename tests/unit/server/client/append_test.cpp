@@ -1,6 +1,7 @@
 // Appends through a descriptor of the mount.
 #include <gmock/gmock.h>
 
+#include "base/units.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {

@@ -1,7 +1,8 @@
 // The client library's cache, with whole simulated servers.
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "client/cache/cache_view.h"
 #include "unit/server/simulated_cluster.h"
 

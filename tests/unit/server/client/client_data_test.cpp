@@ -1,7 +1,9 @@
 // File data, listings and paths, with the client library and whole simulated servers.
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/request_limits.h"
+#include "base/units.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {

@@ -1,7 +1,8 @@
 // Files above kMaxInlineBytes that are committed inline, and later compacted into a chunk.
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {

@@ -1,7 +1,7 @@
 // The registration that covers a mount's modified pages, and the commits that its descriptors cost.
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "protocol/features.h"
 #include "server/message_file.h"
 #include "unit/server/client/remote_client.h"

@@ -1,7 +1,7 @@
 // Sealed trees on whole simulated servers.
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/request_limits.h"
 #include "client/cache/metadata_cache.h"
 #include "protocol/conversions.h"
 #include "runtime/task_scope.h"

@@ -1,7 +1,7 @@
 // A reader that fetches a chunk more slowly than a writer replaces it.
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
 #include "unit/server/simulated_cluster.h"
 
 namespace tetherfs::server {

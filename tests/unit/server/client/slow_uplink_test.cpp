@@ -8,6 +8,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/content_limits.h"
+#include "base/transport_limits.h"
 #include "runtime/timer.h"
 #include "unit/server/simulated_cluster.h"
 

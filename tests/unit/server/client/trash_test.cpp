@@ -4,7 +4,10 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/namespace_limits.h"
+#include "base/request_limits.h"
+#include "base/units.h"
 #include "metadata/projects/link_history.h"
 #include "protocol/usage.h"
 #include "runtime/timer.h"

@@ -1,7 +1,8 @@
 // What one client may do with a file to which another has buffered or lost writes.
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/content_limits.h"
+#include "base/units.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {

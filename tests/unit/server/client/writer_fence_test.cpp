@@ -1,6 +1,7 @@
 // Changes through a descriptor of the mount or a library File that meet the truncation of a rerun.
 #include <gmock/gmock.h>
 
+#include "base/content_limits.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {

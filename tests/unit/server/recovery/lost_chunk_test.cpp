@@ -6,6 +6,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "chunk/files/chunk_file.h"
 #include "protocol/cluster_map.h"
 #include "unit/server/client/tree_check.h"
