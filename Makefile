@@ -127,7 +127,7 @@ test-large-models: test-packages
 lint: test-packages
 	@echo clang-format; clang-format-19 --dry-run --Werror $(CXX_FILES)
 	@echo shellcheck; shellcheck $(SHELL_FILES)
-	/usr/bin/python3 -m flake8 bindings scripts tests
+	/usr/bin/python3 -m flake8 bindings scripts specs tests
 	cd bindings/python && /usr/bin/python3 -m mypy tetherfs
 	/usr/bin/python3 -m mypy --strict scripts
 	scripts/check_layers_test.sh

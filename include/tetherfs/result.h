@@ -48,6 +48,7 @@ enum class Error : std::uint32_t {
   kDeadlock = 33,  // The wait for a file lock is part of a cycle of waits.
   kSealedLinkSource = 35,  // A sealed object can get no further link.
   kAclTooLarge = 40,       // The ACL has more than 64 entries.
+  kSnapshotDamaged = 60,   // A forced recovery has lost a part of the snapshot of the tree.
 
   // The library retries the following errors and never returns them.
   kNotLeader = 100,

@@ -47,6 +47,7 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kNoAttribute, ENODATA, "no such attribute"},
     {Error::kCorrupt, EIO, "every replica of the data is corrupt"},
     {Error::kSnapshotLost, EIO, "the snapshot of the listing is no longer available"},
+    {Error::kSnapshotDamaged, EIO, "a forced recovery has lost a part of the snapshot"},
     {Error::kWriteLost, EIO, "a write to the file was lost"},
     {Error::kWritesPending, EIO, "a client has not stored its writes to the file"},
     {Error::kWriterRevoked, EIO, "this client's registration as a writer was revoked"},

@@ -205,6 +205,7 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
         header.set_trash_tick_count(header.trash_tick_count() + 1);
       });
       break;
+    case proto::PartitionCommand::kEpoch:
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;
