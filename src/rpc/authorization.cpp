@@ -30,6 +30,7 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kUpdateLease:
     case Request::kUpdateSizeLease:
     case Request::kWatchSizes:
+    case Request::kHeartbeat:
     case Request::kPollWriterCallbacks:
     case Request::kFlushWriters:
     case Request::kGetSpace:
@@ -154,6 +155,7 @@ bool is_permitted_without_trust_lease(const runtime::Principal& sender, const Re
     case Request::kReportOpenBatch:
     case Request::kPollWriterCallbacks:
     case Request::kWatchSizes:
+    case Request::kHeartbeat:
       return true;
     default:
       return false;

@@ -55,7 +55,8 @@ bool is_lock_wait(const proto::Request& request) {
 // limits of the shard apply to them, and they take none of the connection's max_active_requests.
 bool is_heartbeat(const proto::Request& request) {
   return request.has_renew_lease() || request.has_poll_writer_callbacks() ||
-         request.has_watch_sizes();
+         request.has_watch_sizes() || request.has_heartbeat() || request.has_report_sessions() ||
+         request.has_confirm_sessions();
 }
 
 bool is_bulk_request(const proto::Request& request) {

@@ -29,7 +29,7 @@ LeaseClient::LeaseClient(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rp
       extender_(loop, cache_, client_id,
                 [this](GroupId partition) { scope_.spawn(request_extensions(partition)); }) {
   if (!cache_.is_enabled()) return;
-  pool.set_notification_handler(
+  pool.add_notification_handler(
       [this](ServerId /*server*/, std::string_view payload) { handle_notification(payload); });
 }
 

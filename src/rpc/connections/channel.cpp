@@ -49,7 +49,7 @@ bool Channel::connect() {
   connection_->start(*this);
   connect_time_ = now;
   proto::Envelope hello = make_hello(pool_.identity_, endpoint_.server);
-  hello.mutable_hello()->set_accepts_notifications(pool_.notification_handler_ != nullptr);
+  hello.mutable_hello()->set_accepts_notifications(!pool_.notification_handlers_.empty());
   send_envelope(*connection_, hello);
   monitor_.start(now);
   return true;
@@ -99,7 +99,7 @@ void Channel::on_frame(std::string_view frame) {
   // A second hello_reply is a duplicated frame.
   const bool is_expected = envelope.has_response() || envelope.has_pong() ||
                            envelope.has_hello_reply() ||
-                           (envelope.has_notification() && pool_.notification_handler_);
+                           (envelope.has_notification() && !pool_.notification_handlers_.empty());
   if (!is_parsed || !is_established_ || !is_expected) {
     get_logger().warn("closing the connection to server {}: malformed message",
                       to_underlying(endpoint_.server));
@@ -111,8 +111,9 @@ void Channel::on_frame(std::string_view frame) {
   if (envelope.has_response()) handle_response(*envelope.mutable_response(), now);
   send_waiting_calls(now);
   if (!has_calls()) monitor_.stop();
-  if (envelope.has_notification())
-    pool_.notification_handler_(endpoint_.server, envelope.notification());
+  if (!envelope.has_notification()) return;
+  for (auto& handler : pool_.notification_handlers_)
+    handler(endpoint_.server, envelope.notification());
 }
 
 void Channel::complete_handshake(const proto::HelloReply& reply) {

@@ -34,7 +34,8 @@ constexpr runtime::Duration kMaxUnmonitoredLatency = std::chrono::seconds(10);
 bool is_urgent(const proto::Request& request) {
   return request.has_update_lease() || request.has_renew_lease() ||
          request.has_poll_writer_callbacks() || request.has_watch_sizes() ||
-         request.update_size_lease().is_release();
+         request.has_heartbeat() || request.has_report_sessions() ||
+         request.has_confirm_sessions() || request.update_size_lease().is_release();
 }
 
 }  // namespace

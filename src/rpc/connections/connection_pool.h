@@ -151,8 +151,8 @@ class ConnectionPool {
   void set_close_handler(EndpointHandler handler);
   // Connections that open after this call accept notifications. `payload` is valid until `handler`
   // returns. It may start calls, but must neither destroy the pool nor change its servers.
-  void set_notification_handler(NotificationHandler handler) {
-    notification_handler_ = std::move(handler);
+  void add_notification_handler(NotificationHandler handler) {
+    notification_handlers_.push_back(std::move(handler));
   }
 
  private:
@@ -197,8 +197,8 @@ class ConnectionPool {
   int timeout_factor_ = 1;
   EndpointHandler connect_handler_;
   EndpointHandler close_handler_;
-  NotificationHandler notification_handler_;
-  std::map<ServerId, Server> servers_;  // Channels refer to the elements.
+  std::vector<NotificationHandler> notification_handlers_;  // Each gets every payload.
+  std::map<ServerId, Server> servers_;                      // Channels refer to the elements.
   absl::btree_map<Endpoint, std::unique_ptr<Channel>> channels_;
 };
 

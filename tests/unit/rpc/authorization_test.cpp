@@ -48,11 +48,12 @@ constexpr Principal kAdmin{.role = Role::kAdmin};
 
 TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
   EXPECT_THAT(list_requests(kSquashedClient),
-              UnorderedElementsAre(
-                  "mutation", "query", "resolve_paths", "report_open", "renew_lease", "get_space",
-                  "admit_chunk", "write_chunk", "retain_chunk", "read_chunk", "get_cluster_map",
-                  "get_shard_status", "update_lease", "report_open_batch", "poll_writer_callbacks",
-                  "flush_writers", "update_size_lease", "watch_sizes", "get_project", "get_usage"));
+              UnorderedElementsAre("mutation", "query", "resolve_paths", "report_open",
+                                   "renew_lease", "get_space", "admit_chunk", "write_chunk",
+                                   "retain_chunk", "read_chunk", "get_cluster_map",
+                                   "get_shard_status", "update_lease", "report_open_batch",
+                                   "poll_writer_callbacks", "flush_writers", "update_size_lease",
+                                   "watch_sizes", "heartbeat", "get_project", "get_usage"));
   EXPECT_THAT(list_requests(kClient, kSquashedClient),
               UnorderedElementsAre("scan", "lookup_chunks", "read_fragment", "list_writers",
                                    "get_activity"));
@@ -65,11 +66,12 @@ TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
 }
 
 TEST(AuthorizationTest, ReadOnlyKeyWithAProjectHasExactlyItsRequests) {
-  EXPECT_THAT(list_requests({.is_read_only = true, .projects = {1}}),
-              UnorderedElementsAre("query", "resolve_paths", "report_open", "renew_lease",
-                                   "get_space", "read_chunk", "get_cluster_map", "get_shard_status",
-                                   "update_lease", "report_open_batch", "poll_writer_callbacks",
-                                   "update_size_lease", "watch_sizes", "get_project", "get_usage"));
+  EXPECT_THAT(
+      list_requests({.is_read_only = true, .projects = {1}}),
+      UnorderedElementsAre("query", "resolve_paths", "report_open", "renew_lease", "get_space",
+                           "read_chunk", "get_cluster_map", "get_shard_status", "update_lease",
+                           "report_open_batch", "poll_writer_callbacks", "update_size_lease",
+                           "watch_sizes", "heartbeat", "get_project", "get_usage"));
 }
 
 TEST(AuthorizationTest, OnlyAKeyThatMayReadAllFilesIsRedirectedToFragments) {

@@ -52,7 +52,7 @@ TEST_F(ConnectionPoolTest, IdleConnectionStaysOpenWithoutPings) {
 
 TEST_F(ConnectionPoolTest, NotificationReachesOnlyTheConnectionThatItNames) {
   std::vector<std::pair<ServerId, std::string>> notifications;
-  pool->set_notification_handler([&](ServerId server, std::string_view payload) {
+  pool->add_notification_handler([&](ServerId server, std::string_view payload) {
     notifications.emplace_back(server, payload);
   });
   ASSERT_THAT(call_once(), succeeds());
