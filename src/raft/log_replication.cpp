@@ -73,8 +73,11 @@ void Node::choose_spare_members(Leader& leader) const {
   std::ranges::sort(voters, std::greater(), [](const Progress* progress) {
     return std::pair(progress->match_index, !progress->is_spare);
   });
+  // While the leader's own syncs are late, the majority forms without it.
+  const bool is_sync_late = leader.was_sync_late || leader.durable_index < commit_index_;
+  const int required_count = membership.voters_size() / 2 + (is_sync_late ? 1 : 0);
   int rank = 0;
-  for (Progress* progress : voters) progress->is_spare = ++rank > membership.voters_size() / 2;
+  for (Progress* progress : voters) progress->is_spare = ++rank > required_count;
 }
 
 bool Node::can_defer(const Leader& leader, const Progress& progress) const {
@@ -185,6 +188,7 @@ void Node::handle_append_accepted(ServerId sender, const proto::AppendAccepted& 
   }
   if (sender == id_) {
     leader->durable_index = response.match_index();
+    leader->was_sync_late = response.match_index() <= commit_index_;
   } else if (Progress* progress = find_mutable_progress(sender)) {
     progress->record_accepted(response.match_index());
     progress->read_round = std::max(progress->read_round, response.read_round());

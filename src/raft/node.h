@@ -238,6 +238,7 @@ class Node {
   struct Leader {
     absl::btree_map<ServerId, Progress> members;
     LogIndex durable_index = 0;
+    bool was_sync_late = false;  // The entries of its latest sync had been committed without it.
     ReadRound sent_read_round = 0;
     ReadRound requested_read_round = 0;  // The latest result of request_read_round.
     std::optional<Transfer> transfer;

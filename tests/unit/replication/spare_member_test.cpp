@@ -57,5 +57,25 @@ TEST_F(SpareMemberTest, IdleLeaderBypassesAStalledFollowerWithinATick) {
   expect_commit_despite_each_stalled_follower(1s, 28ms);
 }
 
+TEST_F(SpareMemberTest, SlowDiskOfTheLeaderDelaysOnlyTheFirstCommit) {
+  cluster->get_log_executor(kServer1).set_latency({50ms, 50ms});
+  ASSERT_TRUE(cluster->commit_commands(1));
+  // The longer pauses let the leader's log catch up.
+  for (const runtime::Duration pause : {0ms, 0ms, 0ms, 500ms, 500ms, 510ms}) {
+    run_for(pause);
+    EXPECT_LT(measure_commit(1s), 3ms);
+  }
+}
+
+TEST_F(SpareMemberTest, MemberIsSpareAgainOnceTheDiskOfTheLeaderHasRecovered) {
+  cluster->get_log_executor(kServer1).set_latency({50ms, 50ms});
+  ASSERT_TRUE(cluster->commit_commands(10));
+  cluster->get_log_executor(kServer1).set_latency({20us, 20us});
+  run_for(500ms);
+  const std::uint64_t message_count = cluster->sum_counter(&Counters::raft_messages_sent);
+  ASSERT_TRUE(cluster->commit_commands(1000));
+  EXPECT_LT(cluster->sum_counter(&Counters::raft_messages_sent) - message_count, 2200);
+}
+
 }  // namespace
 }  // namespace tetherfs::replication
