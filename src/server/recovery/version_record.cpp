@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <chrono>
+#include <condition_variable>
 #include <string>
 #include <string_view>
 #include <system_error>
@@ -17,6 +19,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/big_endian.h"
+#include "runtime/threads/thread_main.h"
 
 namespace tetherfs::server {
 namespace {
@@ -33,6 +36,7 @@ enum Field : std::uint8_t {
   kFieldCount,
 };
 constexpr std::size_t kFieldBytes = sizeof(std::uint64_t);
+constexpr std::chrono::milliseconds kSyncInterval{100};
 
 std::string encode_record(std::uint64_t file_system_id, std::uint64_t server_id,
                           const proto::DiskVersion& version) {
@@ -53,11 +57,15 @@ dev_t get_device(const std::filesystem::path& path) {
 
 }  // namespace
 
-VersionRecord::VersionRecord(const ServerConfig& config)
+VersionRecord::VersionRecord(const ServerConfig& config, std::function<int(int)> sync_file)
     : path_(std::filesystem::absolute(config.path).replace_extension(".version")),
       file_system_id_(to_underlying(config.file_system)),
       server_id_(to_underlying(config.server)),
-      needs_sync_(get_device(path_.parent_path()) != get_device(config.data_directory)) {}
+      needs_sync_(get_device(path_.parent_path()) != get_device(config.data_directory)),
+      sync_file_(std::move(sync_file)) {
+  if (needs_sync_)
+    sync_thread_ = std::jthread(std::bind_front(&VersionRecord::sync_periodically, this));
+}
 
 std::optional<proto::DiskVersion> VersionRecord::read_version() const {
   const runtime::FileDescriptor file(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
@@ -94,12 +102,13 @@ void VersionRecord::start_recording(const proto::DiskVersion& version) {
   }
   {
     const std::scoped_lock lock(mutex_);
-    file_ = std::move(file);
+    if (!file_.is_open()) file_ = std::move(file);
     const std::uint64_t position = version_.log_position();
     version_ = version;
     version_.set_log_position(position);
   }
   record_position(version.log_position());
+  if (needs_sync_) sync_file_(file_.get());
 }
 
 void VersionRecord::record_position(std::uint64_t position) {
@@ -108,7 +117,20 @@ void VersionRecord::record_position(std::uint64_t position) {
   if (!file_.is_open()) return;
   const std::string content = encode_record(file_system_id_, server_id_, version_);
   std::ignore = ::pwrite(file_.get(), content.data(), content.size(), 0);
-  if (needs_sync_) ::fdatasync(file_.get());
+  has_unsynced_write_ = true;
+}
+
+void VersionRecord::sync_periodically(const std::stop_token& stop) {
+  runtime::set_thread_name("version-sync");
+  std::condition_variable_any stop_requested;
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    stop_requested.wait_for(lock, stop, kSyncInterval, [] { return false; });
+    if (!std::exchange(has_unsynced_write_, false)) continue;
+    lock.unlock();
+    sync_file_(file_.get());
+    lock.lock();
+  }
 }
 
 }  // namespace tetherfs::server
