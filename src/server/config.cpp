@@ -5,7 +5,6 @@
 #include <fstream>
 #include <limits>
 #include <sstream>
-#include <thread>
 
 #include <fmt/format.h>
 
@@ -13,6 +12,7 @@
 #include "base/units.h"
 #include "chunk/disks/disk_set.h"
 #include "runtime/disk/posix_disk.h"
+#include "runtime/threads/processor_load.h"
 #include "server/memory_budget.h"
 
 namespace tetherfs::server {
@@ -165,8 +165,7 @@ std::vector<std::filesystem::path> load_chunk_directories(const std::filesystem:
 
 ServerConfig load_server_config(const std::filesystem::path& path) {
   const ConfigTable table = load_table(path);
-  const std::uint32_t cpu_count =
-      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxShardCount);
+  const std::uint32_t cpu_count = std::min(runtime::count_usable_processors(), kMaxShardCount);
   ServerConfig config{
       .path = path,
       .file_system = FileSystemId{table.get_id("file_system_id")},

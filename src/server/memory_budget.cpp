@@ -4,8 +4,9 @@
 
 #include <algorithm>
 #include <fstream>
-#include <string>
 #include <thread>
+
+#include "runtime/control_groups.h"
 
 namespace tetherfs::server {
 namespace {
@@ -18,31 +19,14 @@ std::size_t get_machine_memory() {
   return static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
 }
 
-// Returns the lowest number in the files `name` of `group` and its ancestors, or SIZE_MAX.
-std::size_t read_lowest_limit(const std::filesystem::path& mount_point, std::filesystem::path group,
-                              const char* name) {
-  std::size_t lowest_limit = SIZE_MAX;
-  for (;; group = group.parent_path()) {
-    std::size_t limit = 0;
-    if (std::ifstream(mount_point / group.relative_path() / name) >> limit) {
-      lowest_limit = std::min(lowest_limit, limit);
-    }
-    if (!group.has_relative_path()) return lowest_limit;
-  }
-}
-
 }  // namespace
 
 std::size_t get_memory_limit(const std::filesystem::path& root) {
   std::size_t limit = get_machine_memory();
-  std::ifstream groups(root / "proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const std::string group = line.substr(line.find(":/") + 1);
-    if (line.starts_with("0::")) {
-      limit = std::min(limit, read_lowest_limit(root / "sys/fs/cgroup", group, "memory.max"));
-    } else if (line.find(":memory:") != std::string::npos) {
-      limit = std::min(
-          limit, read_lowest_limit(root / "sys/fs/cgroup/memory", group, "memory.limit_in_bytes"));
+  for (const std::filesystem::path& group : runtime::list_control_groups(root, "memory")) {
+    for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
+      if (std::size_t bytes = 0; std::ifstream(group / name) >> bytes)
+        limit = std::min(limit, bytes);
     }
   }
   return limit;

@@ -3,14 +3,17 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <fstream>
 #include <limits>
+#include <optional>
 #include <string>
 
 #include "runtime/boot_clock.h"
+#include "runtime/control_groups.h"
 
 namespace tetherfs::runtime {
 namespace {
@@ -18,14 +21,16 @@ namespace {
 constexpr std::chrono::milliseconds kSampleInterval{10};
 constexpr std::int64_t kMinProcessorCount = 4;
 
-std::int64_t count_usable_processors() {
-  cpu_set_t processors;
-  if (sched_getaffinity(0, sizeof processors, &processors) != 0) return 0;
-  const std::int64_t count = CPU_COUNT(&processors);
+// Returns nothing if `group` has no quota.
+std::optional<std::int64_t> read_processor_quota(const std::filesystem::path& group) {
   std::int64_t quota = 0;
   std::int64_t period = 0;
-  std::ifstream limits("/sys/fs/cgroup/cpu.max");
-  return limits >> quota >> period && period > 0 ? std::min(count, quota / period) : count;
+  if (!(std::ifstream(group / "cpu.max") >> quota >> period)) {
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
+  }
+  if (quota <= 0 || period <= 0) return std::nullopt;
+  return (quota + period - 1) / period;
 }
 
 std::int64_t count_runnable_threads() {
@@ -37,6 +42,17 @@ std::int64_t count_runnable_threads() {
 }
 
 }  // namespace
+
+std::uint32_t count_usable_processors(const std::filesystem::path& root) {
+  // The mask must cover all possible processors, of which Linux supports 8,192.
+  std::array<cpu_set_t, 8> mask{};
+  sched_getaffinity(0, sizeof mask, mask.data());
+  std::int64_t count = std::max(CPU_COUNT_S(sizeof mask, mask.data()), 1);
+  for (const std::filesystem::path& group : list_control_groups(root, "cpu")) {
+    count = std::min(count, read_processor_quota(group).value_or(count));
+  }
+  return count;
+}
 
 bool has_idle_processor() {
   static const std::int64_t processor_count = count_usable_processors();

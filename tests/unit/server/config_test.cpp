@@ -1,13 +1,18 @@
 #include "server/config.h"
 
+#include <sched.h>
+
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <string>
+#include <thread>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/units.h"
+#include "runtime/threads/processor_load.h"
 #include "server/memory_budget.h"
 #include "tetherfs/result.h"
 #include "unit/storage/scratch_directory.h"
@@ -31,6 +36,12 @@ class ServerConfigTest : public testing::Test {
     EXPECT_THAT(
         [this] { (void)load_server_config(path_); },
         testing::ThrowsMessage<SetupError>(testing::StartsWith(path_.string() + ":5: " + message)));
+  }
+
+  // `path` is relative to `scratch_`.
+  void write_file(const std::filesystem::path& path, const char* content) const {
+    std::filesystem::create_directories(scratch_.get_path() / path.parent_path());
+    std::ofstream(scratch_.get_path() / path) << content;
   }
 
   storage::ScratchDirectory scratch_;
@@ -65,10 +76,6 @@ TEST_F(ServerConfigTest, MemoryBudgetCoversEveryCacheAndBuffer) {
 
 TEST_F(ServerConfigTest, MemoryLimitIsTheLowestOfTheControlGroups) {
   const std::filesystem::path root = scratch_.get_path();
-  const auto write_file = [&](const std::filesystem::path& path, const char* content) {
-    std::filesystem::create_directories(root / path.parent_path());
-    std::ofstream(root / path) << content;
-  };
   EXPECT_GT(get_memory_limit(root), 100 * kMebibyte);
   write_file("proc/self/cgroup", "4:memory:/old\n0::/slice/service\n");
   write_file("sys/fs/cgroup/slice/service/memory.max", "max\n");
@@ -76,6 +83,30 @@ TEST_F(ServerConfigTest, MemoryLimitIsTheLowestOfTheControlGroups) {
   EXPECT_EQ(get_memory_limit(root), 5000);
   write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "4000\n");
   EXPECT_EQ(get_memory_limit(root), 4000);
+}
+
+TEST_F(ServerConfigTest, ProcessorCountFollowsTheLowestQuotaOfTheControlGroups) {
+  const std::filesystem::path root = scratch_.get_path();
+  const std::uint32_t affinity_count = runtime::count_usable_processors(root);
+  write_file("proc/self/cgroup", "3:cpuset:/\n2:cpu,cpuacct:/old\n0::/slice/service\n");
+  write_file("sys/fs/cgroup/slice/service/cpu.max", "max 100000\n");
+  write_file("sys/fs/cgroup/cpu/old/cpu.cfs_quota_us", "-1\n");
+  write_file("sys/fs/cgroup/cpu/old/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(runtime::count_usable_processors(root), affinity_count);
+  write_file("sys/fs/cgroup/slice/cpu.max", "150000 100000\n");
+  EXPECT_EQ(runtime::count_usable_processors(root), std::min(affinity_count, 2U));
+  write_file("sys/fs/cgroup/cpu/old/cpu.cfs_quota_us", "10000\n");
+  EXPECT_EQ(runtime::count_usable_processors(root), 1);
+}
+
+TEST_F(ServerConfigTest, DefaultShardCountFollowsTheAffinityMask) {
+  write_config("");
+  const std::jthread pinned_thread([this] {
+    cpu_set_t mask{};
+    CPU_SET(sched_getcpu(), &mask);
+    ASSERT_EQ(sched_setaffinity(0, sizeof mask, &mask), 0);
+    EXPECT_EQ(load_server_config(path_).shard_count, 1);
+  });
 }
 
 TEST_F(ServerConfigTest, ChangingTheShardCountKeepsOtherValues) {
