@@ -41,3 +41,11 @@ One of twelve servers, under 800 mounts, was throttled one second after its neig
 
 On one machine at 70% of the peak, the backlog grew for 2 to 2.5 s although detection takes 0.5 s. The server had got its groups back just before the fault, so it was
 probably within the 5 s in which a new leader blames the group's load. A leader whose predecessor has just carried that load no longer waits.
+
+## A saturated loop is not a slow server
+
+With thousands of connections, one iteration of a saturated loop takes far longer than a tick, so the loop counted as slow. The load followed its group: the root's partition had 5 to 7 terms in 18 s, and each discarded all grants.
+A prototype kept every hot partition in place. In a scaled model of the collapse, that alone raised the rate from 16 to 36 files/s to 231, but a hot partition could no longer leave a starved server.
+
+The two cases differ in the CPU time of the loop's thread during the overdue ticks. It has the same weights as the delay, so a loop is never slow before it is known to be saturated. At 40% and above, the loop keeps its busiest group.
+`SaturatedLoopTest` covers both cases.

@@ -61,6 +61,7 @@ std::unique_ptr<GroupReplica> ReplicaHost::close_replica(GroupId group) {
   Slot* slot = find_slot(group);
   if (slot == nullptr) return nullptr;
   slot->replica->close();
+  shard_.request_rates.remove_group(group);
   // Its last records must precede the one that removes the group.
   write_log_batch({});
   for (auto* slots : {&scheduled_slots_, &ticking_slots_, &unapplied_slots_, &held_slots_}) {
@@ -171,9 +172,13 @@ void ReplicaHost::tick() {
   const std::uint32_t skipped_count = skipped_tick_count_;
   const runtime::MonotonicTime previous_time =
       std::exchange(last_tick_time_, shard_.loop.get_monotonic_time());
+  const runtime::Duration previous_cpu_time =
+      std::exchange(last_tick_cpu_time_, shard_.get_thread_cpu_time());
+  sample_request_counts();
   if (previous_time != runtime::MonotonicTime()) {
     const runtime::Duration interval = (skipped_count + 1) * shard_.options.tick_interval;
-    tick_loop_monitor(interval, last_tick_time_ - previous_time - interval);
+    tick_loop_monitor(interval, last_tick_time_ - previous_time - interval,
+                      last_tick_cpu_time_ - previous_cpu_time);
   }
   has_ticked_since_flush_ = true;
   schedule_tick(/*skipped_count=*/0);
@@ -195,12 +200,24 @@ void ReplicaHost::tick() {
   schedule_flush();
 }
 
-void ReplicaHost::tick_loop_monitor(runtime::Duration interval, runtime::Duration lateness) {
+void ReplicaHost::sample_request_counts() {
+  for (const auto& [group, slot] : slots_) {
+    if (slot.replica->get_leader_term()) {
+      shard_.request_rates.record_count(group, shard_.get_request_count(group), last_tick_time_);
+    } else {
+      shard_.request_rates.remove_group(group);
+    }
+  }
+}
+
+void ReplicaHost::tick_loop_monitor(runtime::Duration interval, runtime::Duration lateness,
+                                    runtime::Duration cpu_time) {
   if (lateness >= kMinLoggedLateness && lateness_log_.try_acquire(last_tick_time_)) {
     spdlog::warn("event loop {} was blocked or not scheduled for {} ms", endpoint_.shard,
                  lateness / std::chrono::milliseconds(1));
   }
-  if (!shard_.loop_monitor.record_tick(interval, lateness) || !shard_.loop_monitor.is_slow())
+  if (!shard_.loop_monitor.record_tick(interval, lateness, cpu_time) ||
+      !shard_.loop_monitor.is_slow())
     return;
   ++shard_.counters.loop_slowdowns;
   if (slowdown_log_.try_acquire(last_tick_time_)) {

@@ -93,7 +93,9 @@ class ReplicaHost {
   void schedule_tick(std::uint32_t skipped_count);
   void adjust_tick_rate(runtime::MonotonicTime now);
   void tick_disk_monitor();
-  void tick_loop_monitor(runtime::Duration interval, runtime::Duration lateness);
+  void sample_request_counts();
+  void tick_loop_monitor(runtime::Duration interval, runtime::Duration lateness,
+                         runtime::Duration cpu_time);
   [[nodiscard]] bool is_catching_up() const;
   void schedule_output(Slot& slot);
   void schedule_flush();
@@ -117,6 +119,7 @@ class ReplicaHost {
   proto::PeerBatch inbound_batch_;
   runtime::LogThrottle old_peer_log_throttle_;
   runtime::MonotonicTime last_tick_time_;
+  runtime::Duration last_tick_cpu_time_{};
   std::uint32_t skipped_tick_count_ = 0;  // Before the tick of `tick_timer_`.
   bool has_ticked_since_flush_ = false;
   runtime::LogThrottle lateness_log_;

@@ -6,6 +6,7 @@
 #include "replication/counters.h"
 #include "replication/leadership/disk_monitor.h"
 #include "replication/leadership/loop_monitor.h"
+#include "replication/leadership/request_rates.h"
 #include "replication/log/commit_scheduler.h"
 #include "replication/moves/transfer_limiter.h"
 #include "replication/options.h"
@@ -34,6 +35,7 @@ struct ShardContext {
   runtime::MonotonicTime leader_replay_end_time{};
   DiskMonitor disk_monitor{options, store};
   LoopMonitor loop_monitor{};
+  RequestRates request_rates{};
   // The host writes and sends what these two have collected when it processes a replica's output.
   storage::LogBatch log_batch;
   PeerLinks links;
@@ -46,6 +48,10 @@ struct ShardContext {
   absl::AnyInvocable<std::uint64_t()> get_store_free_bytes = [] { return UINT64_MAX; };
   // True while the log and the store have only the disk's reserve left.
   absl::AnyInvocable<bool()> is_reserve_in_use = [] { return false; };
+  // Returns the CPU time of the thread of `loop`.
+  absl::AnyInvocable<runtime::Duration()> get_thread_cpu_time = [] { return runtime::Duration(); };
+  // Returns the number of requests that the open replica of a group has received.
+  absl::AnyInvocable<std::uint64_t(GroupId)> get_request_count = [](GroupId) { return 0; };
 };
 
 }  // namespace tetherfs::replication

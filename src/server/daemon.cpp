@@ -89,9 +89,9 @@ sigset_t block_termination_signals() {
   return signals;
 }
 
-runtime::Duration get_process_cpu_time() {
+runtime::Duration read_cpu_clock(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
@@ -189,7 +189,8 @@ class Threads {
             .store_read_executors = store_readers_.get_executors(),
             .store_snapshot_executor = &store_snapshot_executor_,
             .chunk_executors = {chunk_writers_.get_executors(), chunk_readers_.get_executors()},
-            .get_cpu_time = get_process_cpu_time,
+            .get_cpu_time = std::bind_front(read_cpu_clock, CLOCK_PROCESS_CPUTIME_ID),
+            .get_thread_cpu_time = std::bind_front(read_cpu_clock, CLOCK_THREAD_CPUTIME_ID),
             .get_disk_space = [&reserve] { return reserve.get_space(); },
             .measure_disk_space = [&reserve] { return reserve.measure_space(); },
             .get_store_free_bytes = [&reserve] { return reserve.get_store_free_bytes(); }};

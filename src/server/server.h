@@ -58,6 +58,8 @@ struct ServerRuntime {
   chunk::Executors chunk_executors;
   // Returns the CPU time of the process, for ShardStatus. Must be thread-safe.
   std::function<runtime::Duration()> get_cpu_time = [] { return runtime::Duration::zero(); };
+  // The same for the calling thread.
+  std::function<runtime::Duration()> get_thread_cpu_time = [] { return runtime::Duration::zero(); };
   // Both describe `disk`, and must be thread-safe. The first must not block.
   std::function<proto::Space()> get_disk_space = [] { return proto::Space(); };
   std::function<proto::Space()> measure_disk_space = [] { return proto::Space(); };

@@ -139,6 +139,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   replicas_.get_context().is_reserve_in_use = [this] {
     return runtime_.get_disk_space().available_bytes() == 0;
   };
+  replicas_.get_context().get_thread_cpu_time = runtime_.get_thread_cpu_time;
+  replicas_.get_context().get_request_count =
+      std::bind_front(&Dispatcher::get_request_count, &dispatcher_);
   router_.set_local_handler(local_requests_,
                             std::bind_front(&Dispatcher::handle_if_leader, &dispatcher_));
   pool_.set_close_handler(

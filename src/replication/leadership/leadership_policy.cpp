@@ -186,6 +186,10 @@ bool LeadershipPolicy::is_loop_too_slow() const {
   const ShardContext& shard = replica_.shard;
   if (!shard.loop_monitor.is_slow() || shard.loop.get_monotonic_time() < slow_loop_grace_time_)
     return false;
+  // That group would saturate its next leader too, and each transfer discards its clients' grants.
+  if (shard.loop_monitor.is_saturated() &&
+      shard.request_rates.find_busiest_group() == replica_.group)
+    return false;
   return absl::c_any_of(list_successors(),
                         [&](ServerId server) { return is_member_much_faster(server); });
 }

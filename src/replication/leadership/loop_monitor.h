@@ -7,17 +7,20 @@
 namespace tetherfs::replication {
 
 // Measures the *loop delay*: the share of the recent time in which a tick of one shard was overdue.
-// A busy loop yields every few milliseconds, so a high delay means that its thread does not run.
+// A high delay means that the loop is saturated, or that its thread is denied processor time.
 class LoopMonitor {
  public:
-  // The tick was due `interval` after the previous one, and ran `lateness` after that. Returns true
-  // if the result of is_slow has changed.
-  [[nodiscard]] bool record_tick(runtime::Duration interval, runtime::Duration lateness);
+  // The tick was due `interval` after the previous one, and ran `lateness` after that. The thread
+  // has used `cpu_time` between the two. Returns true if the result of is_slow has changed.
+  [[nodiscard]] bool record_tick(runtime::Duration interval, runtime::Duration lateness,
+                                 runtime::Duration cpu_time);
 
   [[nodiscard]] std::uint32_t get_delay_percent() const;
   // Returns 0 unless the loop has been slow for some seconds.
   [[nodiscard]] std::uint32_t get_lasting_delay_percent() const;
   [[nodiscard]] bool is_slow() const;
+  // True if the loop is slow because of its own work.
+  [[nodiscard]] bool is_saturated() const;
   // False from a lower delay on, which the rare ticks of an idle shard could no longer measure.
   [[nodiscard]] bool is_healthy() const;
 
@@ -29,6 +32,7 @@ class LoopMonitor {
 
  private:
   double delay_fraction_ = 0;
+  double running_delay_fraction_ = 0;  // The part in which the thread was running.
   runtime::Duration slow_duration_{};
 };
 
