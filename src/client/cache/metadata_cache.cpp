@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "client/cache/drop_observer.h"
 #include "protocol/conversions.h"
 #include "protocol/extent.h"
 
@@ -16,12 +17,6 @@ constexpr std::chrono::seconds kMaxServerExpiryLag{1};
 // A hit copies the listing on the event loop, and one listing must not displace the whole cache.
 constexpr std::size_t kMaxListingEntries = 65'536;
 constexpr std::size_t kBudgetBytesPerListedEntry = 1024;
-
-void close_session(LeaseSession& session) {
-  ++session.epoch;
-  session.expiry = {};
-  session.is_closed = true;
-}
 
 // As long as the longest lease, which bounds the use of a cache after its key's revocation.
 constexpr std::chrono::milliseconds kSealedGrantLifetime{400};
@@ -74,6 +69,7 @@ void MetadataCache::apply_update(const proto::LeaseUpdate& update,
   const LeaseSession::Id id = LeaseSession::decode_id(update.session());
   if (id > session.id) {
     if (session.epoch > 0) hit_probe<"cache.session_replaced">();
+    if (session.epoch > 0 && drop_observer_ != nullptr) drop_observer_->record_closed_session();
     session = {.id = id,
                .epoch = session.epoch + 1,
                .use_time = session.use_time,
@@ -222,7 +218,15 @@ CachedObject* MetadataCache::find_object(ObjectId id) {
   return objects_.find_object(id, session != sessions_.end() ? session->second.epoch : 0);
 }
 
+void MetadataCache::close_session(LeaseSession& session) {
+  if (drop_observer_ != nullptr) drop_observer_->record_closed_session();
+  ++session.epoch;
+  session.expiry = {};
+  session.is_closed = true;
+}
+
 bool MetadataCache::drop_item(protocol::LeaseItem item) {
+  if (drop_observer_ != nullptr) drop_observer_->record_dropped_item(item);
   CachedObject* object = find_object(item.object);
   if (object == nullptr) return false;
   const bool was_held = object->drop_item(item.part);

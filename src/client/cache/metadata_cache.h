@@ -16,6 +16,8 @@
 
 namespace tetherfs::client {
 
+class DropObserver;
+
 // The items that servers have granted to one client, and the sessions that cover them. It does no
 // I/O. docs/leases.md describes the protocol.
 //
@@ -32,6 +34,8 @@ class MetadataCache {
   // Returns whether requests should ask for grants.
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
   void add_counters(ClientCounters& counters) const;
+  // `observer` is null, or valid until the next call.
+  void set_drop_observer(DropObserver* observer) { drop_observer_ = observer; }
 
   // Sessions
 
@@ -92,10 +96,12 @@ class MetadataCache {
   void install_grants(const proto::LeaseUpdate& update, std::uint64_t epoch);
   [[nodiscard]] CachedObject* find_object(ObjectId id);  // Also during a lapse of the lease.
   bool drop_item(protocol::LeaseItem item);
+  void close_session(LeaseSession& session);
   void start_renewal(GroupId partition, LeaseSession& session);
 
   const runtime::EventLoop& loop_;
   const RenewalHandler start_renewal_;
+  DropObserver* drop_observer_ = nullptr;
   bool is_enabled_;
   bool accepts_sealed_grants_ = false;
   LeaseTime sealed_expiry_{};
