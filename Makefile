@@ -1,7 +1,7 @@
 # Entry points for Debian 12. Each target installs the packages that it needs and that are missing.
 JOBS ?= $(shell nproc)
 
-CXX_FILES = $(shell find include src tests -name '*.cpp' -o -name '*.h')
+CXX_FILES = $(shell find include src tests tools -name '*.cpp' -o -name '*.h')
 SHELL_FILES = .ci/run $(shell find examples packaging scripts specs tests -name '*.sh')
 
 # What each CMake preset builds, and the labels of the tests that it runs.
@@ -127,9 +127,9 @@ test-large-models: test-packages
 lint: test-packages
 	@echo clang-format; clang-format-19 --dry-run --Werror $(CXX_FILES)
 	@echo shellcheck; shellcheck $(SHELL_FILES)
-	/usr/bin/python3 -m flake8 bindings scripts specs tests
+	/usr/bin/python3 -m flake8 bindings scripts specs tests tools
 	cd bindings/python && /usr/bin/python3 -m mypy tetherfs
-	/usr/bin/python3 -m mypy --strict scripts
+	/usr/bin/python3 -m mypy --strict scripts tools
 	scripts/check_layers_test.sh
 	scripts/check_layers.sh .
 	scripts/check_guarantees.sh

@@ -71,9 +71,10 @@ import json, sys
 
 report = json.load(open("report.json"))
 rate = {"publish": "{renames_per_s:.1f} files/s", "mix": "{ops_per_s:.0f} operations/s",
-        "stream": "write {write_mb_per_s:.0f} MB/s at {server_cpu_s_per_gb_written:.1f} server s/GB, "
-                  "read {read_mb_per_s:.0f} MB/s"}[report["workload"]]
+        "stream": "write {write_mb_per_s:.0f} MB/s, read {read_mb_per_s:.0f} MB/s"}[report["workload"]]
 costs = ", p99 {p99_ms:.1f} ms"
+if "server_cpu_s_per_gb_written" in report:
+    costs += ", {server_cpu_s_per_gb_written:.1f} server s/GB written"
 if "daemon_cpu_us_per_op" in report:
     costs += ", us/operation: daemons {daemon_cpu_us_per_op:.0f}, servers {server_cpu_us_per_op:.0f}"
 if report["violations"] > 0:
