@@ -88,31 +88,20 @@ test-debian-kernel: test-packages
 	cmake --build build/release -j $(JOBS) --target tetherfs cluster_test kernel_contract_test
 	scripts/test_on_debian_kernel.sh build/release
 
-# A rolling upgrade from each of these releases, which are built once from the git history.
-PREVIOUS_RELEASES = 42d504e 34beb6b2
-PREVIOUS_BINARIES = $(PREVIOUS_RELEASES:%=build/%/build/release/tetherfs)
-OLDEST_RELEASE = $(firstword $(PREVIOUS_RELEASES))
-ifeq ($(shell git cat-file -t $(OLDEST_RELEASE) 2>/dev/null),commit)
-build-previous-release: $(PREVIOUS_BINARIES)
-test-upgrade: test-packages build $(PREVIOUS_BINARIES)
-	for binary in $(PREVIOUS_BINARIES); do \
-	  /usr/bin/python3 -B tests/upgrade/rolling_upgrade.py $$binary build/release/tetherfs || exit; \
-	done
-	/usr/bin/python3 -B tests/upgrade/earlier_mount.py \
-	  build/42d504e/build/release/tetherfs build/release/tetherfs
-	/usr/bin/python3 -B tests/upgrade/inherited_burst.py \
-	  build/34beb6b2/build/release/tetherfs build/release/tetherfs
-	/usr/bin/python3 -B tests/upgrade/inherited_permissions.py \
-	  build/34beb6b2/build/release/tetherfs build/release/tetherfs
-	/usr/bin/python3 -B tests/upgrade/kernel_cache_takeover.py \
-	  build/34beb6b2/build/release/tetherfs build/release/tetherfs
+# A rolling upgrade and a takeover from the last release, which is built once from the git history.
+PREVIOUS_RELEASE = 7d169ffa
+PREVIOUS_BINARY = build/$(PREVIOUS_RELEASE)/build/release/tetherfs
+ifeq ($(shell git cat-file -t $(PREVIOUS_RELEASE) 2>/dev/null),commit)
+build-previous-release: $(PREVIOUS_BINARY)
+test-upgrade: test-packages build $(PREVIOUS_BINARY)
+	/usr/bin/python3 -B tests/upgrade/rolling_upgrade.py $(PREVIOUS_BINARY) build/release/tetherfs
 else
 build-previous-release test-upgrade:
-	@echo "SKIPPED $@: this checkout lacks commit $(OLDEST_RELEASE)." \
+	@echo "SKIPPED $@: this checkout lacks commit $(PREVIOUS_RELEASE)." \
 	  "Use a full clone, or run 'git fetch --unshallow'." >&2
 endif
 
-$(PREVIOUS_BINARIES): build/%/build/release/tetherfs:
+$(PREVIOUS_BINARY): build/%/build/release/tetherfs:
 	mkdir -p build/$*
 	git archive --output build/$*/source.tar $*
 	tar -x -f build/$*/source.tar -C build/$*

@@ -32,19 +32,6 @@ std::string generate_temporary_name() {
 }
 
 // Without a name, the file of a killed process is in no listing and blocks no directory's rename.
-// Before kUnnamedFileTransfer, it could not be linked if `directory` got a quota meanwhile.
-Task<Result<FileNaming>> select_naming(Connection& connection, ObjectId directory) {
-  auto& client = dynamic_cast<client::ExtendedClient&>(connection.get_client());
-  constexpr auto kFeature = protocol::Feature::kUnnamedFileTransfer;
-  if (!client.is_feature_active(kFeature)) {
-    // The client has no cluster map before its first request.
-    const auto attributes =
-        co_await client.get_attributes(connection.get_context(), directory, Via::kHandle);
-    if (!attributes) co_return attributes.error();
-  }
-  co_return client.is_feature_active(kFeature) ? FileNaming::kUnnamed : FileNaming::kNamed;
-}
-
 Task<Status> create_temporary_file(Connection& connection, const char* path, std::uint32_t mode,
                                    TetherfsPublication& publication) {
   auto target = co_await walk_path(connection, path, LastComponent::kUnresolved);
@@ -53,14 +40,12 @@ Task<Status> create_temporary_file(Connection& connection, const char* path, std
   if (target->name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
   publication.target = std::move(*target);
   publication.temporary_name = generate_temporary_name();
-  const ObjectId directory = publication.target.directory;
-  const auto naming = co_await select_naming(connection, directory);
-  if (!naming) co_return naming.error();
-  const bool is_named = *naming == FileNaming::kNamed;
-  publication.may_have_temporary_name = publication.has_temporary_name = is_named;
   const auto creation = co_await connection.get_client().create_file(
-      connection.get_context(), directory, is_named ? publication.temporary_name : std::string(),
-      {.mode = mode, .prepares_writes = true, .umask = connection.get_umask(), .naming = *naming});
+      connection.get_context(), publication.target.directory, std::string(),
+      {.mode = mode,
+       .prepares_writes = true,
+       .umask = connection.get_umask(),
+       .naming = FileNaming::kUnnamed});
   if (creation) publication.file = open_content(connection, creation->attributes, O_RDWR);
   co_return to_status(creation);
 }

@@ -88,14 +88,14 @@ class ExtendedClient : public Client {
   // reachable mount has stored the pages that were unmapped before the call.
   virtual Task<Result<Attributes>> wait_for_unmapped_pages(Context context, ObjectId file) = 0;
 
-  // Size leases require Feature::kRegisteredWriters. While the result is valid, other clients
+  // While the result is valid, other clients
   // cannot extend `file` beyond the size that a later query returns. Waits without limit for
   // servers.
   virtual Task<Result<SizeLeasePointer>> acquire_size_lease(ObjectId file) = 0;
   // Makes the next truncation of `file` acquire the result atomically. The client does not learn
   // its duration, so SizeLease::is_valid is false.
   [[nodiscard]] virtual SizeLeasePointer prepare_truncation_lease(ObjectId file) = 0;
-  // Requires Feature::kSizeWatches. `refresh` is not called after the result is destroyed.
+  // `refresh` is not called after the result is destroyed.
   [[nodiscard]] virtual std::unique_ptr<SizeWatch> watch_size(ObjectId file,
                                                               SizeWatch::Refresh refresh) = 0;
 
@@ -116,8 +116,7 @@ class ExtendedClient : public Client {
   // client's test_lock without a timeout waits for that unlock.
   virtual Task<void> announce_unlock(ObjectId file, LockOwner owner) = 0;
 
-  // Client::get_parent, but also for a directory that was removed with
-  // Feature::kRemovedDirectoryParent.
+  // Client::get_parent, but also for a directory that was removed.
   virtual Task<Result<ObjectId>> get_last_parent(Context context, ObjectId directory) = 0;
   // Client::unlink. Returns the object whose last name it has removed, or 0 if that is not certain.
   virtual Task<Result<ObjectId>> remove_file_entry(Context context, EntryOperand entry) = 0;
@@ -129,10 +128,10 @@ class ExtendedClient : public Client {
   // change of the owner does.
   virtual Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) = 0;
 
-  // Truncates an empty file to zero, which clears its lost and abandoned writes. From
-  // Feature::kEmptyFileTruncation, fails with Error::kWouldBlock if the file is not empty.
+  // Truncates an empty file to zero, which clears its lost and abandoned writes. Fails with
+  // Error::kWouldBlock if the file is not empty.
   virtual Task<Result<Attributes>> truncate_empty_file(Context context, ObjectId file) = 0;
-  // Sends an AcceptFileRequest. Fails with Error::kUnsupported before Feature::kRegisteredWriters.
+  // Sends an AcceptFileRequest.
   virtual Task<Result<void>> accept_file(Context context, ObjectId file) = 0;
 };
 

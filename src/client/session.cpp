@@ -205,8 +205,6 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   id.set_first_send_time(protocol::encode_time(estimate_server_time()));
   id.set_watermark(reservation.get_watermark());
   protocol::encode(call.credentials, *mutation.mutable_credentials());
-  if (!is_feature_active(protocol::Feature::kUserNamespaces))
-    mutation.mutable_credentials()->clear_user_namespace();
   retention.record = operations_.save_mutation(call, partition, session_index, mutation);
   bool may_be_applied = true;
   const absl::Cleanup retain_mutation = [&] {
@@ -295,7 +293,6 @@ Task<Result<proto::Response>> Session::send_fenced_mutation(const Call& call,
 
 Task<Result<proto::Response>> Session::cancel_mutation(const proto::Request& original,
                                                        runtime::MonotonicTime deadline) {
-  if (!is_feature_active(protocol::Feature::kCancellation)) co_return Error::kOutcomeUnknown;
   proto::Request request;
   request.set_group(original.group());
   request.set_may_be_applied(true);

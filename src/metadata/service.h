@@ -47,6 +47,8 @@ struct ServiceOptions {
   // Per partition. Clients upload each write above kMaxInlineBytes as a chunk while this many bytes
   // of such writes await compaction. See journal/medium-files.md.
   std::size_t max_inline_backlog_bytes = 128 * kMebibyte;
+  // Per partition. Further watches are refused.
+  std::size_t max_size_watch_count = std::size_t{1} << 20;
   // Bounds the time for which one page of a scan occupies the event loop.
   std::size_t max_scan_page_cells = 2048;
   // The same for one command that erases the locks of an expired lease.

@@ -46,7 +46,6 @@ std::uint32_t get_checked_access_mask(std::uint32_t opcode) {
     case FUSE_LOOKUP:
       return kAccessExecute;
     case FUSE_READDIR:
-    case FUSE_READDIRPLUS:
     case FUSE_GETXATTR:
       return kAccessRead;
     case FUSE_SETXATTR:

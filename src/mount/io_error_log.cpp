@@ -55,7 +55,6 @@ constexpr auto kOperations = std::to_array<OperationRow>({
     {FUSE_STATFS, "statfs"},
     {FUSE_OPENDIR, "opendir"},
     {FUSE_READDIR, "readdir"},
-    {FUSE_READDIRPLUS, "readdir"},
     {FUSE_GETLK, "lock test"},
     {FUSE_SETLK, "lock"},
     {FUSE_SETLKW, "lock"},

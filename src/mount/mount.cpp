@@ -54,7 +54,7 @@ constexpr std::size_t kPreloadKeyBytes = 32;
 constexpr int kMaxMetricsAttempts = 340;
 constexpr std::chrono::milliseconds kMetricsRetryDelay{250};
 
-fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
+fuse_lowlevel_ops make_operations() {
   fuse_lowlevel_ops operations{};
   // The writeback cache stays off, because the kernel would trust its own copy of each file's size.
   operations.init = [](void* /*user_data*/, fuse_conn_info* connection) {
@@ -79,7 +79,6 @@ fuse_lowlevel_ops make_operations(const MountOptions& mount_options) {
   add_xattr_operations(operations);
   add_listing_operations(operations);
   add_preload_operations(operations);
-  if (!mount_options.uses_readdirplus) operations.readdirplus = nullptr;
   return operations;
 }
 
@@ -96,7 +95,7 @@ fuse_session* create_session(MountState** state, const MountOptions& mount_optio
   std::string program = "tetherfs";
   std::array argument_vector{program.data(), options};
   fuse_args arguments{.argc = argument_vector.size(), .argv = argument_vector.data()};
-  const fuse_lowlevel_ops operations = make_operations(mount_options);
+  const fuse_lowlevel_ops operations = make_operations();
   fuse_session* session =
       fuse_session_new(&arguments, &operations, sizeof operations, static_cast<void*>(state));
   fuse_opt_free_args(&arguments);
@@ -108,7 +107,6 @@ void encode_options(const MountOptions& options, proto::MountDescription& descri
   description.set_config_path(options.config_path);
   description.set_is_foreground(options.is_foreground);
   if (!options.metrics_address.empty()) description.set_metrics_address(options.metrics_address);
-  if (options.uses_readdirplus) description.set_uses_readdirplus(true);
   if (options.allows_preload && description.preload_key().empty()) {
     std::array<char, kPreloadKeyBytes> key{};
     check(getentropy(key.data(), key.size()) == 0, "getentropy succeeds");
@@ -250,7 +248,7 @@ Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& optio
   connection_.control_file = runtime::create_memory_file("tetherfs-control");
   const BoundRoot bound_root{description.root_node(),
                              to_entry({.id = root.id}, root.file_system).generation};
-  if (!mount_with_bound_root(*session_, path, bound_root, [&] { connect_session(options); })) {
+  if (!mount_with_bound_root(*session_, path, bound_root, [&] { connect_session(); })) {
     // The handle of an unbound root would open another directory on the next such mount.
     if (root.id != kRootId) {
       throw SetupError(fmt::format("cannot mount a subdirectory on {}: that requires CAP_SYS_ADMIN",
@@ -260,7 +258,7 @@ Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& optio
     description.set_root_node(FUSE_ROOT_ID);
     mount_session_.reset(create_session(&state_, options));
     session_.reset(create_session(&state_, options));
-    connect_session(options);
+    connect_session();
   }
   description.set_device_number(read_device_number(path).value_or(0));
 }
@@ -270,9 +268,7 @@ Mount::Mount(Handover handover, const MountOptions& options)
       connection_(std::move(handover.connection)),
       handover_socket_(std::move(handover.socket)),
       mount_session_(nullptr, fuse_session_destroy),
-      session_(
-          create_session(&state_, {.uses_readdirplus = connection_.description.uses_readdirplus()}),
-          fuse_session_destroy) {
+      session_(create_session(&state_, {}), fuse_session_destroy) {
   set_termination_mask(SIG_BLOCK);
   encode_options(options, connection_.description);
   if (!attach_device(*session_, connection_.device.get()))
@@ -280,7 +276,7 @@ Mount::Mount(Handover handover, const MountOptions& options)
   process_init_upcall();
 }
 
-void Mount::connect_session(const MountOptions& options) {
+void Mount::connect_session() {
   fuse_buf init{};
   const absl::Cleanup free_buffer = [&init] { std::free(init.mem); };
   // libfuse prints the cause.
@@ -291,7 +287,6 @@ void Mount::connect_session(const MountOptions& options) {
   }
   connection_.device =
       runtime::FileDescriptor(fcntl(fuse_session_fd(session_.get()), F_DUPFD_CLOEXEC, 0));
-  if (!options.allows_direct_mmap) remove_direct_mmap_flag(init);
   connection_.description.set_init_upcall(init.mem, init.size);
   process_init_upcall();
 }
@@ -325,7 +320,6 @@ Mount::~Mount() {
 bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   config.host.has_asynchronous_unmap = is_kernel_older_than("6.16");
   proto::MountDescription& description = connection_.description;
-  if (description.format_version() == 1) description.set_may_have_cached_acls(true);
   describe_process(description);  // The process may have forked.
   if (config.description) {
     config.description->set_process_id(getpid());
@@ -347,8 +341,6 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   // Root passes the kernel's permission checks, so only an upcall can refuse it.
   if (key->get_principal().squashes_root) state.sealed_inodes.record_root(/*is_sealed=*/false);
   if (has_acl_flag(description.init_upcall())) state.acls.enable_acls();
-  if (state.acls.is_enabled() && description.may_have_cached_acls())
-    state.inherited_timeouts.enable_acl_invalidation();
   state.nodes.set_root(ObjectId{description.root_object()}, description.root_node());
   state.syscall_threads.set_mount_device(description.device_number());
   if (has_direct_mmap_) state.kernel.set_direct_mmap();

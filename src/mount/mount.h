@@ -21,18 +21,10 @@ class BackgroundStart;
 struct MountState;
 
 struct MountOptions {
-  // Lets the kernel ask for attributes with a listing when it expects them to be used. It is off
-  // because listed entries get no timeout, so it saves no lookup and adds a
-  // request per upcall. Turn it on only to measure a workload that calls stat(2) on every listed
-  // entry, and keep it on if that is faster. None in journal/listings.md was.
-  bool uses_readdirplus = false;
   // Serves libtetherfs_preload.so, whose renames and unlinks in one directory then run
   // concurrently. It is off because any process can then bypass read-only bind mounts and security
   // modules. Turn it on where nothing relies on those. See journal/preload-library.md.
   bool allows_preload = false;
-  // False before Feature::kRegisteredWriters. The mount then works as before Linux 6.6, which lets
-  // it refuse the shared mappings of a descriptor.
-  bool allows_direct_mmap = true;
   std::string source = "tetherfs";  // The first column of the mount table.
   std::string metrics_address;      // Empty serves no metrics.
   std::string key_restrictions{};   // Those that every daemon of a new mount must have.
@@ -68,7 +60,7 @@ class Mount {
   using Session = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
 
   // Mounts in the calling thread's mount namespace, connects `session_`, and answers INIT.
-  void connect_session(const MountOptions& options);
+  void connect_session();
   void process_init_upcall();
 
   std::filesystem::path path_;

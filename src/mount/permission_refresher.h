@@ -52,7 +52,7 @@ class PermissionRefresher {
   void record_mutation_reply(pid_t thread, fuse_ino_t node, const struct stat& attributes);
   [[nodiscard]] bool is_mutation_reply(pid_t thread, fuse_ino_t node,
                                        const struct stat& attributes);
-  // Call for attributes that are sent without waiting, as in READDIRPLUS.
+  // Call for attributes that are sent without waiting.
   void record_unordered_reply(fuse_ino_t node, const struct stat& attributes);
   void remove_node(fuse_ino_t node) { inodes_.erase(node); }
   [[nodiscard]] bool contains(fuse_ino_t node) const { return inodes_.contains(node); }

@@ -27,7 +27,6 @@
 #include "mount/permission_refresher.h"
 #include "mount/prefetch/operand_prefetcher.h"
 #include "mount/sync/sync_barrier.h"
-#include "mount/takeover/inherited_timeouts.h"
 #include "mount/takeover/saved_mount.h"
 #include "mount/threads/call_timer.h"
 #include "mount/threads/killed_callers.h"
@@ -71,7 +70,6 @@ struct MountState {
   ReplyWriter replies{};
   KernelAcls acls{};
   SealedInodes sealed_inodes{loop, client, nodes};
-  InheritedTimeouts inherited_timeouts{loop, *this};
   DescriptorTable descriptors{client};
   BackgroundBarrier background_barrier{loop, descriptors, syscall_threads};
   FuseKernel kernel{loop,        session, workers,           syscall_threads,

@@ -54,7 +54,7 @@ enum class Feature : std::uint32_t {
 // ClusterMap.feature_version from the format until the control group has chosen one.
 inline constexpr std::uint32_t kInitialFeatureVersion = 1;
 // The range of ClusterMap.feature_version in which this release serves clients.
-inline constexpr std::uint32_t kMinFeatureVersion = 4;
+inline constexpr std::uint32_t kMinFeatureVersion = 6;
 inline constexpr std::uint32_t kMaxFeatureVersion = 7;
 
 // A leader checks this before it proposes a command that needs `feature`. The result never changes

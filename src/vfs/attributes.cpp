@@ -56,7 +56,7 @@ void prepare_conditional_reply(Services& services, const InodePointer& inode, Ca
   if (!caller.is_daemon || (inode->size_mutex.is_locked() && !inode->is_lowering) ||
       may_have_cached_write(services, *inode)) {
     services.kernel.discard_replies(inode->node);
-  } else if (!can_install_size(services, *inode)) {
+  } else if (!can_install_size(*inode)) {
     services.kernel.discard_replies(inode->node);
     start_synchronization(services, inode, size);
   } else if (services.kernel.can_observe(caller.thread)) {
@@ -74,7 +74,7 @@ Task<std::uint64_t> prepare_locked_reply(Services& services, InodePointer inode,
     std::ignore = co_await synchronize_size(services, inode, file_size, thread);
   Result<LeasedSize> current = LeasedSize{};
   // This reply itself lowers the size of an unreachable inode.
-  if (needs_size_lease(services, *inode, inode->size.get_recorded())) {
+  if (needs_size_lease(*inode, inode->size.get_recorded())) {
     const runtime::FifoMutex::Guard guard = co_await inode->size_mutex.lock();
     current = co_await query_size(services, inode);
     if (current) co_await resize_inode(services, inode, current->size, thread, guard);

@@ -8,7 +8,7 @@
 // contracts of the upcalls.
 namespace tetherfs::vfs {
 
-// Must be the last step before the reply to a LOOKUP, a GETATTR or a READDIRPLUS that has `size`.
+// Must be the last step before the reply to a LOOKUP or a GETATTR that has `size`.
 // Makes the kernel discard the attributes if they could change i_size.
 void prepare_conditional_reply(Services& services, const InodePointer& inode, Caller caller,
                                std::uint64_t size);

@@ -42,7 +42,7 @@ class FileSystem {
 
   // Replies with an entry. Each returns the size that the entry must have.
 
-  // LOOKUP, or an entry of READDIRPLUS.
+  // LOOKUP.
   [[nodiscard]] std::uint64_t look_up(Caller caller, NodeId node, const Attributes& file);
   // Call when a LINK arrives. Its write barrier may wait for a READ that needs to know of it.
   void start_link(Caller caller, NodeId node);

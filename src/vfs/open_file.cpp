@@ -36,8 +36,6 @@ bool should_use_direct_io(const Services& services, const Attributes& file,
   const int access_mode = request.flags & O_ACCMODE;
   if (access_mode == O_RDONLY)
     return services.has_direct_mmap() && !can_cache_reads(services, file, request);
-  // No server would wait for modified pages, so a shared mapping must fail with ENODEV.
-  if (!services.client.is_feature_active(protocol::Feature::kRegisteredWriters)) return true;
   return services.has_direct_mmap() || access_mode != O_RDWR || (request.flags & O_APPEND) != 0 ||
          (file.mode & (S_ISUID | S_ISGID)) != 0;
 }
@@ -71,7 +69,7 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
   if (needs_reader_watch_) ++inode_->readable_descriptor_count;
   if (!is_sealed_) ++inode_->unsealed_descriptor_count;
   if (!is_sealed_ && !uses_direct_io_) ++inode_->cached_descriptor_count;
-  record_program_open(services, *inode_, file, open_flags_);
+  record_program_open(*inode_, file, open_flags_);
   if (!is_sealed_) start_program_copy(services, inode_, get_context(), open_flags_);
   if (is_writable_) ++inode_->writable_descriptor_count;
   inode_->open_time = services.get_time();

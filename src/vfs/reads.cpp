@@ -180,7 +180,7 @@ class PageRead {
     auto data = co_await read_range();
     if (!data || try_fill(*data, can_pad() || may_pad_anyway)) co_return data;
     Result<LeasedSize> current = LeasedSize{inode_->size.get_recorded()};
-    if (data->size() < get_required_byte_count() || !can_install_size(services_, *inode_))
+    if (data->size() < get_required_byte_count() || !can_install_size(*inode_))
       current = co_await query_size(services_, inode_);
     if (!current) co_return current.error();
     const std::uint64_t size = std::min(inode_->size.get_max(), current->size);
@@ -190,8 +190,7 @@ class PageRead {
     if (size > inode_->size.get_recorded() && inode_->size.has_conflict(size))
       co_return Error::kWouldBlock;
     // A lowering waits for this READ's pages and excludes a growth meanwhile, so it must be final.
-    if (!may_pad_anyway && inode_->size.has_conflict(size) &&
-        needs_size_lease(services_, *inode_, size)) {
+    if (!may_pad_anyway && inode_->size.has_conflict(size) && needs_size_lease(*inode_, size)) {
       co_return Error::kWouldBlock;
     }
     const ResizeStatus status =

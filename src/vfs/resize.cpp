@@ -22,8 +22,7 @@ client::SizeLeasePointer find_valid_lease(const Inode& inode) {
 }
 
 Task<ResizeStatus> lower_size(Services& services, InodePointer inode, ThreadId caller) {
-  if (inode->is_truncating || may_have_cached_write(services, *inode) ||
-      !can_install_size(services, *inode))
+  if (inode->is_truncating || may_have_cached_write(services, *inode) || !can_install_size(*inode))
     co_return ResizeStatus::kBlocked;
   const std::uint64_t size = inode->size.get_recorded();
   const std::uint64_t max_size = inode->size.get_max_after_lowering();
@@ -125,13 +124,12 @@ Task<Guard> lock_for_growth(Services& services, InodePointer inode, std::uint64_
   }
 }
 
-bool needs_size_lease(const Services& services, const Inode& inode, std::uint64_t size) {
-  return size < inode.size.get_max() && inode.cached_descriptor_count > 0 &&
-         services.client.is_feature_active(protocol::Feature::kRegisteredWriters);
+bool needs_size_lease(const Inode& inode, std::uint64_t size) {
+  return size < inode.size.get_max() && inode.cached_descriptor_count > 0;
 }
 
-bool can_install_size(const Services& services, const Inode& inode) {
-  return !needs_size_lease(services, inode, inode.size.get_recorded()) || find_valid_lease(inode) ||
+bool can_install_size(const Inode& inode) {
+  return !needs_size_lease(inode, inode.size.get_recorded()) || find_valid_lease(inode) ||
          is_planted(PlantedBug::kLoweringWithoutSizeLease);
 }
 
@@ -146,8 +144,7 @@ Task<Result<LeasedSize>> query_size(Services& services, InodePointer inode) {
     std::uint64_t size = std::max(file->size, inode->cached_write_end_offset);
     if (services.keeps_size && services.keeps_size(inode->file))
       size = std::max(size, inode->size.get_recorded());
-    if (!needs_size_lease(services, *inode, size) ||
-        is_planted(PlantedBug::kLoweringWithoutSizeLease)) {
+    if (!needs_size_lease(*inode, size) || is_planted(PlantedBug::kLoweringWithoutSizeLease)) {
       co_return LeasedSize{size};
     }
     if (lease) {

@@ -31,10 +31,9 @@ Task<runtime::FifoMutex::Guard> lock_for_growth(Services& services, InodePointer
                                                 runtime::MonotonicTime deadline);
 
 // Returns whether a lowering of i_size to `size` requires a size lease.
-[[nodiscard]] bool needs_size_lease(const Services& services, const Inode& inode,
-                                    std::uint64_t size);
+[[nodiscard]] bool needs_size_lease(const Inode& inode, std::uint64_t size);
 // Returns whether a reply may install the recorded size now.
-[[nodiscard]] bool can_install_size(const Services& services, const Inode& inode);
+[[nodiscard]] bool can_install_size(const Inode& inode);
 
 struct LeasedSize {
   std::uint64_t size = 0;

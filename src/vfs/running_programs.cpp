@@ -76,8 +76,7 @@ Task<void> copy_program(Services& services, InodePointer inode, Context context)
 
 }  // namespace
 
-void record_program_open(const Services& services, Inode& inode, const Attributes& file,
-                         int flags) {
+void record_program_open(Inode& inode, const Attributes& file, int flags) {
   // The kernel admits a writer only after each program has exited, whose RELEASE may be queued.
   if ((flags & O_ACCMODE) != O_RDONLY) {
     inode.program_version.reset();
@@ -85,9 +84,7 @@ void record_program_open(const Services& services, Inode& inode, const Attribute
   }
   if ((flags & kOpenForExecution) == 0) return;
   ++inode.program_descriptor_count;
-  // Without this feature, chmod(2) and link(2) change the content version too.
-  if (services.client.is_feature_active(protocol::Feature::kRegisteredWriters))
-    inode.program_version = file.content_version;
+  inode.program_version = file.content_version;
   if (inode.program_copy && inode.program_copy->content_version != file.content_version)
     inode.program_copy.reset();
 }

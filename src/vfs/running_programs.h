@@ -10,7 +10,7 @@
 namespace tetherfs::vfs {
 
 // Call when a descriptor of `inode` is created and destroyed. `flags` are those of its OPEN.
-void record_program_open(const Services& services, Inode& inode, const Attributes& file, int flags);
+void record_program_open(Inode& inode, const Attributes& file, int flags);
 void record_program_release(Inode& inode, int flags);
 
 // Call after record_program_open. The inode gets no copy if the file is too large, if the

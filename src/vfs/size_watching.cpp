@@ -86,10 +86,7 @@ Task<bool> run_in_background(Services& services, InodePointer inode, Task<bool> 
 
 void start_reader_watch(Services& services, const InodePointer& inode,
                         std::uint64_t content_version) {
-  if (inode->reader_watch || inode->readable_descriptor_count == 0 ||
-      !services.client.is_feature_active(protocol::Feature::kSizeWatches)) {
-    return;
-  }
+  if (inode->reader_watch || inode->readable_descriptor_count == 0) return;
   inode->reader_watch = services.client.watch_size(
       inode->file, [&services, weak_inode = std::weak_ptr(inode)](Attributes file, bool) {
         const InodePointer watched = weak_inode.lock();
@@ -106,8 +103,7 @@ Task<void> wait_for_reader_watch(Services& services, InodePointer inode) {
 }
 
 void start_size_watch(Services& services, const InodePointer& inode) {
-  if (inode->size_watch || !services.client.is_feature_active(protocol::Feature::kSizeWatches))
-    return;
+  if (inode->size_watch) return;
   inode->size_watch = services.client.watch_size(
       inode->file, [&services, weak_inode = std::weak_ptr(inode)](Attributes, bool follows_gap) {
         const InodePointer watched = weak_inode.lock();

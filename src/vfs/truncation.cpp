@@ -214,7 +214,7 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   const Guard guard = co_await lock_for_growth(services, inode, size, deadline);
   // A growth before the reply must be excluded, since only a smaller size drops modified pages.
   client::SizeLeasePointer lease;
-  if (!keeps_size && needs_size_lease(services, *inode, size) &&
+  if (!keeps_size && needs_size_lease(*inode, size) &&
       !is_planted(PlantedBug::kTruncationWithoutSizeLease)) {
     lease = services.client.prepare_truncation_lease(inode->file);
   }
@@ -241,7 +241,7 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   }
   // The caller may wait for a READ, for which a new lease would be queued behind this one.
   if (lease) inode->size_lease = lease;
-  if (keeps_size && needs_size_lease(services, *inode, file->size)) {
+  if (keeps_size && needs_size_lease(*inode, file->size)) {
     const auto current = co_await query_size(services, inode);
     if (!current) co_return current.error();
     file->size = std::min(current->size, inode->size.get_max());

@@ -4,7 +4,6 @@ import gzip
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 import textwrap
@@ -68,34 +67,13 @@ def test_publication_follows_its_moved_directory(client, other_client, directory
     assert read_file(other_client, f"{directory}-moved/output") == b"data"
 
 
-@pytest.fixture(params=[5, 6])
-def pinned_cluster(request, tmp_path):
-    """One server, whose highest feature version is the parameter."""
-    cluster = Cluster(tmp_path / "cluster")
-    with socket.socket() as reservation:
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        cluster.run_command("cluster", "format", cluster.directory, "--cores=1", "--partitions=2",
-                            f"--address=127.0.0.1:{reservation.getsockname()[1]}")
-        config = cluster.directory / "server-1" / "server.toml"
-        config.write_text(f"feature_version = {request.param}\n{config.read_text()}")
-        try:
-            cluster.run_command("cluster", "start", cluster.directory)
-            yield cluster
-        finally:
-            cluster.run_command("cluster", "stop", cluster.directory)
-
-
-def test_publication_follows_its_directory_into_a_quota(pinned_cluster):
-    cluster = pinned_cluster
-    with tetherfs.Client(cluster.config) as client:
-        client.mkdir("/directory")
-        with client.publish("/directory/output") as file:
-            file.write(b"data")
-            project_name = cluster.create_project("/directory").name
-            cluster.run_admin_command("quota", "set", "--project", project_name, "--bytes", "1000")
-            wait_for_quota(client, "/directory")
-        assert read_file(client, "/directory/output") == b"data"
+def test_publication_follows_its_directory_into_a_quota(cluster, client, directory):
+    with client.publish(f"{directory}/output") as file:
+        file.write(b"data")
+        project_name = cluster.create_project(directory).name
+        cluster.run_admin_command("quota", "set", "--project", project_name, "--bytes", "1000")
+        wait_for_quota(client, directory)
+    assert read_file(client, f"{directory}/output") == b"data"
 
 
 class DeletedPublicationError(Exception):
@@ -128,7 +106,6 @@ def short_grace_cluster(tmp_path):
 @pytest.mark.xfail(strict=True, raises=DeletedPublicationError, reason="its file is an orphan")
 def test_known_issue_suspended_process_commits_its_publication(short_grace_cluster):
     cluster = short_grace_cluster
-    wait_for_report(cluster, "status", "feature_version", lambda version: version >= 6)
     program = textwrap.dedent("""
         import os, signal, sys, tetherfs
         publication = tetherfs.Client(sys.argv[1]).publish("/output")

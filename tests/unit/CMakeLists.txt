@@ -38,7 +38,7 @@ add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                metadata/partition_fixture.cpp metadata/writer_barrier_test.cpp
                metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp
                server/simulated_cluster.cpp server/client/page_writer_test.cpp
-               metadata/exclusive_writer_test.cpp server/client/unstored_writes_test.cpp
+               server/client/unstored_writes_test.cpp
                server/client/trash_test.cpp metadata/lease_fixture.cpp vfs/cached_read_race_test.cpp
                vfs/size_lease_race_test.cpp vfs/append_beyond_end_test.cpp)
 reduce_test_compile_time(writer_detection_test)
@@ -70,9 +70,6 @@ if(TETHERFS_PLANTED_BUGS)
   add_writer_detection_test(late-loss-blocks-rerun LateLossReportDoesNotBlockARerun)
   add_writer_detection_test(truncation-supersedes-later-loss
                             LostStoreThatFollowsATruncationBlocksPublication)
-  add_writer_detection_test(exclusive-beside-other-writer AnotherRegistrationPreventsABurst)
-  add_writer_detection_test(read-ignores-exclusive-writer QuerySeesTheBufferedAppends)
-  add_writer_detection_test(change-ignores-exclusive-writer AppendFollowsTheBufferedAppends)
   add_writer_detection_test(no-directory-barrier RenameWaitsForAWriterBelowTheDirectory)
   add_writer_detection_test(subtree-ignores-intents FileWhoseMoveIsNotYetResolvedIsFound)
   add_writer_detection_test(subtree-is-not-confirmed FileThatMovesBetweenTwoReadsOfTheWalkIsFound)

@@ -1,8 +1,8 @@
 """Usage: rolling_upgrade.py OLD_BINARY NEW_BINARY
 
 Upgrades three servers one at a time, while mounts of both releases publish files and read each
-other's. No call may fail, and every published file must be complete. If the old release has
-takeovers, the new one then takes over a mount with running jobs.
+other's. No call may fail, and every published file must be complete. The new release takes
+over a mount with running jobs before the upgrade of the servers, and another one after it.
 """
 import concurrent.futures
 import contextlib
@@ -20,8 +20,6 @@ import threading
 from testbed import SERVER_COUNT, Testbed, wait_until
 
 FILE_SIZES = (1, 3000, 33_000, 1_500_000)
-# Releases from this feature version on have writable mappings and takeovers.
-REGISTERED_WRITERS_VERSION = 5
 
 
 def generate_content(name):
@@ -94,20 +92,14 @@ def check_abandoned_file(testbed, mountpoints, name):
     assert try_rename(mountpoints[0] / name, mountpoints[0] / "results" / name)
 
 
-def try_mapped_store(writer, reader):
-    """Returns False if `writer` refuses the mapping. Otherwise a rename must include the store."""
-    with open(writer / "mapped", "r+b") as file:
-        try:
-            mapping = mmap.mmap(file.fileno(), 0)
-        except OSError as error:
-            if error.errno != errno.ENODEV:
-                raise
-            return False
-    with mapping:
+def check_mapped_store(writer, reader, stage):
+    """A rename must include the store."""
+    name = f"mapped-{writer.name}-{stage}"
+    (writer / name).write_bytes(bytes(mmap.PAGESIZE))
+    with open(writer / name, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         mapping[0] = 255
-        published = (reader / "mapped").rename(reader / "results" / "mapped")
+        published = (reader / name).rename(reader / "results" / name)
         assert published.read_bytes()[0] == 255, "a mapped store is missing"
-    return True
 
 
 def check_takeover(testbed, mountpoint, reader):
@@ -140,33 +132,30 @@ def run_upgrade(testbed):
     for name in ("staging", "results"):
         (old / name).mkdir()
     abandon_file(testbed, "abandoned")
-    (new / "mapped").write_bytes(bytes(mmap.PAGESIZE))
 
     pairs = [(old, old), (old, second_old), (old, new), (new, old)]
     stop = threading.Event()
     executor = concurrent.futures.ThreadPoolExecutor(len(pairs))
     testbed.callback(stop.set)
     publishers = [Publisher(executor, stop, *pair) for pair in pairs]
+    check_takeover(testbed, second_old, new)
     for stage in range(SERVER_COUNT + 1):
         if stage > 0:
             testbed.upgrade_server(stage)
         if stage == SERVER_COUNT:
             wait_until(lambda: testbed.get_feature_version() > old_version, "the version rises")
-        elif old_version < REGISTERED_WRITERS_VERSION:
-            assert not try_mapped_store(new, old), "no server knows of a writable mapping"
+        check_mapped_store(new, old, stage)
+        check_mapped_store(old, new, stage)
         for pair, publisher in zip(pairs, publishers):
             check_buffered_write(*pair, stage)
             publisher.wait_for_progress()
-    if old_version >= REGISTERED_WRITERS_VERSION:
-        check_takeover(testbed, second_old, new)
-        check_takeover(testbed, old, new)
-        for publisher in publishers:
-            publisher.wait_for_progress()
+    check_takeover(testbed, old, new)
+    for publisher in publishers:
+        publisher.wait_for_progress()
     stop.set()
     for publisher in publishers:
         publisher.future.result()
 
-    wait_until(lambda: try_mapped_store(new, old), "the mount allows a writable mapping")
     check_abandoned_file(testbed, [old, new], "abandoned")
     names = list(itertools.chain.from_iterable(publisher.names for publisher in publishers))
     verifier = testbed.start_mount(testbed.new_binary, "verifier")

@@ -60,34 +60,23 @@ std::string resolve_subdirectory(const MountArguments& arguments) {
   return normalize_subdirectory(client.find_project(*arguments.project_name).second + path);
 }
 
-struct MountRoot {
-  Handle handle;
-  bool has_registered_writers = false;  // Whether that Feature is active.
-};
-
-// Returns all but the handle, once the root's partition has answered.
-Task<Result<MountRoot>> read_features(Client& client, Context context) {
-  const auto root =
-      co_await client.get_attributes(std::move(context), client.get_root(), Via::kHandle);
-  if (!root) co_return root.error();
-  const auto& extended_client = dynamic_cast<client::ExtendedClient&>(client);
-  co_return MountRoot{{}, extended_client.is_feature_active(protocol::Feature::kRegisteredWriters)};
-}
-
 // The client's thread has ended on return, so the process may fork.
-Result<MountRoot> read_root(const MountArguments& arguments, const std::string& subdirectory) {
+Result<Handle> read_root(const MountArguments& arguments, const std::string& subdirectory) {
   ClientThread thread(arguments.config_path, {.cache_bytes = 0});
   const Context context{.credentials = client::get_process_credentials(),
                         .timeout = std::chrono::seconds(arguments.timeout_seconds)};
-  const Result<MountRoot> features =
-      thread.submit([&](Client& client) { return read_features(client, context); }).get();
-  if (!features) return features;
+  const Result<Attributes> root =
+      thread
+          .submit([&](Client& client) {
+            return client.get_attributes(context, client.get_root(), Via::kHandle);
+          })
+          .get();
+  if (!root) return root.error();
   const Result<Attributes> directory =
       thread.submit([&](Client& client) { return client.lookup_path(context, subdirectory); })
           .get();
   if (directory && directory->type == ObjectType::kDirectory)
-    return MountRoot{thread.get_client().get_handle(directory->id),
-                     features->has_registered_writers};
+    return thread.get_client().get_handle(directory->id);
   const Error error = directory ? Error::kNotDirectory : directory.error();
   if (error == Error::kUnavailable) return error;
   throw SetupError(fmt::format("subdir {}: {}", subdirectory, get_message(error)));
@@ -213,8 +202,6 @@ int run_takeover(const MountArguments& arguments) {
     require_key_restrictions(config, predecessor);
     if (options.allows_preload && predecessor.preload_key().empty())
       throw SetupError("--allow-preload: only a new mount can turn it on");
-    if (options.uses_readdirplus && !predecessor.uses_readdirplus())
-      throw SetupError("--readdirplus: only a new mount can turn it on");
     if (!options.metrics_address.empty() &&
         options.metrics_address != predecessor.metrics_address()) {
       validate_metrics_address(options.metrics_address);
@@ -283,18 +270,11 @@ int run_mount(const MountArguments& arguments) {
   if (!options.metrics_address.empty()) validate_metrics_address(options.metrics_address);
   const auto root = read_root(arguments, subdirectory);
   if (!root) return report_unusable_cluster(arguments, root.error());
-  options.allows_direct_mmap = root->has_registered_writers;
-  if (!options.allows_direct_mmap && !arguments.is_read_only) {
-    spdlog::warn(
-        "until the servers are upgraded to feature version 5, a shared mapping of an O_RDWR "
-        "descriptor on {} fails with ENODEV",
-        mountpoint.string());
-  }
   // A caller that reads an inherited pipe to its end would otherwise wait for the daemon.
   if (!options.is_foreground) closefrom(STDERR_FILENO + 1);
   runtime::FileDescriptor config_lock = lock_config_file(arguments.config_path);
   if (is_done()) return kExitSuccess;
-  mount::Mount mount(mountpoint, root->handle, options);
+  mount::Mount mount(mountpoint, *root, options);
   config_lock = {};
   if (!options.is_foreground) {
     if (fuse_daemonize(/*foreground=*/0) != 0) return kExitFailure;
@@ -327,8 +307,6 @@ void add_mount_command(CLI::App& app) {
                    "Run until unmounted, and log to standard error instead of syslog");
   command.add_flag("--allow-preload", arguments->options.allows_preload,
                    "Serve libtetherfs_preload.so, which bypasses read-only bind mounts");
-  command.add_flag("--readdirplus", arguments->options.uses_readdirplus,
-                   "Give the kernel the attributes of listed entries");
   command
       .add_option("--timeout-seconds", arguments->timeout_seconds,
                   "How long to wait for the cluster before mounting")

@@ -20,7 +20,6 @@ using Release = FileWriter::Release;
 
 // Outlasts a failover.
 constexpr std::chrono::seconds kUnwrittenCloseTimeout{2};
-constexpr std::chrono::seconds kFeaturePollInterval{1};
 
 // Unchanged bytes at the end must not extend the file.
 void trim_unchanged_suffix(std::string& baseline, std::string& data) {
@@ -50,8 +49,6 @@ class BufferedFile final : public ExtendedFile {
     has_fence_ = is_writable_descriptor_ ||
                  (follows_other_writers_ && !is_page_cache && state_->fence.is_held());
     set_fence_user(has_fence_);
-    if (is_writable_descriptor_ && state_->fence.get_number() == 0)
-      scope_.spawn(request_fence_after_activation());
     if (!cache) return;
     cache_position_ = external_caches_.add_cache(std::move(*cache));
     writer_.handle_cache_change();
@@ -319,8 +316,7 @@ class BufferedFile final : public ExtendedFile {
     if (std::exchange(is_fence_user_, is_user) == is_user) return;
     if (is_user) {
       state_->fence.add_user();
-      if (!files_.is_mount() && session_.is_feature_active(protocol::Feature::kWriterFences))
-        files_.get_recent_outputs().add_file(state_->cache.get_attributes());
+      if (!files_.is_mount()) files_.get_recent_outputs().add_file(state_->cache.get_attributes());
     } else {
       state_->fence.remove_user();
     }
@@ -332,7 +328,6 @@ class BufferedFile final : public ExtendedFile {
     const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
     if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
       co_return loaded;
-    if (!session_.is_feature_active(protocol::Feature::kWriterFences)) co_return {};
     state_->fence.enable(call.credentials);
     set_fence_user(true);
     const auto status = co_await writer_.acquire_fence(call, start_time);
@@ -340,36 +335,13 @@ class BufferedFile final : public ExtendedFile {
     co_return status;
   }
 
-  // For a descriptor from before Feature::kWriterFences. It may have a mapping without a page
-  // fault, which only a fence shows to a seal.
-  Task<void> request_fence_after_activation() {
-    do {
-      co_await runtime::sleep_for(session_.get_loop(), kFeaturePollInterval);
-      if (!co_await session_.load_cluster_map(runtime::kNoDeadline)) co_return;
-    } while (!session_.is_feature_active(protocol::Feature::kWriterFences));
-    // A new fence would hide an earlier revocation of the registration.
-    std::ignore = co_await writer_.wait_until_confirmed(runtime::kNoDeadline);
-    // Thousands of simultaneous requests would delay the mutations of the applications.
-    const runtime::FifoMutex::Guard guard = co_await files_.get_activation_mutex().lock();
-    if (is_revoked() || writer_.is_unconfirmed()) co_return;
-    {
-      const WriterFence::Change empty_change(state_->fence);
-    }
-    std::ignore = co_await state_->fence.wait_for_release(session_.get_loop().get_monotonic_time() +
-                                                          kFeaturePollInterval);
-  }
-
   Task<Result<void>> follow_other_writers(const Call& call) {
     if (follows_other_writers_ || is_revoked()) co_return {};
-    if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
-      co_return loaded;
-    if (session_.is_feature_active(protocol::Feature::kRegisteredWriters)) {
-      const std::uint64_t start_sequence = files_.get_sequence();
-      auto file = co_await get_attributes(session_, call, id_, Via::kDescriptor);
-      if (!file) co_return file.error();
-      files_.merge_attributes(*file, start_sequence);
-      if (file = co_await files_.wait_for_writers(call, *file); !file) co_return file.error();
-    }
+    const std::uint64_t start_sequence = files_.get_sequence();
+    auto file = co_await get_attributes(session_, call, id_, Via::kDescriptor);
+    if (!file) co_return file.error();
+    files_.merge_attributes(*file, start_sequence);
+    if (file = co_await files_.wait_for_writers(call, *file); !file) co_return file.error();
     follows_other_writers_ = is_writer_ = true;
     co_return {};
   }
@@ -458,7 +430,6 @@ class BufferedFile final : public ExtendedFile {
   std::optional<std::uint64_t> append_end_offset_;
   std::optional<ExternalCaches::Position> cache_position_;
   FileReader reader_{content_, id_};
-  runtime::TaskScope scope_;
 };
 
 }  // namespace

@@ -46,9 +46,7 @@ class CallbackPoller {
   [[nodiscard]] proto::WriterFence make_fence(
       std::uint64_t number, proto::WriterFence::Action action = proto::WriterFence::CHECK);
   // Returns 0 if the servers cannot have a failure mark of this client.
-  [[nodiscard]] std::uint64_t get_marked_session() const {
-    return session_.is_feature_active(protocol::Feature::kWriterFences) ? session_id_ : 0;
-  }
+  [[nodiscard]] std::uint64_t get_marked_session() const { return session_id_; }
   // Returns the request for the barrier of a writable open.
   [[nodiscard]] proto::FlushWritersRequest make_open_barrier(ObjectId file);
 

@@ -18,7 +18,6 @@ struct FileChange {
     change.truncation_time =
         protocol::decode_time(static_cast<std::int64_t>(reply.writer().truncation_version()));
     change.is_published = reply.writer().is_published();
-    change.has_failure_marks = reply.writer().has_failure_marks();
     return change;
   }
 
@@ -37,7 +36,6 @@ struct FileChange {
   Timestamp truncation_time{};
   // As in WriterUpdateReply.
   bool is_published = false;
-  bool has_failure_marks = false;
 };
 
 }  // namespace tetherfs::client

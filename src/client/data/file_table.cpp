@@ -202,7 +202,7 @@ Task<Result<Attributes>> FileTable::prepare_writable_open(Call call, Attributes 
     co_return loaded.error();
   Result<Attributes> current = file;
   if (!options.is_created) current = co_await wait_for_writers(call, file);
-  if (!current || !session_.is_feature_active(protocol::Feature::kWriterFences)) co_return current;
+  if (!current) co_return current;
   const auto state = open(*current);
   auto status = co_await acquire_fence(call, state);
   if (status) status = check_open_duration(*state, start_time, follows_lookup);
@@ -217,9 +217,7 @@ Task<Result<void>> FileTable::prepare_truncation(Call call, ObjectId file,
   if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
     co_return loaded;
   // A predecessor has sent the truncation.
-  if (!session_.is_feature_active(protocol::Feature::kWriterFences) ||
-      session_.get_operations().has_inherited_result(call.operation_id))
-    co_return {};
+  if (session_.get_operations().has_inherited_result(call.operation_id)) co_return {};
   auto state = find(file);
   // That may be the fence of an open with O_TRUNC, whose revocation must refuse the truncation.
   if (state && state->fence.is_held())
@@ -395,8 +393,7 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
     if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
       co_return loaded.error();
     if (should_register_early(call)) update = poller_.make_registration();
-    if (update)
-      update->set_includes_fence(session_.is_feature_active(protocol::Feature::kWriterFences));
+    if (update) update->set_includes_fence(true);
   }
   const CallbackPoller::Confirmation confirmation = poller_.start_confirmation();
   bool is_outcome_known = !update;
@@ -489,8 +486,6 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
   const WriterFence::Change change(state->fence, /*may_await_truncation=*/changes.size == 0);
   if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
-  if (!session_.is_feature_active(protocol::Feature::kRegisteredWriters))
-    co_return co_await mutate(call, object, truncation({}));
   co_return co_await mutate(call, object,
                             state->writer.commit_unbuffered(call, change, truncation));
 }
@@ -508,10 +503,7 @@ Task<Result<Attributes>> FileTable::truncate_empty_file(Call call, ObjectId file
   const FileWriter::UnbufferedMutation truncation =
       [&, lease = get_lock_leases().get_write_lease(file)](RerunGuard guard) {
         return resize(call, file, {.size = 0}, Via::kDescriptor,
-                      {.lease = lease,
-                       .requires_empty_file =
-                           session_.is_feature_active(protocol::Feature::kEmptyFileTruncation),
-                       .fence = guard.fence});
+                      {.lease = lease, .requires_empty_file = true, .fence = guard.fence});
       };
   const auto state = find(file);
   if (!state) co_return co_await mutate(call, file, truncation({}));
@@ -581,8 +573,7 @@ Task<void> FileTable::handle_callback(proto::WriterCallback callback) const {
 bool FileTable::should_register_early(const Call& call) const {
   // The result would not be of a mutation that has carried this registration.
   if (session_.get_operations().has_inherited_result(call.operation_id)) return false;
-  return session_.is_feature_active(protocol::Feature::kRegisteredWriters) &&
-         services_.unused_registration_count < kMaxUnusedRegistrationCount;
+  return services_.unused_registration_count < kMaxUnusedRegistrationCount;
 }
 
 // Nobody would release the registration, so a revocation would mark the empty file as abandoned.

@@ -16,7 +16,6 @@
 #include "client/extended_client.h"
 #include "client/open_reporter.h"
 #include "client/operations/mutations.h"
-#include "runtime/fifo_mutex.h"
 
 namespace tetherfs::client {
 
@@ -65,8 +64,6 @@ class FileTable {
   [[nodiscard]] LostWrites& get_lost_writes() { return lost_writes_; }
   [[nodiscard]] const LostWrites& get_lost_writes() const { return lost_writes_; }
   [[nodiscard]] RecentOutputs& get_recent_outputs() { return recent_outputs_; }
-  // Serializes the fence requests of descriptors from before Feature::kWriterFences.
-  [[nodiscard]] runtime::FifoMutex& get_activation_mutex() { return activation_mutex_; }
   [[nodiscard]] InputTracker& get_inputs() { return inputs_; }
   [[nodiscard]] CallbackPoller& get_poller() { return poller_; }
   // For Recovery, after the inherited mutations have their results. Does not commit `store`. The
@@ -211,7 +208,6 @@ class FileTable {
   std::uint64_t revalidation_count_ = 0;
   CommitHistory history_;
   RecentOutputs recent_outputs_;
-  runtime::FifoMutex activation_mutex_{session_.get_loop()};
   InputTracker inputs_;
   std::function<Task<void>()> lock_listener_;
   CallbackPoller poller_;

@@ -6,10 +6,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/content_limits.h"
 #include "base/planted_bug.h"
 #include "base/probe.h"
-#include "client/data/change_merger.h"
 #include "client/data/truncation_guard.h"
 #include "client/operations/queries.h"
 
@@ -79,7 +77,6 @@ Task<Result<void>> FileWriter::prepare_fill(runtime::MonotonicTime deadline) {
   mark_changed();
   const WriterFence::Change change(fence_);
   if (const auto loaded = co_await session_.load_cluster_map(deadline); !loaded) co_return loaded;
-  if (!can_register()) co_return Error::kUnsupported;
   if (!is_running_) wake();
   if (is_planted(PlantedBug::kFillBeforeRegistration)) co_return {};
   const auto status = co_await wait_for_registration(deadline, change, /*is_write_back=*/false);
@@ -103,7 +100,7 @@ Task<Result<void>> FileWriter::drain_with_later_writes(runtime::MonotonicTime de
 
 Task<void> FileWriter::drain_for_callback() {
   std::ignore = co_await drain(runtime::kNoDeadline);
-  while (unreported_loss_ || may_be_exclusive_) co_await changed_.wait();
+  while (unreported_loss_) co_await changed_.wait();
 }
 
 bool FileWriter::is_unconfirmed() const {
@@ -133,7 +130,7 @@ void FileWriter::request_release() {
 }
 
 std::optional<proto::WriterUpdate> FileWriter::start_registration() {
-  if (is_running_ || !can_register() || fence_.has_ordinary_changes()) return std::nullopt;
+  if (is_running_ || fence_.has_ordinary_changes()) return std::nullopt;
   fence_.set_registration_in_truncation(true);
   proto::WriterUpdate update = registration_.start_update(proto::WriterUpdate::REGISTER);
   wake();
@@ -171,10 +168,6 @@ void FileWriter::record_truncation(const FileChange& change, std::uint64_t error
   if (std::exchange(unreported_loss_, std::nullopt)) wake();
 }
 
-bool FileWriter::can_register() const {
-  return session_.is_feature_active(protocol::Feature::kRegisteredWriters);
-}
-
 Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descriptor,
                                             std::uint64_t offset, std::string_view data,
                                             std::string_view baseline, bool is_write_back) {
@@ -194,11 +187,6 @@ Task<Result<void>> FileWriter::buffer_write(const Call& call, Descriptor descrip
   const LockLeases::Pin lease_pin = leases.pin_lease(file_);
   if (source.lease == kExpiredLease && !is_planted(PlantedBug::kNoLockFence))
     co_return Error::kLockLost;
-  if (!can_register()) {
-    if (const auto status = errors_.get_status(descriptor.error_count_at_open); !status)
-      co_return status;
-    co_return co_await write_through(call, offset, data, baseline);
-  }
   while (!data.empty()) {
     const auto status =
         co_await wait_for_admission(call, change, descriptor, source.sequence, is_write_back);
@@ -236,11 +224,7 @@ Task<Result<void>> FileWriter::wait_for_admission(const Call& call,
     }
     // The page may hold stores from before the revocation, whichever File the kernel has chosen.
     if (evictions_.get_task_count() > 0) co_return Error::kWriterRevoked;
-    // The commit of a write may query the file, which waits for the end of the exclusivity.
-    if (may_be_exclusive_) {
-      if (update_error_) co_return *update_error_;
-      if (!co_await changed_.wait(call.deadline)) co_return Error::kUnavailable;
-    } else if (!buffer_.has_space()) {
+    if (!buffer_.has_space()) {
       if (!co_await buffer_.wait_for_space(call.deadline)) co_return Error::kUnavailable;
     } else if (!can_accept_bytes(is_write_back)) {
       if (const auto status = co_await wait_for_registration(call.deadline, change, is_write_back);
@@ -339,37 +323,6 @@ Task<Result<FileChange>> FileWriter::commit_unbuffered(const Call& call,
     start_time = loop_.get_monotonic_time();
     change_time = file->change_time;
   }
-}
-
-Task<Result<void>> FileWriter::write_through(const Call& call, std::uint64_t offset,
-                                             std::string_view data, std::string_view baseline) {
-  if (const auto drained = co_await drain(call.deadline); !drained) co_return drained;
-  WriteTarget target{.file = file_, .lease = session_.get_lock_leases().get_write_lease(file_)};
-  while (!data.empty()) {
-    const std::string_view part = data.substr(0, kMaxChunkBytes);
-    WriteBlock block{.ranges = {{offset, static_cast<std::uint32_t>(part.size())}},
-                     .data = SharedBytes(std::string(part))};
-    const std::array blocks{&block};
-    const UnbufferedMutation commit_part = [&](RerunGuard guard) {
-      target.max_truncation_time = guard.max_truncation_time;
-      if (baseline.empty()) return commit_blocks(session_, call, target, blocks);
-      return commit_changes(session_, services_.content, call, target, block,
-                            baseline.substr(0, part.size()));
-    };
-    const std::uint64_t start_sequence = services_.history.get_sequence();
-    const WriterFence::Change running_change(fence_);
-    const auto change = co_await commit_unbuffered(call, running_change, commit_part);
-    if (!change) {
-      cache_.invalidate_extents();
-      co_return change.error();
-    }
-    cache_.record_change(*change, start_sequence);
-    services_.lost_writes.record_write(file_, offset, part.size());
-    offset += part.size();
-    data.remove_prefix(part.size());
-    if (!baseline.empty()) baseline.remove_prefix(part.size());
-  }
-  co_return {};
 }
 
 // Another call may have found the revocation, before or after the client learned of the recovery.

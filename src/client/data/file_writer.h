@@ -39,9 +39,6 @@ struct RerunGuard {
 //      incomplete, before any call that meets it returns.
 //   4. Otherwise the last commit of a flush, or a second without writes, releases the registration.
 //
-// Before Feature::kRegisteredWriters, a write is committed before it returns, and the fill of a
-// writable cache fails with Error::kUnsupported.
-//
 // Only `run` sends commits and updates of the registration, and it waits only for servers. The
 // FileWriter is used only on the client's event loop. See docs/file-data.md.
 class FileWriter {
@@ -165,7 +162,6 @@ class FileWriter {
   static constexpr std::size_t kMinReregistrationCount = 2;
 
   // In file_writer.cpp: the callers' side.
-  [[nodiscard]] bool can_register() const;
   Task<Result<void>> buffer_write(const Call& call, Descriptor descriptor, std::uint64_t offset,
                                   std::string_view data, std::string_view baseline,
                                   bool is_write_back);
@@ -176,8 +172,6 @@ class FileWriter {
   [[nodiscard]] bool can_accept_bytes(bool is_write_back) const;
   Task<Result<void>> wait_for_registration(runtime::MonotonicTime deadline,
                                            const WriterFence::Change& change, bool is_write_back);
-  Task<Result<void>> write_through(const Call& call, std::uint64_t offset, std::string_view data,
-                                   std::string_view baseline);
   // Checks the fence after a forced recovery, and records its revocation as a loss.
   Task<Result<void>> detect_lost_commits(runtime::MonotonicTime deadline);
   Task<Result<void>> wait_for_blocks(runtime::MonotonicTime deadline, bool awaits_release);
@@ -191,18 +185,14 @@ class FileWriter {
   [[nodiscard]] std::optional<Task<void>> select_step();
   Task<void> wait_for_event();
   Task<void> commit_batch();
-  Task<Result<FileChange>> send_update(
-      proto::WriterUpdate::Action action,
-      proto::WriterUpdate::Exclusivity exclusivity = proto::WriterUpdate::UNCHANGED);
-  Task<void> end_exclusivity();
+  Task<Result<FileChange>> send_update(proto::WriterUpdate::Action action);
   Task<void> register_writer();
   Task<void> write_back_before_expiry();
   void record_refusal(Error error);
   Task<void> confirm_registration();
   Task<void> release_registration();
   Task<void> report_loss();
-  // Returns whether the servers keep a failure mark.
-  Task<Result<bool>> send_report();
+  Task<Result<void>> send_report();
   void record_loss(Error error, std::span<const WriteBlock::Range> ranges);
   // Returns the latest FileChange::truncation_time of this client's opens and changes.
   [[nodiscard]] Timestamp get_seen_truncation_time() const;
@@ -231,9 +221,6 @@ class FileWriter {
   std::uint64_t requested_block_number_ = 0;  // Sealed as soon as no earlier block remains.
 
   Registration registration_{loop_, services_.poller, file_};
-  // A predecessor of feature version 5 may have left an exclusive registration. Until that has
-  // ended, the servers answer no query about the file, and no write is accepted.
-  bool may_be_exclusive_ = false;
   std::optional<Credentials> credentials_;
   std::size_t waiter_count_ = 0;  // Of the writes and fills that have yet to use it.
   bool has_writes_ = false;       // Under this registration.

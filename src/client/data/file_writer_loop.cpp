@@ -13,7 +13,7 @@ namespace {
 
 using Update = proto::WriterUpdate;
 
-// After a refused update, and while the servers support no registrations.
+// After a refused update.
 constexpr std::chrono::seconds kRetryDelay{1};
 // While polls succeed, the expiry of a registration is at least 3 s away.
 constexpr std::chrono::seconds kWriteBackMargin{2};
@@ -21,7 +21,7 @@ constexpr std::chrono::seconds kWriteBackMargin{2};
 }  // namespace
 
 Task<void> FileWriter::run() {
-  // A restored writer may start before any request has shown which features are active.
+  // A restored writer may start before any request has shown the recovery version.
   if (services_.store != nullptr)
     std::ignore = co_await session_.load_cluster_map(runtime::kNoDeadline);
   runtime::TaskScope write_backs;
@@ -31,7 +31,6 @@ Task<void> FileWriter::run() {
     if (update_error_ && loop_.get_monotonic_time() >= retry_time_) update_error_.reset();
     if (std::optional<Task<void>> step = select_step()) {
       co_await *step;
-      may_be_exclusive_ &= registration_.may_exist();
       mark_changed();
       changed_.notify_all();
     } else {
@@ -90,9 +89,8 @@ std::optional<Task<void>> FileWriter::select_step() {
                               : state != State::kAbsent && evictions_.get_task_count() == 0) {
       return release_registration();
     }
-    if (state == State::kHeld && may_be_exclusive_) return end_exclusivity();
   }
-  if (state == State::kAbsent && needs_registration() && can_register()) return register_writer();
+  if (state == State::kAbsent && needs_registration()) return register_writer();
   if (state == State::kHeld && registration_.is_expired()) return confirm_registration();
   return std::nullopt;
 }
@@ -143,21 +141,18 @@ Task<void> FileWriter::commit_batch() {
   }
 }
 
-Task<Result<FileChange>> FileWriter::send_update(Update::Action action,
-                                                 Update::Exclusivity exclusivity) {
+Task<Result<FileChange>> FileWriter::send_update(Update::Action action) {
   const bool follows_revocation = action == Update::REPORT_LOSS && unreported_loss_ &&
                                   registration_.follows_revocation(*unreported_loss_);
   Update update = registration_.start_update(action);
   update.set_follows_revocation(follows_revocation);
-  update.set_exclusivity(exclusivity);
   const std::uint64_t start_sequence = services_.history.get_sequence();
   // The writes that wait for the registration may be older than a revocation of the fence.
   const std::uint64_t fence_number =
       action == Update::REGISTER && fence_.is_held() ? fence_.get_number() : 0;
   std::optional<proto::WriterFence> fence;
   // A report that names a fence, here none in particular, leaves a failure mark.
-  const bool requests_failure_mark =
-      action == Update::REPORT_LOSS && session_.is_feature_active(protocol::Feature::kWriterFences);
+  const bool requests_failure_mark = action == Update::REPORT_LOSS;
   if (fence_number != 0 || requests_failure_mark) fence = services_.poller.make_fence(fence_number);
   const auto result =
       co_await send_writer_update(session_, get_credentials(), file_, update, std::move(fence));
@@ -181,10 +176,6 @@ Task<Result<FileChange>> FileWriter::send_update(Update::Action action,
     is_revoked_without_loss_ = !unreported_loss_;
   }
   co_return result;
-}
-
-Task<void> FileWriter::end_exclusivity() {
-  if (co_await send_update(Update::KEEP, Update::END)) may_be_exclusive_ = false;
 }
 
 Task<void> FileWriter::register_writer() {
@@ -239,23 +230,13 @@ Task<void> FileWriter::report_loss() {
   }
   // The registration has ended before a loss that happened meanwhile.
   if (errors_.get_count() != error_count) co_return;
-  services_.lost_writes.record_report(
-      file_,
-      can_register() ? registration_.get_truncation_time() : cache_.get_attributes().change_time,
-      /*has_failure_mark=*/!status || *status);
+  services_.lost_writes.record_report(file_, registration_.get_truncation_time(),
+                                      /*has_failure_mark=*/true);
   unreported_loss_.reset();
   has_unordered_bytes_ = false;
 }
 
-Task<Result<bool>> FileWriter::send_report() {
-  if (!can_register()) {
-    const auto status =
-        co_await send_buffer_report(session_, get_credentials(), file_, proto::BufferReport::LOST,
-                                    cache_.get_attributes().change_time);
-    if (!status) co_return status.error();
-    co_return false;
-  }
-  const bool requests_failure_mark = session_.is_feature_active(protocol::Feature::kWriterFences);
+Task<Result<void>> FileWriter::send_report() {
   // The next holder of an expired lock may have begun a rerun, which the refusal must not mark.
   // So may any client while this one's key was refused.
   const bool may_follow_rerun =
@@ -273,7 +254,7 @@ Task<Result<bool>> FileWriter::send_report() {
   }
   const auto result = co_await send_update(Update::REPORT_LOSS);
   if (!result) co_return result.error();
-  co_return requests_failure_mark && result->has_failure_marks;
+  co_return {};
 }
 
 void FileWriter::record_loss(Error error, std::span<const WriteBlock::Range> ranges) {

@@ -172,7 +172,7 @@ Task<Result<void>> LostWrites::check_record(const Call& call, ObjectId file) {
   const auto entry = records_.find(file);
   if (entry == records_.end() || is_planted(PlantedBug::kFailedJobPublishesRerun)) co_return {};
   const Error error = get_publication_error(entry->second.error);
-  if (!is_enforced_by_servers(entry->second)) co_return error;
+  if (!entry->second.truncation_time) co_return error;
   // Without a truncation the servers' mark decides, which an operator may have removed.
   const auto rerun = co_await find_rerun(call, file);
   if (!rerun) co_return rerun.error();
@@ -182,18 +182,8 @@ Task<Result<void>> LostWrites::check_record(const Call& call, ObjectId file) {
 
 Task<Result<void>> LostWrites::check_directory_publication(const Call& call, ObjectId directory) {
   if (unmarked_files_.empty()) co_return {};
-  if (session_.is_feature_active(protocol::Feature::kRegisteredWriters)) {
-    std::vector<ObjectId> files(unmarked_files_.begin(), unmarked_files_.end());
-    co_return co_await check_files_below(call, directory, std::move(files));
-  }
-  while (!records_.empty()) {
-    const ObjectId file = records_.begin()->first;
-    const Error error = get_publication_error(records_.begin()->second.error);
-    const auto attributes = co_await get_attributes(session_, call, file, Via::kHandle);
-    if (!attributes.has_error(Error::kStale)) co_return attributes ? error : attributes.error();
-    erase_record(file);
-  }
-  co_return {};
+  co_return co_await check_files_below(call, directory,
+                                       {unmarked_files_.begin(), unmarked_files_.end()});
 }
 
 Task<Error> LostWrites::explain_directory_error(const Call& call, ObjectId directory) {
@@ -251,11 +241,6 @@ Task<Result<void>> LostWrites::check_files_below(const Call& call, ObjectId dire
   co_return {};
 }
 
-bool LostWrites::is_enforced_by_servers(const Record& record) const {
-  return record.truncation_time &&
-         session_.is_feature_active(protocol::Feature::kRegisteredWriters);
-}
-
 Error LostWrites::explain_error(ObjectId file, Error error) const {
   const auto record = records_.find(file);
   if (error != Error::kWriteLost || record == records_.end()) return error;
@@ -265,8 +250,7 @@ Error LostWrites::explain_error(ObjectId file, Error error) const {
 Task<Result<LostWrites::Rerun>> LostWrites::find_rerun(const Call& call, ObjectId file) {
   const std::uint64_t number = records_.at(file).number;
   const std::optional<Timestamp> truncation_time = records_.at(file).truncation_time;
-  if (!truncation_time || !session_.is_feature_active(protocol::Feature::kRegisteredWriters))
-    co_return Rerun::kNone;
+  if (!truncation_time) co_return Rerun::kNone;
   const auto state = co_await read_writer_state(session_, poller_, call, file);
   // A seal publishes the file as it is.
   if (!state && state.error() != Error::kStale && state.error() != Error::kSealed)

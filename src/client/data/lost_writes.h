@@ -18,9 +18,8 @@ namespace tetherfs::client {
 // The files to which one client has lost writes. A record outlives the Files of its object. The
 // servers mark the file as incomplete, and this adds which bytes are still missing.
 //
-// The client must not publish the output of a rerun that is still writing. From
-// Feature::kWriterFences the servers ensure that with a failure mark. For a record without one,
-// this class does.
+// The client must not publish the output of a rerun that is still writing. The servers ensure that
+// with a failure mark. For a record without one, this class does.
 //
 // It is used only on the client's event loop.
 class LostWrites {
@@ -62,8 +61,7 @@ class LostWrites {
   Task<Result<void>> check_publication(const Call& call, ObjectId file);
   // As check_publication, whether or not the servers have a failure mark.
   Task<Result<void>> check_record(const Call& call, ObjectId file);
-  // As check_publication, for each file that may be below `directory`. Before
-  // Feature::kRegisteredWriters, this fails if any file with a loss still has a name.
+  // As check_publication, for each file that may be below `directory`.
   Task<Result<void>> check_directory_publication(const Call& call, ObjectId directory);
   // Call when the servers have refused the rename of `directory` with Error::kWriteLost. Logs the
   // file whose failure mark may be the cause, and returns the error of its loss or that error.
@@ -85,7 +83,6 @@ class LostWrites {
   enum class Rerun : std::uint8_t { kNone, kTruncated, kPublished };
 
   void set_failure_mark(ObjectId file, bool has_failure_mark);
-  [[nodiscard]] bool is_enforced_by_servers(const Record& record) const;
   // Returns null if `file` has no record. The result may be changed until the caller suspends.
   [[nodiscard]] Record* find_record_to_change(ObjectId file);
   void erase_record(ObjectId file);

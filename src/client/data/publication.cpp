@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <functional>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -14,37 +13,13 @@
 #include "client/operations/lookups.h"
 #include "client/operations/mutations.h"
 #include "client/operations/queries.h"
-#include "runtime/timer.h"
 
 namespace tetherfs::client {
 namespace {
 
-constexpr std::chrono::seconds kReportTimeout{10};
-constexpr std::chrono::milliseconds kReportPollInterval{20};
 constexpr std::chrono::seconds kRevocationCheckTimeout{1};
 // A source that keeps changing must not starve its rename.
 constexpr int kMaxConditionalRenameCount = 2;
-
-// Before Feature::kRegisteredWriters, a publication fails instead of waiting while a client of an
-// earlier release reports buffered writes.
-template <typename T>
-Task<Result<T>> publish(Session& session, const Call& call, runtime::MonotonicTime start_time,
-                        std::function<Task<Result<T>>(TruncationLimit)> send_mutation) {
-  runtime::EventLoop& loop = session.get_loop();
-  for (runtime::Duration wait_duration{};; wait_duration += kReportPollInterval) {
-    // The feature may become active before the reply.
-    const bool has_barrier = session.is_feature_active(protocol::Feature::kRegisteredWriters);
-    const Result<T> result =
-        co_await run_with_truncation_guard<T>(session, call, start_time, send_mutation);
-    if (!result.has_error(Error::kWritesPending) && !result.has_error(Error::kWritesOverdue))
-      co_return result;
-    if (has_barrier || wait_duration >= kReportTimeout ||
-        loop.get_monotonic_time() + 2 * kReportPollInterval > call.deadline) {
-      co_return Error::kWritesPending;
-    }
-    co_await runtime::sleep_for(loop, kReportPollInterval);
-  }
-}
 
 // A predecessor has made the checks, and the names may since have passed to other objects.
 bool is_already_published(Session& session, const Call& call) {
@@ -181,10 +156,11 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
   }
   OutputFences fences(session, files);
   bool is_refused = false;
-  const auto status = co_await publish<void>(session, call, start_time, [&](TruncationLimit limit) {
-    return send_rename(session, files, call, source, target, mode, fences, limit, start_time,
-                       is_refused);
-  });
+  const auto status = co_await run_with_truncation_guard<void>(
+      session, call, start_time, [&](TruncationLimit limit) {
+        return send_rename(session, files, call, source, target, mode, fences, limit, start_time,
+                           is_refused);
+      });
   co_await fences.release_all();
   if (!status.has_error(Error::kWriteLost)) co_return status;
   // The cause may be the failure mark of an idle writer.
@@ -214,8 +190,8 @@ Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Cal
   OutputFences fences(session, files);
   if (const auto status = co_await fences.acquire_for_file(call, object); !status)
     co_return status.error();
-  const auto linked =
-      co_await publish<Attributes>(session, call, start_time, [&](TruncationLimit limit) {
+  const auto linked = co_await run_with_truncation_guard<Attributes>(
+      session, call, start_time, [&](TruncationLimit limit) {
         return create_link(session, call, object, entry.directory, entry.name,
                            files.get_poller().get_marked_session(), limit);
       });
@@ -239,8 +215,6 @@ Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, Ob
   const runtime::MonotonicTime start_time = files.get_start_time(call);
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
     co_return loaded;
-  if (!session.is_feature_active(protocol::Feature::kRegisteredWriters))
-    co_return Error::kUnsupported;
   // The leader revokes silent writers before it checks the permissions.
   auto attributes = co_await get_attributes(session, call, file, Via::kHandle);
   if (attributes && (attributes->uid != call.credentials.uid || call.credentials.uid == 0))
@@ -249,8 +223,7 @@ Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, Ob
   if (const auto drained = co_await files.drain(call, file); !drained) co_return drained;
   // The servers apply no TruncationLimit to this mutation.
   const runtime::Duration duration = session.get_loop().get_monotonic_time() - start_time;
-  if (duration >= kMinOutageDuration && !is_already_published(session, call) &&
-      session.is_feature_active(protocol::Feature::kWriterFences)) {
+  if (duration >= kMinOutageDuration && !is_already_published(session, call)) {
     const auto status = co_await check_truncations(session, files, call, file,
                                                    estimate_start_time(session, duration));
     if (!status) co_return status;

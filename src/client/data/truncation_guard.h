@@ -31,8 +31,6 @@ Task<Result<T>> run_with_truncation_guard(Session& session, const Call& call,
                                           runtime::MonotonicTime start_time, Send send) {
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
-  if (!session.is_feature_active(protocol::Feature::kWriterFences))
-    co_return co_await send(std::nullopt);
   runtime::EventLoop& loop = session.get_loop();
   runtime::Duration duration = loop.get_monotonic_time() - start_time;
   const Timestamp limit = session.estimate_commit_time() - duration;

@@ -26,8 +26,7 @@ constexpr std::chrono::seconds kMaxTruncationAge{14};
 WriterFence::Change::Change(WriterFence& fence, bool may_await_truncation)
     : fence_(fence), may_await_truncation_(may_await_truncation) {
   fence_.running_changes_.emplace(index_, this);
-  if (fence_.is_enabled_ && fence_.state_ == State::kAbsent && fence_.user_count_ > 0 &&
-      fence_.services_.session.is_feature_active(protocol::Feature::kWriterFences)) {
+  if (fence_.is_enabled_ && fence_.state_ == State::kAbsent && fence_.user_count_ > 0) {
     fence_.is_requested_ = true;
     fence_.wake();
   }

@@ -73,8 +73,7 @@ class WriterFence {
   void add_user() { ++user_count_; }
   void remove_user();
   [[nodiscard]] bool has_users() const { return user_count_ > 0; }
-  // Call for each File that writes. If it has no fence, because it is older than
-  // Feature::kWriterFences, its next change requests one.
+  // Call for each File that writes. If it has no fence, its next change requests one.
   void enable(const Credentials& credentials);
 
   // Returns the number that a change names, which may be revoked, or 0.

@@ -60,17 +60,4 @@ Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
   co_return {};
 }
 
-Task<Result<void>> send_buffer_report(Session& session, Credentials credentials, ObjectId file,
-                                      proto::BufferReport::State state, Timestamp change_time) {
-  proto::Mutation mutation = make_empty_write(file);
-  proto::BufferReport& report = *mutation.mutable_write()->mutable_buffer_report();
-  report.set_client(session.get_client_id());
-  report.set_state(state);
-  report.set_base_change_time(protocol::encode_time(change_time));
-  const Call call{.credentials = std::move(credentials)};
-  const auto change = co_await mutate_file(session, call, file, std::move(mutation));
-  if (!change) co_return change.error();
-  co_return {};
-}
-
 }  // namespace tetherfs::client

@@ -26,9 +26,4 @@ Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
                                        runtime::MonotonicTime deadline, ObjectId file,
                                        proto::WriterBarrier::Purpose purpose);
 
-// For use before Feature::kRegisteredWriters. The report counts as EMPTY if the file was truncated
-// to zero after it had `change_time`.
-Task<Result<void>> send_buffer_report(Session& session, Credentials credentials, ObjectId file,
-                                      proto::BufferReport::State state, Timestamp change_time);
-
 }  // namespace tetherfs::client

@@ -70,20 +70,10 @@ Task<Result<void>> mutate_directory(Session& session, const Call& call, ObjectId
   co_return {};
 }
 
-Task<Result<void>> require_feature(Session& session, const Call& call, protocol::Feature feature) {
-  const auto status = co_await session.load_cluster_map(call.deadline);
-  if (status && !session.is_feature_active(feature)) co_return Error::kUnsupported;
-  co_return status;
-}
-
 template <typename Request>
 void set_publisher(const Session& session, std::uint64_t publisher_session, Request& request) {
-  if (session.is_feature_active(protocol::Feature::kRegisteredWriters)) {
-    *request.mutable_host() = session.get_host();
-    request.mutable_host()->set_publisher_session(publisher_session);
-  } else {
-    request.set_write_barrier_time(protocol::encode_time(Timestamp::max()));
-  }
+  *request.mutable_host() = session.get_host();
+  request.mutable_host()->set_publisher_session(publisher_session);
 }
 
 Task<Result<FileChange>> mutate_metadata(Session& session, const Call& call, ObjectId object,
@@ -117,11 +107,7 @@ Task<Result<CreateResult>> create_file(Session& session, Call call, ObjectId dir
   proto::Mutation mutation = make_create(directory, std::move(name), ObjectType::kFile,
                                          options.mode, options.umask, std::move(options.content));
   if (writer != nullptr) *mutation.mutable_create()->mutable_writer() = *writer;
-  if (options.naming != FileNaming::kNamed) {
-    const auto status = co_await require_feature(session, call, protocol::Feature::kUnnamedFiles);
-    if (!status) co_return status.error();
-    mutation.mutable_create()->set_naming(to_underlying(options.naming));
-  }
+  mutation.mutable_create()->set_naming(to_underlying(options.naming));
   if (options.exclusive) {
     const auto attributes = co_await mutate_object(session, call, directory, std::move(mutation));
     if (!attributes) co_return attributes.error();
@@ -223,10 +209,6 @@ Task<Result<void>> rename(Session& session, Call call, EntryOperand source, Entr
   request.set_target_name(std::move(target.name));
   request.set_mode(to_underlying(mode));
   request.set_required_target(to_underlying(target.required_object.value_or(ObjectId{})));
-  if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
-    co_return loaded.error();
-  if (leaves_whiteout(mode) && !session.is_feature_active(protocol::Feature::kOverlayLayers))
-    co_return Error::kInvalidArgument;  // As renameat2(2) reports an unsupported flag.
   set_publisher(session, conditions.publisher_session, request);
   set_truncation_limit(conditions.truncation_limit, mutation);
   if (conditions.expected_source)

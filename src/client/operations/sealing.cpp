@@ -29,13 +29,6 @@ constexpr std::chrono::milliseconds kFencePollInterval{50};
 // Each inspection that has waited for a close is followed by another.
 constexpr int kMaxInspectionCount = 4;
 
-Task<Result<void>> check_feature(Session& session, Call call) {
-  if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
-    co_return loaded;
-  if (!session.is_feature_active(protocol::Feature::kSealedTrees)) co_return Error::kUnsupported;
-  co_return {};
-}
-
 // Sealing cannot be undone, so the whole tree is read and checked before the first mutation. Each
 // mutation then requires the change time that was read. The sealed parts are read too: an
 // interrupted run or a forced recovery may have left outside links or unsealed objects there.
@@ -218,15 +211,12 @@ Task<Result<void>> seal_tree(Session& session, Context context, ObjectId object,
   if (report == nullptr) report = &unused_report;
   *report = {};
   if (object == kRootId || object == session.get_root()) co_return Error::kInvalidArgument;
-  const auto supported = co_await check_feature(session, session.start_call(context));
-  if (!supported) co_return supported;
   TreeSealer sealer(session, std::move(context), *report);
   co_return co_await sealer.seal_tree(object);
 }
 
 Task<Result<void>> remove_sealed_tree(Session& session, Call call, ObjectId directory,
                                       std::string name) {
-  if (const auto supported = co_await check_feature(session, call); !supported) co_return supported;
   if (name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
   proto::Mutation mutation;
   proto::RemoveRequest& request = *mutation.mutable_remove();

@@ -152,7 +152,6 @@ void FileWriter::restore_write(const proto::SavedWrite& saved, std::string_view 
 void FileWriter::resume() {
   const RestoredCaches caches = std::exchange(restored_, std::nullopt).value_or(RestoredCaches{});
   buffer_.seal();
-  may_be_exclusive_ = registration_.may_exist();
   if (caches.has_writable_pages) external_caches_.record_fill();
   if (caches.has_revoked_pages) evictions_.spawn(evict_revoked_caches());
   wake();

@@ -76,7 +76,6 @@ Task<Result<void>> TrashScanner::select_projects() {
     co_return Error::kInvalidArgument;
   selection_.path = *path;
   if (const auto status = co_await fetch_current_map(); !status) co_return status;
-  if (!session_.is_feature_active(protocol::Feature::kTrash)) co_return Error::kUnsupported;
   if (selection_.searches_all_projects || path->empty() || path->starts_with("/#")) co_return {};
 
   proto::Request request;

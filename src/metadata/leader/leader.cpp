@@ -57,29 +57,6 @@ Task<Result<void>> run_lock_test(FileLockMonitor& monitor,
   co_return {};
 }
 
-bool needs_feature_version_5(const proto::Request& request) {
-  const proto::Mutation& mutation = request.mutation();
-  return protocol::count_inline_bytes(mutation.write().extents()) > kMaxInlineBytes ||
-         mutation.create().has_writer() || mutation.write().has_writer() ||
-         mutation.set_attributes().has_writer() ||
-         mutation.set_attributes().has_max_truncation_time() || mutation.rename().has_host() ||
-         mutation.link().has_host() || mutation.has_accept_file() || mutation.has_cancel() ||
-         mutation.has_relink_orphan() || request.has_declare_host_dead();
-}
-
-bool needs_writer_fences(const proto::Mutation& mutation) {
-  return mutation.write().has_fence() || mutation.set_attributes().has_fence() ||
-         mutation.set_xattr().has_fence() || mutation.has_max_truncation_time() ||
-         mutation.create().writer().includes_fence() ||
-         mutation.write().writer().includes_fence() ||
-         mutation.set_attributes().writer().includes_fence();
-}
-
-bool depends_on_content(const proto::Query& query) {
-  return !query.has_get_xattr() && !query.has_test_file_lock() &&
-         !query.get_attributes().ignores_exclusive_writer();
-}
-
 Task<Result<void>> return_status(Result<void> status) { co_return status; }
 
 }  // namespace
@@ -145,18 +122,6 @@ void Leader::on_command_applied(const AppliedCommand& applied) {
 Task<Result<void>> Leader::handle_request(const proto::Request& request,
                                           proto::Response& response) {
   if (!term_.state.is_initialized()) return return_status(Error::kUnavailable);
-  // The sender has a later cluster map than this server.
-  if (needs_feature_version_5(request) && !writer_monitor_.is_enabled()) {
-    return return_status(Error::kOverloaded);
-  }
-  if (protocol::is_exempt_repair(request.mutation()) &&
-      !protocol::is_feature_active(term_.shard.cluster_map, protocol::Feature::kRepairExemptions)) {
-    return return_status(Error::kOverloaded);
-  }
-  if (needs_writer_fences(request.mutation()) &&
-      !writer_monitor_.is_enabled(protocol::Feature::kWriterFences)) {
-    return return_status(Error::kOverloaded);
-  }
   placement_.count_request();
   if (request.sender_time() != 0) {
     term_.skip_policy.observe_remote_time(protocol::decode_time(request.sender_time()),
@@ -330,9 +295,8 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
     hit_probe<"metadata.large_inline_write">();
     term_.inline_backlog_bytes += inline_bytes;
   }
-  response.set_prefers_inline_writes(writer_monitor_.is_enabled() &&
-                                     term_.inline_backlog_bytes <
-                                         term_.shard.options.max_inline_backlog_bytes);
+  response.set_prefers_inline_writes(term_.inline_backlog_bytes <
+                                     term_.shard.options.max_inline_backlog_bytes);
   *response.mutable_mutation() = std::move(*record->mutable_reply());
   if (status && term_.size_watches.has_watchers()) {
     coordinator.reset();  // Releases its claims.
@@ -378,8 +342,7 @@ Task<Result<void>> Leader::handle_query(const proto::Request& request, proto::Re
       {.caller = query.credentials(),
        .read_class = protocol::is_bulk_query(query) ? ReadClass::kBulk : ReadClass::kSmall,
        .age = std::chrono::milliseconds(request.age_milliseconds()),
-       .response = &response,
-       .writers = depends_on_content(query) ? &writer_monitor_ : nullptr},
+       .response = &response},
       [&](View& view) { return run_query(query, view, *response.mutable_query()); });
   if (!query.has_test_file_lock()) return read;
   return run_lock_test(file_lock_monitor_, query.test_file_lock(), std::move(read), response);

@@ -6,7 +6,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "metadata/writers/writer_monitor.h"
 #include "rpc/wait_profile.h"
 
 namespace tetherfs::metadata {
@@ -86,15 +85,7 @@ Task<Result<void>> read_linearizably(LeaderTerm& term, ReadOptions options,
     View view(term.state, options.caller, options.attempt, commits);
     std::set<Lock> read_locks;
     if (proposals.has_expired_proposal(start_time)) view.record_reads(read_locks);
-    if (options.writers != nullptr) view.check_exclusive_writers();
     const Result<void> result = read(view);
-    if (const auto file = view.get_exclusive_file(); file && options.writers != nullptr) {
-      waiter.reset();  // Its claim could delay the holder's commit.
-      const auto status =
-          co_await options.writers->end_exclusivity(*file, WriterMonitor::OnTimeout::kSuspend);
-      if (!status) co_return status;
-      continue;
-    }
     if (!read_locks.empty() && proposals.has_expired_change(term.state, start_time, read_locks)) {
       while (proposals.has_expired_change(term.state, start_time, read_locks)) {
         co_await proposals.wait_for_completion();

@@ -9,8 +9,6 @@
 
 namespace tetherfs::metadata {
 
-class WriterMonitor;
-
 struct ReadOptions {
   const proto::Credentials& caller;
   ReadClass read_class = ReadClass::kSmall;
@@ -21,7 +19,6 @@ struct ReadOptions {
   proto::Response* response = nullptr;  // If set, it gets a wait_report.
   std::optional<Priority> priority;     // By default, the time of the first wait.
   std::optional<AttemptId> attempt;     // The read belongs to this attempt, which holds locks.
-  WriterMonitor* writers = nullptr;  // If set, the read includes the appends of exclusive writers.
 };
 
 // Runs `read` behind a read barrier, until it meets no intent whose outcome is unknown.

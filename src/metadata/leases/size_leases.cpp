@@ -14,17 +14,11 @@ constexpr std::size_t kMaxLeaseCount = 16384;
 // A transfer waits no longer for releases, because a stalled disk can keep a lease pending.
 constexpr std::chrono::seconds kTransferTimeout{1};
 
-// An exclusive writer extends the file without a mutation.
-bool acquires_exclusivity(const proto::WriteRequest& write) {
-  return write.writer().exclusivity() == proto::WriterUpdate::ACQUIRE;
-}
-
 // Returns 0 unless `request` is for a lease, or may change the size of a file.
 ObjectId get_operand(const proto::Request& request) {
   const proto::Mutation& mutation = request.mutation();
   if (mutation.set_attributes().has_size()) return ObjectId{mutation.set_attributes().object()};
-  if ((!mutation.write().extents().empty() && !mutation.write().keeps_size()) ||
-      acquires_exclusivity(mutation.write()))
+  if (!mutation.write().extents().empty() && !mutation.write().keeps_size())
     return ObjectId{mutation.write().object()};
   return ObjectId{request.update_size_lease().file()};
 }
@@ -92,16 +86,14 @@ std::optional<runtime::MonotonicTime> SizeLeases::Admission::find_conflict() con
   return lease->second.expiry_time;
 }
 
-// The holder of a lease may wait for an overwrite, which can be the write-back of a page, and for
-// the commit of an exclusive writer, which its query for the size calls back.
+// The holder of a lease may wait for an overwrite, which can be the write-back of a page.
 bool SizeLeases::Admission::may_extend_file() const {
   const ObjectId id = get_operand(request_);
   if (find_entry(owner_.changes_, id, UINT64_MAX, std::mem_fn(&Change::is_truncation)) != nullptr)
     return true;
   const proto::WriteRequest& write = request_.mutation().write();
-  if (acquires_exclusivity(write)) return true;
   const auto file = owner_.state_.objects.find(id);
-  if (!file || (file->has_exclusive_writer && !file->is_exclusivity_suspended)) return false;
+  if (!file) return false;
   return write.appends() || std::ranges::any_of(write.extents(), [&](const proto::Extent& extent) {
            return protocol::get_end_offset(extent) > file->size;
          });

@@ -12,7 +12,6 @@ namespace tetherfs::metadata {
 namespace {
 
 constexpr std::chrono::seconds kPollTimeout{1};
-constexpr std::size_t kMaxWatchCount = std::size_t{1} << 20;
 
 // Returns 0 unless `mutation` may change the size of a file.
 std::uint64_t get_resized_file(const proto::Mutation& mutation) {
@@ -126,7 +125,7 @@ bool SizeWatches::apply_update(Watcher& watcher, const proto::Request& request,
       entry->second.deadline = loop_.get_monotonic_time() + kTimeout;
     return true;
   }
-  if (watches_by_file_.size() == kMaxWatchCount) return false;
+  if (watches_by_file_.size() == max_watch_count_) return false;
   const auto file = state_.objects.find(ObjectId{update.file()});
   if (!file || !protocol::is_in_scope(request.key_scope(), file->project)) return false;
   // A forced recovery can restore an earlier version.

@@ -23,8 +23,9 @@ class SizeWatches {
   // acknowledged.
   static constexpr std::chrono::seconds kTimeout{3};
 
-  SizeWatches(runtime::EventLoop& loop, const PartitionState& state, Term term)
-      : loop_(loop), state_(state), term_(term) {}
+  SizeWatches(runtime::EventLoop& loop, const PartitionState& state, Term term,
+              std::size_t max_watch_count)
+      : loop_(loop), state_(state), term_(term), max_watch_count_(max_watch_count) {}
 
   // Fails with Error::kOverloaded if a later poll has overtaken `request`, which must outlive the
   // Task.
@@ -85,6 +86,7 @@ class SizeWatches {
   runtime::EventLoop& loop_;
   const PartitionState& state_;
   const Term term_;
+  const std::size_t max_watch_count_;
   std::map<std::uint64_t, Watcher> watchers_;       // By client.
   std::map<std::uint64_t, std::uint64_t> clients_;  // By Watcher::first_client.
   absl::btree_set<WatchKey> watches_by_file_;

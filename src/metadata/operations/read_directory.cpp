@@ -18,7 +18,7 @@ void add_attributes(const View& view, proto::ReadDirectoryReply& page) {
     if (!state.is_local(id) || state.intents.is_locked({id, Lock::Scope::kObject, {}}, {}))
       continue;
     if (const auto object = state.objects.find(id);
-        object && !object->is_orphan() && !object->has_exclusive_writer &&
+        object && !object->is_orphan() &&
         protocol::is_in_scope(view.get_caller(), object->project)) {
       protocol::encode(*object, *entry.mutable_attributes());
     }

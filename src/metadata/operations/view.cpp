@@ -64,7 +64,6 @@ Error View::require_resolution(Lock lock) {
 
 void View::forget_conflict() {
   blocking_lock_.reset();
-  exclusive_file_.reset();
   needs_resolution_ = false;
 }
 
@@ -83,11 +82,6 @@ Result<Object> View::read_object(const Lock& lock, Via via) {
     return read_object({lock.object, Lock::Scope::kLinks, {}}, via);
   }
   if (object->is_orphan() && via == Via::kHandle) return Error::kStale;
-  if (object->has_exclusive_writer && !object->is_exclusivity_suspended &&
-      checks_exclusive_writers_) {
-    exclusive_file_ = object->id;
-    return Error::kConflict;
-  }
   latest_change_time_ = std::max(latest_change_time_, object->change_time);
   return object;
 }

@@ -32,12 +32,6 @@ class View {
   [[nodiscard]] Timestamp get_command_time() const { return command_time_; }
   void set_command_time(Timestamp time) { command_time_ = time; }
 
-  // Makes read_object fail with Error::kConflict for a file with an exclusive registration.
-  void check_exclusive_writers() {
-    checks_exclusive_writers_ = !is_planted(PlantedBug::kReadIgnoresExclusiveWriter);
-  }
-  [[nodiscard]] std::optional<ObjectId> get_exclusive_file() const { return exclusive_file_; }
-
   // Lets read_object return objects outside the caller's projects.
   void ignore_key_scope() { checks_key_scope_ = false; }
 
@@ -94,8 +88,6 @@ class View {
   std::set<Lock>* read_locks_ = nullptr;
   Timestamp latest_change_time_;
   Timestamp command_time_;
-  std::optional<ObjectId> exclusive_file_;
-  bool checks_exclusive_writers_ = false;
   bool checks_key_scope_ = true;
   bool needs_resolution_ = false;
   bool ignores_intents_ = false;

@@ -22,7 +22,7 @@ bool has_host(const proto::Mutation& mutation) {
 
 LogIndex MutationBarrier::get_barrier_index() const {
   if (!is_publication() || is_planted(PlantedBug::kNoLocalWriterBarrier)) return 0;
-  return monitor_.is_enabled() ? term_.get_applied_index() : 0;
+  return term_.get_applied_index();
 }
 
 Barrier MutationBarrier::make_barrier(Barrier::Purpose purpose) const {
@@ -74,13 +74,9 @@ Task<Result<void>> MutationBarrier::flush_operand() {
     co_return co_await monitor_.flush_before_truncation(
         file, make_barrier(Barrier::TRUNCATION), mutation_.set_attributes().fence().session());
   }
-  if (!mutation_.has_accept_file())
-    co_return co_await monitor_.flush_file(file, make_barrier(Barrier::TRUNCATION));
-  // The first barrier revokes the silent writers, and the second waits for the BufferReports.
-  auto status = co_await monitor_.flush_file(file, make_barrier(Barrier::OPEN));
-  if (status) status = co_await monitor_.flush_file(file, make_barrier(Barrier::PUBLICATION));
-  if (!status && is_publication_error(status.error())) co_return {};
-  co_return status;
+  // The barrier of an open revokes the silent writers.
+  co_return co_await monitor_.flush_file(
+      file, make_barrier(mutation_.has_accept_file() ? Barrier::OPEN : Barrier::TRUNCATION));
 }
 
 Task<Result<void>> MutationBarrier::flush_object(EntryTarget object,

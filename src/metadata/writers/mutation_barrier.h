@@ -33,8 +33,8 @@ class MutationBarrier {
   // Runs the barrier of such a mutation. After an error, the client must send it again.
   Task<Result<void>> flush_operand();
 
-  Task<Result<void>> end_exclusivity(ObjectId file) {
-    return monitor_.end_exclusivity(file, WriterMonitor::OnTimeout::kRevoke);
+  Task<Result<void>> revoke_exclusive_writer(ObjectId file) {
+    return monitor_.revoke_exclusive_writer(file);
   }
 
   // Runs the barrier of a publication for `object`, a file or a directory of any partition. An

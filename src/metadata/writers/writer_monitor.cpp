@@ -8,7 +8,6 @@
 #include "base/planted_bug.h"
 #include "base/probe.h"
 #include "metadata/leases/pending_change.h"
-#include "metadata/writers/buffer_reports.h"
 #include "metadata/writers/writer_updates.h"
 
 namespace tetherfs::metadata {
@@ -16,7 +15,6 @@ namespace {
 
 using Barrier = proto::WriterBarrier;
 
-constexpr runtime::Duration kReportCheckInterval = std::chrono::milliseconds(10);
 // A barrier that is not continued for this long begins again. So does one that finds no free entry.
 constexpr Tick kBarrierLifetime = to_ticks(std::chrono::seconds(10));
 constexpr std::size_t kMaxBarrierCount = 65536;
@@ -54,11 +52,6 @@ std::vector<std::uint64_t> list_sessions(const WriterTable& writers, const Objec
 
 }  // namespace
 
-bool WriterMonitor::is_enabled(protocol::Feature feature) const {
-  return term_.state.header.has_feature(feature) ||
-         protocol::is_feature_active(term_.shard.cluster_map, feature);
-}
-
 Task<void> WriterMonitor::advance_ticks() {
   while (true) {
     co_await runtime::sleep_for(term_.shard.loop, kTickInterval);
@@ -73,9 +66,8 @@ Task<void> WriterMonitor::advance_ticks() {
 void WriterMonitor::record_mutation(const proto::Mutation& mutation) {
   for (const std::uint64_t session :
        {mutation.create().writer().session(), mutation.set_attributes().writer().session(),
-        mutation.write().writer().session(), mutation.write().buffer_report().client(),
-        mutation.write().fence().session(), mutation.set_attributes().fence().session(),
-        mutation.set_xattr().fence().session()}) {
+        mutation.write().writer().session(), mutation.write().fence().session(),
+        mutation.set_attributes().fence().session(), mutation.set_xattr().fence().session()}) {
     if (session != 0) activity_.record_message(session);
   }
 }
@@ -120,23 +112,16 @@ Task<Result<void>> WriterMonitor::flush_file(ObjectId id, Barrier barrier,
   while (term_.is_active()) {
     const auto file = term_.state.objects.find(id);
     if (!file || !term_.state.writers.needs_barrier(*file)) co_return {};
-    if (!start) start = find_start(barrier_id, *file);
+    if (!start) start = find_start(barrier_id);
     CallbackRounds::Round* round = advance_rounds(*file, barrier, *start);
-    if (round == nullptr) {
-      const auto status = check_file(*file, barrier, *start);
-      if (!status.has_error(Error::kOverloaded)) co_return status;
-    } else if (barrier.purpose() == Barrier::PUBLICATION && has_timed_out_session(*round)) {
+    if (round == nullptr) co_return check_file(*file, barrier);
+    if (barrier.purpose() == Barrier::PUBLICATION && has_timed_out_session(*round))
       co_return file->has_lost_write ? Error::kWriteLost : Error::kFileAbandoned;
-    } else if (barrier.purpose() == Barrier::OPEN || barrier.purpose() == Barrier::TRUNCATION) {
+    if (barrier.purpose() == Barrier::OPEN || barrier.purpose() == Barrier::TRUNCATION)
       handle_timeouts(*file, *round, OnTimeout::kRevoke);
-    }
     store_start(barrier_id, *start);
     if (loop.get_monotonic_time() >= deadline) co_return Error::kOverloaded;
-    if (round != nullptr) {
-      co_await round->changed.wait(deadline);
-    } else {
-      co_await runtime::sleep_for(loop, kReportCheckInterval);
-    }
+    co_await round->changed.wait(deadline);
   }
   co_return Error::kNotLeader;
 }
@@ -151,7 +136,7 @@ Task<Result<void>> WriterMonitor::flush_before_truncation(ObjectId id, Barrier b
   for (int repetition_count = 0; term_.is_active();) {
     auto file = term_.state.objects.find(id);
     if (!file) co_return {};
-    BarrierStart start = find_start(fence_barrier_id, *file);
+    BarrierStart start = find_start(fence_barrier_id);
     start.repetition_count = std::max(start.repetition_count, repetition_count);
     store_start(fence_barrier_id, start);
     // The changes that the holders finish may enter their buffers, so the other barrier follows.
@@ -188,44 +173,25 @@ Task<Result<void>> WriterMonitor::await_fence_holders(ObjectId id, std::uint64_t
   co_return Error::kNotLeader;
 }
 
-Task<Result<void>> WriterMonitor::end_exclusivity(ObjectId id, OnTimeout action) {
-  hit_probe<"metadata.exclusive_writer_called_back">();
-  runtime::EventLoop& loop = term_.shard.loop;
-  const runtime::MonotonicTime deadline = loop.get_monotonic_time() + kMaxBarrierWait;
-  // The caller may be a page fill of the holder, so the callback must not include pages.
-  Barrier barrier;
-  barrier.set_purpose(Barrier::TRUNCATION);
-  BarrierStart start;
-  std::optional<std::uint64_t> content_version;
-  while (term_.is_active()) {
-    const auto file = term_.state.objects.find(id);
-    if (!file || !file->has_exclusive_writer) co_return {};
-    if (action == OnTimeout::kSuspend && file->is_exclusivity_suspended) co_return {};
-    if (std::exchange(content_version, file->content_version) != file->content_version ||
-        !term_.state.writers.has_registration_since(*file, start.index))
-      start = {.index = term_.get_applied_index(), .round_number = rounds_.get_last_number()};
-    CallbackRounds::Round* round = advance_rounds(*file, barrier, start);
-    if (loop.get_monotonic_time() >= deadline) co_return Error::kOverloaded;
-    if (round != nullptr) {
-      handle_timeouts(*file, *round, action);
-      co_await round->changed.wait(deadline);
-    } else {
-      // An append precedes each acquisition. So the session does not know of this one, as after a
-      // forced recovery.
-      start_revocation(*file, list_sessions(term_.state.writers, *file), action);
-      co_await runtime::sleep_for(loop, kReportCheckInterval);
-    }
-  }
-  co_return Error::kNotLeader;
+Task<Result<void>> WriterMonitor::revoke_exclusive_writer(ObjectId id) {
+  const auto file = term_.state.objects.find(id);
+  if (!file) co_return {};
+  proto::RevokeWritersCommand revocation;
+  revocation.set_file(to_underlying(id));
+  term_.state.writers.visit_registrations(*file, [&](std::uint64_t session, const auto& record) {
+    auto& writer = *revocation.add_writers();
+    writer.set_session(session);
+    writer.set_registration(record.registration());
+    return true;
+  });
+  spdlog::warn("revoking the writer of file {}, which is from release 0.2.0", to_underlying(id));
+  co_return co_await propose_revocation(std::move(revocation));
 }
 
-WriterMonitor::BarrierStart WriterMonitor::find_start(const BarrierId& id,
-                                                      const Object& file) const {
+WriterMonitor::BarrierStart WriterMonitor::find_start(const BarrierId& id) const {
   if (const auto start = starts_.find(id); start != starts_.end()) return start->second;
   return {.index = term_.get_applied_index(),
           .round_number = rounds_.get_last_number(),
-          .change_time = file.change_time,
-          .tick = activity_.get_tick(),
           .time = term_.shard.loop.get_monotonic_time()};
 }
 
@@ -308,7 +274,6 @@ void WriterMonitor::start_revocation(const Object& file, std::span<const std::ui
   if (revoking_files_.contains(file.id)) return;
   proto::RevokeWritersCommand revocation;
   revocation.set_file(to_underlying(file.id));
-  revocation.set_suspends_exclusivity(action == OnTimeout::kSuspend);
   revocation.set_revokes_fences(action == OnTimeout::kRevokeFence);
   const WriterTable& writers = term_.state.writers;
   for (const std::uint64_t session : sessions) {
@@ -319,9 +284,7 @@ void WriterMonitor::start_revocation(const Object& file, std::span<const std::ui
     auto& writer = *revocation.add_writers();
     writer.set_session(session);
     writer.set_registration(record->registration());
-    spdlog::warn("{} the writer of file {} {}: {}",
-                 action == OnTimeout::kSuspend ? "answering queries without" : "revoking",
-                 to_underlying(file.id),
+    spdlog::warn("revoking the writer of file {} {}: {}", to_underlying(file.id),
                  registration
                      ? fmt::format("on host \"{}\"", escape_name(registration->host().name()))
                      : "that holds no bytes",
@@ -335,7 +298,7 @@ void WriterMonitor::start_revocation(const Object& file, std::span<const std::ui
 
 // After a failure, the next check of the timeouts proposes it again.
 Task<void> WriterMonitor::run_revocation(proto::RevokeWritersCommand revocation) {
-  if (co_await propose_revocation(revocation) && !revocation.suspends_exclusivity()) {
+  if (co_await propose_revocation(revocation)) {
     term_.shard.counters.writers_revoked += revocation.writers().size();
   }
   revoking_files_.erase(ObjectId{revocation.file()});
@@ -354,24 +317,15 @@ Task<Result<void>> WriterMonitor::propose_revocation(proto::RevokeWritersCommand
   co_return {};
 }
 
-Result<void> WriterMonitor::check_file(const Object& file, const Barrier& barrier,
-                                       const BarrierStart& start) const {
+Result<void> WriterMonitor::check_file(const Object& file, const Barrier& barrier) const {
   if (barrier.purpose() != Barrier::PUBLICATION) return {};
   if (file.has_lost_write) return Error::kWriteLost;
   if (file.abandoned_count != 0) return Error::kFileAbandoned;
   if (is_superseded_writer(term_.state, file, barrier.host().publisher_session()))
     return Error::kWriteLost;
-  if (barrier.ignores_reports()) return {};
-  Result<void> status;
-  for (const PendingReport& report : list_pending_reports(file)) {
-    if (report.change_time > start.change_time) continue;
-    if (activity_.is_silent(report.client) ||
-        activity_.get_tick() - start.tick >= kSilenceTimeout) {
-      return Error::kWritesPending;
-    }
-    status = Error::kOverloaded;
-  }
-  return status;
+  // Data of feature version 4 may list writers that have never stored their bytes.
+  if (!barrier.ignores_reports() && !file.pending_writers.empty()) return Error::kWritesPending;
+  return {};
 }
 
 }  // namespace tetherfs::metadata

@@ -21,15 +21,13 @@ inline constexpr runtime::Duration kMaxBarrierWait = std::chrono::seconds(1);
 //      round or wait for the running one.
 //   3. Revoke a session that is silent or stalled only if the caller may then change or publish the
 //      file. A reader proceeds without that session, and a rename or a link fails.
-//   4. For a publication, wait for the BufferReports from before the start, and check the marks.
+//   4. For a publication, check the marks.
 //
-// Only revocations and suspensions are logged. A new leader runs each barrier again, with new
-// timeouts.
+// Only revocations are logged. A new leader runs each barrier again, with new timeouts.
 class WriterMonitor {
  public:
-  // What happens to a writer that does not answer. After kSuspend, which is for an exclusive one,
-  // it can still commit.
-  enum class OnTimeout : std::uint8_t { kRevoke, kSuspend, kRevokeFence };
+  // What a writer that does not answer loses.
+  enum class OnTimeout : std::uint8_t { kRevoke, kRevokeFence };
 
   explicit WriterMonitor(LeaderTerm& term)
       : term_(term), rounds_(term.shard.loop, term.get_term()) {}
@@ -37,11 +35,8 @@ class WriterMonitor {
   void start() { term_.spawn(advance_ticks()); }
   void stop() { rounds_.stop(); }
 
-  // Returns whether clients may use the messages of writer.proto that need `feature`.
-  [[nodiscard]] bool is_enabled(
-      protocol::Feature feature = protocol::Feature::kRegisteredWriters) const;
   [[nodiscard]] const SessionActivity& get_activity() const { return activity_; }
-  // Counts a mutation as a message from the session or the reporting client that it names.
+  // Counts a mutation as a message from the session that it names.
   void record_mutation(const proto::Mutation& mutation);
   void on_registration_ended(WriterTable::EndedRegistration registration) {
     rounds_.remove_session(registration.file, registration.session, registration.is_fence);
@@ -68,9 +63,8 @@ class WriterMonitor {
   Task<Result<void>> flush_before_truncation(ObjectId id, proto::WriterBarrier barrier,
                                              std::uint64_t truncating_session);
 
-  // Calls back the exclusive writer of a file until it has none, or `action` has been applied.
-  // Error::kOverloaded is as in flush_file.
-  Task<Result<void>> end_exclusivity(ObjectId id, OnTimeout action);
+  // For an exclusive registration in data of feature version 5, which blocks every change of `id`.
+  Task<Result<void>> revoke_exclusive_writer(ObjectId id);
 
   // Recalls the file's attributes and logs `revocation`. Fails with Error::kOverloaded while an
   // intent locks the file.
@@ -80,8 +74,6 @@ class WriterMonitor {
   struct BarrierStart {
     LogIndex index = 0;
     std::uint64_t round_number = 0;
-    Timestamp change_time;  // Of the file. It orders BufferReports, and is compared with no clock.
-    Tick tick = 0;
     Tick use_tick = 0;
     // Only for the fences of a truncation.
     runtime::MonotonicTime time{};
@@ -94,7 +86,7 @@ class WriterMonitor {
   // Error::kOverloaded means that `deadline` has passed.
   Task<Result<void>> await_fence_holders(ObjectId id, std::uint64_t truncating_session,
                                          BarrierStart start, runtime::MonotonicTime deadline);
-  [[nodiscard]] BarrierStart find_start(const BarrierId& id, const Object& file) const;
+  [[nodiscard]] BarrierStart find_start(const BarrierId& id) const;
   void store_start(const BarrierId& id, BarrierStart start);
   // Returns the running round that the barrier must wait for, or null.
   CallbackRounds::Round* advance_rounds(const Object& file, const proto::WriterBarrier& barrier,
@@ -108,9 +100,7 @@ class WriterMonitor {
   void start_revocation(const Object& file, std::span<const std::uint64_t> sessions,
                         OnTimeout action);
   Task<void> run_revocation(proto::RevokeWritersCommand revocation);
-  // Error::kOverloaded means that the publication must still wait for a BufferReport.
-  Result<void> check_file(const Object& file, const proto::WriterBarrier& barrier,
-                          const BarrierStart& start) const;
+  Result<void> check_file(const Object& file, const proto::WriterBarrier& barrier) const;
 
   LeaderTerm& term_;
   SessionActivity activity_;

@@ -148,7 +148,7 @@ void apply_writer_update(const LocalMutation& mutation, Object& file, const Upda
     file.has_exclusive_writer =
         update.exclusivity() == Update::ACQUIRE &&
         !mutation.state.header.has_feature(protocol::Feature::kUnbufferedAppends) &&
-        (file.registration_count == 1 || is_planted(PlantedBug::kExclusiveBesideOtherWriter));
+        file.registration_count == 1;
   }
 }
 
@@ -207,9 +207,7 @@ bool is_superseded_writer(const PartitionState& state, const Object& file, std::
 std::optional<ObjectId> find_exclusive_operand(const PartitionState& state,
                                                const proto::Mutation& mutation) {
   const bool is_write = mutation.has_write();
-  if ((!is_write && !mutation.has_set_attributes()) ||
-      is_planted(PlantedBug::kChangeIgnoresExclusiveWriter))
-    return std::nullopt;
+  if (!is_write && !mutation.has_set_attributes()) return std::nullopt;
   if (mutation.write().fence().action() != Fence::CHECK) return std::nullopt;
   const Update& update = is_write ? mutation.write().writer() : mutation.set_attributes().writer();
   // Such an update is from the holder, or cannot change the content.

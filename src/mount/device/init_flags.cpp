@@ -70,11 +70,6 @@ bool negotiate_init_flags(const fuse_buf& upcall, bool refuses_handles) {
   return (added_init_flags & kDirectMmapFlag) != 0;
 }
 
-void remove_direct_mmap_flag(fuse_buf& upcall) {
-  if (upcall.size >= sizeof(InitUpcall))
-    static_cast<InitUpcall*>(upcall.mem)->arguments.flags2 &= ~std::uint32_t{kDirectMmapFlag >> 32};
-}
-
 bool has_acl_flag(std::string_view upcall) {
   InitUpcall init{};
   std::memcpy(&init, upcall.data(), std::min(sizeof init, upcall.size()));

@@ -18,9 +18,6 @@ namespace tetherfs::mount {
 // from Linux 6.9 on.
 [[nodiscard]] bool negotiate_init_flags(const fuse_buf& upcall, bool refuses_handles);
 
-// Removes the offer of FUSE_DIRECT_IO_ALLOW_MMAP from the INIT in `upcall`.
-void remove_direct_mmap_flag(fuse_buf& upcall);
-// Release 0.2.0 has removed FUSE_POSIX_ACL from the saved INIT if ACLs were off.
 [[nodiscard]] bool has_acl_flag(std::string_view upcall);
 
 }  // namespace tetherfs::mount

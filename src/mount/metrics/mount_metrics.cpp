@@ -15,23 +15,17 @@ namespace {
 
 std::string get_operation_name(std::uint32_t opcode) {
   static const std::map<std::uint32_t, const char*> names{
-      {FUSE_LOOKUP, "lookup"},       {FUSE_GETATTR, "getattr"},
-      {FUSE_SETATTR, "setattr"},     {FUSE_READLINK, "readlink"},
-      {FUSE_SYMLINK, "symlink"},     {FUSE_MKNOD, "mknod"},
-      {FUSE_MKDIR, "mkdir"},         {FUSE_UNLINK, "unlink"},
-      {FUSE_RMDIR, "rmdir"},         {FUSE_RENAME, "rename"},
-      {FUSE_RENAME2, "rename"},      {FUSE_LINK, "link"},
-      {FUSE_OPEN, "open"},           {FUSE_CREATE, "create"},
-      {FUSE_READ, "read"},           {FUSE_WRITE, "write"},
-      {FUSE_FLUSH, "flush"},         {FUSE_FSYNC, "fsync"},
-      {FUSE_RELEASE, "release"},     {FUSE_STATFS, "statfs"},
-      {FUSE_SETXATTR, "setxattr"},   {FUSE_GETXATTR, "getxattr"},
-      {FUSE_LISTXATTR, "listxattr"}, {FUSE_REMOVEXATTR, "removexattr"},
-      {FUSE_OPENDIR, "opendir"},     {FUSE_READDIR, "readdir"},
-      {FUSE_READDIRPLUS, "readdir"}, {FUSE_GETLK, "getlk"},
-      {FUSE_SETLK, "setlk"},         {FUSE_SETLKW, "setlkw"},
-      {FUSE_FALLOCATE, "fallocate"}, {FUSE_LSEEK, "lseek"},
-      {FUSE_TMPFILE, "create"}};
+      {FUSE_LOOKUP, "lookup"},     {FUSE_GETATTR, "getattr"},     {FUSE_SETATTR, "setattr"},
+      {FUSE_READLINK, "readlink"}, {FUSE_SYMLINK, "symlink"},     {FUSE_MKNOD, "mknod"},
+      {FUSE_MKDIR, "mkdir"},       {FUSE_UNLINK, "unlink"},       {FUSE_RMDIR, "rmdir"},
+      {FUSE_RENAME, "rename"},     {FUSE_RENAME2, "rename"},      {FUSE_LINK, "link"},
+      {FUSE_OPEN, "open"},         {FUSE_CREATE, "create"},       {FUSE_READ, "read"},
+      {FUSE_WRITE, "write"},       {FUSE_FLUSH, "flush"},         {FUSE_FSYNC, "fsync"},
+      {FUSE_RELEASE, "release"},   {FUSE_STATFS, "statfs"},       {FUSE_SETXATTR, "setxattr"},
+      {FUSE_GETXATTR, "getxattr"}, {FUSE_LISTXATTR, "listxattr"}, {FUSE_REMOVEXATTR, "removexattr"},
+      {FUSE_OPENDIR, "opendir"},   {FUSE_READDIR, "readdir"},     {FUSE_GETLK, "getlk"},
+      {FUSE_SETLK, "setlk"},       {FUSE_SETLKW, "setlkw"},       {FUSE_FALLOCATE, "fallocate"},
+      {FUSE_LSEEK, "lseek"},       {FUSE_TMPFILE, "create"}};
   const auto name = names.find(opcode);
   return name == names.end() ? "other" : name->second;
 }

@@ -15,8 +15,7 @@ namespace {
 bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
-  if (state.is_stopping || upcall.find_walker() != nullptr ||
-      state.inherited_timeouts.has_timeouts() || is_squashed_root(upcall)) {
+  if (state.is_stopping || upcall.find_walker() != nullptr || is_squashed_root(upcall)) {
     return false;
   }
   const auto hit =
@@ -58,7 +57,6 @@ bool try_answer_own_root_check(const Upcall& upcall) {
 Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
-  if (state.inherited_timeouts.has_timeouts()) co_await state.inherited_timeouts.wait_for_expiry();
   if (DentryWalker* walker = upcall.find_walker()) {
     const auto attributes = co_await walker->answer_get_attributes(state.nodes.get_object(node));
     co_return attributes ? Reply(*attributes) : attributes.error();

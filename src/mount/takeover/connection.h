@@ -19,7 +19,7 @@ namespace tetherfs::mount {
 // of the state correctly.
 inline constexpr std::uint32_t kSavedStateVersion = 3;
 // The oldest version of a predecessor's state that a daemon continues.
-inline constexpr std::uint32_t kMinSavedStateVersion = 1;
+inline constexpr std::uint32_t kMinSavedStateVersion = 2;
 
 // All that a mount consists of between two daemons.
 struct Connection {

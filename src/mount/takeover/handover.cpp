@@ -36,6 +36,11 @@ void validate_predecessor(const proto::MountDescription& predecessor) {
         fmt::format("its daemon saves its state in version {}, and this release reads {} to {}",
                     version, kMinSavedStateVersion, kSavedStateVersion));
   }
+  // The kernel may still have names and ACLs with the timeouts of that release.
+  if (predecessor.may_have_cached_acls())
+    throw_error(predecessor.mountpoint(), "release 0.2.0 has mounted it; unmount it instead");
+  if (predecessor.uses_readdirplus())
+    throw_error(predecessor.mountpoint(), "it was mounted with --readdirplus; unmount it instead");
   // The kernel names callers by their ids in the PID namespace of the first daemon.
   if (predecessor.pid_namespace() != own.pid_namespace() ||
       predecessor.mount_namespace() != own.mount_namespace()) {

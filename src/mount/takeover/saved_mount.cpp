@@ -86,7 +86,6 @@ void SavedMount::prepare_reply(const Upcall& upcall, const Reply& reply) {
       threads_.mark_changed(upcall.get_thread());
       break;
     case FUSE_READDIR:
-    case FUSE_READDIRPLUS:
       if (state_.descriptors.get_stream(get_descriptor(upcall)).take_page_change())
         listings_.mark_changed(get_descriptor(upcall));
       break;
@@ -129,7 +128,6 @@ Task<void> SavedMount::attach_nodes() {
       saved.set_uid(permissions->uid);
       saved.set_gid(permissions->gid);
     }
-    state_.inherited_timeouts.encode(node, saved);
     if (node == FUSE_ROOT_ID) saved.set_is_cached_root(state_.sealed_inodes.is_caching_enabled());
     saved.set_has_had_acl(state_.acls.has_had_acl(node));
     saved.set_is_retained_fifo(state_.retained_fifos.contains(node));
@@ -144,13 +142,11 @@ Task<void> SavedMount::attach_nodes() {
     if (saved.has_had_acl()) state_.acls.record_mode(node, {.has_access_acl = true});
     if (saved.is_retained_fifo()) state_.client.retain(state_.retained_fifos[node] = object);
     if (saved.has_inode()) state_.files.restore_inode(node, object, saved.inode());
-    state_.inherited_timeouts.restore(node, saved);
     if (node == FUSE_ROOT_ID) state_.sealed_inodes.record_root(saved.is_cached_root());
   };
   auto restore_batch = state_.nodes.get_saved_nodes().attach_in_batches<proto::SavedNode>(
       *store_, proto::SAVED_NODE, encode, restore);
   while (restore_batch(kNodesPerBatch)) co_await runtime::sleep_for(state_.loop, {});
-  state_.inherited_timeouts.start_expiry();
 }
 
 void SavedMount::attach_threads() {

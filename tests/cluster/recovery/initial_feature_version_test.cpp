@@ -53,50 +53,12 @@ TEST_F(InitialFeatureVersionTest, StatusWaitsForTheVersion) {
   EXPECT_EQ(get_status(cluster_)["feature_version"], protocol::kMaxFeatureVersion);
 }
 
-TEST_F(InitialFeatureVersionTest, WithdrawnStandbyDisksLeaveTheChunksInTheDataDirectories) {
-  for (const int server : {1, 2, 3}) {
-    set_config_value(cluster_, server, "feature_version", "4");
-    const std::filesystem::path disk = cluster_.get_scratch_directory() / std::to_string(server);
-    std::filesystem::create_directory(disk);
-    ASSERT_THAT(run_disk_add(cluster_, server, {"--allow-shared-file-system", disk}),
-                has_exit_status(0));
-  }
-  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2, 3}));
-  cluster_.wait_until_replicated();
-  ASSERT_TRUE(wait_until([&] {
-    return nlohmann::json::parse(run_disk_command(cluster_, {"list", "--json"}).output)["disks"]
-               .size() == 6;
-  }));
-  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "chunk_directories", "[]");
-  cluster_.set_feature_version({1, 2, 3}, protocol::kMaxFeatureVersion);
-  SavedFiles(cluster_).expect_intact();
-}
-
-TEST_F(InitialFeatureVersionTest, DataDiskStaysEmptyWhileADowngradeIsPossible) {
-  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "4");
-  const std::filesystem::path disk = cluster_.get_scratch_directory() / "disk";
-  std::filesystem::create_directory(disk);
-  ASSERT_THAT(run_disk_add(cluster_, 1, {"--allow-shared-file-system", disk}), has_exit_status(0));
-  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2, 3}));
-  const SavedFiles files(cluster_);
-  EXPECT_THAT(run_disk_command(cluster_, {"list"}).output, testing::HasSubstr("standby"));
-  EXPECT_EQ(count_chunk_files(disk), 0);
-
-  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "5");
-  cluster_.stop();
-  ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2, 3}));
-  EXPECT_TRUE(wait_until(
-      [&] { return count_chunk_files(cluster_.get_server_directory(1) / "data") == 0; }));
-  EXPECT_GT(count_chunk_files(disk), 0);
-  files.expect_intact();
-}
-
 TEST_F(InitialFeatureVersionTest, PinnedServersServeAndKeepTheirVersion) {
-  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "4");
+  for (const int server : {1, 2, 3}) set_config_value(cluster_, server, "feature_version", "6");
   ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({1, 2}));
-  EXPECT_EQ(get_version_after_first_request(), 4);
+  EXPECT_EQ(get_version_after_first_request(), 6);
   ASSERT_NO_FATAL_FAILURE(cluster_.start_servers({3}));
-  EXPECT_TRUE(wait_until([&] { return get_status(cluster_)["feature_version"] == 4; }));
+  EXPECT_TRUE(wait_until([&] { return get_status(cluster_)["feature_version"] == 6; }));
 }
 
 }  // namespace

@@ -97,7 +97,7 @@ class RepeatedRestoreTest : public testing::Test {
 
 TEST_F(RepeatedRestoreTest, BackupOfAPinnedFeatureVersionRepeatsNoId) {
   cluster_.reformat_cluster({1}, {"--partitions=1"});
-  cluster_.set_feature_version({1}, 4);
+  cluster_.set_feature_version({1}, 6);
   create_file("initial");
   restore_backup(create_backup());
   const fs::path backup = create_backup();
@@ -105,7 +105,7 @@ TEST_F(RepeatedRestoreTest, BackupOfAPinnedFeatureVersionRepeatsNoId) {
   const ObjectId discarded = create_file("discarded");
   restore_backup(backup, kWholeDirectory);
   expect_stale_id(discarded);
-  EXPECT_EQ(read_stored_map(cluster_, 1).feature_version(), 4);
+  EXPECT_EQ(read_stored_map(cluster_, 1).feature_version(), 6);
 }
 
 TEST_F(RepeatedRestoreTest, NewerBackupRepeatsNoIdOfARestoredOlderOne) {

@@ -492,19 +492,6 @@ TEST_F(BufferedFileTest, WriteWhoseRegistrationIsRefusedCountsAsLost) {
   EXPECT_THAT(writer_actions, testing::Contains(Update::REPORT_LOSS));
 }
 
-TEST_F(BufferedFileTest, WriteIsCommittedAtOnceIfServersHaveNoRegistrations) {
-  feature_version = 4;
-  ASSERT_TRUE(write(*file, 0, kMaxChunkBytes + 1));
-  EXPECT_EQ(file_size, kMaxChunkBytes + 1);
-  EXPECT_FALSE(mutations.back().write().has_writer());
-  write_errors[kFile] = Error::kNoSpace;
-  EXPECT_TRUE(write(*file).has_error(Error::kNoSpace));
-  EXPECT_EQ(requests.back().mutation().write().buffer_report().state(), proto::BufferReport::LOST);
-  EXPECT_TRUE(rename(kNested, "file").has_error(Error::kNoSpace));
-  EXPECT_TRUE(rename(kRootId, "inside").has_error(Error::kNoSpace));
-  EXPECT_TRUE(rename(kRootId, "other"));
-}
-
 TEST_F(BufferedFileTest, WriteThatWaitedForSpaceIsNotStoredBehindLostWrites) {
   write_errors[kFile] = Error::kOverloaded;
   ASSERT_TRUE(write(*file, 0, 64 * kMebibyte));

@@ -304,21 +304,11 @@ TEST_F(WriterMarkTest, ScanFindsAMissingCellAndAMissingIndexEntry) {
   replicas_[1].restore_image(image);
 }
 
-TEST_F(WriterMarkTest, RenameWaitsForTheNextCommitOfAReportingClient) {
-  ASSERT_TRUE(send_report(proto::BufferReport::PENDING));
-  const Call& link = start(add_host(make_link(file_, b_, "link")));
-  const Call& rename = start(make_publication());
-  EXPECT_TRUE(is_waiting(rename, 3s));
-  EXPECT_TRUE(is_waiting(link));
-  ASSERT_TRUE(send_report(proto::BufferReport::PENDING, "data"));
-  EXPECT_TRUE(wait_for(rename));
-  EXPECT_TRUE(wait_for(link));
-}
-
 TEST_F(WriterMarkTest, OverdueReportBlocksPublicationUntilItIsAccepted) {
   ASSERT_TRUE(send_report(proto::BufferReport::PENDING));
   EXPECT_EQ(send(make_publication()).error(), Error::kWritesPending);
   EXPECT_FALSE(is_waiting(start(make_publication())));
+  run_for(11s);
   EXPECT_EQ(list_writers().files(0).writers(0).state(), Writer::OVERDUE);
   ASSERT_TRUE(send(make_acceptance()));
   EXPECT_TRUE(send(make_publication()));
@@ -339,19 +329,20 @@ class WriterUpgradeTest : public WriterMarkTest {
   WriterUpgradeTest() { lower_feature_version(4); }
 };
 
-TEST_F(WriterUpgradeTest, RegistrationWaitsForTheFeatureVersion) {
-  const Call& registration = start(make_write(make_update(Update::REGISTER)));
-  EXPECT_TRUE(is_waiting(registration));
+TEST_F(WriterUpgradeTest, ChangeRevokesAStoredExclusiveRegistration) {
   cluster_map_.set_feature_version(5);
-  EXPECT_TRUE(wait_for(registration));
-}
+  Update acquisition = make_update(Update::REGISTER);
+  acquisition.set_exclusivity(Update::ACQUIRE);
+  ASSERT_TRUE(send(make_write(acquisition)).value().mutation().writer().has_exclusive_writer());
+  cluster_map_.set_feature_version(protocol::kMinFeatureVersion);
+  ASSERT_TRUE(get_attributes(file_));
 
-TEST_F(WriterUpgradeTest, FenceWaitsForTheFeatureVersion) {
-  cluster_map_.set_feature_version(5);
-  const Call& acquisition = start(make_fence_action(proto::WriterFence::ACQUIRE));
-  EXPECT_TRUE(is_waiting(acquisition));
-  cluster_map_.set_feature_version(6);
-  EXPECT_TRUE(wait_for(acquisition));
+  proto::Request append = make_write({}, "other");
+  append.mutable_mutation()->mutable_write()->clear_writer();
+  ASSERT_TRUE(send(append));
+  EXPECT_TRUE(send_update(Update::RELEASE, "data").has_error(Error::kWriterRevoked));
+  EXPECT_EQ(get_attributes(file_).value().size, 5);
+  EXPECT_TRUE(send(make_publication()).has_error(Error::kFileAbandoned));
 }
 
 TEST_F(WriterUpgradeTest, MarksOfTheEarlierVersionAreIndexed) {

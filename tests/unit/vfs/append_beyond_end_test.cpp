@@ -8,11 +8,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Feature version 5 has no size watches, like a mount whose watch has ended. An append after a
+// The servers refuse size watches, as if the watch had ended. An append after a
 // remote truncation then starts at the old i_size.
 class AppendBeyondEndTest : public ModelMountTest {
  protected:
-  AppendBeyondEndTest() : ModelMountTest({.feature_version = 5}) {}
+  AppendBeyondEndTest() : ModelMountTest(make_options_without_size_watches()) {}
 };
 
 // The reader has found the padded page, and is preempted before it reads i_size.

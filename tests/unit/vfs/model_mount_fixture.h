@@ -24,6 +24,12 @@ class ModelMountTest : public testing::Test {
     simulation_.run_for(std::chrono::seconds(5));
   }
 
+  static server::ServerOptions make_options_without_size_watches() {
+    server::ServerOptions options;
+    options.metadata.max_size_watch_count = 0;
+    return options;
+  }
+
   // The result has no preemption point.
   static kernel::KernelOptions make_kernel_options(Duration max_preemption,
                                                    bool identifies_callers) {

@@ -8,11 +8,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Feature version 5 has no size watches, like a mount whose watch has ended. Only the size lease
+// The servers refuse size watches, as if the watch had ended. Only the size lease
 // then delays the append.
 class SizeLeaseRaceTest : public ModelMountTest {
  protected:
-  SizeLeaseRaceTest() : ModelMountTest({.feature_version = 5}) {}
+  SizeLeaseRaceTest() : ModelMountTest(make_options_without_size_watches()) {}
 };
 
 // The daemon's thread that lowers i_size is preempted, and the append starts at each instant.

@@ -113,7 +113,7 @@ Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
     }
     if (const auto file = find_exclusive_operand(term_.state, mutation_);
         file && plan_.flushed_objects().empty()) {
-      const auto status = co_await run_if_authorized(barrier_.end_exclusivity(*file));
+      const auto status = co_await run_if_authorized(barrier_.revoke_exclusive_writer(*file));
       if (!status) co_return status.error();
       continue;
     }

@@ -217,55 +217,5 @@ TEST_F(MountListingTest, SlowReaderKeepsItsSnapshotUntilItRewinds) {
 }
 
 // Returns the size that the kernel has stored, without an upcall.
-std::uint64_t get_cached_size(const FileDescriptor& file) {
-  struct statx values{};
-  EXPECT_EQ(
-      get_errno(statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &values)), 0);
-  return values.stx_size;
-}
-
-class MountReaddirplusTest : public MountTest {
- protected:
-  void SetUp() override {
-    MountTest::SetUp();
-    if (!IsSkipped()) b = mount_b.emplace(*cluster, "b", Arguments{"--readdirplus"}).get_path();
-  }
-};
-
-TEST_F(MountReaddirplusTest, OldSnapshotDoesNotMoveADirectoryBack) {
-  // Long names in several partitions make the listing take many upcalls.
-  constexpr std::uint32_t kDirectoryCount = 300;
-  const auto client = create_client(*cluster);
-  for (std::uint32_t index = 0; index < kDirectoryCount; ++index) {
-    create_top_directory(*client, fmt::format("{:0>250}", index), index);
-  }
-  const Names expected_names = read_names(open_stream(a));
-  const Stream stream = open_stream(b);
-  Names names = read_names(stream, 1);
-  ASSERT_EQ(try_rename(a / expected_names.back(), a / "moved"), 0);
-  const FileDescriptor moved = open_file(b / "moved", O_RDONLY);
-  while (names.size() < kDirectoryCount) {
-    // The kernel asks for attributes only while entries are being looked up.
-    ASSERT_EQ(try_stat(b / names.back()), 0);
-    names.push_back(read_names(stream, 1).at(0));
-  }
-  EXPECT_EQ(names, expected_names);
-  EXPECT_EQ(fs::read_symlink(fmt::format("/proc/self/fd/{}", moved.get())), b / "moved");
-}
-
-TEST_F(MountReaddirplusTest, ListingKeepsTheSizeOfBufferedWrites) {
-  const FileDescriptor file = open_file(b / "f", O_RDWR | O_CREAT);
-  ASSERT_EQ(try_write(file, "buffered"), 0);
-  EXPECT_THAT(list_names(b), testing::ElementsAre("f"));
-  EXPECT_EQ(get_cached_size(file), 8);
-}
-
-TEST_F(MountReaddirplusTest, ListingGivesTheKernelTheCurrentSize) {
-  const FileDescriptor file = open_file(b / "f", O_RDONLY | O_CREAT);
-  write_text_file(a / "f", "data");
-  EXPECT_THAT(read_names(open_stream(b)), testing::ElementsAre("f"));
-  EXPECT_EQ(get_cached_size(file), 4);
-}
-
 }  // namespace
 }  // namespace tetherfs::cluster_test

@@ -53,7 +53,6 @@ TEST_F(TakeoverCommandTest, RefusalLeavesTheDaemonRunning) {
               has_failure(1, "is not a TetherFS mount"));
   EXPECT_THAT(run_takeover({"--read-only", a}), has_failure(1, "the mount is writable"));
   EXPECT_THAT(run_takeover({"--subdir", "/d", a}), has_failure(1, "the mount is of /"));
-  EXPECT_THAT(run_takeover({"--readdirplus", a}), has_failure(1, "only a new mount"));
   EXPECT_THAT(run_takeover({"--metrics-address", "x", a}), has_failure(1, "--metrics-address"));
   const fs::path key = issue_key(*cluster, "squashed.key", {"--root-squash"});
   EXPECT_THAT(

@@ -2,8 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "base/content_limits.h"
-#include "protocol/features.h"
-#include "server/message_file.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {
@@ -14,26 +12,11 @@ using namespace std::chrono_literals;
 // The mount has one descriptor of "out", whose only page starts as "empty".
 class PageWriterTest : public testing::Test {
  protected:
-  explicit PageWriterTest(const ServerOptions& options = {},
-                          std::optional<protocol::Feature> feature = {})
-      : cluster_(1, options) {
-    if (feature) restart_servers(*feature);
+  explicit PageWriterTest(const ServerOptions& options = {}) : cluster_(1, options) {
     simulation_.run_for(5s);
     file_ =
         run_task(other_->create_file({}, kRootId, "out", {.content = page_})).value().attributes;
     descriptor_ = open_descriptor(file_);
-  }
-
-  // Activates the feature version of `feature`.
-  void restart_servers(protocol::Feature feature) {
-    proto::ClusterMap map = cluster_.get_map();
-    map.set_version(map.version() + 1);
-    map.set_feature_version(to_underlying(feature));
-    for (const std::uint32_t server : cluster_.list_running_servers()) {
-      cluster_.stop_server(server);
-      write_message_file(cluster_.get_disk(server), kClusterMapFileName, map);
-      cluster_.restart_server(server);
-    }
   }
 
   template <typename T>
@@ -516,63 +499,6 @@ TEST_F(PageWriterTest, CancelledCreationLeavesNoRegistration) {
   ASSERT_TRUE(run_task(other_->lookup({}, kRootId, "new")).value().has_writers);
   reconnect_mount();
   EXPECT_FALSE(run_task(other_->lookup({}, kRootId, "new")).value().has_writers);
-}
-
-// The servers stay at feature version 4 until they are restarted.
-class UpgradingPageWriterTest : public PageWriterTest {
- protected:
-  UpgradingPageWriterTest()
-      : PageWriterTest(make_idle_controller_options(), protocol::Feature::kBufferReports) {}
-
-  static ServerOptions make_idle_controller_options() {
-    ServerOptions options;
-    options.control.poll_interval = options.control.busy_poll_interval = 24h;
-    return options;
-  }
-};
-
-TEST_F(UpgradingPageWriterTest, ClientHoldsNoUnstoredByteBeforeTheActivation) {
-  ASSERT_TRUE(run_task(descriptor_->write({}, 0, "first")));
-  EXPECT_EQ(read_file(file_.id).data, "first");
-  EXPECT_TRUE(run_task(descriptor_->prepare_page_fill({})).has_error(Error::kUnsupported));
-
-  restart_servers(protocol::Feature::kRegisteredWriters);
-  ASSERT_TRUE(run_task(descriptor_->write({}, 0, "empty")));
-  simulation_.run_for(5s);
-  modify_page();
-  ASSERT_TRUE(publish_file());
-  EXPECT_EQ(read_file(file_.id).data, "store");
-}
-
-TEST_F(UpgradingPageWriterTest, DescriptorsFromBeforeTheActivationRequestTheirFencesInTurn) {
-  constexpr int kFileCount = 200;
-  std::vector<Attributes> files;
-  files.reserve(kFileCount);
-  for (int index = 0; index < kFileCount; ++index) {
-    files.push_back(
-        run_task(other_->create_file({}, kRootId, std::to_string(index), {})).value().attributes);
-  }
-  std::vector<std::unique_ptr<client::ExtendedFile>> descriptors;
-  descriptors.reserve(kFileCount);
-  for (const Attributes& file : files)
-    descriptors.push_back(mount_->open_descriptor(file, {.is_writable = true}));
-  restart_servers(protocol::Feature::kWriterFences);
-  std::uint64_t total_count = 0;
-  for (int step = 0; step < 30'000; ++step) {
-    const std::uint64_t request_count = count_requests([&] { simulation_.run_for(1ms); });
-    ASSERT_LT(request_count, kFileCount / 2);
-    total_count += request_count;
-  }
-  EXPECT_GE(total_count, kFileCount);
-}
-
-TEST_F(UpgradingPageWriterTest, IdleDescriptorFromBeforeTheActivationPreventsASeal) {
-  restart_servers(protocol::Feature::kWriterFences);
-  simulation_.run_for(30s);
-  const auto sealer = cluster_.create_client();
-  EXPECT_TRUE(run_task(sealer->seal_tree({}, file_.id, nullptr)).has_error(Error::kWritesPending));
-  descriptor_.reset();
-  EXPECT_TRUE(run_task(sealer->seal_tree({}, file_.id, nullptr)));
 }
 
 }  // namespace

@@ -686,21 +686,6 @@ TEST_F(TrashTest, ClockThatNoMajorityCorrectsExpiresNothing) {
   }
 }
 
-class KnownIssueEarlierTrashTest : public TrashTest {
- protected:
-  KnownIssueEarlierTrashTest() : TrashTest({.feature_version = 5}) {}
-};
-
-TEST_F(KnownIssueEarlierTrashTest, WrongClocksExpireAnEntryOfFeatureVersion5) {
-  remove_tree(lab_, "run");
-  wait_for_collection();
-  run_for(3min);
-  ASSERT_THAT(list_paths({"/lab"}), ElementsAre("/lab/run", "/lab/run/deep"));
-  for (const std::uint32_t server : {1, 2, 3}) cluster_.step_wall_clock(server, 1000h);
-  run_for(3min);
-  EXPECT_THAT(list_paths({"/lab"}), IsEmpty()) << "the known issue is fixed: replace this test";
-}
-
 TEST_F(TrashTest, EntryExpiresSoonAfterItsRetention) {
   set_retention(10min);
   remove_tree(lab_, "run");
