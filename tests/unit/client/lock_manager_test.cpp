@@ -25,6 +25,10 @@ class LockManagerTest : public ClientTest {
       proto::Response response;
       if (request.has_renew_lease()) response.mutable_renew_lease()->set_lease(lease);
       if (request.has_mutation()) response.mutable_mutation()->set_lease(lease);
+      for (const std::uint64_t object : request.query().get_attributes().objects()) {
+        proto::GetAttributesReply& reply = *response.mutable_query()->mutable_get_attributes();
+        reply.add_items()->mutable_attributes()->set_id(object);
+      }
       return response;
     };
   }
@@ -79,13 +83,15 @@ TEST_F(LockManagerTest, RenewsOnlyWhileALockIsHeld) {
 TEST_F(LockManagerTest, RenewsForAWriteThatOutlastsItsLock) {
   bool is_write_delayed = true;
   answer = [&, answer_others = answer](const proto::Request& request) {
-    return is_write_delayed && request.mutation().has_write() ? make_error(Error::kInterrupted)
-                                                              : answer_others(request);
+    return is_write_delayed && !request.mutation().write().extents().empty()
+               ? make_error(Error::kInterrupted)
+               : answer_others(request);
   };
   EXPECT_TRUE(set_lock({LockMode::kExclusive}));
   const std::unique_ptr<File> file = client->open_file({.id = kFile}, std::nullopt);
   std::optional<Result<void>> written;
   scope.spawn(store_result(file->append({.timeout = std::nullopt}, "data"), written));
+  simulation.run_for(100ms);
   EXPECT_TRUE(set_lock({}));
   requests.clear();
   simulation.run_for(protocol::kDefaultLockLeasePeriod);
@@ -227,12 +233,21 @@ TEST_F(LockManagerTest, UnlockFollowsTheWritesToOtherFilesUnderTheLock) {
   const std::unique_ptr<File> journal = client->open_file({.id = ObjectId{2}}, std::nullopt);
   ASSERT_TRUE(simulation.run_task(journal->write({}, 0, "data")));
   ASSERT_TRUE(set_lock({}));
-  std::erase_if(requests, [](const proto::Request& request) { return !request.has_mutation(); });
+  std::erase_if(requests, [](const proto::Request& request) {
+    return request.mutation().write().extents().empty() && !request.mutation().has_set_file_lock();
+  });
   ASSERT_EQ(requests.size(), 2);
   EXPECT_TRUE(requests[0].mutation().has_write());
 }
 
 TEST_F(LockManagerTest, WriteBackThatIsRefusedAfterTheExpiryBlocksPublication) {
+  bool has_lost_write = false;
+  answer = [&, serve = answer](const proto::Request& request) {
+    has_lost_write |=
+        request.mutation().write().writer().action() == proto::WriterUpdate::REPORT_LOSS;
+    return has_lost_write && request.mutation().has_link() ? make_error(Error::kWriteLost)
+                                                           : serve(request);
+  };
   const auto evict = []() -> Task<void> { co_return; };
   std::unique_ptr<File> file =
       client->open_file({.id = kFile}, ExternalCache{.evict = evict, .is_writable = true});

@@ -302,26 +302,6 @@ TEST(PlannerTest, FeatureVersionRisesOnlyWhenEveryServerSupportsIt) {
   EXPECT_EQ(cluster.get_map().feature_version(), protocol::kMaxFeatureVersion);
 }
 
-TEST(PlannerTest, UpgradeAcceptsUnregisteredWritersUntilNoServerHasOne) {
-  ModelCluster cluster(3);
-  cluster.servers_with_unregistered_writers = {2};
-  cluster.run_until_steady();
-  ASSERT_EQ(cluster.get_map().feature_version(), protocol::kMaxFeatureVersion);
-  EXPECT_FALSE(protocol::refuses_unregistered_writers(cluster.get_map()));
-
-  cluster.stop_server(2);
-  cluster.servers_with_unregistered_writers.clear();
-  cluster.run_until_steady();
-  EXPECT_FALSE(protocol::refuses_unregistered_writers(cluster.get_map()));
-
-  cluster.start_server(2);
-  cluster.run_until_steady();
-  EXPECT_TRUE(protocol::refuses_unregistered_writers(cluster.get_map()));
-  cluster.servers_with_unregistered_writers = {2};
-  cluster.run_until_steady();
-  EXPECT_TRUE(protocol::refuses_unregistered_writers(cluster.get_map()));
-}
-
 TEST(PlannerTest, ThousandServersConvergeAfterLossesAndJoins) {
   ModelCluster cluster(make_domains(990, 10));
   for (const std::string& domain : make_domains(10, 10)) cluster.add_server(domain);

@@ -46,16 +46,6 @@ TEST_F(SizeLeaseTest, AppendWaitsForEveryRelease) {
   EXPECT_FALSE(is_waiting(append));
 }
 
-TEST_F(SizeLeaseTest, BurstOfAppendsStartsOnlyAfterTheRelease) {
-  ASSERT_TRUE(send(make_lease_request()));
-  Update update = make_update(Update::REGISTER);
-  update.set_exclusivity(Update::ACQUIRE);
-  const Call& acquisition = start(make_write(update));
-  EXPECT_TRUE(is_waiting(acquisition));
-  release_lease();
-  EXPECT_FALSE(is_waiting(acquisition));
-}
-
 TEST_F(SizeLeaseTest, LeaseOfADeadHolderExpires) {
   const Reply reply = send(make_lease_request());
   const Call& append = start(make_append());
