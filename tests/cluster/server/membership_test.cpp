@@ -226,7 +226,7 @@ TEST(FeatureVersionTest, RisesWithTheLastServerAndThenRefusesAnOlderOne) {
 
   cluster.kill_server(3);
   EXPECT_THAT(start_with_version(protocol::kMinFeatureVersion),
-              has_failure(1, "this server supports only version 4"));
+              has_failure(1, "this server supports only version 6"));
 }
 
 }  // namespace
