@@ -76,6 +76,11 @@ class Session {
   [[nodiscard]] CacheView view_cache(const Call& call) { return {get_cache(), call.credentials}; }
   [[nodiscard]] PrefetchPolicy& get_prefetch_policy() { return prefetch_policy_; }
   [[nodiscard]] PendingMisses& get_pending_misses() { return pending_misses_; }
+  // Returns whether to await wait_for_lease before the cache is searched for an item of `object`.
+  [[nodiscard]] bool needs_lease(ObjectId object) { return leases_.needs_renewal(object); }
+  Task<void> wait_for_lease(const Call& call, ObjectId object) {
+    return leases_.wait_for_renewal(get_partition(object), call.deadline);
+  }
   // Await it for each query that the cache answers. It rarely suspends, so that a caller that polls
   // the cache lets the event loop receive recalls.
   Task<void> record_hit();

@@ -45,6 +45,8 @@ struct LeaseItem {
 inline constexpr std::size_t kMaxLeaseRequests = 4;
 inline constexpr std::size_t kMaxReleasedItems = 1024;  // Per LeaseRequest.
 inline constexpr std::size_t kMaxLeaseExtensions = 8;
+inline constexpr std::size_t kMaxPrefetchedEntries = 4;
+inline constexpr std::size_t kMaxRevalidatedItems = 1024;
 
 // A client asks for the extension of a lease that has less than this left.
 inline constexpr std::chrono::milliseconds kLeaseExtensionMargin{200};

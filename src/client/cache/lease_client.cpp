@@ -212,14 +212,34 @@ Task<void> LeaseClient::renew_lease(GroupId partition) {
   // The call that had the hit often goes on to send a request, whose response renews the lease.
   co_await runtime::sleep_for(loop_, {});
   if (loop_.get_monotonic_time() - request_times_[partition] >= kMinRenewalInterval) {
-    proto::Request request = make_lease_request(partition);
-    request.mutable_leases(0)->set_renews_lease(true);
-    ++renewal_count_;
-    std::ignore = co_await call_and_apply(std::move(request),
-                                          loop_.get_monotonic_time() + kLeaseRequestTimeout);
+    co_await send_renewal(partition);
   }
   co_await runtime::sleep_for(loop_, kMinRenewalInterval);
   cache_.finish_renewal(partition);
+}
+
+Task<void> LeaseClient::send_renewal(GroupId partition) {
+  proto::Request request = make_lease_request(partition);
+  request.mutable_leases(0)->set_renews_lease(true);
+  ++renewal_count_;
+  std::ignore = co_await call_and_apply(std::move(request),
+                                        loop_.get_monotonic_time() + kLeaseRequestTimeout);
+}
+
+bool LeaseClient::needs_renewal(ObjectId object) {
+  return router_.is_group_hot(get_partition(object)) && cache_.is_suspended(object);
+}
+
+Task<void> LeaseClient::wait_for_renewal(GroupId partition, runtime::MonotonicTime deadline) {
+  if (resumptions_.try_emplace(partition, loop_).second) scope_.spawn(resume_lease(partition));
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  co_await resumptions_.at(partition).wait(now + (deadline - now) / 2);
+}
+
+Task<void> LeaseClient::resume_lease(GroupId partition) {
+  co_await runtime::sleep_for(loop_, {});  // The first waiter needs the element of `resumptions_`.
+  co_await send_renewal(partition);
+  resumptions_.extract(partition).mapped().notify_all();
 }
 
 Task<void> LeaseClient::request_extensions(GroupId hot_partition) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <span>
 #include <string_view>
 
@@ -12,6 +13,7 @@
 #include "client/cache/metadata_cache.h"
 #include "rpc/routing/router.h"
 #include "runtime/task_scope.h"
+#include "runtime/threads/notifier.h"
 
 namespace tetherfs::client {
 
@@ -36,6 +38,12 @@ class LeaseClient {
   Task<Result<proto::Response>> send_query(proto::Request request, runtime::MonotonicTime deadline);
   Task<Result<proto::Response>> send_mutation(proto::Request request,
                                               runtime::MonotonicTime deadline);
+
+  // Returns whether items of `object` are cached under a lapsed lease that a relay can resume.
+  [[nodiscard]] bool needs_renewal(ObjectId object);
+  // Waits for one renewal, for at most half of the time until `deadline`. All callers share it, so
+  // that they send no queries for items that the client still holds.
+  Task<void> wait_for_renewal(GroupId partition, runtime::MonotonicTime deadline);
 
   void set_grant_end_handler(GrantEndHandler handler) { on_grant_end_ = std::move(handler); }
   void resume_acknowledgements(GroupId partition);
@@ -71,6 +79,8 @@ class LeaseClient {
   void start_renewal(GroupId partition);
   Task<void> renew_lease(GroupId partition);
   Task<void> request_extensions(GroupId hot_partition);
+  Task<void> resume_lease(GroupId partition);
+  Task<void> send_renewal(GroupId partition);
 
   runtime::EventLoop& loop_;
   rpc::Router& router_;
@@ -82,6 +92,7 @@ class LeaseClient {
   absl::flat_hash_map<GroupId, Notification> acknowledgement_limits_;
   // When the last request that asks for grants was sent to each partition.
   absl::flat_hash_map<GroupId, runtime::MonotonicTime> request_times_;
+  std::map<GroupId, runtime::Notifier> resumptions_;  // Each has a resume_lease task.
   std::uint64_t renewal_count_ = 0;
   std::uint64_t acknowledgement_count_ = 0;
   runtime::TaskScope scope_;

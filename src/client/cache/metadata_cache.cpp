@@ -48,6 +48,16 @@ void MetadataCache::add_counters(ClientCounters& counters) const {
   counters.cached_bytes += objects_.get_byte_count();
 }
 
+bool MetadataCache::is_suspended(ObjectId object) {
+  const auto session = sessions_.find(get_partition(object));
+  const LeaseTime now = LeaseTime::read_clocks(loop_);
+  if (session == sessions_.end() || now.is_before(session->second.expiry)) return false;
+  const CachedObject* cached = find_object(object);
+  if (cached == nullptr || cached->epoch == kSealedEpoch) return false;
+  session->second.use_time = now.monotonic;
+  return true;
+}
+
 bool MetadataCache::describe_session(GroupId partition, proto::LeaseRequest& request) const {
   request.set_partition(to_underlying(partition));
   const auto entry = sessions_.find(partition);

@@ -43,6 +43,8 @@ class MetadataCache {
   [[nodiscard]] const LeaseSession& get_session(GroupId partition) const {
     return sessions_.at(partition);
   }
+  // Returns whether items of `object` are held under a lapsed lease. That counts as a use.
+  [[nodiscard]] bool is_suspended(ObjectId object);
   // Sets the fields of `request` that describe the session. Returns false if there is none.
   bool describe_session(GroupId partition, proto::LeaseRequest& request) const;
   // `send_time` precedes the request that `update` answers, and is empty for a notification.

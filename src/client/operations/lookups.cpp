@@ -238,6 +238,12 @@ Task<Result<Attributes>> walk_path(Session& session, const Call& call, Names nam
   PathWalk walk{{session.get_root(), ObjectType::kDirectory}, names};
   for (bool has_missed = false;; has_missed = true) {
     walk_cached_names(session, call, walk, needs_attributes ? 1 : 0);
+    for (ObjectId awaited{}; walk.target.id != awaited && walk.check_target() &&
+                             !walk.remaining.empty() && session.needs_lease(walk.target.id);) {
+      awaited = walk.target.id;
+      co_await session.wait_for_lease(call, awaited);
+      walk_cached_names(session, call, walk, needs_attributes ? 1 : 0);
+    }
     const Result<void> status = walk.check_target();
     const ObjectId directory = walk.target.id;
     if (!status || (walk.remaining.empty() && !needs_attributes)) {
@@ -282,6 +288,7 @@ Error to_path_error(Error error) { return error == Error::kStale ? Error::kNotFo
 
 Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId directory,
                                           std::string name) {
+  if (session.needs_lease(directory)) co_await session.wait_for_lease(call, directory);
   if (session.get_pending_misses().has_query(directory, name)) {
     co_await wait_for_entry(session, call, directory, name);
   }
@@ -300,12 +307,19 @@ Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId 
 }
 
 Task<Result<Attributes>> lookup(Session& session, Call call, ObjectId directory, std::string name) {
+  if (session.needs_lease(directory)) co_await session.wait_for_lease(call, directory);
   if (session.get_pending_misses().has_query(directory, name)) {
     co_await session.get_pending_misses().wait_for_hit(directory, name, call.deadline, [&] {
       return find_cached_object(session, call, directory, name).has_value();
     });
   }
   auto cached = find_cached_object(session, call, directory, name);
+  // The object may be in another partition than its entry.
+  if (const auto target = cached ? std::nullopt : find_cached_entry(session, call, directory, name);
+      target && session.needs_lease(target->id)) {
+    co_await session.wait_for_lease(call, target->id);
+    cached = find_cached_object(session, call, directory, name);
+  }
   if (cached) {
     co_await session.record_hit();
   } else if (auto prefetch = record_miss(session, call, directory, name)) {

@@ -65,6 +65,7 @@ Task<Result<Attributes>> get_attributes(Session& session, Call call, ObjectId ob
     return session.view_cache(call).find_attributes(object, access_mask);
   };
   PendingMisses& misses = session.get_pending_misses();
+  if (session.needs_lease(object)) co_await session.wait_for_lease(call, object);
   if (misses.has_query(object, {})) {
     co_await misses.wait_for_hit(object, {}, call.deadline,
                                  [&] { return find_cached().has_value(); });
@@ -140,10 +141,19 @@ Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId sym
 }
 
 Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory, Via via) {
+  constexpr std::string_view kParentName = "..";
+  PendingMisses& misses = session.get_pending_misses();
+  if (session.needs_lease(directory)) co_await session.wait_for_lease(call, directory);
+  if (misses.has_query(directory, kParentName)) {
+    co_await misses.wait_for_hit(directory, kParentName, call.deadline, [&] {
+      return find_cached_parent(session, call, directory).has_value();
+    });
+  }
   if (const auto parent = find_cached_parent(session, call, directory)) {
     co_await session.record_hit();
     co_return *parent;
   }
+  const PendingMisses::Guard pending_miss(misses, directory, kParentName);
   proto::Query query;
   query.mutable_get_parent()->set_directory(to_underlying(directory));
   query.mutable_get_parent()->set_includes_removed(via == Via::kDescriptor);

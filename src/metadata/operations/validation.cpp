@@ -61,6 +61,9 @@ class Validator {
     for (const proto::LeaseRequest& lease : request.leases()) {
       require(std::cmp_less_equal(lease.released_items_size(), protocol::kMaxReleasedItems));
     }
+    require(
+        std::cmp_less_equal(request.prefetched_entries_size(), protocol::kMaxPrefetchedEntries));
+    for (const proto::ParentLink& entry : request.prefetched_entries()) check_entry(entry);
     const proto::HandOverLeasesRequest& handover = request.hand_over_leases();
     require(handover.session_numbers_size() == handover.clients_size());
     const proto::RelayLeasesRequest& batch = request.relay_leases();

@@ -15,7 +15,7 @@ namespace tetherfs::rpc {
 // Where one call may go, and where it has gone in the current round. A round tries each candidate
 // once, and the backoff lies between rounds.
 struct Router::Route {
-  enum class Target : std::uint8_t { kLeader, kAnyServer, kEndpoint };
+  enum class Target : std::uint8_t { kLeader, kAnyServer, kEndpoint, kRelay };
 
   struct Round {
     absl::InlinedVector<Endpoint, 8> tried;
@@ -27,20 +27,20 @@ struct Router::Route {
     bool has_response = false;
     bool has_failed_link = false;
     bool has_left_group = false;
-    bool is_relay_tried = false;
+    bool is_forwarder_tried = false;
     bool is_overloaded = false;
   };
 
   Target target;
   GroupId group;
-  Endpoint endpoint;  // For Target::kEndpoint.
+  Endpoint endpoint;  // For Target::kEndpoint and Target::kRelay.
   Round round;
   bool is_hot = false;  // Until the call has failed for too long.
   bool needs_relay = false;
-  bool may_start_at_relay = false;
+  bool may_start_at_forwarder = false;
   bool may_bypass_link = false;  // A server's call, which is forwarded only past a failed link.
   bool starts_at_any_replica = false;
-  bool is_at_relay = false;  // In the current attempt.
+  bool is_at_forwarder = false;  // In the current attempt.
   // Set by the first failed round.
   std::optional<runtime::MonotonicTime> escalation_time;
   bool may_be_applied = false;

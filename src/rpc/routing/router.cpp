@@ -120,15 +120,15 @@ Task<Result<proto::Response>> Router::call(proto::Request request, MonotonicTime
   if (options_.no_forward) request.set_no_forward(true);
   const GroupId group{request.group()};
   // A relay that has failed unnoticed would delay the change until its silence is detected.
-  const bool bypasses_relay =
+  const bool bypasses_forwarder =
       request.has_mutation() &&
-      loop_.get_monotonic_time() > relay_response_time_ + kMaxElectionDuration;
+      loop_.get_monotonic_time() > forwarder_response_time_ + kMaxElectionDuration;
   Route route{.target = Route::Target::kLeader,
               .group = group,
-              .is_hot = is_routed_as_hot(group) && !request.no_forward() && !bypasses_relay,
+              .is_hot = is_routed_as_hot(group) && !request.no_forward() && !bypasses_forwarder,
               .needs_relay = request.update_lease().is_relayed(),
-              .may_start_at_relay =
-                  options_.forwards_first_calls && is_small_request(request) && !bypasses_relay,
+              .may_start_at_forwarder =
+                  options_.forwards_first_calls && is_small_request(request) && !bypasses_forwarder,
               .may_bypass_link = may_bypass_link};
   route.starts_at_any_replica = request.is_sealed_read() && !options_.pinned_server;
   return call_with_retries(std::move(route), std::move(request), deadline);
@@ -197,7 +197,12 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
                      loop_.get_monotonic_time() - now);
         learn_from_response(route, attempt->server, *result);
       }
-      if (attempt->server) update_relay(route, *attempt->server, result);
+      if (route.target == Route::Target::kRelay) {
+        // An expired deadline says nothing about the relay.
+        if (!result && loop_.get_monotonic_time() < deadline) abandon_relay(route.endpoint.server);
+      } else if (attempt->server) {
+        update_forwarder(route, *attempt->server, result);
+      }
       if (attempt->server && route.may_bypass_link) {
         route.round.has_failed_link |= record_link_state(*attempt->server, result.has_value());
       }
@@ -223,6 +228,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
       failure = Error::kIncompatible;
       break;
     }
+    if (route.target == Route::Target::kRelay) break;
     co_await wait_for_next_round(route, route.round.is_overloaded ? overload_backoff : backoff,
                                  deadline);
     profile.record_wait("retry delays");
@@ -267,7 +273,7 @@ Task<void> Router::wait_for_next_round(Route& route, Backoff& backoff, Monotonic
   }
   if (!round.is_overloaded) {
     const bool is_escalated = now >= *route.escalation_time;
-    if (is_escalated && std::exchange(route.is_hot, false)) relay_.reset();
+    if (is_escalated && std::exchange(route.is_hot, false)) forwarder_.reset();
     if (options_.load_seeds && (is_escalated || !round.has_response)) request_map_refresh();
   }
   const bool is_paced = route.target == Route::Target::kLeader && !round.is_overloaded;
@@ -278,7 +284,7 @@ Task<void> Router::wait_for_next_round(Route& route, Backoff& backoff, Monotonic
     if (!is_paced || retry_pacer_.try_start_attempt(route.group, now)) break;
   }
   // Calls with short timeouts would otherwise never leave a relay that is cut off.
-  if (now >= deadline && round.is_relay_tried) relay_.reset();
+  if (now >= deadline && round.is_forwarder_tried) forwarder_.reset();
 }
 
 // Returns nothing at the end of the round.
@@ -312,7 +318,7 @@ Task<Result<proto::Response>> Router::await_local_handler(
 }
 
 std::optional<Endpoint> Router::choose_endpoint(Route& route) {
-  if (route.target == Route::Target::kEndpoint) {
+  if (route.target == Route::Target::kEndpoint || route.target == Route::Target::kRelay) {
     return route.round.tried.empty() ? std::optional(route.endpoint) : std::nullopt;
   }
   if (options_.pinned_server) return find_untried_endpoint(route, *options_.pinned_server);
@@ -323,7 +329,7 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
       return replica;
   }
   if (route.is_hot) return choose_hot_endpoint(route);
-  if (const auto relay = choose_first_call_relay(route)) return relay;
+  if (const auto relay = choose_first_call_forwarder(route)) return relay;
 
   if (const std::optional<ServerId> leader = get_cached_leader(route.group)) {
     if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;

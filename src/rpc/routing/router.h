@@ -93,6 +93,17 @@ class Router final : public Caller {
   Task<Result<proto::Response>> call_endpoint(Endpoint endpoint, proto::Request request,
                                               runtime::MonotonicTime deadline);
 
+  // Returns the client's relay: the server that caches its items of hot partitions and carries its
+  // heartbeats. It is a random active server, and changes only if it fails or is drained. Requires
+  // a map with groups.
+  [[nodiscard]] ServerId get_relay();
+  // Makes one attempt at `relay`, which is a present or earlier result of get_relay, on any of its
+  // shards. A nonzero Response.error is returned as the Error if it is final, and any other
+  // failure as Error::kUnavailable. After a closed or silent connection, get_relay returns another
+  // server.
+  Task<Result<proto::Response>> call_relay(ServerId relay, proto::Request request,
+                                           runtime::MonotonicTime deadline);
+
   // Fetches the map from any server, and adopts it if it is newer or the current map has no groups.
   Task<Result<void>> refresh_cluster_map(runtime::MonotonicTime deadline);
   // On success, the map is as new as any that the control group had committed before the call.
@@ -173,11 +184,12 @@ class Router final : public Caller {
   // router_relay.cpp
   [[nodiscard]] bool is_routed_as_hot(GroupId group) const;
   std::optional<Endpoint> choose_hot_endpoint(Route& route);
-  std::optional<Endpoint> choose_first_call_relay(Route& route);
+  std::optional<Endpoint> choose_first_call_forwarder(Route& route);
   [[nodiscard]] bool is_usable_relay(ServerId server) const;
+  void abandon_relay(ServerId server);
   [[nodiscard]] runtime::MonotonicTime limit_attempt_deadline(
       const Route& route, runtime::MonotonicTime deadline) const;
-  void update_relay(Route& route, ServerId server, const Result<proto::Response>& result);
+  void update_forwarder(Route& route, ServerId server, const Result<proto::Response>& result);
 
   // router_map_updates.cpp
   [[nodiscard]] proto::Request make_map_request() const;
@@ -202,8 +214,10 @@ class Router final : public Caller {
   std::size_t any_server_index_ = 0;
   absl::flat_hash_set<GroupId> hot_groups_;
   std::optional<ServerId> relay_;
-  runtime::MonotonicTime relay_response_time_ = runtime::MonotonicTime::min();
-  // This server has failed a lease request, and is no relay until the following time.
+  // Forwards the calls for leaders without a connection. It has answered recently.
+  std::optional<ServerId> forwarder_;
+  runtime::MonotonicTime forwarder_response_time_ = runtime::MonotonicTime::min();
+  // This server has failed as a relay, and is avoided until the following time.
   ServerId failed_relay_{};
   runtime::MonotonicTime failed_relay_end_time_ = runtime::MonotonicTime::min();
   RetryPacer retry_pacer_;

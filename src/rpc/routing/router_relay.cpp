@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <chrono>
 #include <utility>
+#include <vector>
 
 #include "protocol/cluster_map.h"
 #include "rpc/routing/route.h"
@@ -19,11 +20,43 @@ constexpr runtime::Duration kRelayFailureDuration = std::chrono::seconds(10);
 
 }  // namespace
 
+ServerId Router::get_relay() {
+  if (options_.pinned_server) return *options_.pinned_server;
+  if (relay_ && is_usable_relay(*relay_)) return *relay_;
+  std::vector<ServerId> candidates;
+  for (const proto::ServerInfo& info : cluster_map_->servers()) {
+    const ServerId server{info.id()};
+    if (is_usable_relay(server) && !pool_.is_server_silent(server)) candidates.push_back(server);
+  }
+  if (candidates.empty()) {
+    if (relay_ && protocol::find_server(*cluster_map_, *relay_) != nullptr) return *relay_;
+    for (const proto::ServerInfo& info : cluster_map_->servers()) {
+      candidates.push_back(ServerId{info.id()});
+    }
+  }
+  relay_ = candidates.at(loop_.generate_random() % candidates.size());
+  return *relay_;
+}
+
+Task<Result<proto::Response>> Router::call_relay(ServerId relay, proto::Request request,
+                                                 runtime::MonotonicTime deadline) {
+  return call_with_retries(
+      {.target = Route::Target::kRelay, .endpoint = pool_.get_any_endpoint(relay)},
+      std::move(request), deadline);
+}
+
+void Router::abandon_relay(ServerId server) {
+  if (relay_ != server) return;
+  relay_.reset();
+  failed_relay_ = server;
+  failed_relay_end_time_ = loop_.get_monotonic_time() + kRelayFailureDuration;
+}
+
 void Router::set_group_hot(GroupId group, bool is_hot) {
   if (!is_hot) {
     hot_groups_.erase(group);
   } else if (hot_groups_.insert(group).second) {
-    relay_.reset();  // It may be the group's leader, or the seed server of all clients.
+    forwarder_.reset();  // It may be the group's leader, or the seed server of all clients.
   }
 }
 
@@ -34,29 +67,29 @@ bool Router::is_routed_as_hot(GroupId group) const {
 }
 
 std::optional<Endpoint> Router::choose_hot_endpoint(Route& route) {
-  if (route.round.is_relay_tried) return std::nullopt;
+  if (route.round.is_forwarder_tried) return std::nullopt;
   const std::optional<ServerId> leader = get_cached_leader(route.group);
   if (leader && !route.needs_relay && pool_.find_connected_endpoint(*leader)) {
     if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
   }
-  route.round.is_relay_tried = true;
-  for (int count = 0; count < 2 && !(relay_ && is_usable_relay(*relay_)); ++count) {
+  route.round.is_forwarder_tried = true;
+  for (int count = 0; count < 2 && !(forwarder_ && is_usable_relay(*forwarder_)); ++count) {
     const std::optional<Endpoint> endpoint = choose_any_server(route);
     if (!endpoint) return std::nullopt;
-    relay_ = endpoint->server;
+    forwarder_ = endpoint->server;
     ++any_server_index_;  // For its successor.
   }
-  route.is_at_relay = true;
-  return pool_.get_any_endpoint(*relay_);
+  route.is_at_forwarder = true;
+  return pool_.get_any_endpoint(*forwarder_);
 }
 
-std::optional<Endpoint> Router::choose_first_call_relay(Route& route) {
-  if (!std::exchange(route.may_start_at_relay, false) || !relay_ ||
+std::optional<Endpoint> Router::choose_first_call_forwarder(Route& route) {
+  if (!std::exchange(route.may_start_at_forwarder, false) || !forwarder_ ||
       pool_.find_connected_endpoint(guess_leader(route.group))) {
     return std::nullopt;
   }
-  const std::optional<Endpoint> endpoint = pool_.find_connected_endpoint(*relay_);
-  route.is_at_relay = endpoint.has_value();
+  const std::optional<Endpoint> endpoint = pool_.find_connected_endpoint(*forwarder_);
+  route.is_at_forwarder = endpoint.has_value();
   return endpoint;
 }
 
@@ -68,16 +101,17 @@ bool Router::is_usable_relay(ServerId server) const {
 
 runtime::MonotonicTime Router::limit_attempt_deadline(const Route& route,
                                                       runtime::MonotonicTime deadline) const {
-  if (!route.needs_relay || !route.is_at_relay) return deadline;
+  if (!route.needs_relay || !route.is_at_forwarder) return deadline;
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   return now < failed_relay_end_time_ ? deadline : std::min(deadline, now + kRelayTimeout);
 }
 
-void Router::update_relay(Route& route, ServerId server, const Result<proto::Response>& result) {
-  const bool is_forwarded = std::exchange(route.is_at_relay, false) && !route.needs_relay;
+void Router::update_forwarder(Route& route, ServerId server,
+                              const Result<proto::Response>& result) {
+  const bool is_forwarded = std::exchange(route.is_at_forwarder, false) && !route.needs_relay;
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   if (!result) {
-    if (relay_ == server) relay_.reset();
+    if (forwarder_ == server) forwarder_.reset();
     if (route.needs_relay && now >= failed_relay_end_time_) {
       failed_relay_ = server;
       failed_relay_end_time_ = now + kRelayFailureDuration;
@@ -91,11 +125,11 @@ void Router::update_relay(Route& route, ServerId server, const Result<proto::Res
     }
     return;
   }
-  if (!is_group_hot(route.group) && (route.target == Route::Target::kLeader || !relay_) &&
-      relay_ != server && is_usable_relay(server)) {
-    relay_ = server;
+  if (!is_group_hot(route.group) && (route.target == Route::Target::kLeader || !forwarder_) &&
+      forwarder_ != server && is_usable_relay(server)) {
+    forwarder_ = server;
   }
-  if (relay_ == server) relay_response_time_ = now;
+  if (forwarder_ == server) forwarder_response_time_ = now;
   const ServerId leader{result->leader_hint()};
   if (!is_forwarded || leader == ServerId{}) return;
   if (route.is_hot) {

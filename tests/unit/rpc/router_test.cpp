@@ -170,6 +170,23 @@ TEST_F(RouterTest, HotGroupIsCalledDirectlyIfTheRelayCannotReachIt) {
   EXPECT_EQ(get_handler(1).requests.size(), 1);
 }
 
+TEST_F(RouterTest, RelayChangesOnlyWhenItsConnectionFails) {
+  const ServerId relay = router->get_relay();
+  const auto call_relay = [&](runtime::Duration timeout) {
+    return simulation.run_task(
+        router->call_relay(relay, make_query(), loop.get_monotonic_time() + timeout));
+  };
+  ASSERT_THAT(call_leader(), succeeds());
+  EXPECT_THAT(call_relay(1s), succeeds());
+  get_handler(to_underlying(relay)).set_error(Error::kUnavailable);
+  EXPECT_TRUE(call_relay(1s).has_error(Error::kUnavailable));
+  servers.at(to_underlying(relay)).process.pause();
+  EXPECT_TRUE(call_relay(10ms).has_error(Error::kUnavailable));
+  EXPECT_EQ(router->get_relay(), relay);
+  EXPECT_TRUE(call_relay(1s).has_error(Error::kUnavailable));
+  EXPECT_NE(router->get_relay(), relay);
+}
+
 TEST_F(RouterTest, FailsOverFromAKilledLeaderWithoutDelay) {
   ASSERT_THAT(call_leader(), succeeds());
   servers.erase(1);

@@ -136,6 +136,16 @@ TEST_F(LeaseRelayTest, ClientsThatReadRarelyKeepTheirLeasesWithoutTheLeader) {
   EXPECT_EQ(measure_root_counter("lease_renewals", 2s), 0);
 }
 
+TEST_F(LeaseRelayTest, LapsedLeasesResumeWithoutQueries) {
+  sends_requests_ = false;
+  poll_interval_ = 1500ms;
+  run_for(100ms);
+  for (Reader& reader : readers_) reader.process.pause();
+  run_for(1s);
+  for (Reader& reader : readers_) reader.process.resume();
+  EXPECT_EQ(measure_root_counter("queries", 2s), 0);
+}
+
 TEST_F(LeaseRelayTest, UnrelatedRecallsSendNoClientToTheLeader) {
   Reader other(cluster_, kReaderCount);
   const std::uint64_t renewal_count = count_renewals();
