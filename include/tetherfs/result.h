@@ -44,8 +44,9 @@ enum class Error : std::uint32_t {
   kSealed = 30,          // The object or its directory is sealed, and so immutable.
   kQuotaExceeded = 31,   // The change would exceed a quota of the project or of the owner.
   kCrossesQuota =
-      32,          // The link or rename would bypass a project's quota. Copy the object instead.
-  kDeadlock = 33,  // The wait for a file lock is part of a cycle of waits.
+      32,             // The link or rename would bypass a project's quota. Copy the object instead.
+  kDeadlock = 33,     // The wait for a file lock is part of a cycle of waits.
+  kHostEvicted = 34,  // An operator has evicted this host, or had since the call or the File began.
   kSealedLinkSource = 35,  // A sealed object can get no further link.
   kAclTooLarge = 40,       // The ACL has more than 64 entries.
   kSnapshotDamaged = 60,   // A forced recovery has lost a part of the snapshot of the tree.

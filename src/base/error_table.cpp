@@ -53,6 +53,7 @@ constexpr auto kErrorTable = std::to_array<ErrorRow>({
     {Error::kWriterRevoked, EIO, "this client's registration as a writer was revoked"},
     {Error::kFileAbandoned, EIO, "an unresponsive writer may have left the file incomplete"},
     {Error::kTooManyWriters, EIO, "too many clients are registered as writers of the file"},
+    {Error::kHostEvicted, EIO, "this host was evicted; see tetherfs host readmit"},
     {Error::kNotLeader, EIO, "server is not the leader", RetryClass::kNotApplied},
     {Error::kOverloaded, EIO, "server is overloaded", RetryClass::kNotApplied},
     {Error::kInterrupted, EIO, "request interrupted", RetryClass::kMaybeApplied},

@@ -27,6 +27,15 @@ struct EntryOperand {
   std::optional<ObjectId> required_object{};
 };
 
+// A client that may hold unstored bytes of a file, or has failed to store some.
+struct ListedWriter {
+  enum class State : std::uint8_t { kRegistered, kAbandoned, kLost };
+
+  State state = State::kRegistered;
+  std::string host_name;
+  std::string host_id;
+};
+
 struct WritableOpen {
   bool is_created = false;  // By this open.
   // When the caller began to wait, if that precedes the call.
@@ -124,6 +133,10 @@ class ExtendedClient : public Client {
   virtual Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) = 0;
   virtual Task<Result<void>> rename_entry(Context context, EntryOperand source, EntryOperand target,
                                           RenameMode mode) = 0;
+  // Returns the objects that the rename of `operation_id` has refused to move because they, or
+  // files below them, may be incomplete. Valid until set_start_time ends the operation.
+  [[nodiscard]] virtual std::vector<ObjectId> list_incomplete_operands(
+      std::uint64_t operation_id) const = 0;
   // Updates the change time of `object`. For its owner or root, also clears setuid and setgid as a
   // change of the owner does.
   virtual Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) = 0;
@@ -131,6 +144,8 @@ class ExtendedClient : public Client {
   // Truncates an empty file to zero, which clears its lost and abandoned writes. Fails with
   // Error::kWouldBlock if the file is not empty.
   virtual Task<Result<Attributes>> truncate_empty_file(Context context, ObjectId file) = 0;
+  // Returns a bounded number of writers in each state. One that is silent counts as abandoned.
+  virtual Task<Result<std::vector<ListedWriter>>> list_writers(Context context, ObjectId file) = 0;
   // Sends an AcceptFileRequest.
   virtual Task<Result<void>> accept_file(Context context, ObjectId file) = 0;
 };

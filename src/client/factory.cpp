@@ -10,6 +10,7 @@
 #include "client/data/file_table.h"
 #include "client/data/publication.h"
 #include "client/data/truncation_guard.h"
+#include "client/data/writer_requests.h"
 #include "client/locks/lock_manager.h"
 #include "client/open_reporter.h"
 #include "client/operations/handle_batches.h"
@@ -324,6 +325,13 @@ class ClusterClient final : public ExtendedClient {
   void set_start_time(std::uint64_t operation_id,
                       std::optional<runtime::MonotonicTime> time) override {
     files_.set_start_time(operation_id, time);
+  }
+  [[nodiscard]] std::vector<ObjectId> list_incomplete_operands(
+      std::uint64_t operation_id) const override {
+    return files_.list_incomplete_operands(operation_id);
+  }
+  Task<Result<std::vector<ListedWriter>>> list_writers(Context context, ObjectId file) override {
+    return client::list_writers(session_, start_call(context), file);
   }
   void set_pending_changes(bool has_pending_changes) override {
     files_.get_poller().set_pending_changes(has_pending_changes);

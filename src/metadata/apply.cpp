@@ -206,6 +206,7 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       });
       break;
     case proto::PartitionCommand::kEpoch:
+    case proto::PartitionCommand::kSetHostTable:
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;

@@ -112,6 +112,8 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
   const absl::Cleanup clear_start_time = [&] { state.client.set_start_time(id, std::nullopt); };
   Reply reply = co_await handler;
   save_unrepeatable_result(upcall, reply);
+  state.operands.get_refused_renames().record_reply(
+      upcall.get_thread(), upcall.get_header().arrival_time, state.loop.get_monotonic_time());
   if (state.call_timer.record_reply(upcall, operand, reply))
     co_await state.call_timer.record_wait(upcall, reply);
   if (const auto* error = std::get_if<Error>(&reply); error != nullptr && to_errno(*error) == EIO)

@@ -292,12 +292,23 @@ void FileTable::set_start_time(std::uint64_t operation_id,
     start_times_[operation_id] = *time;
   } else {
     start_times_.erase(operation_id);
+    incomplete_operands_.erase(operation_id);
   }
 }
 
 runtime::MonotonicTime FileTable::get_start_time(const Call& call) const {
   const auto time = start_times_.find(call.operation_id);
   return time != start_times_.end() ? time->second : session_.get_loop().get_monotonic_time();
+}
+
+void FileTable::record_incomplete_operand(const Call& call, ObjectId object) {
+  if (start_times_.contains(call.operation_id))
+    incomplete_operands_[call.operation_id].push_back(object);
+}
+
+std::vector<ObjectId> FileTable::list_incomplete_operands(std::uint64_t operation_id) const {
+  const auto operands = incomplete_operands_.find(operation_id);
+  return operands != incomplete_operands_.end() ? operands->second : std::vector<ObjectId>();
 }
 
 TruncationLimit FileTable::exclude_own_truncation(ObjectId file, TruncationLimit limit) const {

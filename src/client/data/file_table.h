@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
@@ -130,6 +131,9 @@ class FileTable {
   void set_start_time(std::uint64_t operation_id, std::optional<runtime::MonotonicTime> time);
   // Returns that time for the operation of `call`, or else the present one.
   [[nodiscard]] runtime::MonotonicTime get_start_time(const Call& call) const;
+  // The second implements the method of ExtendedClient with that name.
+  void record_incomplete_operand(const Call& call, ObjectId object);
+  [[nodiscard]] std::vector<ObjectId> list_incomplete_operands(std::uint64_t operation_id) const;
   // Raises `limit`, unless it is empty, to the time of this client's last truncation of `file`.
   [[nodiscard]] TruncationLimit exclude_own_truncation(ObjectId file, TruncationLimit limit) const;
   // Implements ExtendedClient::confirm_fence.
@@ -203,6 +207,7 @@ class FileTable {
   absl::flat_hash_set<runtime::Duration::rep> stale_start_times_;  // See record_stale_call.
   absl::flat_hash_map<ObjectId, Timestamp> own_truncation_times_;  // Of the latest to zero.
   absl::flat_hash_map<std::uint64_t, runtime::MonotonicTime> start_times_;  // By operation id.
+  absl::flat_hash_map<std::uint64_t, std::vector<ObjectId>> incomplete_operands_;  // Likewise.
   bool is_mount_ = false;  // It has opened a descriptor.
   std::uint64_t descriptor_count_ = 0;
   std::uint64_t revalidation_count_ = 0;

@@ -21,6 +21,11 @@ constexpr std::chrono::seconds kRevocationCheckTimeout{1};
 // A source that keeps changing must not starve its rename.
 constexpr int kMaxConditionalRenameCount = 2;
 
+bool is_refused_as_incomplete(Error error) {
+  return error == Error::kWriteLost || error == Error::kFileAbandoned ||
+         error == Error::kWritesPending || error == Error::kWriterRevoked;
+}
+
 // A predecessor has made the checks, and the names may since have passed to other objects.
 bool is_already_published(Session& session, const Call& call) {
   return session.get_operations().find_applied_mutation(call.operation_id) != nullptr;
@@ -151,7 +156,9 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
       const auto status = co_await (object.type == ObjectType::kDirectory
                                         ? lost_writes.check_directory_publication(call, object.id)
                                         : files.prepare_publication(call, object.id));
-      if (!status) co_return status;
+      if (status) continue;
+      files.record_incomplete_operand(call, object.id);
+      co_return status;
     }
   }
   OutputFences fences(session, files);
@@ -162,6 +169,12 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
                            is_refused);
       });
   co_await fences.release_all();
+  if (!status && files.is_mount() && is_refused_as_incomplete(status.error())) {
+    if (const auto objects = co_await find_moved_objects(session, call, source, target, mode)) {
+      for (const DirectoryEntry& object : *objects)
+        files.record_incomplete_operand(call, object.id);
+    }
+  }
   if (!status.has_error(Error::kWriteLost)) co_return status;
   // The cause may be the failure mark of an idle writer.
   std::ignore = co_await files.detect_revocations(

@@ -48,6 +48,26 @@ Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& pol
   co_return state;
 }
 
+Task<Result<std::vector<ListedWriter>>> list_writers(Session& session, Call call, ObjectId file) {
+  using Writer = proto::ListWritersReply::Writer;
+  proto::Request request;
+  request.mutable_list_writers()->set_first_file(to_underlying(file));
+  request.mutable_list_writers()->set_is_single_file(true);
+  const auto response =
+      co_await session.send_request(get_partition(file), std::move(request), call.deadline);
+  if (!response) co_return response.error();
+  std::vector<ListedWriter> writers;
+  for (const auto& listed_file : response->list_writers().files()) {
+    for (const Writer& writer : listed_file.writers()) {
+      ListedWriter::State state = ListedWriter::State::kAbandoned;
+      if (writer.state() == Writer::REGISTERED) state = ListedWriter::State::kRegistered;
+      if (writer.state() == Writer::LOST) state = ListedWriter::State::kLost;
+      writers.push_back({state, writer.host().name(), writer.host().id()});
+    }
+  }
+  co_return writers;
+}
+
 Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,
                                        runtime::MonotonicTime deadline, ObjectId file,
                                        proto::WriterBarrier::Purpose purpose) {

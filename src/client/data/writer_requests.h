@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "client/data/callback_poller.h"
 #include "client/data/file_change.h"
@@ -20,6 +21,9 @@ Task<Result<FileChange>> send_fence_action(Session& session, Credentials credent
 // Returns the file's FileChange::truncation_time and FileChange::is_published.
 Task<Result<FileChange>> read_writer_state(Session& session, CallbackPoller& poller, Call call,
                                            ObjectId file);
+
+// Implements ExtendedClient::list_writers.
+Task<Result<std::vector<ListedWriter>>> list_writers(Session& session, Call call, ObjectId file);
 
 // Runs the barrier of an open.
 Task<Result<void>> flush_other_writers(Session& session, CallbackPoller& poller,

@@ -127,6 +127,14 @@ Task<bool> is_overlay_probe(const Upcall& upcall, const NodeEntry& source,
   co_return directory && (directory->mode & ACCESSPERMS) == 0;
 }
 
+void record_incomplete_operands(const Upcall& upcall) {
+  MountState& state = upcall.get_state();
+  for (const ObjectId object : state.client.list_incomplete_operands(upcall.get_header().id)) {
+    state.operands.get_refused_renames().record_refusal(upcall.get_thread(), object,
+                                                        state.loop.get_monotonic_time());
+  }
+}
+
 Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsigned flags) {
   if (DentryWalker* walker = upcall.find_walker())
     co_return make_empty_reply(walker->answer_rename());
@@ -150,6 +158,7 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
   if (!may_replace) target_operand.operand.required_object.reset();
   const auto status =
       co_await rename_and_move_dentries(upcall, source_operand, target_operand, *mode);
+  if (!status) record_incomplete_operands(upcall);
   if (!status) co_return co_await to_removal_error(upcall, target, status.error());
   upcall.get_state().prefetcher.record_rename(
       upcall.get_permitted_context(target_operand.operand.directory, kAccessExecute).credentials,

@@ -76,11 +76,18 @@ Task<SyncBarrier::Reference> arm_sync_barrier(const Upcall& upcall, int flags) {
   co_return co_await upcall.get_state().sync_barrier.arm();
 }
 
+bool follows_refused_rename(const Upcall& upcall, ObjectId object) {
+  return upcall.get_state().operands.get_refused_renames().is_open_refused(
+      upcall.get_thread(), object, upcall.get_header().arrival_time);
+}
+
 // The kernel applies O_TRUNC afterwards, with a SETATTR.
 Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   const SyncBarrier::Reference barrier = co_await arm_sync_barrier(upcall, flags);
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
+  if ((flags & O_ACCMODE) == O_RDONLY && follows_refused_rename(upcall, id))
+    co_return Error::kFileAbandoned;
   const std::uint32_t access_mask = to_access_mask(flags);
   const runtime::MonotonicTime start_time = co_await state.call_timer.find_start_time(upcall);
   Context context = upcall.get_permitted_context(id, access_mask);
@@ -108,6 +115,7 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   request.start_time = start_time;
   const auto descriptor = co_await state.files.open(node, *object, std::move(request));
   if (!descriptor) co_return co_await fail_open(upcall, descriptor.error());
+  if ((flags & O_ACCMODE) != O_RDONLY) state.operands.get_refused_renames().remove_object(id);
   const fuse_file_info reply = add_file_descriptor(upcall, *object, **descriptor);
   state.descriptors.get_database_match(reply.fh) = database_match;
   co_return reply;
@@ -126,6 +134,7 @@ Task<Reply> open_own_descriptor(Upcall upcall, fuse_ino_t node) {
 Task<Reply> open_directory(Upcall upcall, fuse_ino_t node, int flags) {
   MountState& state = upcall.get_state();
   const ObjectId id = state.nodes.get_object(node);
+  if (follows_refused_rename(upcall, id)) co_return Error::kFileAbandoned;
   const Context context = upcall.get_permitted_context(id, kAccessRead);
   const bool is_internal =
       state.syscall_threads.contains(upcall.get_thread()) || state.nodes.is_placeholder(node);

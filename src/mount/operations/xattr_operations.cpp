@@ -64,6 +64,7 @@ Task<Result<void>> accept_file(const Upcall& upcall, ObjectId id) {
     if (!is_confirmed) co_return is_confirmed.error();
     if (!*is_confirmed) co_return Error::kAccessDenied;
   }
+  upcall.get_state().operands.get_refused_renames().remove_object(id);
   co_return co_await upcall.get_client().accept_file(context, id);
 }
 

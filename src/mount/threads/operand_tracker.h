@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "mount/node_table.h"
+#include "mount/threads/refused_renames.h"
 #include "mount/threads/thread_map.h"
 #include "tetherfs/result.h"
 #include "tetherfs/types.h"
@@ -62,6 +63,8 @@ class OperandTracker {
     return path_opened_files_.contains(file);
   }
 
+  [[nodiscard]] RefusedRenames& get_refused_renames() { return refused_renames_; }
+
   [[nodiscard]] bool has_refusal(pid_t thread);
   // Call when `thread` is known to be in another system call.
   void finish_call(pid_t thread) { threads_[thread] = {}; }
@@ -86,6 +89,7 @@ class OperandTracker {
 
   ThreadMap<Thread> threads_;
   absl::flat_hash_set<ObjectId> path_opened_files_;
+  RefusedRenames refused_renames_;
 };
 
 }  // namespace tetherfs::mount

@@ -25,10 +25,13 @@ bool has_only_known_fields(const Message& message) {
 
 // A traversal by reflection costs as much as the operation, so the frequent ones avoid it.
 bool is_certainly_known(const proto::Mutation& mutation) {
-  if (!has_only_known_fields<3>(mutation) || !has_only_known_fields(mutation.id()) ||
+  if (!has_only_known_fields<4>(mutation) || !has_only_known_fields(mutation.id()) ||
       !has_only_known_fields<1>(mutation.credentials()) ||
       mutation.credentials().has_user_namespace()) {
     return false;
+  }
+  for (const proto::FenceRelease& release : mutation.released_fences()) {
+    if (!has_only_known_fields(release)) return false;
   }
   if (mutation.has_create()) {
     const proto::CreateRequest& request = mutation.create();

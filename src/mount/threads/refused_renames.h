@@ -1,0 +1,37 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+#include "runtime/event_loop.h"
+#include "tetherfs/types.h"
+
+namespace tetherfs::mount {
+
+// Python's shutil.move and Perl's File::Copy::move copy their source after any error of rename(2),
+// which would publish an incomplete file. So the process whose rename was refused for that reason
+// cannot open the source for reading during the next second.
+class RefusedRenames {
+ public:
+  void record_refusal(pid_t thread, ObjectId object, runtime::MonotonicTime now);
+  // Call for each upcall. The time for which `thread` waits for the mount does not count.
+  void record_reply(pid_t thread, runtime::MonotonicTime arrival_time, runtime::MonotonicTime now);
+  // Call once `object` is accepted or opened for writing.
+  void remove_object(ObjectId object);
+
+  // Returns whether a read-only OPEN or an OPENDIR of `object` must fail.
+  [[nodiscard]] bool is_open_refused(pid_t thread, ObjectId object,
+                                     runtime::MonotonicTime arrival_time) const;
+
+ private:
+  struct Refusal {
+    pid_t thread = 0;
+    ObjectId object{};
+    runtime::MonotonicTime expiry_time;
+  };
+
+  std::vector<Refusal> refusals_;  // The oldest first.
+};
+
+}  // namespace tetherfs::mount
