@@ -67,7 +67,7 @@ class Sampler:
         for kind, pid in self.list_processes():
             with suppress(FileNotFoundError, ProcessLookupError):
                 add_process_counters(counters, kind, pid)
-                if is_detailed:
+                if is_detailed and kind != "worker":  # Its threads end with the phase.
                     add_thread_counters(counters, kind, pid)
         if is_detailed and self.metrics_url:
             # A killed server has no metrics.
