@@ -16,6 +16,7 @@
 #include "runtime/threads/notifier.h"
 #include "vfs/kernel_size.h"
 #include "vfs/page_baselines.h"
+#include "vfs/write_back_limiter.h"
 
 namespace tetherfs::vfs {
 
@@ -61,6 +62,7 @@ struct Inode {
         program_mutex(loop),
         size_mutex(loop),
         eviction_mutex(loop),
+        write_back_limiter(loop),
         baselines(page_bytes) {}
 
   // Returns whether a READ that is not yet answered keeps one of the pages locked.
@@ -169,7 +171,8 @@ struct Inode {
   std::uint64_t finished_eviction_number = 0;
   std::uint64_t write_back_count = 0;
   std::set<std::uint64_t> running_write_backs;  // The values of that count before their arrival.
-  PageBaselines baselines;                      // Empty without a descriptor that can modify pages.
+  WriteBackLimiter write_back_limiter;
+  PageBaselines baselines;  // Empty without a descriptor that can modify pages.
 };
 
 using InodePointer = std::shared_ptr<Inode>;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,14 +39,18 @@ class PageBaselines {
   void finish_eviction(std::uint64_t generation);
 
   // In saved_inodes.cpp. A page's record is removed with it.
-  void save_pages(runtime::StateStore& store, std::uint64_t node, std::uint64_t offset,
-                  std::uint64_t length);
+  void save_pages(runtime::StateStore& store, runtime::StateStore::RecordType type,
+                  std::uint64_t node, std::uint64_t offset, std::uint64_t length);
   void restore_page(runtime::StateStore::Record record);
 
  private:
+  // Its bytes are in one place, and are empty if all are zero.
   struct Page {
-    std::string bytes;
-    std::uint64_t generation = 0;  // At its latest read.
+    [[nodiscard]] std::string_view get_bytes() const;
+    void set_bytes(std::string bytes);
+
+    std::optional<std::string> unsaved_bytes{};  // They replace those of `record`.
+    std::uint64_t generation = 0;                // At its latest read.
     runtime::StateStore::Record record{};
   };
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "runtime/event_loop.h"
 #include "tetherfs/types.h"
@@ -49,7 +50,9 @@ struct WriteRequest {
   std::string data;
   int flags = 0;               // As in ReadRequest. RWF_DSYNC appears here, RWF_APPEND does not.
   bool is_write_back = false;  // FUSE_WRITE_CACHE: whole modified pages, cut at i_size.
-  bool fills_pages = false;    // The kernel has copied `data` into its cache before this upcall.
+  // If not empty, the bytes of a write-back in place of `data`. They must outlive the call.
+  std::string_view borrowed_data{};
+  bool fills_pages = false;  // The kernel has copied `data` into its cache before this upcall.
   // It is stored at once. Its failure is no loss, and an earlier loss does not fail it.
   bool ignores_losses = false;
   // If set, it runs once `data` is buffered, and returns whether the write waits for its commit.

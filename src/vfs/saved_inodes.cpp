@@ -51,15 +51,18 @@ void OpenFile::encode(proto::SavedDescriptor& saved) const {
   file.set_error_count_at_open(file_->get_error_count_at_open());
 }
 
-void PageBaselines::save_pages(runtime::StateStore& store, std::uint64_t node, std::uint64_t offset,
-                               std::uint64_t length) {
+void PageBaselines::save_pages(runtime::StateStore& store, runtime::StateStore::RecordType type,
+                               std::uint64_t node, std::uint64_t offset, std::uint64_t length) {
   for (std::uint64_t index = offset / page_bytes_; index * page_bytes_ < offset + length; ++index) {
-    const auto page = pages_.find(index);
-    if (page == pages_.end()) continue;
-    page->second.record = store.add_record(proto::SAVED_BASELINE, node, sizeof index + page_bytes_);
-    char* const bytes = page->second.record.get_bytes().data();
+    const auto entry = pages_.find(index);
+    if (entry == pages_.end()) continue;
+    Page& page = entry->second;
+    const std::optional<std::string> content = std::exchange(page.unsaved_bytes, std::nullopt);
+    if (!content) continue;
+    page.record = store.add_record(type, node, sizeof index + content->size());
+    char* const bytes = page.record.get_bytes().data();
     std::memcpy(bytes, &index, sizeof index);
-    page->second.bytes.copy(bytes + sizeof index, page_bytes_);
+    content->copy(bytes + sizeof index, content->size());
   }
 }
 
@@ -67,7 +70,7 @@ void PageBaselines::restore_page(runtime::StateStore::Record record) {
   std::uint64_t index = 0;
   const char* const bytes = record.get_bytes().data();
   std::memcpy(&index, bytes, sizeof index);
-  pages_[index] = {.bytes = {bytes + sizeof index, page_bytes_}, .record = std::move(record)};
+  pages_[index] = {.record = std::move(record)};
 }
 
 void encode_inode(const Inode& inode, proto::SavedInode& saved) {
@@ -102,7 +105,7 @@ void restore_inode(Inode& inode, const proto::SavedInode& saved, runtime::Monoto
 
 void save_baselines(Services& services, Inode& inode, std::uint64_t offset, std::uint64_t length) {
   if (services.store != nullptr)
-    inode.baselines.save_pages(*services.store, inode.node, offset, length);
+    inode.baselines.save_pages(*services.store, proto::SAVED_BASELINE, inode.node, offset, length);
 }
 
 void restore_baselines(Services& services) {

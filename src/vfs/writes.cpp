@@ -36,8 +36,9 @@ Task<void> send_remaining_pages(Services& services, NodeId node) {
 Task<void> write_back_pages(Services& services, std::uint64_t operation_id, OpenFile& descriptor,
                             WriteRequest request) {
   Inode& inode = *descriptor.get_inode();
+  const std::uint64_t length = request.data.size() + request.borrowed_data.size();
   // An eviction writes one page at a time, which would take a commit per page.
-  if (descriptor.start_write_back(request.data.size() <= services.get_page_bytes()))
+  if (descriptor.start_write_back(length <= services.get_page_bytes()))
     services.background.spawn(send_remaining_pages(services, inode.node));
   const std::uint64_t index = inode.write_back_count++;
   inode.running_write_backs.insert(index);
@@ -47,7 +48,8 @@ Task<void> write_back_pages(Services& services, std::uint64_t operation_id, Open
     inode.changed.notify_all();
   };
   const std::uint64_t offset = request.offset;
-  const std::uint64_t length = request.data.size();
+  const auto permit = co_await inode.write_back_limiter.acquire_permit(length);
+  request.data += request.borrowed_data;
   // These pages may have stores that have followed the bytes of that write.
   while (inode.unbuffered_write_pages.overlaps(services.get_pages(offset, length)))
     co_await inode.changed.wait();

@@ -187,7 +187,7 @@ class BufferedFile final : public ExtendedFile {
     const Call call = start_call(context);
     if (const auto drained = co_await writer_.drain(call.deadline); !drained)
       co_return drained.error();
-    co_return co_await content_.seek(call, id_, offset, target);
+    co_return co_await reader_.seek(call, offset, target);
   }
 
   // Makes this a descriptor that a predecessor has opened, and that may have written.

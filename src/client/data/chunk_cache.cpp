@@ -44,6 +44,17 @@ bool ChunkCache::prefetch(const Slice& slice, std::uint32_t length) {
   return true;
 }
 
+void ChunkCache::retain_blocks(const Slice& slice, std::uint32_t length) {
+  for (std::uint32_t offset = slice.offset() / kBlockBytes * kBlockBytes;
+       offset < slice.offset() + length; offset += kBlockBytes) {
+    const auto entry = blocks_.find(make_key(slice.chunk(), offset));
+    if (entry != blocks_.end() && entry->second.data) {
+      set_eviction_time(entry->first, entry->second,
+                        loop_.get_monotonic_time() + kUnreadBlockLifetime);
+    }
+  }
+}
+
 ChunkCache::Key ChunkCache::make_key(const proto::ChunkReference& chunk, std::uint32_t offset) {
   return {chunk.id().group(), chunk.id().term(), chunk.id().counter(),
           offset / kBlockBytes * kBlockBytes};

@@ -33,6 +33,8 @@ class ChunkCache {
   // cache is full of blocks that still await their readers, or the link is busy.
   bool prefetch(const Slice& slice, std::uint32_t length);
 
+  // Restarts the lifetime of those blocks that are cached, because a reader still approaches them.
+  void retain_blocks(const Slice& slice, std::uint32_t length);
   // Returns how many bytes a reader should fetch at once.
   [[nodiscard]] std::size_t get_window_bytes() const { return window_.get_max_bytes(); }
 

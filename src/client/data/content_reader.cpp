@@ -17,7 +17,6 @@ namespace tetherfs::client {
 namespace {
 
 using protocol::clip_page;
-using protocol::get_end_offset;
 
 }  // namespace
 
@@ -43,27 +42,6 @@ Task<Result<FileContent>> ContentReader::read_file(const Call& call, ObjectId di
     if (!range) co_return range.error();
     if (range->content.attributes.size > kMaxReadFileBytes) co_return Error::kFileTooLarge;
     co_return std::move(range->content);
-  }
-}
-
-Task<Result<std::optional<std::uint64_t>>> ContentReader::seek(const Call& call, ObjectId file,
-                                                               std::uint64_t offset,
-                                                               SeekTarget target) {
-  for (std::uint64_t position = offset;;) {
-    const auto page = co_await read_page(call, file, position, kMaxFileBytes);
-    if (!page) co_return page.error();
-    if (offset >= page->attributes().size()) co_return std::nullopt;
-    const auto& extents = page->content().extents();
-    if (target == SeekTarget::kData) {
-      co_return extents.empty() ? std::nullopt : std::optional(extents[0].offset());
-    }
-    for (const proto::Extent& extent : extents) {
-      if (extent.offset() > position) co_return position;
-      position = get_end_offset(extent);
-    }
-    if (position != page->content().end_offset() || position == page->attributes().size()) {
-      co_return position;
-    }
   }
 }
 
@@ -122,6 +100,13 @@ std::uint64_t ContentReader::prefetch(const proto::ExtentPage& page, std::uint64
     }
   }
   return std::max(begin_offset, std::min(end_offset, page.end_offset()));
+}
+
+void ContentReader::retain_blocks(const proto::ExtentPage& page, std::uint64_t begin_offset,
+                                  std::uint64_t end_offset) {
+  for (const proto::Extent& extent : clip_page(page, begin_offset, end_offset)) {
+    if (extent.has_slice()) cache_.retain_blocks(extent.slice(), extent.length());
+  }
 }
 
 Task<Result<std::vector<proto::Extent>>> ContentReader::list_extents(

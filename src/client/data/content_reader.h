@@ -28,8 +28,6 @@ class ContentReader {
                                  std::uint32_t length, Via via);
   Task<Result<FileContent>> read_file(const Call& call, ObjectId directory,
                                       const std::string& name);
-  Task<Result<std::optional<std::uint64_t>>> seek(const Call& call, ObjectId file,
-                                                  std::uint64_t offset, SeekTarget target);
 
   // Returns the attributes of an open file and one page of its extents.
   Task<Result<proto::ReadReply>> read_page(const Call& call, ObjectId file, std::uint64_t offset,
@@ -49,6 +47,12 @@ class ContentReader {
   // to which that succeeded.
   std::uint64_t prefetch(const proto::ExtentPage& page, std::uint64_t begin_offset,
                          std::uint64_t end_offset);
+  // Postpones the eviction of the data that `prefetch` has fetched for that range.
+  void retain_blocks(const proto::ExtentPage& page, std::uint64_t begin_offset,
+                     std::uint64_t end_offset);
+  [[nodiscard]] runtime::MonotonicTime get_time() const {
+    return session_.get_loop().get_monotonic_time();
+  }
 
  private:
   // Returns all extents within [offset, end_offset) of the version that `first_page` describes, or

@@ -23,6 +23,8 @@ constexpr std::size_t kMaxRegionCount = 64;
 // The extents may be too many to cache, or the server may give no grant.
 constexpr std::uint64_t kWholeFileRequestInterval = 128;
 constexpr std::uint64_t kMinPageRequestCount = 4;
+// Well below the lifetime of an unread block in the ChunkCache.
+constexpr std::chrono::milliseconds kRetentionInterval{250};
 constexpr std::uint64_t kSegmentBytes = 64 * kKibibyte;
 constexpr std::size_t kMaxSegmentCount = 64;
 
@@ -36,26 +38,24 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
   // A read that passes the end of the file asks for the size again.
   Result<bool> is_usable = page && page->cache_epoch == cache_epoch &&
                            offset >= page->begin_offset &&
-                           offset < page->reply.content().end_offset() &&
-                           offset + length <= page->reply.attributes().size();
-  if (*is_usable) is_usable = co_await content_.is_page_current(call, page->reply);
+                           offset < page->reply->content().end_offset() &&
+                           offset + length <= page->reply->attributes().size();
+  if (*is_usable) is_usable = co_await content_.is_page_current(call, *page->reply);
   if (!is_usable) co_return is_usable.error();
   if (!*is_usable) {
-    if (record_page_request(cache_epoch)) {
-      const auto all_extents =
-          co_await content_.read_page(call, file_, /*offset=*/0, kMaxFileBytes);
-      if (!all_extents) co_return all_extents.error();
-    }
-    auto reply =
-        co_await content_.read_page(call, file_, offset, length + kWindowsPerPage * window_bytes);
+    auto reply = co_await fetch_page(call, offset, length, window_bytes, cache_epoch);
     if (!reply) co_return reply.error();
     page = page_ = std::make_shared<CachedPage>(
         CachedPage{.reply = std::move(*reply), .begin_offset = offset, .cache_epoch = cache_epoch});
   }
-  const proto::ExtentPage& extents = page->reply.content();
+  const proto::ExtentPage& extents = page->reply->content();
   // An idle File holds no extents.
   if (offset + length >= extents.end_offset()) page_.reset();
   if (window_bytes > 0) {
+    if (const auto now = content_.get_time(); now >= retention_time_ + kRetentionInterval) {
+      retention_time_ = now;
+      content_.retain_blocks(extents, offset, offset + length + window_bytes);
+    }
     page->prefetched_offset = content_.prefetch(extents, std::max(offset, page->prefetched_offset),
                                                 offset + length + window_bytes);
   } else if (record_region_read(offset, length)) {
@@ -63,8 +63,11 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
   }
 
   auto range =
-      co_await content_.read_from_page(call, page->reply, offset, length, Via::kDescriptor);
-  if (!range || range->is_page_outdated) page_.reset();
+      co_await content_.read_from_page(call, *page->reply, offset, length, Via::kDescriptor);
+  if (!range || range->is_page_outdated) {
+    page_.reset();
+    index_.clear();
+  }
   if (!range) co_return range.error();
   co_return std::move(range->content.data);
 }
@@ -100,6 +103,28 @@ Task<Result<std::string>> FileReader::read_while_writing(const Call& call, std::
   if (!range || range->is_page_outdated) segments_.clear();
   if (!range) co_return range.error();
   co_return std::move(range->content.data);
+}
+
+Task<Result<ExtentIndex::PagePointer>> FileReader::fetch_page(const Call& call,
+                                                              std::uint64_t offset,
+                                                              std::uint32_t length,
+                                                              std::uint64_t window_bytes,
+                                                              std::uint64_t cache_epoch) {
+  if (index_.contains(offset)) {
+    const auto page = co_await index_.find_current_page(call, offset);
+    if (!page || *page) co_return page;
+    page_request_count_ = 0;  // Large pages of a changing file would each serve one read.
+  }
+  if (record_page_request(cache_epoch)) {
+    const auto all_extents = co_await content_.read_page(call, file_, /*offset=*/0, kMaxFileBytes);
+    if (!all_extents) co_return all_extents.error();
+  }
+  if (window_bytes == 0 && page_request_count_ > kMinPageRequestCount && offset < kMaxFileBytes)
+    co_return co_await index_.load_page(call, offset);
+  auto reply =
+      co_await content_.read_page(call, file_, offset, length + kWindowsPerPage * window_bytes);
+  if (!reply) co_return reply.error();
+  co_return std::make_shared<const proto::ReadReply>(std::move(*reply));
 }
 
 bool FileReader::record_region_read(std::uint64_t offset, std::uint32_t length) {

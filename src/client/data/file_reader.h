@@ -7,13 +7,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/data/content_reader.h"
+#include "client/data/extent_index.h"
 
 namespace tetherfs::client {
 
 // Reads committed bytes for one File. While reads are sequential it keeps the extents ahead of them
 // and prefetches their data, in a window that grows with the bytes read. A random read fetches only
 // its own range, until several have hit the same region. A File that keeps asking for extents lets
-// the client cache all of them under the file's attribute grant.
+// the client cache all of them under the file's attribute grant, and keeps those that exceed that
+// cache in an ExtentIndex.
 class FileReader {
  public:
   FileReader(ContentReader& content, ObjectId file) : content_(content), file_(file) {}
@@ -28,10 +30,14 @@ class FileReader {
   Task<Result<std::string>> read_while_writing(const Call& call, std::uint64_t offset,
                                                std::uint32_t length, std::uint64_t cache_epoch,
                                                std::uint64_t buffered_end_offset);
+  Task<Result<std::optional<std::uint64_t>>> seek(const Call& call, std::uint64_t offset,
+                                                  SeekTarget target) {
+    return index_.seek(call, offset, target);
+  }
 
  private:
   struct CachedPage {
-    proto::ReadReply reply;
+    ExtentIndex::PagePointer reply;
     std::uint64_t begin_offset = 0;
     std::uint64_t cache_epoch = 0;
     std::uint64_t prefetched_offset = 0;
@@ -42,6 +48,11 @@ class FileReader {
     std::uint64_t file_size = 0;  // Includes the writes that were buffered before the request.
   };
 
+  // Returns a current page that begins at or before `offset`, for a read that `page_` lacks.
+  Task<Result<ExtentIndex::PagePointer>> fetch_page(const Call& call, std::uint64_t offset,
+                                                    std::uint32_t length,
+                                                    std::uint64_t window_bytes,
+                                                    std::uint64_t cache_epoch);
   // Records a read, and returns how many bytes to prefetch after it.
   std::uint64_t advance_window(std::uint64_t offset, std::uint32_t length);
   // Records a read, and returns whether it is worth the fetch of whole cache blocks.
@@ -51,7 +62,9 @@ class FileReader {
 
   ContentReader& content_;
   const ObjectId file_;
+  ExtentIndex index_{content_, file_};
   std::shared_ptr<CachedPage> page_;
+  runtime::MonotonicTime retention_time_{};  // Of the last ContentReader::retain_blocks.
   std::uint64_t next_offset_ = 0;
   std::uint64_t sequential_bytes_ = 0;
   absl::flat_hash_map<std::uint64_t, std::uint64_t> region_read_counts_;  // By region index.

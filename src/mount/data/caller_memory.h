@@ -30,9 +30,10 @@ using TransferFunction = decltype(&process_vm_readv);
 [[nodiscard]] int transfer_bytes(TransferFunction transfer, pid_t thread, AddressRange range,
                                  const void* bytes);
 
-// Returns the writable shared mappings that begin below `end_address`.
+// Returns the writable shared mappings that overlap [begin_address, end_address). Before Linux
+// 6.11, it takes time in proportion to the number of all mappings below `end_address`.
 [[nodiscard]] std::vector<SharedMapping> list_shared_mappings(
-    pid_t thread, std::uintptr_t end_address = UINTPTR_MAX);
+    pid_t thread, std::uintptr_t begin_address = 0, std::uintptr_t end_address = UINTPTR_MAX);
 
 // Returns false unless /proc shows that `descriptor` is not open for writing.
 [[nodiscard]] bool is_read_only_descriptor(pid_t thread, int descriptor);

@@ -22,6 +22,7 @@ struct DatabaseMatch {
   std::optional<bool> has_log_name;
   // Stays empty while the start of the file is unwritten, because any client may write a header.
   std::optional<bool> has_header;
+  std::optional<std::uint64_t> headerless_version;  // A content version with an unwritten start.
 };
 
 // The open file descriptions of one mount. Each keeps its object usable after an unlink.

@@ -233,10 +233,14 @@ int copy_to_mapped_buffer(pid_t thread, const SystemCall& call, ObjectId file, s
   if (!request) return EINVAL;
   const std::vector<AddressRange>& buffers = request->buffers;
   if (are_buffers_private(thread, buffers)) return 0;
+  std::uintptr_t begin_address = UINTPTR_MAX;
   std::uintptr_t end_address = 0;
-  for (const auto& [address, length] : buffers)
+  for (const auto& [address, length] : buffers) {
+    begin_address = std::min(begin_address, address);
     end_address = std::max(end_address, address + length);
-  const std::vector<SharedMapping> mappings = list_shared_mappings(thread, end_address);
+  }
+  const std::vector<SharedMapping> mappings =
+      list_shared_mappings(thread, begin_address, end_address);
   if (mappings.empty()) return 0;
   const auto start_offset =
       request->offset ? request->offset : read_start_offset(thread, call, file);

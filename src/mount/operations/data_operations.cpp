@@ -85,9 +85,11 @@ Task<std::chrono::nanoseconds> record_error(const Upcall& upcall, std::uint64_t 
 }
 
 Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std::uint64_t offset,
-                       std::string data) {
+                       std::size_t byte_count) {
   MountState& state = upcall.get_state();
-  const std::size_t byte_count = data.size();
+  const std::string_view data(
+      state.saved.get_upcalls().get_bytes(upcall.get_header().id).last(byte_count).data(),
+      byte_count);
   const ObjectId id = state.nodes.get_object(node);
   std::string index_data;
   // Nothing may suspend a write-back before FileSystem::write, or a barrier would miss it.
@@ -110,9 +112,10 @@ Task<Reply> write_file(Upcall upcall, fuse_ino_t node, fuse_file_info file, std:
   }
   vfs::WriteRequest request{.thread = upcall.get_thread(),
                             .offset = offset,
-                            .data = std::move(data),
+                            .data = std::string(file.writepage ? "" : data),
                             .flags = file.flags,
                             .is_write_back = file.writepage != 0,
+                            .borrowed_data = file.writepage ? data : "",
                             .fills_pages = file.lock_owner == 0,
                             .ignores_losses = state.wal_indexes.is_sqlite_index(id)};
   if (!file.writepage) require_database_commit(upcall, file.fh, request);
@@ -198,9 +201,9 @@ void add_data_operations(fuse_lowlevel_ops& operations) {
                        fuse_file_info* file) {
     Upcall::serve(request, read_file, node, *file, offset, size);
   };
-  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* data, std::size_t size,
+  operations.write = [](fuse_req_t request, fuse_ino_t node, const char* /*data*/, std::size_t size,
                         off_t offset, fuse_file_info* file) {
-    Upcall::serve(request, write_file, node, *file, offset, std::string(data, size));
+    Upcall::serve(request, write_file, node, *file, offset, size);
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     Upcall::serve(request, close_file, get_object(request, node), *file);

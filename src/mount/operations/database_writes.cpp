@@ -31,15 +31,26 @@ Task<bool> is_database_log(const Upcall& upcall, ObjectId file) {
   co_return path ? is_database_log_name(*path) : path.error() != Error::kStale;
 }
 
-// Returns nothing while the start of `file` is absent or zero.
-Task<std::optional<bool>> query_sqlite_header(const Upcall& upcall, Context context,
-                                              ObjectId file) {
+// Leaves `match.has_header` empty while the start of `file` is absent or zero. A read commits the
+// buffered writes, so it is repeated only for a new content version. A header is never buffered.
+Task<void> query_sqlite_header(const Upcall& upcall, Context context, ObjectId file,
+                               DatabaseMatch& match) {
+  client::ExtendedClient& client = upcall.get_client();
   context.timeout = kPathLookupTimeout;
+  if (match.headerless_version) {
+    const auto current = co_await client.get_attributes(context, file, Via::kDescriptor);
+    if (!current) match.has_header = current.error() == Error::kUnavailable;
+    if (!current || current->content_version == match.headerless_version) co_return;
+  }
   const auto content =
-      co_await upcall.get_client().read(context, file, 0, kSqliteHeader.size(), Via::kDescriptor);
-  if (!content) co_return content.error() == Error::kUnavailable;
-  if (content->data.find_first_not_of('\0') == std::string::npos) co_return std::nullopt;
-  co_return content->data == kSqliteHeader;
+      co_await client.read(context, file, 0, kSqliteHeader.size(), Via::kDescriptor);
+  if (!content) {
+    match.has_header = content.error() == Error::kUnavailable;
+  } else if (content->data.find_first_not_of('\0') == std::string::npos) {
+    match.headerless_version = content->attributes.content_version;
+  } else {
+    match.has_header = content->data == kSqliteHeader;
+  }
 }
 
 // Queries what the match of `descriptor` lacks, and returns whether its file is a database or a
@@ -53,8 +64,8 @@ Task<bool> complete_database_match(const Upcall& upcall, std::uint64_t descripto
   if (match.has_log_name == true) co_return true;
   if (!is_readable) co_return false;
   if (!match.has_header.has_value()) {
-    match.has_header = co_await query_sqlite_header(
-        upcall, vfs::FileSystem::get_context(*descriptors.find_open_file(descriptor)), file);
+    co_await query_sqlite_header(
+        upcall, vfs::FileSystem::get_context(*descriptors.find_open_file(descriptor)), file, match);
   }
   co_return match.has_header == true;
 }
@@ -65,22 +76,24 @@ Task<DatabaseMatch> query_database_match(const Upcall& upcall, Context context, 
   DatabaseMatch match;
   match.has_log_name = co_await is_database_log(upcall, file);
   if (!match.has_log_name.value())
-    match.has_header = co_await query_sqlite_header(upcall, std::move(context), file);
+    co_await query_sqlite_header(upcall, std::move(context), file, match);
   co_return match;
 }
 
 void require_database_commit(const Upcall& upcall, std::uint64_t descriptor,
                              vfs::WriteRequest& request) {
   MountState& state = upcall.get_state();
-  if (state.client.get_recovery().has_locks(state.descriptors.get_object(descriptor))) {
+  const bool is_header = request.offset == 0 && request.data.starts_with(kSqliteHeader);
+  if (is_header) state.descriptors.get_database_match(descriptor).has_header = true;
+  if (is_header ||
+      state.client.get_recovery().has_locks(state.descriptors.get_object(descriptor))) {
     request.flags |= O_DSYNC;
     return;
   }
   const bool is_readable = (request.flags & O_ACCMODE) == O_RDWR;
   if (!is_readable && !state.client.get_lock_fence().has_locks()) return;
   DatabaseMatch& match = state.descriptors.get_database_match(descriptor);
-  if (is_readable && request.offset == 0 && match.has_header != true)
-    match.has_header = request.data.starts_with(kSqliteHeader);
+  if (is_readable && request.offset == 0 && !match.has_header.has_value()) match.has_header = false;
   if (match.has_log_name == true || (is_readable && match.has_header == true)) {
     request.flags |= O_DSYNC;
   } else if (!match.has_log_name.has_value() || (is_readable && !match.has_header.has_value())) {

@@ -243,7 +243,9 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
       static_cast<off_t>(state.files.create(upcall.get_caller(), entry.ino, *file, *descriptor));
   state.permissions.record_mutation_reply(upcall.get_thread(), entry.ino, entry.attr);
   const fuse_file_info reply = add_file_descriptor(upcall, *file, **descriptor);
-  state.descriptors.get_database_match(reply.fh).has_log_name = is_database_log_name(name.name);
+  DatabaseMatch& database_match = state.descriptors.get_database_match(reply.fh);
+  database_match.has_log_name = is_database_log_name(name.name);
+  if (result->created) database_match.headerless_version = file->content_version;
   co_return CreateReply{entry, reply};
 }
 

@@ -22,6 +22,8 @@ constexpr std::size_t kMappingAlignment = std::size_t{64} << 10;
 constexpr std::size_t kMinSegmentBytes = std::size_t{32} << 20;
 constexpr std::size_t kMaxRecordBytes = std::size_t{1} << 30;
 constexpr std::size_t kMaxUnusedBytes = std::size_t{8} << 20;
+// Beyond this, the free slots of other size classes are merged before new memory is used.
+constexpr std::size_t kMaxFreeListBytes = std::size_t{64} << 20;
 constexpr int kUnitShift = 5;
 // Each capacity is a multiple of it. A segment starts with one unit, which holds its size.
 constexpr std::size_t kUnitBytes = std::size_t{1} << kUnitShift;
@@ -201,7 +203,7 @@ void StateStore::add_segment(std::size_t min_capacity) {
 
 void StateStore::merge_free_slots() {
   free_lists_ = {};
-  free_list_bytes_ = 0;
+  free_list_bytes_ = min_free_list_bytes_ = 0;
   free_extents_.clear();
   for (const Mapping& segment : segments_) {
     Slot* const end = Slot::get_end(segment);
@@ -227,6 +229,7 @@ StateStore::Slot& StateStore::allocate_slot(std::size_t min_capacity) {
     min_free_list_bytes_ = std::min(min_free_list_bytes_, free_list_bytes_);
     return *slot;
   }
+  if (free_list_bytes_ > kMaxFreeListBytes) merge_free_slots();
   if (free_extents_.lower_bound(capacity) == free_extents_.end()) add_segment(capacity);
   Slot* slot = free_extents_.extract(free_extents_.lower_bound(capacity)).mapped();
   if (slot->capacity > capacity) {
