@@ -43,9 +43,9 @@ The reaper holds its descriptors too, so a call keeps waiting through a crash. T
 
 ## Cost
 
-- A writable `open` after 250 ms without one took 9.9 instead of 4.5 ms (medians of 15, on an overloaded machine). Filling a mapping of 300 MiB took as long as before.
+- A writable `open` after [a minute](bugs/sync-barrier-armed-per-file.md) without one took 9.9 instead of 4.5 ms (medians of 15, on an overloaded machine). Filling a mapping of 300 MiB took as long as before.
 - One loop device per mount, from Linux 6.18 on.
-- `sync` waits for every mount of its host that has unstored writes in an unavailable partition, or whose daemon is stopped. SIGKILL ends neither call.
+- `sync` waits for every mount of its host that has unstored writes in an unavailable partition, or whose daemon is stopped. SIGKILL ends neither call, but [an unmount does](bugs/sync-waits-after-unmount.md).
 - A daemon stores each write before it returns if it cannot open the marker or create the device. See [the conditions](../docs/mount-limits.md#sync-and-syncfs).
 
 ## What remains

@@ -30,7 +30,7 @@ constexpr int kExitMountFailure = 32;
 struct HelperArguments {
   // At boot the servers may still be starting. systemd kills a mount command after 90 s.
   MountArguments mount{.is_idempotent = true, .timeout_seconds = 60};
-  unsigned long flags = MS_NOSUID | MS_NODEV;  // Of mount(2).
+  unsigned long flags = MS_NOSUID | MS_NODEV | MS_NOATIME;  // Of mount(2).
   bool has_subdirectory = false;
 };
 
@@ -58,8 +58,7 @@ constexpr auto kKernelFlags = std::to_array<KernelFlag>({{MS_RDONLY, "ro", "rw"}
                                                          {MS_NOSUID, "nosuid", "suid"},
                                                          {MS_NODEV, "nodev", "dev"},
                                                          {MS_NOEXEC, "noexec", "exec"},
-                                                         {MS_SYNCHRONOUS, "sync", "async"},
-                                                         {MS_NOATIME, "noatime", "atime"}});
+                                                         {MS_SYNCHRONOUS, "sync", "async"}});
 
 void apply_kernel_flag(const ParsedOption& option, HelperArguments& arguments) {
   for (const KernelFlag& kernel_flag : kKernelFlags) {
@@ -114,9 +113,14 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& /*option*/, HelperArguments& arguments) {
        arguments.mount.options.allows_preload = true;
      }},
+    {"buffer_without_sync",
+     "Buffer writes even if sync(2) and syncfs(2) cannot wait for them on this host.",
+     [](const ParsedOption& /*option*/, HelperArguments& arguments) {
+       arguments.mount.options.buffers_without_sync = true;
+     }},
     {"timeout_seconds=N", "How long to wait for the cluster before mounting. The default is 60.",
      apply_timeout},
-    {"suid, nosuid, dev, nodev, exec, noexec, sync, async, atime, noatime",
+    {"suid, nosuid, dev, nodev, exec, noexec, sync, async",
      "As in mount(8), except that the defaults include nosuid and nodev. mount(8) does not pass "
      "suid and dev to a helper, so set them with: mount -i -o remount,suid,dev MOUNTPOINT",
      apply_kernel_flag},
@@ -129,10 +133,11 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& option, HelperArguments& arguments) {
        arguments.mount.options.kernel_options.push_back(option.text);
      }},
-    {"relatime, norelatime, strictatime, nostrictatime, diratime, nodiratime, lazytime, "
-     "nolazytime, dirsync, hard, intr, silent, loud, nomand, iversion, noiversion, allow_other, "
+    {"atime, noatime, relatime, norelatime, strictatime, nostrictatime, diratime, nodiratime, "
+     "lazytime, nolazytime, dirsync, hard, intr, silent, loud, nomand, iversion, noiversion, "
+     "allow_other, "
      "default_permissions, user_id=N, group_id=N",
-     "No effect. Reads never update access times, directory changes are durable, calls wait for "
+     "No effect. A mount is always noatime, directory changes are durable, calls wait for "
      "the cluster, and a mount by root checks the permissions of all users.",
      ignore_option},
     {"defaults, auto, noauto, nofail, _netdev, user, user=NAME, users, nouser, owner, noowner, "

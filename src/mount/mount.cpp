@@ -86,7 +86,7 @@ fuse_session* create_session(MountState** state, const MountOptions& mount_optio
   // For the reasons for default_permissions, see journal/mount.md.
   char* options = nullptr;
   const absl::Cleanup free_options = [&options] { std::free(options); };
-  fuse_opt_add_opt(&options, "-osubtype=tetherfs,default_permissions");
+  fuse_opt_add_opt(&options, "-osubtype=tetherfs,default_permissions,noatime");
   fuse_opt_add_opt_escaped(&options, ("fsname=" + mount_options.source).c_str());
   if (geteuid() == 0) fuse_opt_add_opt(&options, "allow_other");
   for (const std::string& option : mount_options.kernel_options) {
@@ -106,6 +106,7 @@ fuse_session* create_session(MountState** state, const MountOptions& mount_optio
 void encode_options(const MountOptions& options, proto::MountDescription& description) {
   description.set_config_path(options.config_path);
   description.set_is_foreground(options.is_foreground);
+  if (options.buffers_without_sync) description.set_buffers_without_sync(true);
   if (!options.metrics_address.empty()) description.set_metrics_address(options.metrics_address);
   if (options.allows_preload && description.preload_key().empty()) {
     std::array<char, kPreloadKeyBytes> key{};
@@ -151,16 +152,15 @@ Task<void> exit_for_successor(client::ExtendedClient& client) {
   _exit(EXIT_SUCCESS);
 }
 
-// Returns whether sync(2) can wait for buffered writes.
-bool prepare_sync_device(SyncDevice& device) {
+void prepare_sync(Connection& connection, SyncBarrier& barrier) {
+  const std::uint32_t minor_version = get_minor_version(connection.description.init_upcall());
+  barrier.set_options({.fuse_minor_version = minor_version,
+                       .buffers_without_sync = connection.description.buffers_without_sync()});
   try {
-    if (SyncDevice::is_required() && !device.is_open()) device = SyncDevice::create_device();
-    return true;
+    if (SyncDevice::is_required(minor_version) && !connection.sync_device.is_open())
+      connection.sync_device = SyncDevice::create_device();
   } catch (const std::system_error& error) {
-    spdlog::warn(
-        "each write is stored before it returns, because sync cannot wait for buffered writes: {}",
-        error.what());
-    return false;
+    barrier.record_missing_sync_device(error.what());
   }
 }
 
@@ -345,7 +345,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   state.syscall_threads.set_mount_device(description.device_number());
   if (has_direct_mmap_) state.kernel.set_direct_mmap();
   if (mount_session_) raise_read_ahead(path_);
-  state.sync_barrier.set_sync_coverage(prepare_sync_device(connection_.sync_device));
+  prepare_sync(connection_, state.sync_barrier);
   state.saved.attach_store(store);
 
   std::optional<MountMetrics> metrics;
@@ -361,8 +361,16 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   bool are_writes_stored = false;
   ShutdownWait shutdown_wait(loop);
   runtime::TaskScope shutdown;
+  const auto start_sync_reader = [&] {
+    if (connection_.sync_device.is_open() && !sync_reader)
+      sync_reader.emplace(loop, connection_.sync_device, state.sync_barrier);
+  };
   // During the recovery, start_serving calls it again.
   const auto start_shutdown = [&] {
+    if (connection_.has_ended()) {
+      state.sync_barrier.record_unmount();
+      start_sync_reader();
+    }
     shutdown_wait.start_timer();
     if (reader && shutdown.get_task_count() == 0)
       shutdown.spawn(shut_down(state, loop, connection_, shutdown_wait, are_writes_stored));
@@ -379,8 +387,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
     if (!description.metrics_address().empty())
       tasks.spawn(serve_metrics(state, description.metrics_address(), metrics));
     reader.emplace(loop, state, start_shutdown);
-    if (connection_.sync_device.is_open())
-      sync_reader.emplace(loop, connection_.sync_device, state.sync_barrier);
+    start_sync_reader();
     if (shutdown_wait.is_started()) start_shutdown();
   };
   loop.post([&] {

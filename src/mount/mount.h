@@ -25,6 +25,11 @@ struct MountOptions {
   // concurrently. It is off because any process can then bypass read-only bind mounts and security
   // modules. Turn it on where nothing relies on those. See journal/preload-library.md.
   bool allows_preload = false;
+  // Buffers writes also where sync(2) or syncfs(2) cannot wait for them, which makes small writes
+  // about 100 times faster there. It is off because those calls then return before the writes are
+  // stored. Turn it on where jobs rely only on close(2), fsync(2) and rename(2). See
+  // journal/sync.md.
+  bool buffers_without_sync = false;
   std::string source = "tetherfs";  // The first column of the mount table.
   std::string metrics_address;      // Empty serves no metrics.
   std::string key_restrictions{};   // Those that every daemon of a new mount must have.

@@ -305,6 +305,8 @@ void add_mount_command(CLI::App& app) {
       ->type_name("HOST:PORT");
   command.add_flag("--foreground", arguments->options.is_foreground,
                    "Run until unmounted, and log to standard error instead of syslog");
+  command.add_flag("--buffer-without-sync", arguments->options.buffers_without_sync,
+                   "Buffer writes even if sync cannot wait for them on this host");
   command.add_flag("--allow-preload", arguments->options.allows_preload,
                    "Serve libtetherfs_preload.so, which bypasses read-only bind mounts");
   command

@@ -30,6 +30,12 @@ struct InitUpcall {
 // Not 0 from negotiate_init_flags until libfuse sends its reply to INIT, on the same thread.
 thread_local std::uint64_t added_init_flags = 0;
 
+fuse_init_in decode_arguments(std::string_view upcall) {
+  InitUpcall init{};
+  std::memcpy(&init, upcall.data(), std::min(sizeof init, upcall.size()));
+  return init.arguments;
+}
+
 ssize_t read_upcall(int device, void* buffer, std::size_t size, void* /*user_data*/) {
   return read(device, buffer, size);
 }
@@ -71,9 +77,9 @@ bool negotiate_init_flags(const fuse_buf& upcall, bool refuses_handles) {
 }
 
 bool has_acl_flag(std::string_view upcall) {
-  InitUpcall init{};
-  std::memcpy(&init, upcall.data(), std::min(sizeof init, upcall.size()));
-  return (init.arguments.flags & FUSE_POSIX_ACL) != 0;
+  return (decode_arguments(upcall).flags & FUSE_POSIX_ACL) != 0;
 }
+
+std::uint32_t get_minor_version(std::string_view upcall) { return decode_arguments(upcall).minor; }
 
 }  // namespace tetherfs::mount

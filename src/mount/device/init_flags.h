@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 
 #include "mount/fuse.h"
@@ -18,6 +19,8 @@ namespace tetherfs::mount {
 // from Linux 6.9 on.
 [[nodiscard]] bool negotiate_init_flags(const fuse_buf& upcall, bool refuses_handles);
 
+// Each takes the INIT.
 [[nodiscard]] bool has_acl_flag(std::string_view upcall);
+[[nodiscard]] std::uint32_t get_minor_version(std::string_view upcall);
 
 }  // namespace tetherfs::mount

@@ -14,7 +14,7 @@ Task<void> serve_syncfs(MountState& state, fuse_in_header request) {
     state.saved.get_upcalls().record_reply(request.unique);
   };
   if (state.is_stopping) co_return;
-  co_await state.sync_barrier.store_writes();
+  if (!co_await state.sync_barrier.wait_for_writes()) co_return;
   const std::uint64_t lost_write_count = state.client.get_lost_write_count();
   error =
       std::exchange(state.synced_lost_write_count, lost_write_count) == lost_write_count ? 0 : EIO;

@@ -41,7 +41,8 @@ int clone_in_namespace(const FileDescriptor& file, const std::filesystem::path& 
 
 }  // namespace
 
-int open_marker_mount(const SyscallThreadPool& threads) try {
+int open_marker_mount(const SyscallThreadPool& threads, bool& is_clone) try {
+  is_clone = true;
   FileDescriptor original(threads.open_root());
   if (const int clone = clone_writable_mount(original); clone >= 0 || clone == -EPERM) return clone;
   const dev_t device = threads.get_mount_device().value_or(0);
@@ -58,7 +59,8 @@ int open_marker_mount(const SyscallThreadPool& threads) try {
   if (!original.is_open()) original = FileDescriptor(open_through_any_process(device));
   if (!original.is_open()) return -ENOENT;
   const int clone = clone_writable_mount(original);  // For a covered mount.
-  return clone >= 0 ? clone : original.release();
+  is_clone = clone >= 0;
+  return is_clone ? clone : original.release();
 } catch (const std::system_error& error) {
   return -error.code().value();
 }

@@ -12,8 +12,8 @@
 #include <spdlog/spdlog.h>
 
 #include "client/recovery/recovery.h"
-#include "mount/kernel_version.h"
 #include "mount/sync/marker_mount.h"
+#include "mount/sync/mount_monitor.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
@@ -24,7 +24,13 @@ namespace {
 
 using Guard = runtime::FifoMutex::Guard;
 
-// Limits the rate of arming, and delays the end of the daemon after an unmount.
+// The protocol version that has added FOPEN_NOFLUSH, in Linux 5.16.
+constexpr std::uint32_t kNoFlushMinorVersion = 35;
+// Arming takes the lock of all mounts of the host, so it must not recur for each file.
+constexpr std::chrono::seconds kIdleTimeout{60};
+// How long sync(2) still waits for the writes of a file system that is unmounted.
+constexpr std::chrono::seconds kUnmountedSyncTimeout{2};
+// Delays the end of the daemon after an unmount.
 constexpr std::chrono::milliseconds kClosePollInterval{250};
 constexpr std::chrono::seconds kRetryInterval{1};
 constexpr std::chrono::milliseconds kWriteBackInterval{20};
@@ -41,9 +47,26 @@ absl::flat_hash_map<ObjectId, const vfs::OpenFile*> list_modified_files(
 
 }  // namespace
 
+void SyncBarrier::record_missing_sync_device(std::string_view cause) {
+  covers_sync_ = false;
+  log_failure("sync", cause);
+}
+
+void SyncBarrier::record_unmount() { tasks_.spawn(end_waits_after_unmount(/*monitor=*/nullptr)); }
+
+void SyncBarrier::log_failure(std::string_view call, std::string_view cause) const {
+  if (options_.buffers_without_sync)
+    return spdlog::warn("{} does not wait for buffered writes: {}", call, cause);
+  spdlog::warn(
+      "each write is stored before it returns, because {} cannot wait for buffered writes: {}. The "
+      "mount option buffer_without_sync buffers them nevertheless",
+      call, cause);
+}
+
 // The arming continues if the upcall is cancelled.
 Task<SyncBarrier::Reference> SyncBarrier::arm() {
   ++arm_count_;
+  is_unmounted_ = false;  // After a lazy unmount, it still has users.
   Reference reference = reference_;
   if (state_ != State::kArmed && loop_.get_monotonic_time() >= retry_time_) {
     tasks_.spawn(arm_in_background());
@@ -54,15 +77,25 @@ Task<SyncBarrier::Reference> SyncBarrier::arm() {
 
 Task<bool> SyncBarrier::may_buffer_write() {
   if (state_ != State::kArmed) co_await arm();
-  co_return (state_ == State::kArmed && covers_sync_);
+  co_return ((state_ == State::kArmed && covers_sync_) || options_.buffers_without_sync);
 }
 
-Task<void> SyncBarrier::store_writes() {
+Task<bool> SyncBarrier::wait_for_writes() {
+  bool is_stored = false;
+  runtime::TaskScope store;
+  store.spawn(store_writes(is_stored));
+  while (!is_stored && !is_unmounted_) co_await changed_.wait();
+  co_return is_stored;
+}
+
+Task<void> SyncBarrier::store_writes(bool& is_stored) {
   std::vector<Task<void>> write_backs;
   for (const auto& [id, file] : list_modified_files(descriptors_))
     write_backs.push_back(file->write_back_pages());
   co_await runtime::when_all(loop_, std::move(write_backs));
   co_await client_.drain_buffers();
+  is_stored = true;
+  changed_.notify_all();
 }
 
 void SyncBarrier::serve_upcall(const fuse_in_header& upcall, bool is_from_predecessor) {
@@ -89,11 +122,11 @@ bool SyncBarrier::has_writers() const {
 }
 
 Task<int> SyncBarrier::open_markers() {
-  if (is_kernel_older_than("5.16")) co_return ENOSYS;  // It lacks FOPEN_NOFLUSH.
+  if (options_.fuse_minor_version < kNoFlushMinorVersion) co_return ENOSYS;
   SyscallThreadPool::Handle thread = co_await threads_.acquire();
   if (!thread) co_return ENOTCONN;
   const auto open_on_mount = [this] {
-    const runtime::FileDescriptor mount(open_marker_mount(threads_));
+    const runtime::FileDescriptor mount(open_marker_mount(threads_, is_marker_on_clone_));
     return mount.is_open() ? markers_.open_markers(mount.get()) : -mount.get();
   };
   const int error = co_await thread->run(open_on_mount);
@@ -119,12 +152,8 @@ Task<void> SyncBarrier::arm_in_background() {
   if (error == 0) co_return;
   retry_time_ = loop_.get_monotonic_time() + kRetryInterval;
   if (error != EPERM && error != ENOSYS) tasks_.spawn(retry_arming());
-  if (!std::exchange(has_logged_failure_, true)) {
-    spdlog::warn(
-        "each write is stored before it returns, because syncfs cannot wait for buffered "
-        "writes: cannot open a marker inode: {}",
-        std::strerror(error));
-  }
+  if (!std::exchange(has_logged_failure_, true))
+    log_failure("syncfs", fmt::format("cannot open a marker inode: {}", std::strerror(error)));
 }
 
 // A store to a mapping would cause no further attempt.
@@ -152,8 +181,8 @@ Task<void> SyncBarrier::serve_write_back(fuse_in_header upcall, bool is_from_pre
   }
   // That process is exiting. The kernel repeats the write-back for a call that waits for this one.
   if (is_from_predecessor && state_ == State::kArmed) co_return;
-  co_await store_writes();
-  co_await report_lost_writes(/*has_unstored_writes=*/false);
+  const bool is_stored = co_await wait_for_writes();
+  co_await report_lost_writes(/*has_unstored_writes=*/!is_stored);
 }
 
 Task<void> SyncBarrier::write_back_file(ObjectId file, Task<void> write_back) {
@@ -188,14 +217,45 @@ Task<void> SyncBarrier::report_lost_writes(bool has_unstored_writes) {
   client_.get_recovery().record_sync_report(lost_write_count);
 }
 
+// The markers keep an unmounted file system alive, so only a mounted one waits for kIdleTimeout.
+Task<void> SyncBarrier::wait_until_idle(MountMonitor& monitor) {
+  for (runtime::Duration idle_duration{};;) {
+    const std::uint64_t arm_count = arm_count_;
+    co_await runtime::sleep_for(loop_, kClosePollInterval);
+    idle_duration += kClosePollInterval;
+    if (has_writers() || arm_count_ != arm_count) {
+      idle_duration = {};
+    } else if (idle_duration >= kIdleTimeout || !is_marker_on_clone_) {
+      co_return;
+    } else {
+      const bool is_mounted = co_await monitor.is_in_own_namespace();
+      if (!is_mounted) co_return;
+    }
+  }
+}
+
+// Without `monitor`, the unmount is certain.
+Task<void> SyncBarrier::end_waits_after_unmount(MountMonitor* monitor) {
+  while (true) {
+    co_await runtime::sleep_for(loop_, kUnmountedSyncTimeout);
+    if (monitor == nullptr) break;
+    const bool is_mounted = co_await monitor->is_in_any_namespace();
+    if (!is_mounted && !has_writers()) break;
+  }
+  is_unmounted_ = true;
+  changed_.notify_all();
+}
+
 // The buffered writes of a killed process outlive its descriptor.
 Task<void> SyncBarrier::close_when_unused() {
+  MountMonitor monitor(threads_);
   for (bool is_unused = false; !is_unused;) {
-    co_await runtime::sleep_for(loop_, kClosePollInterval);
-    if (has_writers()) continue;
+    co_await wait_until_idle(monitor);
     const std::uint64_t arm_count = arm_count_;
-    co_await store_writes();
-    co_await report_lost_writes(/*has_unstored_writes=*/false);
+    runtime::TaskScope timeout;
+    timeout.spawn(end_waits_after_unmount(&monitor));
+    const bool is_stored = co_await wait_for_writes();
+    co_await report_lost_writes(/*has_unstored_writes=*/!is_stored);
     is_unused = arm_count_ == arm_count && !has_writers() && write_backs_.get_task_count() == 0 &&
                 !mutex_.is_locked();
   }

@@ -14,7 +14,6 @@
 
 #include <fmt/core.h>
 
-#include "mount/kernel_version.h"
 #include "mount/reply.h"
 #include "mount/sync/sync_barrier.h"
 #include "runtime/state/state_store.h"
@@ -24,6 +23,8 @@ namespace {
 
 using runtime::FileDescriptor;
 
+// The protocol version of Linux 6.18.
+constexpr std::uint32_t kFuseblkSyncMinorVersion = 45;
 constexpr int kMaxLoopAttempts = 10'000;
 constexpr std::size_t kUpcallBufferBytes = std::size_t{2} * FUSE_MIN_READ_BUFFER;
 
@@ -61,7 +62,9 @@ std::pair<std::string, FileDescriptor> create_loop_device() {
 
 }  // namespace
 
-bool SyncDevice::is_required() { return !is_kernel_older_than("6.18"); }
+bool SyncDevice::is_required(std::uint32_t fuse_minor_version) {
+  return fuse_minor_version >= kFuseblkSyncMinorVersion;
+}
 
 SyncDevice SyncDevice::create_device() {
   const FileDescriptor context(check_result(fsopen("fuseblk", FSOPEN_CLOEXEC), "fsopen"));
@@ -98,8 +101,7 @@ void SyncDeviceReader::read_upcall() {
   std::vector<fuse_in_header> buffer(kUpcallBufferBytes / sizeof(fuse_in_header));
   if (read(device_, buffer.data(), buffer.size() * sizeof(fuse_in_header)) < 0) {
     if (errno != ENODEV) return;
-    // An administrator has aborted the connection.
-    barrier_.set_sync_coverage(false);
+    barrier_.record_missing_sync_device("the connection of its fuseblk mount was aborted");
     return watcher_.set_interest({});
   }
   const fuse_in_header& upcall = buffer.front();
@@ -112,7 +114,7 @@ void SyncDeviceReader::read_upcall() {
 }
 
 Task<void> SyncDeviceReader::serve_sync(fuse_in_header upcall) {
-  co_await barrier_.store_writes();
+  co_await barrier_.wait_for_writes();
   write_internal_reply(device_, upcall, /*error=*/0);
 }
 

@@ -2,6 +2,8 @@
 
 #include <linux/fuse.h>
 
+#include <cstdint>
+
 #include "runtime/descriptor_watcher.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/task_scope.h"
@@ -16,7 +18,7 @@ class SyncBarrier;
 
 // Its loop device is freed with the last copy of these descriptors.
 struct SyncDevice {
-  [[nodiscard]] static bool is_required();
+  [[nodiscard]] static bool is_required(std::uint32_t fuse_minor_version);
   // Throws std::system_error. Needs CAP_SYS_ADMIN.
   [[nodiscard]] static SyncDevice create_device();
 
@@ -27,7 +29,7 @@ struct SyncDevice {
   runtime::FileDescriptor device;
 };
 
-// Answers each SYNCFS of a SyncDevice after SyncBarrier::store_writes.
+// Answers each SYNCFS of a SyncDevice after SyncBarrier::wait_for_writes.
 class SyncDeviceReader {
  public:
   // Also serves the upcalls that a predecessor has left unanswered. The references must outlive it.

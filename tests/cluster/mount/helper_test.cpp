@@ -118,6 +118,16 @@ TEST_F(MountHelperTest, AcceptsGenericOptionsAndRemounts) {
   EXPECT_TRUE(wait_until([&] { return list_daemons().empty(); }));
 }
 
+TEST_F(MountHelperTest, EveryMountReportsNoatime) {
+  struct statvfs status{};
+  ASSERT_EQ(get_errno(statvfs(a.c_str(), &status)), 0);
+  EXPECT_EQ(status.f_flag & (ST_NOATIME | ST_RELATIME), ST_NOATIME);
+  for (const char* options : {"relatime,atime", "remount,strictatime"}) {
+    ASSERT_THAT(run_helper(options), has_exit_status(0));
+    EXPECT_EQ(get_mount_flags(), ST_NOSUID | ST_NODEV | ST_NOATIME);
+  }
+}
+
 TEST_F(MountHelperTest, ErrorNamesTheOption) {
   for (const auto& [options, message] : std::vector<std::pair<std::string, std::string>>{
            {"ro,sudbir=/project", "option sudbir=/project: unknown option"},

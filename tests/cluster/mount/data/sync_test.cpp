@@ -3,8 +3,10 @@
 #include <linux/major.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/sysmacros.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <future>
@@ -29,6 +31,8 @@ namespace fs = std::filesystem;
 // A call that does not wait returns long before this.
 constexpr std::chrono::milliseconds kBlockedDuration{700};
 
+constexpr std::chrono::seconds kReturnTimeout{20};
+
 bool is_blocked(const std::future<int>& call) {
   return call.wait_for(kBlockedDuration) == std::future_status::timeout;
 }
@@ -45,6 +49,20 @@ std::pair<fs::path, unsigned> find_sync_device(pid_t daemon) {
   throw std::runtime_error(fmt::format("daemon {} has no fuseblk mount", daemon));
 }
 
+// Returns whether a thread of `daemon` has the dirty marker open.
+bool has_open_marker(pid_t daemon) {
+  std::error_code error;
+  for (const fs::path& thread : fs::directory_iterator(fmt::format("/proc/{}/task", daemon))) {
+    for (fs::directory_iterator descriptor(thread / "fdinfo", error);
+         descriptor != fs::directory_iterator(); descriptor.increment(error)) {
+      const std::string text = read_text_file(descriptor->path());
+      if (text.find(fmt::format("ino:\t{}\n", std::uint64_t{1} << 63)) != std::string::npos)
+        return true;
+    }
+  }
+  return false;
+}
+
 // Writes to `file` need no server. Before Linux 6.6, those to `mappable_file` do.
 struct Writer {
   FileDescriptor mappable_file;
@@ -54,6 +72,24 @@ struct Writer {
 Writer create_writer(const fs::path& path) {
   write_text_file(path, std::string(32, '-'));
   return {open_registered_writer(path), open_file(path, O_WRONLY)};
+}
+
+// The child keeps writing, and so keeps its registration.
+pid_t fork_writer(const fs::path& path) {
+  const pid_t child = fork();
+  if (child != 0) return child;
+  const int file = open(path.c_str(), O_CREAT | O_TRUNC | O_WRONLY, 0644);
+  while (write(file, "data", 4) == 4) usleep(10'000);
+  _exit(1);
+}
+
+void wait_for_next_write(pid_t writer) {
+  const std::string path = fmt::format("/proc/{}/io", writer);
+  // The first may have begun before the call.
+  for (int count = 0; count < 2; ++count) {
+    const std::string counters = read_text_file(path);
+    ASSERT_TRUE(wait_until([&] { return read_text_file(path) != counters; }));
+  }
 }
 
 enum class SyncCall : std::uint8_t { kSyncfs, kSync };
@@ -184,6 +220,31 @@ TEST_P(MountSyncTest, EachConcurrentCallFollowsTheEarlierWrites) {
   });
 }
 
+// syncfs(2) needs a descriptor, which would keep the file system mounted.
+using MountUnmountedSyncTest = MountSyncTest;
+INSTANTIATE_TEST_SUITE_P(Calls, MountUnmountedSyncTest, testing::Values(SyncCall::kSync));
+
+TEST_P(MountUnmountedSyncTest, CallEndsDuringAnOutageAndTheWritesAreStoredLater) {
+  if (mount::is_kernel_older_than("6.18") && secure_getenv("TETHERFS_TEST_EMULATED") == nullptr)
+    GTEST_SKIP() << "the daemon needs no loop device";
+  for (const int flags : {0, static_cast<int>(MNT_FORCE)}) {
+    a = mount_a.emplace(*cluster, fmt::format("a{}", flags)).get_path();
+    const pid_t writer = fork_writer(a / "f");
+    wait_for_next_write(writer);
+    pause_servers();
+    wait_for_next_write(writer);
+    kill(writer, SIGKILL);  // Its close then does not wait for the servers.
+    ASSERT_EQ(waitpid(writer, nullptr, /*options=*/0), writer);
+    const std::future<int> call = start_sync(FileDescriptor());
+    EXPECT_TRUE(is_blocked(call));
+    EXPECT_EQ(get_errno(umount2(a.c_str(), flags)), 0);
+    EXPECT_EQ(call.wait_for(kReturnTimeout), std::future_status::ready);
+    resume_servers();
+    EXPECT_TRUE(wait_until([&] { return !is_process_running(mount_a->get_pid()); }));
+    EXPECT_THAT(read_content(b / "f"), testing::StartsWith("data"));
+  }
+}
+
 class MountSyncSetupTest : public MountExpiredLockTest {
  protected:
   void SetUp() override {
@@ -191,11 +252,21 @@ class MountSyncSetupTest : public MountExpiredLockTest {
     MountExpiredLockTest::SetUp();
   }
 
-  void remount_b_without_handles() {
+  void remount_b_without_handles(const Arguments& options = {}) {
     std::thread([&] {
       ASSERT_EQ(prctl(PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH), 0);
-      remount_b();
+      b = mount_b.emplace(*cluster, "b", options).get_path();
     }).join();
+  }
+
+  // Returns whether a write returns while the servers are paused.
+  [[nodiscard]] bool is_write_buffered(const FileDescriptor& file) const {
+    for (const int server : {1, 2, 3}) cluster->pause_server(server);
+    auto call = std::async(std::launch::async, [&] { return try_write(file, "data"); });
+    const bool has_returned = call.wait_for(kReturnTimeout) == std::future_status::ready;
+    for (const int server : {1, 2, 3}) cluster->resume_server(server);
+    EXPECT_EQ(call.get(), 0);
+    return has_returned;
   }
 };
 
@@ -230,6 +301,30 @@ TEST_F(MountSyncSetupTest, DaemonThatCannotOpenItsMarkerStoresEachWrite) {
   ASSERT_EQ(try_write(file, "data"), 0);
   mount_b->kill_daemon();
   EXPECT_EQ(read_content(a / "f"), "data");
+}
+
+TEST_F(MountSyncSetupTest, OptionBuffersWritesWithoutAMarkerAlsoInASuccessor) {
+  remount_b_without_handles({"--buffer-without-sync"});
+  mount_b->restart_daemon();
+  const auto [mappable_file, file] = create_writer(b / "f");
+  EXPECT_TRUE(is_write_buffered(file));
+}
+
+TEST_F(MountSyncSetupTest, KernelWithAnOldReleaseNumberBuffersWrites) {
+  std::thread([&] {
+    ASSERT_NE(personality(UNAME26), -1);
+    remount_b();
+  }).join();
+  const auto [mappable_file, file] = create_writer(b / "f");
+  EXPECT_TRUE(is_write_buffered(file));
+}
+
+TEST_F(MountSyncSetupTest, BarrierStaysArmedBetweenFilesAndEndsWithTheMount) {
+  write_text_file(a / "f", "data");
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+  EXPECT_TRUE(has_open_marker(mount_a->get_pid()));
+  EXPECT_EQ(get_errno(umount2(a.c_str(), /*flags=*/0)), 0);
+  EXPECT_TRUE(wait_until([&] { return !is_process_running(mount_a->get_pid()); }, kReturnTimeout));
 }
 
 TEST_F(MountSyncSetupTest, ReadOnlyRemountAndUnmountSucceedRightAfterAClose) {
