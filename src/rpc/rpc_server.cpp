@@ -10,6 +10,11 @@
 #include "rpc/session.h"
 
 namespace tetherfs::rpc {
+namespace {
+
+constexpr std::size_t kMinOptionalConnectionsPerShard = 32;
+
+}  // namespace
 
 RpcServer::RpcServer(runtime::EventLoop& loop, runtime::Network& network, ServerIdentity identity,
                      InboundHandler& handler, RpcServerOptions options)
@@ -46,6 +51,12 @@ std::vector<SharedClientDescription> RpcServer::list_clients() const {
     if (session->get_client()) clients.push_back(session->get_client());
   }
   return clients;
+}
+
+bool RpcServer::has_many_connections() const {
+  return optional_session_count_ >=
+         std::max(options_.max_optional_connections / identity_.shard_count,
+                  kMinOptionalConnectionsPerShard);
 }
 
 bool RpcServer::charge_time_slice(std::uint64_t session_id, runtime::Duration duration) {

@@ -76,6 +76,11 @@ struct RpcServerOptions {
   // For the queued responses and input buffers of all clients. Above half, receipt from a client
   // pauses at a much shorter queue. Above the limit, the connections that hold the most are closed.
   std::size_t max_buffer_bytes_per_shard = 512 * kMebibyte;
+  // Of all clients, divided among the shards of the server. A shard that has its share refuses
+  // further ones, and sets Response.has_many_connections.
+  std::size_t max_optional_connections = 2048;
+  // Every connection of a client counts towards that limit, though only optional ones are refused.
+  bool counts_all_connections = false;
   // After this much time on frames of clients, each has to wait until the loop has polled.
   runtime::Duration client_time_slice = std::chrono::milliseconds(2);
   // A connection that is paused or receives a large frame cannot read pings, so it sends a pong at
@@ -125,6 +130,7 @@ class RpcServer {
   [[nodiscard]] bool has_buffer_pressure() const {
     return buffer_bytes_ > options_.max_buffer_bytes_per_shard / 2;
   }
+  [[nodiscard]] bool has_many_connections() const;
   // Call when buffer_bytes_ has grown.
   void schedule_buffer_check();
   void enforce_buffer_limit();
@@ -142,6 +148,7 @@ class RpcServer {
   std::uint64_t last_session_id_ = 0;
   // Sums over the sessions, which maintain them. Buffers drain without notice, so the last may be
   // too high until enforce_buffer_limit runs.
+  std::size_t optional_session_count_ = 0;
   std::size_t busy_session_count_ = 0;
   std::size_t active_request_bytes_ = 0;
   std::size_t buffer_bytes_ = 0;

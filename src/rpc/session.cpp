@@ -153,6 +153,7 @@ void Session::send_notification(std::string payload) {
 }
 
 void Session::close() {
+  if (std::exchange(is_optional_, false)) --server_.optional_session_count_;
   server_.buffer_bytes_ -= std::exchange(buffer_bytes_, 0);
   connection_.reset();
   handshake_timer_.cancel();
@@ -201,6 +202,15 @@ void Session::answer_hello(const proto::Hello& hello) {
     reply.mutable_hello_reply()->set_refusal(std::move(shortage));
     reply.mutable_hello_reply()->set_is_at_capacity(true);
   }
+  const bool is_client = hello.sender_server() == 0;
+  // The client continues on its other connection, so this is no fault to log.
+  if (is_client && hello.is_optional() && server_.has_many_connections()) {
+    reply.mutable_hello_reply()->set_refusal("the shard has its limit of optional connections");
+    reply.mutable_hello_reply()->set_is_at_capacity(true);
+    state_ = State::kRefused;
+    send_envelope(*connection_, reply);
+    return;
+  }
   send_envelope(*connection_, reply);
   if (const std::string& refusal = reply.hello_reply().refusal(); !refusal.empty()) {
     state_ = State::kRefused;
@@ -210,6 +220,8 @@ void Session::answer_hello(const proto::Hello& hello) {
     return;
   }
   state_ = State::kEstablished;
+  is_optional_ = is_client && (hello.is_optional() || server_.options_.counts_all_connections);
+  if (is_optional_) ++server_.optional_session_count_;
   handshake_timer_.cancel();
   if (hello.sender_server() != 0) {
     sender_ = Endpoint{ServerId{hello.sender_server()}, hello.sender_shard()};
@@ -343,6 +355,7 @@ void Session::send_result(std::uint64_t call_id, proto::Response& response,
   response.set_call_id(call_id);
   response.set_map_version(server_.handler_.get_map_version());
   response.set_clock_milliseconds(encode_clock(now));
+  response.set_has_many_connections(!sender_ && server_.has_many_connections());
   if (!sender_ && now >= next_silence_report_time_) {
     next_silence_report_time_ = now + kSilenceReportInterval;
     for (const ServerId silent_server : server_.handler_.list_silent_servers()) {

@@ -69,6 +69,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::optional<Endpoint> sender_;  // Empty for a client.
   SharedClientDescription client_;
   bool accepts_notifications_ = false;
+  bool is_optional_ = false;
   bool is_unregistered_writer_ = false;
   runtime::Timer handshake_timer_;
   runtime::Timer pause_timer_;  // Pending while receipt is paused.

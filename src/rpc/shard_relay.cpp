@@ -5,6 +5,8 @@
 
 #include "base/units.h"
 #include "rpc/wait_profile.h"
+#include "rpc/wire_clock.h"
+#include "runtime/timer.h"
 #include "tetherfs/result.h"
 
 namespace tetherfs::rpc {
@@ -89,13 +91,40 @@ void ShardRelay::Link::finish_call(std::uint64_t call_id, proto::Response respon
 Task<proto::Response> ShardRelay::relay_request(ShardIndex shard, const proto::Request& request) {
   Link& link = links_.try_emplace(shard, *this, shard).first->second;
   if (link.is_unresponsive) co_return make_failure(Error::kUnavailable);
+  co_return co_await send_request(link, request);
+}
+
+Task<Result<proto::Response>> ShardRelay::call_shard(ShardIndex shard, proto::Request& request,
+                                                     runtime::MonotonicTime deadline) {
+  // The target may not exist before the loops have started.
+  if (!links_.contains(shard)) co_await runtime::sleep_for(loop_, {});
+  Link& link = links_.try_emplace(shard, *this, shard).first->second;
+  if (link.is_unresponsive || loop_.get_monotonic_time() >= deadline) co_return Error::kUnavailable;
+  request.set_deadline_milliseconds(deadline == runtime::kNoDeadline ? 0 : encode_clock(deadline));
+  if (request.forwarding_server() == 0) request.clear_connection_id();
+  ++own_call_count_;
+  runtime::Future<proto::Response> result = send_request(link, request);
+  runtime::Timer deadline_timer(loop_);
+  if (deadline != runtime::kNoDeadline) {
+    deadline_timer.start_at(deadline, [&link, call_id = last_call_id_] {
+      link.finish_call(call_id, make_failure(Error::kInterrupted));
+    });
+  }
+  proto::Response response = co_await result;
+  if (response.error() == to_underlying(Error::kInterrupted)) co_return Error::kInterrupted;
+  response.set_map_version(handler_.get_map_version());
+  co_return response;
+}
+
+runtime::Future<proto::Response> ShardRelay::send_request(Link& link,
+                                                          const proto::Request& request) {
   append_message(link.requests.bytes, ++last_call_id_, request);
   if (++link.requests.message_count == kMaxBatchMessageCount) {
     link.send_requests();
   } else if (link.requests.message_count == 1) {
     loop_.defer_until_idle([&link] { link.send_requests(); });
   }
-  co_return co_await link.start_call(last_call_id_);
+  return link.start_call(last_call_id_);
 }
 
 void ShardRelay::Link::send_requests() {

@@ -11,6 +11,7 @@
 #include "rpc/connections/silence_monitor.h"
 #include "rpc/rpc_server.h"
 #include "runtime/future.h"
+#include "tetherfs/result.h"
 
 namespace tetherfs::rpc {
 
@@ -37,8 +38,11 @@ class ShardRelay {
   Task<proto::Response> relay_request(ShardIndex shard, const proto::Request& request);
   // The same without a copy, for a request or a response that contains a chunk.
   Task<proto::Response> relay_bulk_request(ShardIndex shard, proto::Request request);
+  // For this shard's own requests, as in ConnectionPool::call. `shard` may be this one.
+  Task<Result<proto::Response>> call_shard(ShardIndex shard, proto::Request& request,
+                                           runtime::MonotonicTime deadline);
 
-  [[nodiscard]] std::uint64_t get_relayed_count() const { return last_call_id_; }
+  [[nodiscard]] std::uint64_t get_relayed_count() const { return last_call_id_ - own_call_count_; }
 
  private:
   // Serialized messages, each with its call id.
@@ -67,6 +71,8 @@ class ShardRelay {
     Batch responses;  // On the target's loop.
   };
 
+  [[nodiscard]] runtime::Future<proto::Response> send_request(Link& link,
+                                                              const proto::Request& request);
   Task<void> serve_request(Link& link, std::uint64_t call_id, std::string_view request_bytes,
                            runtime::Duration delay);
   Task<void> serve_bulk_request(Link& link, std::uint64_t call_id, proto::Request request);
@@ -76,6 +82,7 @@ class ShardRelay {
   RelayFinder find_relay_;
   runtime::Duration silence_timeout_;
   std::uint64_t last_call_id_ = 0;
+  std::uint64_t own_call_count_ = 0;
   std::map<ShardIndex, Link> links_;
   runtime::TaskScope requests_;
 };

@@ -18,7 +18,7 @@
 namespace tetherfs::server {
 
 struct ServerOptions {
-  rpc::PoolOptions pool;
+  rpc::PoolOptions pool = rpc::kServerPoolOptions;
   rpc::PoolOptions bulk_pool = rpc::kBulkPoolOptions;
   rpc::RpcServerOptions rpc_server;
   storage::LogOptions log;

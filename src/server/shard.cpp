@@ -59,6 +59,13 @@ bool depends_on_feature_version(const proto::Request& request) {
          !request.get_cluster_map().accepts_pending_feature_version();
 }
 
+bool is_transfer_request(const proto::Request& request) {
+  return request.has_fragment() || request.has_read_fragment() || request.has_get_disks() ||
+         request.has_read_chunk() || request.has_admit_chunk() || request.has_offer_chunks() ||
+         request.has_restore_chunk() || request.has_suspect_fragment() ||
+         request.has_write_chunk() || request.has_store_chunk();
+}
+
 }  // namespace
 
 Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
@@ -142,6 +149,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   replicas_.get_context().get_thread_cpu_time = runtime_.get_thread_cpu_time;
   replicas_.get_context().get_request_count =
       std::bind_front(&Dispatcher::get_request_count, &dispatcher_);
+  pool_.set_local_transport(identity.shard_count,
+                            std::bind_front(&rpc::ShardRelay::call_shard, &relay_));
   router_.set_local_handler(local_requests_,
                             std::bind_front(&Dispatcher::handle_if_leader, &dispatcher_));
   pool_.set_close_handler(
@@ -282,6 +291,10 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
                                           request.follows_response());
   }
   ++request_count_;
+  const ShardIndex shard = get_shard(GroupId{request.group()}, identity_.shard_count);
+  // Only a server without transfer loops receives these on another shard.
+  if (shard != identity_.endpoint.shard && is_transfer_request(request))
+    return relay_.relay_bulk_request(shard, request);
   switch (request.body_case()) {
     case proto::Request::kUpdateLease:
       if (request.update_lease().is_relayed()) return lease_relay_.handle_update(request);
@@ -340,7 +353,6 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
     default:
       break;
   }
-  const ShardIndex shard = get_shard(GroupId{request.group()}, identity_.shard_count);
   if (shard == identity_.endpoint.shard) return dispatcher_.dispatch_request(request);
   hit_probe<"server.request_forwarded_to_own_shard">();
   return relay_.relay_request(shard, request);

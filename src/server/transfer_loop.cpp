@@ -5,6 +5,16 @@
 #include "protocol/cluster_map.h"
 
 namespace tetherfs::server {
+namespace {
+
+// A client may have a connection to each transfer loop of each server.
+rpc::RpcServerOptions limit_idle_connections(rpc::RpcServerOptions options) {
+  options.counts_all_connections = true;
+  options.max_optional_connections /= 4;
+  return options;
+}
+
+}  // namespace
 
 TransferLoop::TransferLoop(const ShardRuntime& shard, const rpc::ServerIdentity& identity,
                            rpc::ShardRelay::RelayFinder find_relay, const TrustLease& trust_lease,
@@ -19,7 +29,8 @@ TransferLoop::TransferLoop(const ShardRuntime& shard, const rpc::ServerIdentity&
       chunk_client_(loop_, *shard.transfer_network, identity_, router_, options.bulk_pool),
       calls_(shard.loop, loop_),
       relay_(loop_, *this, std::move(find_relay), options.bulk_pool.silence_timeout),
-      rpc_server_(loop_, *shard.transfer_network, identity, *this, options.rpc_server) {}
+      rpc_server_(loop_, *shard.transfer_network, identity, *this,
+                  limit_idle_connections(options.rpc_server)) {}
 
 Task<Result<proto::Response>> TransferLoop::call_replica(ServerId server,
                                                          std::shared_ptr<proto::Request> request) {

@@ -29,6 +29,9 @@ constexpr runtime::Duration kFullServerDelay = std::chrono::seconds(2);
 // An endpoint gets a connection once its calls are this many ahead of one per interval.
 constexpr int kMaxRelayedBurst = 16;
 constexpr runtime::Duration kMinRelayedCallInterval = std::chrono::seconds(1);
+// For Response.has_many_connections: how long it applies, and the idle timeout meanwhile.
+constexpr runtime::Duration kConnectionLimitDuration = std::chrono::seconds(30);
+constexpr runtime::Duration kShortIdleTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -50,14 +53,34 @@ bool Channel::connect() {
   connect_time_ = now;
   proto::Envelope hello = make_hello(pool_.identity_, endpoint_.server);
   hello.mutable_hello()->set_accepts_notifications(!pool_.notification_handlers_.empty());
+  hello.mutable_hello()->set_is_optional(is_optional_);
   send_envelope(*connection_, hello);
   monitor_.start(now);
   return true;
 }
 
+bool Channel::connect_optionally() {
+  if (connection_) return true;
+  if (pool_.has_many_connections(endpoint_.server) || loop_.get_monotonic_time() < reconnect_time_)
+    return false;
+  set_optional(true);
+  return connect();
+}
+
+void Channel::set_optional(bool is_optional) {
+  if (std::exchange(is_optional_, is_optional)) --pool_.optional_connection_count_;
+  if (is_optional) ++pool_.optional_connection_count_;
+}
+
+void Channel::record_connection_limit(MonotonicTime now) {
+  server_.connection_limit_end_time = now + kConnectionLimitDuration;
+  if (is_established_ && !has_short_idle_timeout_) schedule_idle_check();
+}
+
 bool Channel::send_peer_batch(std::string_view payload) {
   check(payload.size() <= kMaxPeerBatchBytes, "payload size is at most kMaxPeerBatchBytes");
   if (!connect() || is_queue_full()) return false;
+  set_optional(false);
   rpc::send_peer_batch(*connection_, payload);
   return true;
 }
@@ -67,7 +90,7 @@ void Channel::record_relayed_call() {
   relay_budget_time_ = std::max(relay_budget_time_, now) + kMinRelayedCallInterval;
   if (relay_budget_time_ <= now + kMaxRelayedBurst * kMinRelayedCallInterval) return;
   relay_budget_time_ = now;
-  connect();
+  connect_optionally();
 }
 
 void Channel::watch_connection() {
@@ -119,6 +142,10 @@ void Channel::on_frame(std::string_view frame) {
 void Channel::complete_handshake(const proto::HelloReply& reply) {
   const std::string refusal = find_refusal(reply, connection_->get_peer(), endpoint_.server);
   server_.is_replaced = connection_->get_peer().server != endpoint_.server;
+  if (reply.is_at_capacity() && is_optional_) {
+    record_connection_limit(loop_.get_monotonic_time());
+    return close_connection();
+  }
   if (reply.is_at_capacity()) return handle_full_server(refusal);
   if (!refusal.empty()) return handle_refusal(refusal);
 
@@ -134,7 +161,7 @@ void Channel::complete_handshake(const proto::HelloReply& reply) {
     // TCP, TLS and the hello have each taken a round trip.
     window_.emplace(last_call_id_, (now - connect_time_) / 3);
   }
-  if (pool_.options_.idle_timeout) schedule_idle_check();
+  schedule_idle_check();
   send_waiting_calls(now);
   if (!has_calls()) monitor_.stop();
   if (pool_.connect_handler_) pool_.connect_handler_(endpoint_);
@@ -174,6 +201,7 @@ void Channel::close_connection() {
   fail_all_calls();
   connection_.reset();
   is_established_ = false;
+  set_optional(false);
   idle_timer_.cancel();
   monitor_.stop();
   reconnect_time_ = loop_.get_monotonic_time() + reconnect_backoff_.draw_delay(loop_);
@@ -226,8 +254,16 @@ void Channel::check_connection() {
 }
 
 void Channel::schedule_idle_check() {
+  if (!pool_.options_.idle_timeout && !is_optional_) return;
+  // A client's shared connection is its only one to the server, and carries notifications.
+  has_short_idle_timeout_ = pool_.has_many_connections(endpoint_.server);
+  const bool is_dispensable = is_optional_ || !pool_.options_.shares_connections;
+  const runtime::Duration timeout = has_short_idle_timeout_ && is_dispensable
+                                        ? kShortIdleTimeout
+                                        : pool_.options_.idle_timeout.value_or(kIdleTimeout);
   has_input_since_idle_check_ = false;
-  idle_timer_.start_after(*pool_.options_.idle_timeout, [this] {
+  idle_timer_.start_after(timeout, [this] {
+    if (!pool_.options_.idle_timeout && !is_optional_) return;
     if (has_input_since_idle_check_ || has_calls()) return schedule_idle_check();
     close_connection();
     reconnect_time_ = MonotonicTime::min();

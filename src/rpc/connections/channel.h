@@ -26,11 +26,14 @@ class Channel final : private runtime::ConnectionHandler {
 
   // Returns whether a connection exists afterwards. Its handshake may be incomplete.
   bool connect();
+  // The same for a connection that the pool can do without, and that the server may refuse.
+  bool connect_optionally();
   Task<Result<proto::Response>> call(proto::Request& request, runtime::MonotonicTime deadline);
   bool send_peer_batch(std::string_view payload);
   [[nodiscard]] std::size_t get_queued_bytes() const;
   void watch_connection();
   [[nodiscard]] bool is_established() const { return is_established_; }
+  [[nodiscard]] bool is_unresponsive() const { return is_unresponsive_; }
   // Counts a call for this endpoint that another channel carries, and connects if they are
   // frequent.
   void record_relayed_call();
@@ -66,6 +69,8 @@ class Channel final : private runtime::ConnectionHandler {
   void handle_refusal(const std::string& refusal);
   void handle_full_server(const std::string& refusal);
   void close_connection();
+  void set_optional(bool is_optional);
+  void record_connection_limit(runtime::MonotonicTime now);
   void scale_timeouts(int factor);
   [[nodiscard]] runtime::Duration get_silence_timeout() const;
   void check_connection();
@@ -81,6 +86,7 @@ class Channel final : private runtime::ConnectionHandler {
 
   std::unique_ptr<runtime::Connection> connection_;
   bool is_established_ = false;
+  bool is_optional_ = false;
   // Outlasts the connection, so that calls do not wait again for a server that is still silent.
   bool is_unresponsive_ = false;
   // Why the latest connection was refused. Empty if it was not.
@@ -98,6 +104,7 @@ class Channel final : private runtime::ConnectionHandler {
   runtime::Timer yield_timer_{loop_};
   runtime::Timer idle_timer_{loop_};
   bool has_input_since_idle_check_ = false;
+  bool has_short_idle_timeout_ = false;  // That of `idle_timer_`.
   // The relayed calls so far would end at this time if they came at the highest rate that is
   // relayed.
   runtime::MonotonicTime relay_budget_time_ = runtime::MonotonicTime::min();

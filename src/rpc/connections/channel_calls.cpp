@@ -60,6 +60,7 @@ struct Channel::PendingCall {
 };
 
 Channel::~Channel() {
+  set_optional(false);
   while (has_calls()) unregister_call(take_any_call());
 }
 
@@ -214,6 +215,7 @@ void Channel::handle_response(proto::Response& response, MonotonicTime now) {
   // The connection's checks count the time in which this loop ran, to within one interval.
   report_wait(response, "the event loop of the caller",
               now - call.send_time - call.monitored_latency - monitor_.get_interval());
+  if (response.has_many_connections()) record_connection_limit(now);
   if (response.prefers_relay()) {
     const GroupId group{call.request.group()};
     server_.saturated_shard = get_shard(group, server_.shard_count.value_or(1));

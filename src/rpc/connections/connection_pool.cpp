@@ -15,14 +15,21 @@ constexpr runtime::Duration kMaxInputAge = std::chrono::milliseconds(200);
 
 Task<Result<proto::Response>> fail_as_unavailable() { co_return Error::kUnavailable; }
 
+// A shard does not relay these.
+bool requires_own_shard(const proto::Request& request) {
+  return request.has_get_shard_status() || request.has_exchange_state() || request.has_scrub() ||
+         request.has_force_recovery() || request.has_get_activity();
+}
+
 }  // namespace
 
 ConnectionPool::ConnectionPool(runtime::EventLoop& loop, runtime::Network& network,
                                Identity identity, PoolOptions options)
     : loop_(loop), network_(network), identity_(std::move(identity)), options_(options) {
   constexpr ShardIndex kShardLimit = 1U << 16;
-  if (options_.shares_connections)
-    shared_shard_ = kShardLimit + loop_.generate_random() % kShardLimit;
+  if (!options_.shares_connections) return;
+  shared_shard_ = identity_.endpoint ? identity_.endpoint->shard
+                                     : kShardLimit + loop_.generate_random() % kShardLimit;
 }
 
 ConnectionPool::~ConnectionPool() = default;
@@ -31,6 +38,22 @@ void ConnectionPool::set_address(ServerId server, const std::string& address) {
   const auto entry = servers_.find(server);
   if (entry != servers_.end() && entry->second.address != address) remove_server(server);
   servers_[server].address = address;
+}
+
+void ConnectionPool::set_local_transport(std::uint32_t shard_count, LocalTransport transport) {
+  check(identity_.endpoint.has_value(), "only a server has local shards");
+  local_shard_count_ = shard_count;
+  local_transport_ = std::move(transport);
+}
+
+bool ConnectionPool::is_local(ServerId server) const {
+  return local_transport_ && identity_.endpoint && identity_.endpoint->server == server;
+}
+
+bool ConnectionPool::has_many_connections(ServerId server) const {
+  const auto entry = servers_.find(server);
+  return entry != servers_.end() &&
+         loop_.get_monotonic_time() < entry->second.connection_limit_end_time;
 }
 
 bool ConnectionPool::is_replaced(ServerId server) const {
@@ -58,6 +81,7 @@ void ConnectionPool::remove_server(ServerId server) {
 }
 
 std::optional<std::uint32_t> ConnectionPool::get_shard_count(ServerId server) const {
+  if (is_local(server)) return local_shard_count_;
   const auto entry = servers_.find(server);
   return entry != servers_.end() ? entry->second.shard_count : std::nullopt;
 }
@@ -86,7 +110,11 @@ void ConnectionPool::record_forwarded_call(Endpoint endpoint) {
 
 Task<Result<proto::Response>> ConnectionPool::call(Endpoint endpoint, proto::Request& request,
                                                    runtime::MonotonicTime deadline) {
-  Channel* channel = choose_channel(endpoint);
+  if (is_local(endpoint.server))
+    return local_transport_(endpoint.shard % local_shard_count_, request, deadline);
+  Channel* channel = identity_.endpoint && requires_own_shard(request)
+                         ? find_or_create_channel(endpoint)
+                         : choose_channel(endpoint);
   return channel != nullptr ? channel->call(request, deadline) : fail_as_unavailable();
 }
 
@@ -138,31 +166,45 @@ void ConnectionPool::set_close_handler(EndpointHandler handler) {
 Channel* ConnectionPool::find_relaying_channel(Endpoint endpoint) {
   const Server& server = servers_.at(endpoint.server);
   const std::uint32_t shard_count = server.shard_count.value_or(1);
-  if (server.saturated_shard != endpoint.shard || shard_count == 1 ||
+  if (identity_.endpoint || server.saturated_shard != endpoint.shard || shard_count == 1 ||
       server.saturation_end_time <= loop_.get_monotonic_time()) {
     return nullptr;
   }
   const ShardIndex shard = (endpoint.shard + 1 + shared_shard_ % (shard_count - 1)) % shard_count;
   Channel* channel = find_or_create_channel({endpoint.server, shard});
-  return channel->connect() && channel->is_established() ? channel : nullptr;
+  return channel->connect_optionally() && channel->is_established() ? channel : nullptr;
 }
 
 Channel* ConnectionPool::choose_channel(Endpoint endpoint) {
-  Channel* direct = find_or_create_channel(endpoint);
-  if (!options_.shares_connections || direct == nullptr) return direct;
+  if (!options_.shares_connections || !servers_.contains(endpoint.server))
+    return find_or_create_channel(endpoint);
   if (Channel* relaying = find_relaying_channel(endpoint)) return relaying;
-  if (direct->is_established()) return direct;
-  const Server& server = servers_.at(endpoint.server);
-  if (server.shard_count && shared_shard_ % *server.shard_count != endpoint.shard) {
-    direct->record_relayed_call();
+  const auto direct = channels_.find(endpoint);
+  if (direct != channels_.end() && direct->second->is_established()) return direct->second.get();
+  const std::optional<std::uint32_t> shard_count = get_shard_count(endpoint.server);
+  if (shard_count && shared_shard_ % *shard_count != endpoint.shard &&
+      optional_connection_count_ < options_.max_optional_connections) {
+    find_or_create_channel(endpoint)->record_relayed_call();
   }
-  return find_or_create_channel({endpoint.server, shared_shard_});
+  return choose_shared_channel(endpoint);
+}
+
+Channel* ConnectionPool::choose_shared_channel(Endpoint endpoint) {
+  const std::optional<std::uint32_t> shard_count = get_shard_count(endpoint.server);
+  if (!identity_.endpoint || !shard_count)
+    return find_or_create_channel({endpoint.server, shared_shard_});
+  const ShardIndex shard = shared_shard_ % *shard_count;
+  Channel* channel = find_or_create_channel({endpoint.server, shard});
+  if (!channel->is_unresponsive() || shard == endpoint.shard) return channel;
+  // One stuck loop must not cut this shard off from the others. The handshake ends that state.
+  channel->connect();
+  return find_or_create_channel({endpoint.server, (shard + 1) % *shard_count});
 }
 
 Channel* ConnectionPool::find_or_create_channel(Endpoint endpoint) {
   auto entry = channels_.find(endpoint);
   if (entry == channels_.end()) {
-    if (!servers_.contains(endpoint.server)) return nullptr;
+    if (!servers_.contains(endpoint.server) || is_local(endpoint.server)) return nullptr;
     entry = channels_.emplace(endpoint, std::make_unique<Channel>(*this, endpoint)).first;
   }
   return entry->second.get();

@@ -47,8 +47,10 @@ struct PoolOptions {
   // A connection closes once it has had no call and no input for one to two times this long.
   std::optional<runtime::Duration> idle_timeout;
   // A call may go to another shard of its server, which relays it. The pool then has one connection
-  // per server, and one to each shard that it calls often.
+  // per server, and an *optional* one to each shard that it calls often. A server's pool shares the
+  // connection to the shard with its own index, which its Raft groups need anyway.
   bool shares_connections = false;
+  std::size_t max_optional_connections = SIZE_MAX;
   // After a silence, the silence and close timeouts of that connection are longer for some seconds.
   bool backs_off_timeouts = false;
 };
@@ -57,6 +59,9 @@ inline constexpr runtime::Duration kIdleTimeout = std::chrono::minutes(1);
 // For a client's requests to partitions.
 inline constexpr PoolOptions kClientPoolOptions{
     .idle_timeout = kIdleTimeout, .shares_connections = true, .backs_off_timeouts = true};
+// For a shard's requests to other servers. Their connections are linear in the number of shards.
+inline constexpr PoolOptions kServerPoolOptions{.shares_connections = true,
+                                                .max_optional_connections = 4};
 
 class Channel;
 
@@ -66,6 +71,8 @@ class ConnectionPool {
  public:
   using EndpointHandler = absl::AnyInvocable<void(Endpoint)>;
   using NotificationHandler = absl::AnyInvocable<void(ServerId, std::string_view payload)>;
+  using LocalTransport = absl::AnyInvocable<Task<Result<proto::Response>>(
+      ShardIndex, proto::Request&, runtime::MonotonicTime deadline)>;
 
   // `loop` and `network` must outlive the pool.
   ConnectionPool(runtime::EventLoop& loop, runtime::Network& network, Identity identity,
@@ -78,6 +85,9 @@ class ConnectionPool {
   void set_address(ServerId server, const std::string& address);
   // Sets the address of each server of `map`, and forgets all others. A Router does this.
   void set_servers(const proto::ClusterMap& map);
+
+  // Only for a server's pool. Calls to its own `shard_count` shards then go to `transport`.
+  void set_local_transport(std::uint32_t shard_count, LocalTransport transport);
 
   // Applies to the pool's network, and so also to its other users.
   void add_trust_policy(const runtime::TrustPolicy& policy) { network_.add_trust_policy(policy); }
@@ -101,6 +111,8 @@ class ConnectionPool {
   [[nodiscard]] Endpoint get_any_endpoint(ServerId server) const {
     return find_connected_endpoint(server).value_or(Endpoint{server, shared_shard_});
   }
+  // Whether `server` has recently set Response.has_many_connections.
+  [[nodiscard]] bool has_many_connections(ServerId server) const;
   // Counts a call that another server has forwarded to `endpoint`, and connects if they are
   // frequent.
   void record_forwarded_call(Endpoint endpoint);
@@ -169,6 +181,8 @@ class ConnectionPool {
     // The shard that has last set Response.prefers_relay, and when that expires.
     ShardIndex saturated_shard = 0;
     runtime::MonotonicTime saturation_end_time = runtime::MonotonicTime::min();
+    // Until then, Response.has_many_connections applies.
+    runtime::MonotonicTime connection_limit_end_time = runtime::MonotonicTime::min();
     runtime::LogThrottle capacity_log;
     bool is_replaced = false;  // Another server has answered the last handshake.
 
@@ -180,7 +194,10 @@ class ConnectionPool {
   void remove_server(ServerId server);
   // Returns null if the server has no address.
   Channel* find_or_create_channel(Endpoint endpoint);
+  [[nodiscard]] bool is_local(ServerId server) const;
   Channel* choose_channel(Endpoint endpoint);
+  // Returns the channel that carries the calls without a connection to their own shard.
+  Channel* choose_shared_channel(Endpoint endpoint);
   // Returns an established channel to another shard if `endpoint` is saturated, and otherwise null.
   Channel* find_relaying_channel(Endpoint endpoint);
 
@@ -188,9 +205,12 @@ class ConnectionPool {
   runtime::Network& network_;
   Identity identity_;
   PoolOptions options_;
-  // The shard of the shared connections. It is random and above every index, because each server
-  // takes it modulo its shard count.
+  // The shard of the shared connections. That of a client is random and above every index, because
+  // each server takes it modulo its shard count.
   ShardIndex shared_shard_ = 0;
+  std::size_t optional_connection_count_ = 0;
+  std::uint32_t local_shard_count_ = 0;
+  LocalTransport local_transport_;
   runtime::MonotonicTime response_time_ = runtime::MonotonicTime::min();  // Of the latest response.
   runtime::MonotonicTime mutation_expiry_time_ = runtime::MonotonicTime::min();
   bool is_key_revoked_ = false;

@@ -107,7 +107,10 @@ bool accept_reply(proto::ReadChunkReply& reply, proto::ReadChunkRequest& read, s
 
 ClusterChunkClient::ClusterChunkClient(runtime::EventLoop& loop, runtime::Network& network,
                                        Identity identity, Router& router, PoolOptions options)
-    : loop_(loop), router_(router), pool_(loop, network, std::move(identity), options) {}
+    : loop_(loop),
+      router_(router),
+      own_endpoint_(identity.endpoint),
+      pool_(loop, network, std::move(identity), options) {}
 
 Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId owner,
                                                                     std::uint64_t file_offset,
@@ -130,6 +133,7 @@ Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId own
     if (full_groups.contains(group.group())) continue;
     Result<proto::Response> response =
         co_await call_leader(*map, group, request, data.get_view(), deadline);
+    keeps_group_ = response && response->has_many_connections();
     if (response) co_return std::move(*response->mutable_write_chunk());
     // Every server refuses the upload of a read-only key.
     if (response.error() == Error::kStale || response.error() == Error::kNotPermitted)
@@ -148,7 +152,8 @@ Task<Result<proto::ChunkReference>> ClusterChunkClient::write_chunk(ObjectId own
 }
 
 const proto::GroupPlacement& ClusterChunkClient::choose_group(const proto::ClusterMap& map) {
-  group_index_ = (group_index_ + group_stride_) % map.chunk_groups_size();
+  const std::size_t step = std::exchange(keeps_group_, false) ? 0 : group_stride_;
+  group_index_ = (group_index_ + step) % map.chunk_groups_size();
   return map.chunk_groups(static_cast<int>(group_index_));
 }
 
@@ -352,7 +357,10 @@ void ClusterChunkClient::adapt_timeouts(const Result<proto::Response>& response,
 
 Endpoint ClusterChunkClient::get_transfer_endpoint(ServerId server, GroupId group) const {
   const std::uint32_t shard_count = pool_.get_shard_count(server).value_or(1);
-  return {server, runtime::get_transfer_shard(get_shard(group, shard_count), shard_count)};
+  // Any transfer loop serves any group. Servers would otherwise connect all pairs of their shards.
+  const ShardIndex shard =
+      own_endpoint_ ? own_endpoint_->shard % shard_count : get_shard(group, shard_count);
+  return {server, runtime::get_transfer_shard(shard, shard_count)};
 }
 
 runtime::Duration ClusterChunkClient::get_unavailable_duration(ServerId server) const {

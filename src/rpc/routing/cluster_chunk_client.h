@@ -85,7 +85,10 @@ class ClusterChunkClient final : public ChunkClient {
 
   runtime::EventLoop& loop_;
   Router& router_;
+  std::optional<Endpoint> own_endpoint_;  // Empty for a client.
   ConnectionPool pool_;
+  // The next write goes to the group of the last one, whose server has many connections.
+  bool keeps_group_ = false;
   SharedClusterMap cluster_map_;  // The map whose addresses `pool_` has.
   absl::flat_hash_map<GroupId, ServerId> leaders_;
   absl::flat_hash_map<ServerId, runtime::MonotonicTime> first_failure_times_;

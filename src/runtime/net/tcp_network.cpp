@@ -43,10 +43,7 @@ class TcpNetwork::TcpConnection final : public Connection {
     address_ = address;
     on_resolved_ = std::make_shared<HostResolver::Handler>(
         [this, shard](std::vector<SocketAddress> candidates) {
-          if (is_descriptor_shortage(stream_->connect(std::move(candidates), shard))) {
-            network_.log_shortage(
-                fmt::format("cannot connect to {}: too many open files", address_));
-          }
+          report_connect_error(stream_->connect(std::move(candidates), shard));
         });
     network_.resolver_.resolve_address(address, on_resolved_);
   }
@@ -84,6 +81,18 @@ class TcpNetwork::TcpConnection final : public Connection {
   }
 
  private:
+  void report_connect_error(std::error_code error) {
+    if (is_descriptor_shortage(error)) {
+      network_.log_shortage(fmt::format("cannot connect to {}: too many open files", address_));
+    } else if (error == std::errc::address_not_available &&
+               network_.shortage_log_.try_acquire(network_.loop_.get_monotonic_time())) {
+      get_logger().error(
+          "cannot connect to {}: no local port or address is available (EADDRNOTAVAIL); widen "
+          "net.ipv4.ip_local_port_range if its ports are in use",
+          address_);
+    }
+  }
+
   TcpNetwork& network_;
   ConnectionPermit permit_;
   bool is_displaceable_;

@@ -1,3 +1,5 @@
+#include <span>
+
 #include "rpc/shard_relay.h"
 #include "runtime/when_all.h"
 #include "unit/rpc/simulated_rpc.h"
@@ -44,6 +46,122 @@ TEST_F(SharedConnectionTest, ConnectionsFollowTheRateOfCalls) {
   EXPECT_EQ(count_connections(), 0);
   call_each_shard(1, 0s);
   EXPECT_EQ(count_connections(), 1);
+}
+
+class ManyClientsTest : public SharedConnectionTest {
+ protected:
+  static constexpr std::size_t kClientCount = 100;
+
+  // Each of `clients` calls the shards below `shard_count`.
+  void call_from_each(std::span<const std::unique_ptr<ConnectionPool>> clients, int round_count,
+                      ShardIndex shard_count) {
+    proto::Request request;
+    for (int round = 0; round < round_count; ++round) {
+      std::vector<Task<Result<proto::Response>>> calls;
+      for (const auto& caller : clients) {
+        for (ShardIndex shard = 0; shard < shard_count; ++shard)
+          calls.push_back(caller->call({ServerId{1}, shard}, request, make_deadline()));
+      }
+      ASSERT_THAT(simulation.run_task(runtime::when_all(loop, std::move(calls))),
+                  testing::Each(succeeds()));
+      simulation.run_for(100ms);
+    }
+  }
+
+  void create_clients(const PoolOptions& options) {
+    for (std::size_t count = 0; count < kClientCount; ++count) {
+      reset_pool({kFileSystemId, {}}, options);
+      pools_.push_back(std::move(pool));
+    }
+  }
+
+  std::vector<std::unique_ptr<ConnectionPool>> pools_;
+};
+
+TEST_F(ManyClientsTest, ServerBoundsOptionalConnectionsAndIdleOnesCloseSoon) {
+  constexpr std::size_t kLimit = 320;
+  start_server(1, {.shard_count = kShardCount, .rpc = {.max_optional_connections = kLimit}});
+  create_clients(kClientPoolOptions);
+  call_from_each(pools_, 50, kShardCount);
+  EXPECT_EQ(count_connections(), kClientCount + kLimit);
+  simulation.run_for(10s);
+  EXPECT_EQ(count_connections(), kClientCount);
+}
+
+TEST_F(ManyClientsTest, IdleTransferConnectionsCloseSoonOnlyAboveTheLimit) {
+  start_server(1, {.rpc = {.max_optional_connections = 50, .counts_all_connections = true}});
+  create_clients({.idle_timeout = kIdleTimeout});
+  call_from_each(std::span(pools_).first(49), 1, 1);
+  simulation.run_for(10s);
+  EXPECT_EQ(count_connections(), 49);
+  call_from_each(pools_, 2, 1);
+  EXPECT_EQ(count_connections(), kClientCount);
+  simulation.run_for(10s);
+  EXPECT_EQ(count_connections(), 0);
+}
+
+class ServerConnectionTest : public SharedConnectionTest {
+ protected:
+  static constexpr Endpoint kOwnEndpoint{ServerId{2}, 3};
+
+  ServerConnectionTest() { reset_pool({kFileSystemId, kOwnEndpoint}, kServerPoolOptions); }
+};
+
+TEST_F(ServerConnectionTest, ShardCallsThroughItsCounterpartAndFewOtherConnections) {
+  call_each_shard(10, 2s);
+  EXPECT_EQ(count_connections(), 1);
+  EXPECT_EQ(servers.at(1).handlers[kOwnEndpoint.shard].requests.size(), 10 * kShardCount);
+  call_each_shard(100, 10ms);
+  EXPECT_EQ(count_connections(), 1 + kServerPoolOptions.max_optional_connections);
+  pool->send_peer_batch({ServerId{1}, 0}, "batch");
+  simulation.run_for(2 * kIdleTimeout + 1s);
+  EXPECT_EQ(count_connections(), 2);
+}
+
+TEST_F(ServerConnectionTest, StatusRequestGoesToTheShardThatItNames) {
+  proto::Request request;
+  request.mutable_get_shard_status();
+  EXPECT_THAT(simulation.run_task(pool->call({ServerId{1}, 5}, request, make_deadline())),
+              succeeds());
+  EXPECT_EQ(servers.at(1).handlers[5].requests.size(), 1);
+}
+
+TEST_F(ServerConnectionTest, StuckCounterpartIsBypassedUntilItRunsAgain) {
+  call_each_shard(1, 1s);
+  servers.at(1).process.pause_loop(kOwnEndpoint.shard);
+  EXPECT_THAT(call_once(), fails_with(Error::kInterrupted));
+  EXPECT_THAT(call_once(), fails_with(Error::kUnavailable));
+  simulation.run_for(10ms);
+  EXPECT_THAT(call_once(), succeeds());
+
+  simulation.run_for(5s);
+  servers.at(1).process.resume();
+  call_each_shard(1, 1s);
+  auto& requests = servers.at(1).handlers[kOwnEndpoint.shard].requests;
+  requests.clear();
+  EXPECT_THAT(call_once(), succeeds());
+  EXPECT_EQ(requests.size(), 1);
+}
+
+TEST_F(ServerConnectionTest, OwnShardsAreCalledInMemoryAndByTheDeadline) {
+  ScriptedHandler& own_handler = start_server(2);
+  ScriptedHandler handler(loop);
+  ShardRelay target(loop, handler, nullptr, 200ms);
+  ShardRelay source(
+      loop, handler, [&](ShardIndex /*shard*/) -> ShardRelay& { return target; }, 200ms);
+  pool->set_local_transport(kShardCount, std::bind_front(&ShardRelay::call_shard, &source));
+  EXPECT_EQ(pool->get_shard_count(kOwnEndpoint.server), kShardCount);
+  proto::Request request;
+  const auto call_own_server = [&] {
+    return simulation.run_task(pool->call({kOwnEndpoint.server, 1}, request, make_deadline(1s)));
+  };
+  EXPECT_THAT(call_own_server(), succeeds());
+  handler.delay = 2s;
+  EXPECT_THAT(call_own_server(), fails_with(Error::kInterrupted));
+  simulation.run_for(2s);
+  EXPECT_EQ(handler.completed_count, 2);
+  EXPECT_THAT(own_handler.requests, testing::IsEmpty());
+  EXPECT_EQ(servers.at(2).shards.front().get_connection_count(), 0);
 }
 
 TEST_F(SharedConnectionTest, CallsAvoidAShardWhileItPrefersARelay) {
