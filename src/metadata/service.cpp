@@ -168,6 +168,8 @@ class PartitionReplica final : public Partition {
 
   void on_leadership_lost() override { stop_leader(); }
 
+  bool is_hot() const override { return leader_ && leader_->is_hot(); }
+
   runtime::MonotonicTime end_leases() override {
     return leader_ ? leader_->end_leases() : runtime::MonotonicTime();
   }

@@ -27,6 +27,8 @@ class Partition : public replication::StateMachine {
   virtual Task<proto::Response> handle_request(const proto::Request& request) = 0;
 
   [[nodiscard]] virtual std::uint64_t get_object_count() const = 0;
+  // True if this replica leads, and ServiceOptions::hot_session_count clients use its cached items.
+  [[nodiscard]] virtual bool is_hot() const = 0;
 };
 
 struct ServiceOptions {
@@ -67,6 +69,8 @@ struct ServiceOptions {
   EntryHistoryOptions entry_history;
   // While this returns true, the partition refuses mutations that would make it grow.
   std::function<bool(GroupId)> is_out_of_space = [](GroupId) { return false; };
+  // See replication/leadership/load_meter.h.
+  std::function<std::uint32_t()> get_utilization_percent = [] { return 0; };
 };
 
 // The metadata service of one shard. It must outlive its partitions.

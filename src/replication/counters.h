@@ -11,6 +11,7 @@ struct Counters {
   std::uint64_t elections_won = 0;
   std::uint64_t leaderships_lost = 0;
   std::uint64_t leadership_transfers = 0;
+  std::uint64_t load_moves = 0;  // The transfers that the LoadBalancer has started.
   std::uint64_t peer_timeouts = 0;
   std::uint64_t proposals = 0;
   std::uint64_t proposals_overloaded = 0;
@@ -36,6 +37,7 @@ struct Counters {
     return {{"elections_won", elections_won},
             {"leaderships_lost", leaderships_lost},
             {"leadership_transfers", leadership_transfers},
+            {"load_moves", load_moves},
             {"peer_timeouts", peer_timeouts},
             {"proposals", proposals},
             {"proposals_overloaded", proposals_overloaded},

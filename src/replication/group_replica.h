@@ -88,6 +88,10 @@ class GroupReplica final : public Replica {
   void request_compaction(LogIndex index);
   void update_election_priority();  // DiskMonitor::is_stalled has changed.
   void campaign_if_preferred();
+  // Returns null unless this replica leads.
+  [[nodiscard]] LeadershipPolicy* find_leadership_policy() {
+    return is_leading() ? &leadership_policy_ : nullptr;
+  }
   void tick();
   [[nodiscard]] bool needs_tick() const;
 

@@ -14,6 +14,7 @@ namespace tetherfs::replication {
 namespace {
 
 constexpr runtime::Duration kMinLoggedLateness = std::chrono::milliseconds(200);
+constexpr runtime::Duration kLoadSampleInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -175,6 +176,7 @@ void ReplicaHost::tick() {
   const runtime::Duration previous_cpu_time =
       std::exchange(last_tick_cpu_time_, shard_.get_thread_cpu_time());
   sample_request_counts();
+  if (last_tick_time_ >= next_load_sample_time_) sample_load();
   if (previous_time != runtime::MonotonicTime()) {
     const runtime::Duration interval = (skipped_count + 1) * shard_.options.tick_interval;
     tick_loop_monitor(interval, last_tick_time_ - previous_time - interval,
@@ -208,6 +210,34 @@ void ReplicaHost::sample_request_counts() {
       shard_.request_rates.remove_group(group);
     }
   }
+}
+
+void ReplicaHost::sample_load() {
+  next_load_sample_time_ = last_tick_time_ + kLoadSampleInterval;
+  shard_.load_meter.record_sample(
+      {last_tick_time_, shard_.get_busy_time(), last_tick_cpu_time_, shard_.get_machine_load()});
+  shard_.links.set_load(get_load());
+  if (load_balancer_.record_load(get_load(), last_tick_time_)) move_leadership();
+}
+
+// A move starts at the sample after its target has granted a reservation, if it is still the best.
+void ReplicaHost::move_leadership() {
+  std::vector<LeadershipMove> moves;
+  for (const auto& [group, slot] : slots_) {
+    if (const LeadershipPolicy* policy = slot.replica->find_leadership_policy())
+      policy->add_possible_moves(moves);
+  }
+  const LeadershipMove* move = LoadBalancer::choose_move(get_load(), moves);
+  if (move == nullptr ||
+      !shard_.links.acquire_reservation(move->target, move->group, last_tick_time_))
+    return;
+  spdlog::info(
+      "event loop {} has a utilization of {:.0f}%, and hands group {} to server {}, which has "
+      "{:.0f}%",
+      endpoint_.shard, get_utilization(get_load()), to_underlying(move->group),
+      to_underlying(move->target), get_utilization(move->target_load));
+  slots_.at(move->group).replica->find_leadership_policy()->start_move(move->target);
+  load_balancer_.record_move(last_tick_time_);
 }
 
 void ReplicaHost::tick_loop_monitor(runtime::Duration interval, runtime::Duration lateness,

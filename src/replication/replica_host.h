@@ -73,6 +73,7 @@ class ReplicaHost {
   [[nodiscard]] const Counters& get_counters() const { return shard_.counters; }
   [[nodiscard]] const storage::ShardStore& get_shard_store() const { return shard_.store; }
   [[nodiscard]] const DiskMonitor& get_disk_monitor() const { return shard_.disk_monitor; }
+  [[nodiscard]] const proto::LoopLoad& get_load() const { return shard_.load_meter.get_load(); }
   [[nodiscard]] const LoopMonitor& get_loop_monitor() const { return shard_.loop_monitor; }
 
  private:
@@ -94,6 +95,8 @@ class ReplicaHost {
   void adjust_tick_rate(runtime::MonotonicTime now);
   void tick_disk_monitor();
   void sample_request_counts();
+  void sample_load();
+  void move_leadership();
   void tick_loop_monitor(runtime::Duration interval, runtime::Duration lateness,
                          runtime::Duration cpu_time);
   [[nodiscard]] bool is_catching_up() const;
@@ -120,6 +123,8 @@ class ReplicaHost {
   runtime::LogThrottle old_peer_log_throttle_;
   runtime::MonotonicTime last_tick_time_;
   runtime::Duration last_tick_cpu_time_{};
+  runtime::MonotonicTime next_load_sample_time_;
+  LoadBalancer load_balancer_;
   std::uint32_t skipped_tick_count_ = 0;  // Before the tick of `tick_timer_`.
   bool has_ticked_since_flush_ = false;
   runtime::LogThrottle lateness_log_;

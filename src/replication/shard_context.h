@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "replication/counters.h"
 #include "replication/leadership/disk_monitor.h"
+#include "replication/leadership/load_meter.h"
 #include "replication/leadership/loop_monitor.h"
 #include "replication/leadership/request_rates.h"
 #include "replication/log/commit_scheduler.h"
@@ -35,6 +36,7 @@ struct ShardContext {
   runtime::MonotonicTime leader_replay_end_time{};
   DiskMonitor disk_monitor{options, store};
   LoopMonitor loop_monitor{};
+  LoadMeter load_meter{};
   RequestRates request_rates{};
   // The host writes and sends what these two have collected when it processes a replica's output.
   storage::LogBatch log_batch;
@@ -52,6 +54,12 @@ struct ShardContext {
   absl::AnyInvocable<runtime::Duration()> get_thread_cpu_time = [] { return runtime::Duration(); };
   // Returns the number of requests that the open replica of a group has received.
   absl::AnyInvocable<std::uint64_t(GroupId)> get_request_count = [](GroupId) { return 0; };
+  absl::AnyInvocable<runtime::Duration()> get_busy_time = [this] { return loop.get_busy_time(); };
+  absl::AnyInvocable<runtime::MachineLoad()> get_machine_load = [] {
+    return runtime::MachineLoad();
+  };
+  // False if a transfer would cost the clients of a group more than it gains.
+  absl::AnyInvocable<bool(GroupId)> can_move_for_load = [](GroupId) { return true; };
 };
 
 }  // namespace tetherfs::replication

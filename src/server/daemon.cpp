@@ -302,8 +302,10 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
   const std::unique_ptr<storage::KeyValueStore> store =
       storage::open_rocksdb_store(pinned_store.get_path(), store_options);
   VersionRecord version_record(config);
+  runtime::MachineLoadMonitor machine_load;
   Threads threads(config, descriptors);
   ServerRuntime runtime = threads.make_runtime(*disk, *store, reserve);
+  runtime.get_machine_load = [&machine_load] { return machine_load.get_load(); };
   runtime.old_disk_evidence = directory.get_old_disk_evidence();
   runtime.min_log_position = directory.read_min_log_position();
   runtime.recorded_version = version_record.read_version();
@@ -346,6 +348,7 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
       std::_Exit(EXIT_FAILURE);
     }
     reserve.refresh();
+    machine_load.refresh_load();
     threads.follow_descriptor_limit();
     directory.refresh_witness();
   }

@@ -19,6 +19,7 @@
 #include "runtime/disk/disk.h"
 #include "runtime/event_loop.h"
 #include "runtime/net/network.h"
+#include "runtime/threads/machine_load.h"
 #include "server/disk_state_file.h"
 #include "server/options.h"
 #include "server/relay/batch_renewal_cache.h"
@@ -60,6 +61,8 @@ struct ServerRuntime {
   std::function<runtime::Duration()> get_cpu_time = [] { return runtime::Duration::zero(); };
   // The same for the calling thread.
   std::function<runtime::Duration()> get_thread_cpu_time = [] { return runtime::Duration::zero(); };
+  // Must be thread-safe.
+  std::function<runtime::MachineLoad()> get_machine_load = [] { return runtime::MachineLoad(); };
   // Both describe `disk`, and must be thread-safe. The first must not block.
   std::function<proto::Space()> get_disk_space = [] { return proto::Space(); };
   std::function<proto::Space()> measure_disk_space = [] { return proto::Space(); };

@@ -149,6 +149,11 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
   replicas_.get_context().get_thread_cpu_time = runtime_.get_thread_cpu_time;
   replicas_.get_context().get_request_count =
       std::bind_front(&Dispatcher::get_request_count, &dispatcher_);
+  replicas_.get_context().get_machine_load = runtime_.get_machine_load;
+  replicas_.get_context().can_move_for_load = [this](GroupId group) {
+    const auto partition = partitions_.find(group);
+    return partition != partitions_.end() && !partition->second->is_hot();
+  };
   pool_.set_local_transport(identity.shard_count,
                             std::bind_front(&rpc::ShardRelay::call_shard, &relay_));
   router_.set_local_handler(local_requests_,
@@ -398,6 +403,9 @@ Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
 
 metadata::ServiceOptions Shard::add_callbacks(metadata::ServiceOptions options) {
   options.is_out_of_space = std::bind_front(&SpaceTracker::has_full_replica, &space_tracker_);
+  options.get_utilization_percent = [this] {
+    return static_cast<std::uint32_t>(replication::get_utilization(replicas_.get_load()));
+  };
   return options;
 }
 

@@ -261,6 +261,7 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
     const auto expired = co_await file_lock_monitor_.expire_conflicts(mutation.set_file_lock());
     if (!expired) co_return expired;
   }
+  if (placement_.needs_load_samples(mutation)) co_await placement_.sample_next_partitions();
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
   const runtime::MonotonicTime deadline = term_.shard.make_deadline();
   writer_monitor_.record_mutation(mutation);

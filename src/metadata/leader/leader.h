@@ -24,6 +24,7 @@ class Leader {
 
   void start();
   void stop();
+  [[nodiscard]] bool is_hot() { return term_.leases.is_hot(); }
   runtime::MonotonicTime end_leases() {
     return std::max(term_.leases.end_leases(), term_.size_leases.end_leases());
   }

@@ -173,6 +173,10 @@ void LeaseIssuer::schedule_cleanup() {
   });
 }
 
+bool LeaseIssuer::is_hot() {
+  return batch_renewals_.is_partition_hot(shard_.loop.get_monotonic_time());
+}
+
 runtime::MonotonicTime LeaseIssuer::end_leases() {
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
   if (!std::exchange(has_ended_leases_, true) && !sessions_.is_empty()) {

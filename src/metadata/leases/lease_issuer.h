@@ -37,6 +37,7 @@ class LeaseIssuer {
   void apply_batch(const proto::RelayLeasesRequest& batch);
   void answer_batch(const proto::RelayLeasesRequest& batch, proto::RelayLeasesReply& reply);
 
+  [[nodiscard]] bool is_hot();
   // See StateMachine::end_leases.
   runtime::MonotonicTime end_leases();
   [[nodiscard]] bool hands_over_leases() const { return hands_over_leases_; }

@@ -30,6 +30,12 @@ constexpr runtime::Duration kSlowLoopGracePeriod = std::chrono::seconds(5);
 constexpr runtime::Duration kCommitSampleLifetime = std::chrono::seconds(1);
 // A leader that must leave waits this long for that, and then prefers a successor that has.
 constexpr std::uint32_t kMaxReplayWaitTicks = 8;
+// A group moves for load only after this long with its leader. That doubles with each such move
+// which follows the last one within the window.
+constexpr runtime::Duration kMinResidenceTime = std::chrono::seconds(5);
+constexpr runtime::Duration kRepeatedMoveWindow = std::chrono::minutes(10);
+// A move for load is given up after this long, when its reservation ends.
+constexpr runtime::Duration kMoveTimeout = std::chrono::seconds(2);
 
 void remove_unless_all(raft::ServerList& servers, const auto& predicate) {
   if (absl::c_all_of(servers, predicate)) return;
@@ -48,7 +54,8 @@ std::optional<ServerId> LeadershipPolicy::find_preferred_leader() const {
 }
 
 void LeadershipPolicy::begin_term() {
-  slow_loop_grace_time_ = replica_.shard.loop.get_monotonic_time();
+  term_start_time_ = slow_loop_grace_time_ = replica_.shard.loop.get_monotonic_time();
+  move_target_.reset();
   const bool is_returned =
       lease_.is_handed_over() && find_preferred_leader() == replica_.shard.server;
   if (replica_.shard.loop_monitor.is_healthy() && !is_returned)
@@ -61,9 +68,43 @@ void LeadershipPolicy::begin_term() {
   failed_return_count_ = is_flapping ? std::min(failed_return_count_ + 1, kMaxDelayDoublings) : 0;
 }
 
+void LeadershipPolicy::add_possible_moves(std::vector<LeadershipMove>& moves) const {
+  ShardContext& shard = replica_.shard;
+  const bool is_resident = shard.loop.get_monotonic_time() >=
+                           term_start_time_ + kMinResidenceTime * (1 << repeated_move_count_);
+  if (!is_resident || !shard.can_move_for_load(replica_.group) ||
+      replica_.placement.group.has_move() || has_member_without_log())
+    return;
+  for (const ServerId server : list_successors()) {
+    if (!is_member_slow(server) && !shard.links.is_catching_up(server, replica_.group))
+      moves.push_back(describe_move(server));
+  }
+}
+
+LeadershipMove LeadershipPolicy::describe_move(ServerId target) const {
+  return {.group = replica_.group,
+          .request_share = replica_.shard.request_rates.get_request_share(replica_.group),
+          .target = target,
+          .target_load = replica_.shard.links.get_load(target, replica_.group)};
+}
+
+void LeadershipPolicy::start_move(ServerId target) {
+  const runtime::MonotonicTime now = replica_.shard.loop.get_monotonic_time();
+  const bool is_repeated = now < std::exchange(move_time_, now) + kRepeatedMoveWindow;
+  repeated_move_count_ = is_repeated ? std::min(repeated_move_count_ + 1, kMaxDelayDoublings) : 1;
+  move_target_ = target;
+  ++replica_.shard.counters.load_moves;
+  replica_.shard.schedule_output(replica_.group);
+}
+
+bool LeadershipPolicy::is_moving() const {
+  return move_target_ && replica_.shard.loop.get_monotonic_time() < move_time_ + kMoveTimeout &&
+         can_take_over(*move_target_);
+}
+
 bool LeadershipPolicy::needs_tick() const {
-  return must_leave() || replica_.shard.disk_monitor.is_stalled() || can_return_leadership() ||
-         has_ended_leases() || replica_.shard.loop_monitor.is_slow();
+  return is_moving() || must_leave() || replica_.shard.disk_monitor.is_stalled() ||
+         can_return_leadership() || has_ended_leases() || replica_.shard.loop_monitor.is_slow();
 }
 
 void LeadershipPolicy::tick(StateMachine& state_machine) {
@@ -88,13 +129,18 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
   }
   // No majority is known to be able to store a vote, and reads need a leader.
   if (disk.is_stalled(DiskRole::kLog)) return reset_in_sync_time();
+  if (is_moving()) {
+    if (poll_applied_index(*move_target_) && lease_.end_leases(state_machine))
+      start_transfer(*move_target_);
+    return;
+  }
   if (!can_return_leadership() || is_member_slow(*find_preferred_leader()) ||
       replica_.shard.links.is_catching_up(*find_preferred_leader(), replica_.group)) {
     reset_in_sync_time();
   } else {
     in_sync_time_ += replica_.shard.options.tick_interval;
-    if (in_sync_time_ >= get_return_delay() && poll_applied_index(*find_preferred_leader()) &&
-        lease_.end_leases(state_machine)) {
+    if (in_sync_time_ >= get_return_delay() && !is_return_withheld() &&
+        poll_applied_index(*find_preferred_leader()) && lease_.end_leases(state_machine)) {
       return_time_ = replica_.shard.loop.get_monotonic_time();
       start_transfer(*find_preferred_leader());
     }
@@ -206,12 +252,21 @@ bool LeadershipPolicy::has_healthy_majority() const {
   });
 }
 
-// A new leader would have to send a snapshot again from its start.
+// A new leader would have to send its snapshot again from the start.
+bool LeadershipPolicy::has_member_without_log() const {
+  return absl::c_any_of(raft::get_members(replica_.node.get_log().get_membership()),
+                        [&](ServerId member) { return replica_.node.needs_snapshot(member); });
+}
+
 bool LeadershipPolicy::can_return_leadership() const {
   const std::optional<ServerId> preferred = find_preferred_leader();
-  return preferred && can_take_over(*preferred) &&
-         absl::c_none_of(raft::get_members(replica_.node.get_log().get_membership()),
-                         [&](ServerId member) { return replica_.node.needs_snapshot(member); });
+  return preferred && can_take_over(*preferred) && !has_member_without_log();
+}
+
+// Once the leases have ended, the transfer is the cheapest way to get new ones.
+bool LeadershipPolicy::is_return_withheld() const {
+  return !has_ended_leases() && overloads_target(replica_.shard.load_meter.get_load(),
+                                                 describe_move(*find_preferred_leader()));
 }
 
 // A server is the preferred leader of consecutive groups. They return in steps over half the delay,

@@ -2,19 +2,21 @@
 
 #include <cstddef>
 #include <optional>
+#include <vector>
 
 #include "base/ids.h"
 #include "raft/membership.h"
 #include "replication/leadership/leadership_lease.h"
+#include "replication/leadership/load_balancer.h"
 #include "replication/replica_parts.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::replication {
 
 // Decides when a leader hands over, and to whom: at once if its server is not active, its move is
-// about to remove it or its disk or loop is too slow, otherwise to the preferred leader once that
-// has been in sync for a while. The leader first ends its leases, and keeps serving until they have
-// expired.
+// about to remove it or its disk or loop is too slow, or if the LoadBalancer has chosen it,
+// otherwise to the preferred leader once that has been in sync for a while and can carry the load.
+// The leader first ends its leases, and keeps serving until they have expired.
 class LeadershipPolicy {
  public:
   LeadershipPolicy(ReplicaParts replica, LeadershipLease& lease)
@@ -28,7 +30,10 @@ class LeadershipPolicy {
   // Call when the replica begins to lead.
   void begin_term();
 
-  // Both require that the replica leads.
+  // These require that the replica leads.
+  // Appends the moves that the LoadBalancer may choose.
+  void add_possible_moves(std::vector<LeadershipMove>& moves) const;
+  void start_move(ServerId target);
   [[nodiscard]] bool needs_tick() const;
   void tick(StateMachine& state_machine);
 
@@ -38,6 +43,8 @@ class LeadershipPolicy {
     runtime::MonotonicTime time;
   };
 
+  [[nodiscard]] LeadershipMove describe_move(ServerId target) const;
+  [[nodiscard]] bool is_moving() const;
   void leave_leadership(StateMachine& state_machine);
   // Renews `commit_sample_` if it is old. Returns whether `member` has applied its entries, and
   // otherwise requests a new report.
@@ -51,7 +58,9 @@ class LeadershipPolicy {
   [[nodiscard]] bool is_member_much_faster(ServerId member) const;
   [[nodiscard]] bool is_loop_too_slow() const;
   [[nodiscard]] bool has_healthy_majority() const;
+  [[nodiscard]] bool has_member_without_log() const;
   [[nodiscard]] bool can_return_leadership() const;
+  [[nodiscard]] bool is_return_withheld() const;
   [[nodiscard]] runtime::Duration get_return_delay() const;
   [[nodiscard]] std::uint32_t get_step() const;
   [[nodiscard]] raft::ServerList list_successors() const;
@@ -74,6 +83,11 @@ class LeadershipPolicy {
   int failed_return_count_ = 0;
   // Until then, a slow loop is no reason to hand over.
   runtime::MonotonicTime slow_loop_grace_time_;
+  // The latest move for load, and how many such moves were close to each other.
+  std::optional<ServerId> move_target_;
+  runtime::MonotonicTime move_time_ = runtime::MonotonicTime::min();
+  int repeated_move_count_ = 0;
+  runtime::MonotonicTime term_start_time_;
 };
 
 }  // namespace tetherfs::replication

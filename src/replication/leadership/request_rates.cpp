@@ -32,4 +32,13 @@ std::optional<GroupId> RequestRates::find_busiest_group() const {
   return busiest->first;
 }
 
+double RequestRates::get_request_share(GroupId group) const {
+  const auto entry = groups_.find(group);
+  if (entry == groups_.end() || entry->second.requests_per_second < kMinBusyRequestsPerSecond)
+    return 0;
+  double total_rate = 0;
+  for (const auto& [id, other] : groups_) total_rate += other.requests_per_second;
+  return entry->second.requests_per_second / total_rate;
+}
+
 }  // namespace tetherfs::replication

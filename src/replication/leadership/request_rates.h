@@ -18,6 +18,8 @@ class RequestRates {
 
   // Returns nothing unless the highest rate is enough to load a loop.
   [[nodiscard]] std::optional<GroupId> find_busiest_group() const;
+  // Returns the fraction of all requests that went to `group`, or 0 if its rate is negligible.
+  [[nodiscard]] double get_request_share(GroupId group) const;
 
  private:
   struct Group {

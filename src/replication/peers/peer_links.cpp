@@ -1,6 +1,7 @@
 #include "replication/peers/peer_links.h"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "base/units.h"
@@ -15,6 +16,9 @@ constexpr std::size_t kFullBatchBytes = kMebibyte;
 // A link asks for a reply once an answer or a beacon has been missing for this long.
 constexpr std::uint32_t kOverdueTicks = 3;
 constexpr std::uint32_t kOverdueBeaconTicks = PeerLinks::kBeaconIntervalTicks + 1;
+// A reservation must be used within the first time. By the second, the load reflects its group.
+constexpr runtime::Duration kMaxGrantAge = std::chrono::milliseconds(750);
+constexpr runtime::Duration kReservationDuration = std::chrono::seconds(3);
 
 // Returns true if `ticks` has just reached zero.
 bool count_down(std::uint32_t& ticks) {
@@ -86,6 +90,23 @@ std::uint32_t PeerLinks::get_loop_delay_percent(ServerId server, GroupId group) 
   return endpoint ? peers_.at(server).links.at(endpoint->shard).loop_delay_percent : 0;
 }
 
+const proto::LoopLoad& PeerLinks::get_load(ServerId server, GroupId group) const {
+  const std::optional<rpc::Endpoint> endpoint = find_endpoint(server, group);
+  return endpoint ? peers_.at(server).links.at(endpoint->shard).load
+                  : proto::LoopLoad::default_instance();
+}
+
+bool PeerLinks::acquire_reservation(ServerId server, GroupId group, runtime::MonotonicTime now) {
+  const std::optional<rpc::Endpoint> endpoint = find_endpoint(server, group);
+  if (!endpoint) return false;
+  Link& link = *find_link(*endpoint);
+  if (now < std::exchange(link.grant_time, runtime::MonotonicTime::min()) + kMaxGrantAge)
+    return true;
+  link.batch.set_requests_reservation(true);
+  queue_link(*endpoint, link);
+  return false;
+}
+
 void PeerLinks::set_history(const proto::History& history) {
   history_ = history;
   disk_versions_.set_history_id(protocol::get_history_id(history));
@@ -102,6 +123,13 @@ bool PeerLinks::accept_batch(rpc::Endpoint sender, const proto::PeerBatch& batch
   link->is_disk_slow = batch.is_sender_disk_slow();
   link->is_catching_up = batch.is_sender_catching_up();
   link->loop_delay_percent = batch.sender_loop_delay_percent();
+  link->load = batch.sender_load();
+  if (batch.grants_reservation()) link->grant_time = now;
+  if (batch.requests_reservation() && now >= reservation_end_time_) {
+    reservation_end_time_ = now + kReservationDuration;
+    link->batch.set_grants_reservation(true);
+    queue_link(sender, *link);
+  }
   link->accepts_beacons = batch.accepts_beacons();
   link->is_reply_pending |= batch.requests_reply();
   if (!batch.live_incarnations().empty()) {
@@ -258,6 +286,7 @@ void PeerLinks::send_batch(rpc::Endpoint endpoint, Link& link) {
   link.batch.set_is_sender_disk_slow(is_disk_slow_);
   link.batch.set_is_sender_catching_up(is_catching_up_);
   link.batch.set_sender_loop_delay_percent(loop_monitor_.get_delay_percent());
+  *link.batch.mutable_sender_load() = load_;
   link.batch.set_accepts_beacons(true);
   link.batch.set_requests_reply(needs_reply(link));
   link.batch.set_is_unsolicited(link.batch.messages().empty() && !link.is_reply_pending &&

@@ -68,6 +68,13 @@ class PeerLinks {
   void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
   // Returns the loop delay in that batch.
   [[nodiscard]] std::uint32_t get_loop_delay_percent(ServerId server, GroupId group) const;
+  // Returns the load in that batch.
+  [[nodiscard]] const proto::LoopLoad& get_load(ServerId server, GroupId group) const;
+  void set_load(const proto::LoopLoad& load) { load_ = load; }
+  // Returns true, once, if that shard has just granted a reservation (see LoadBalancer), and
+  // otherwise requests one.
+  [[nodiscard]] bool acquire_reservation(ServerId server, GroupId group,
+                                         runtime::MonotonicTime now);
   // The feature version of the server's stored map, and at least protocol::kMinFeatureVersion.
   void set_feature_version(std::uint32_t version) { feature_version_ = version; }
   [[nodiscard]] std::uint32_t get_feature_version() const { return feature_version_; }
@@ -113,6 +120,8 @@ class PeerLinks {
     bool is_disk_slow = false;
     bool is_catching_up = false;
     std::uint32_t loop_delay_percent = 0;
+    proto::LoopLoad load;
+    runtime::MonotonicTime grant_time = runtime::MonotonicTime::min();  // Of an unused reservation.
   };
 
   struct Peer {
@@ -150,6 +159,9 @@ class PeerLinks {
   std::string buffer_;
   bool is_disk_slow_ = false;
   bool is_catching_up_ = false;
+  proto::LoopLoad load_;
+  runtime::MonotonicTime reservation_end_time_ =
+      runtime::MonotonicTime::min();  // Of the last grant.
   std::uint32_t feature_version_ = protocol::kMinFeatureVersion;
   proto::History history_;
 };

@@ -1,39 +1,94 @@
-#include "metadata/leader/directory_placement.h"
-
+#include <algorithm>
+#include <map>
 #include <set>
 
-#include <gtest/gtest.h>
+#include "unit/metadata/partition_fixture.h"
 
 namespace tetherfs::metadata {
 namespace {
 
-// Server `index + 1` leads `partition_counts[index]` consecutive partitions.
-proto::ClusterMap make_cluster_map(const std::vector<int>& partition_counts) {
-  proto::ClusterMap cluster_map;
-  for (std::uint32_t index = 0; index < partition_counts.size(); ++index) {
-    for (int count = 0; count < partition_counts[index]; ++count) {
-      cluster_map.add_partitions()->add_servers(index + 1);
-    }
+using namespace std::chrono_literals;
+
+class DirectoryPlacementTest : public PartitionTest {
+ protected:
+  static constexpr GroupId kBusyPartition{2};
+
+  // The partitions share a shard, so the request in progress tells whose utilization is read.
+  DirectoryPlacementTest() {
+    get_utilization_percent_ = [this] {
+      if (delivered_requests_.empty()) return other_percent_;
+      return GroupId{delivered_requests_.back().group()} == kBusyPartition ? busy_percent_
+                                                                           : other_percent_;
+    };
   }
-  return cluster_map;
+
+  // Returns the partitions of `count` new directories in `parent`.
+  std::multiset<GroupId> place_directories(ObjectId parent, int count) {
+    std::multiset<GroupId> partitions;
+    for (; count > 0; --count) {
+      proto::Request request = make_mkdir(parent, std::to_string(++directory_count_), 0);
+      request.mutable_mutation()->mutable_create()->clear_partition();
+      partitions.insert(get_partition(create(std::move(request))));
+    }
+    return partitions;
+  }
+
+  // Renames a file from `source` to `target` and back for 3 s, and then creates directories.
+  std::multiset<GroupId> place_after_renames(ObjectId source, ObjectId target) {
+    const ObjectId file = create(make_create(source, "temporary"));
+    for (int count = 0; count < 300; ++count) {
+      EXPECT_TRUE(send(make_rename(source, "temporary", target, "final")));
+      EXPECT_TRUE(send(make_rename(target, "final", source, "temporary")));
+      run_for(10ms);
+    }
+    EXPECT_EQ(lookup(source, "temporary").value(), file);
+    EXPECT_TRUE(send(make_remove(source, "temporary")));
+    std::multiset<GroupId> partitions;
+    for (int count = 0; count < 3; ++count) {
+      partitions.merge(place_directories(source, 3));
+      run_for(300ms);
+    }
+    return partitions;
+  }
+
+  ObjectId create_deep_directory() {
+    const ObjectId top = create(make_mkdir(kRootId, std::to_string(++directory_count_), 2));
+    return create(make_mkdir(top, "run", 2));
+  }
+
+  std::uint32_t busy_percent_ = 90;
+  std::uint32_t other_percent_ = 30;
+  int directory_count_ = 0;
+};
+
+TEST_F(DirectoryPlacementTest, SpreadSkipsAMuchBusierPartition) {
+  const std::multiset<GroupId> partitions = place_directories(kRootId, 12);
+  EXPECT_EQ(partitions.count(kBusyPartition), 0);
+  EXPECT_EQ(partitions.count(GroupId{3}), 4);
+  busy_percent_ = 45;
+  run_for(3s);
+  EXPECT_EQ(place_directories(kRootId, 12).count(kBusyPartition), 3);
 }
 
-TEST(InterleavePartitionsTest, VisitsEveryEventLoopBeforeItRepeatsOne) {
-  const std::vector<GroupId> order = interleave_partitions(make_cluster_map({8, 8, 8}));
-  for (std::size_t start = 0; start < 24; ++start) {
-    std::set<std::pair<std::uint32_t, ShardIndex>> event_loops;
-    for (std::size_t index = start; index < start + 12; ++index) {
-      const GroupId partition = order.at(index % 24);
-      event_loops.emplace(to_underlying(partition) / 8, get_shard(partition, 4));
-    }
-    EXPECT_EQ(event_loops.size(), 12) << "start " << start;
-  }
+TEST_F(DirectoryPlacementTest, SpreadSkipsNothingIfAllPartitionsAreBusy) {
+  other_percent_ = 80;
+  EXPECT_EQ(place_directories(kRootId, 12).count(kBusyPartition), 3);
 }
 
-TEST(InterleavePartitionsTest, ListsEachPartitionOnceIfLeadersAreUneven) {
-  const std::vector<GroupId> order = interleave_partitions(make_cluster_map({1, 7, 0, 3}));
-  EXPECT_EQ(order.size(), 11);
-  EXPECT_EQ(std::set(order.begin(), order.end()).size(), 11);
+TEST_F(DirectoryPlacementTest, BurstOfDirectoriesSharesOneSampleOfEachPartition) {
+  place_directories(kRootId, 12);
+  EXPECT_EQ(std::ranges::count_if(delivered_requests_, &proto::Request::has_get_load),
+            kPartitionCount);
+}
+
+TEST_F(DirectoryPlacementTest, OverloadedPartitionSpillsOnlyIfItsRenamesStayInTheirDirectory) {
+  const ObjectId first = create_deep_directory();
+  const ObjectId second = create_deep_directory();
+  EXPECT_EQ(place_after_renames(first, second).count(kBusyPartition), 9);
+  place_after_renames(first, first);
+  EXPECT_LT(place_after_renames(first, first).count(kBusyPartition), 9);
+  busy_percent_ = 65;
+  EXPECT_EQ(place_after_renames(first, first).count(kBusyPartition), 9);
 }
 
 }  // namespace

@@ -13,11 +13,13 @@ PartitionTest::PartitionTest(unsigned object_number_bits, bool commits_in_parall
   auto& parameters = *cluster_map_.mutable_parameters();
   parameters.set_object_number_bits(object_number_bits);
   parameters.set_orphan_grace_milliseconds(std::chrono::milliseconds(kOrphanGrace).count());
-  service_ = create_service(process_.get_loop(), *this, chunk_group_, *this, cluster_map_,
-                            {.session_timeout = kSessionTimeout,
-                             .commits_in_parallel = commits_in_parallel,
-                             .max_grant_count = kMaxGrantCount,
-                             .entry_history = {.min_entry_count = 4, .max_bytes = kHistoryBytes}});
+  service_ =
+      create_service(process_.get_loop(), *this, chunk_group_, *this, cluster_map_,
+                     {.session_timeout = kSessionTimeout,
+                      .commits_in_parallel = commits_in_parallel,
+                      .max_grant_count = kMaxGrantCount,
+                      .entry_history = {.min_entry_count = 4, .max_bytes = kHistoryBytes},
+                      .get_utilization_percent = [this] { return get_utilization_percent_(); }});
   for (std::uint32_t index = 0; index < kPartitionCount; ++index) {
     cluster_map_.add_partitions()->set_group(index);
     FakeReplica& replica = replicas_.emplace_back(process_.get_loop(), GroupId{index});

@@ -78,6 +78,7 @@ class PartitionTest : public testing::Test, public rpc::Caller, public rpc::Noti
   // A request for which this returns true is delayed until it returns false.
   std::function<bool(const proto::Request&)> is_held_ = [](const proto::Request&) { return false; };
   std::vector<proto::Request> delivered_requests_;
+  std::function<std::uint32_t()> get_utilization_percent_ = [] { return 0; };
   std::function<void(rpc::ConnectionId, const std::string&)> on_notification_;
 
   FakeChunkGroup chunk_group_{process_.get_loop()};

@@ -1,0 +1,76 @@
+#include "replication/leadership/load_balancer.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "replication/leadership/load_meter.h"
+
+namespace tetherfs::replication {
+namespace {
+
+// Utilizations, in percent.
+constexpr double kOverloadedPercent = 70;
+constexpr double kMaxReturnPercent = 60;
+constexpr double kMinReliefPercent = 5;
+// The predicted utilization of the target, over the present one of the source. The gap between the
+// two exceeds the error of a prediction.
+constexpr double kMaxMoveRatio = 0.8;
+constexpr double kMaxReturnRatio = 1.15;
+
+constexpr runtime::Duration kMinOverloadDuration = std::chrono::seconds(1);
+constexpr runtime::Duration kMoveInterval = std::chrono::seconds(3);
+
+// An upper bound, because it includes the loop's work as a follower.
+double get_cost_percent(const proto::LoopLoad& own_load, const LeadershipMove& move) {
+  return own_load.busy_percent() * move.request_share;
+}
+
+double predict_target_utilization(const proto::LoopLoad& own_load, const LeadershipMove& move) {
+  return get_utilization(move.target_load, get_cost_percent(own_load, move) *
+                                               own_load.speed_percent() /
+                                               std::max(move.target_load.speed_percent(), 1U));
+}
+
+// A server of an earlier release reports none.
+bool has_target_load(const LeadershipMove& move) { return move.target_load.speed_percent() > 0; }
+
+}  // namespace
+
+bool overloads_target(const proto::LoopLoad& own_load, const LeadershipMove& move) {
+  return has_target_load(move) && get_cost_percent(own_load, move) >= kMinReliefPercent &&
+         predict_target_utilization(own_load, move) >
+             std::max(kMaxReturnPercent, kMaxReturnRatio * get_utilization(own_load));
+}
+
+bool LoadBalancer::record_load(const proto::LoopLoad& load, runtime::MonotonicTime now) {
+  if (get_utilization(load) < kOverloadedPercent) {
+    next_move_time_.reset();
+    return false;
+  }
+  if (!next_move_time_) next_move_time_ = now + kMinOverloadDuration;
+  return now >= *next_move_time_;
+}
+
+void LoadBalancer::record_move(runtime::MonotonicTime now) {
+  next_move_time_ = now + kMoveInterval;
+}
+
+const LeadershipMove* LoadBalancer::choose_move(const proto::LoopLoad& own_load,
+                                                std::span<const LeadershipMove> moves) {
+  const double own_percent = get_utilization(own_load);
+  const LeadershipMove* best_move = nullptr;
+  double best_percent = own_percent - kMinReliefPercent;
+  for (const LeadershipMove& move : moves) {
+    const double target_percent = predict_target_utilization(own_load, move);
+    const double max_percent =
+        std::max(target_percent, get_utilization(own_load, -get_cost_percent(own_load, move)));
+    if (has_target_load(move) && target_percent <= kMaxMoveRatio * own_percent &&
+        max_percent < best_percent) {
+      best_move = &move;
+      best_percent = max_percent;
+    }
+  }
+  return best_move;
+}
+
+}  // namespace tetherfs::replication
