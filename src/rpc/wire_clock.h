@@ -35,6 +35,9 @@ namespace tetherfs::rpc {
 // A client's latest reading of a server's clock. The reading is late by the delay of its frame, so
 // a deadline errs on the early side. The refusal that this can cause carries a new reading.
 struct ServerClock {
+  // The reading and the deadline are rounded up, which may delay the latter by this much.
+  static constexpr runtime::Duration kMaxRoundingError = std::chrono::milliseconds(3);
+
   std::uint64_t milliseconds = 0;  // 0 if the server reports none.
   runtime::MonotonicTime receive_time;
 

@@ -178,7 +178,8 @@ void Channel::unregister_call(PendingCall& call) {
 }
 
 void Channel::record_unanswered_call(const PendingCall& call) {
-  pool_.mutation_expiry_time_ = std::max(pool_.mutation_expiry_time_, call.expiry_time);
+  pool_.mutation_expiry_time_ =
+      std::max(pool_.mutation_expiry_time_, call.expiry_time + ServerClock::kMaxRoundingError);
 }
 
 void Channel::fail_call(PendingCall& call) {

@@ -480,12 +480,17 @@ TEST_F(WriterFenceTest, CrossedTruncationsWithPageFillsRevokeNobody) {
 class OverlappingChangeTest : public WriterFenceTest {
  protected:
   OverlappingChangeTest() {
+    run_task(open_mapping());
+    EXPECT_TRUE(run_task(mapping_->prepare_page_fill({})));
+  }
+
+  // The fence would be released if the event loop continued between the two calls.
+  Task<void> open_mapping() {
     const auto write_back = [this] { return write_back_pages(); };
     auto& other = dynamic_cast<client::ExtendedClient&>(*other_);
-    EXPECT_TRUE(run_task(other.prepare_writable_open({}, file_, {})));
+    EXPECT_TRUE(co_await other.prepare_writable_open({}, file_, {}));
     mapping_ = other.open_descriptor(
         file_, {.is_writable = true, .cache = {.evict = write_back, .is_writable = true}});
-    EXPECT_TRUE(run_task(mapping_->prepare_page_fill({})));
   }
 
   void TearDown() override { scope_.cancel_all(); }
