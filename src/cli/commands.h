@@ -33,5 +33,7 @@ void add_generate_command(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_host_list_command(CLI::App& host_command);
 void add_import_command(CLI::App& fs_command);
+void add_du_command(CLI::App& fs_command);
+void add_find_command(CLI::App& fs_command);
 
 }  // namespace tetherfs::cli

@@ -22,9 +22,11 @@ class Recovery;
 struct EntryOperand {
   ObjectId directory{};
   std::string name;
-  // Only for the entry that rmdir removes or that a rename replaces. The mutation fails with
-  // Error::kWouldBlock if it would succeed without removing this object.
+  // Only for the entry that is removed or replaced. The mutation fails with Error::kWouldBlock if
+  // it would succeed without removing this object.
   std::optional<ObjectId> required_object{};
+  // Only for a removal. See RemoveRequest.required_change_time.
+  std::optional<Timestamp> required_change_time{};
 };
 
 // A client that may hold unstored bytes of a file, or has failed to store some.

@@ -71,6 +71,7 @@ bool is_refused_xattr_change(const proto::SetXattrRequest& request, const proto:
 bool needs_inactive_feature(const proto::Mutation& mutation, const proto::ClusterMap& map) {
   using protocol::Feature;
   const std::pair<bool, Feature> requirements[] = {
+      {mutation.remove().has_required_change_time(), Feature::kConditionalRemoval},
       {mutation.has_seal() || mutation.remove().is_sealed_tree(), Feature::kSealedTrees},
       {mutation.has_purge_trash(), Feature::kTrash},
       {mutation.create().naming() != to_underlying(FileNaming::kNamed), Feature::kUnnamedFiles},

@@ -45,6 +45,7 @@ enum class Feature : std::uint32_t {
   kReplacedLinks = 6,           // Replacement.time and Replacement.has_other_links.
   kUnregisteredWriterRefusal = 6,  // Clients from before kRegisteredWriters can only read.
   kRelayCaches = 7,                // LeaseRequest.relay.
+  kConditionalRemoval = 7,         // RemoveRequest.required_change_time.
   kHeartbeats = 7,                 // One heartbeat renews all state of a client's session.
   kCarriedFenceReleases = 7,       // Mutation.released_fences.
   kHostEviction = 7,               // The epochs of hosts.

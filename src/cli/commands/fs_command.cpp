@@ -20,6 +20,7 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/tree/tree_command.h"
 #include "client/process_credentials.h"
 #include "tetherfs/blocking_client.h"
 
@@ -34,6 +35,7 @@ struct FsArguments {
   std::string path;
   std::string target_path;
   bool is_sealed_tree = false;
+  bool is_recursive = false;
 };
 
 struct ParentAndName {
@@ -234,6 +236,8 @@ CLI::App& add_file_subcommand(CLI::App& parent, const char* name, const char* de
   add_config_option(command, arguments->config_path);
   command.add_option("PATH", arguments->path, "Path from the root of the file system")->required();
   set_action(command, [arguments, action] {
+    if (arguments->is_recursive)
+      return run_recursive_removal(arguments->config_path, arguments->path);
     BlockingClient client(arguments->config_path,
                           {.credentials = client::get_process_credentials()}, {.cache_bytes = 0});
     action(client, *arguments);
@@ -260,9 +264,17 @@ void add_fs_command(CLI::App& app) {
       .add_option("TARGET", arguments->target_path, "The new path; an existing one is replaced")
       ->required();
   add_incomplete_command(command);
-  add_file_subcommand(command, "rm", "Remove a file or an empty directory", arguments, remove_entry)
-      .add_flag("--sealed-tree", arguments->is_sealed_tree,
-                "Remove a sealed directory with everything below it");
+  CLI::App& rm_command = add_file_subcommand(command, "rm", "Remove a file, a directory or a tree",
+                                             arguments, remove_entry);
+  CLI::Option* sealed_option =
+      rm_command.add_flag("--sealed-tree", arguments->is_sealed_tree,
+                          "Remove a sealed directory with everything below it");
+  rm_command
+      .add_flag("-r,--recursive", arguments->is_recursive,
+                "Remove PATH with everything below it, in parallel")
+      ->excludes(sealed_option);
+  add_du_command(command);
+  add_find_command(command);
   set_examples(add_file_subcommand(command, "seal", "Make a tree immutable; this cannot be undone",
                                    arguments, seal_tree),
                {"tetherfs fs seal --config client.toml /reference/GRCh38"});

@@ -155,23 +155,6 @@ std::string check_path(const std::string& path) {
       escape_name(path));
 }
 
-template <typename Time>
-CLI::Option* add_time_option(CLI::App& command, const std::string& name, Time& time,
-                             const std::string& description) {
-  const auto parse_time = [name, &time](const std::string& text) {
-    const std::optional<Timestamp> parsed = parse_time_argument(text);
-    if (!parsed) {
-      throw CLI::ValidationError(
-          name,
-          fmt::format(
-              R"(expected an age such as 30m, 2h or 7d, or a time such as 2027-01-09T14:30, got "{}")",
-              escape_name(text)));
-    }
-    time = *parsed;
-  };
-  return command.add_option_function<std::string>(name, parse_time, description)->type_name("TIME");
-}
-
 CLI::App& add_subcommand(CLI::App& parent, const char* name, const char* description,
                          const std::shared_ptr<TrashArguments>& arguments,
                          int (*action)(BlockingClient&, const TrashArguments&)) {

@@ -59,6 +59,8 @@ proto::Mutation make_removal(const EntryOperand& entry, bool is_directory) {
   request.set_name(entry.name);
   request.set_is_directory(is_directory);
   request.set_required_object(to_underlying(entry.required_object.value_or(ObjectId{})));
+  if (entry.required_change_time)
+    request.set_required_change_time(protocol::encode_time(*entry.required_change_time));
   return mutation;
 }
 

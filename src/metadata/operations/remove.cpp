@@ -29,6 +29,10 @@ MutationResult plan_remove(const proto::Mutation& mutation, Execution& execution
       truncation_time > protocol::decode_time(mutation.max_truncation_time())) {
     return Error::kWriterRevoked;
   }
+  if (removed && request.has_required_change_time() &&
+      removed->attributes.change_time != protocol::decode_time(request.required_change_time())) {
+    return Error::kWouldBlock;
+  }
   execution.set_entry(link, std::nullopt);
   proto::MutationReply reply;
   if (removed && !target->is_directory() && removed->attributes.link_count == 1)

@@ -96,6 +96,11 @@ Result<StepResult> check_remove_link(View& view, const Step& step,
   // The only modification that concerns a removal is the last truncation to zero.
   if (view.get_state().header.has_feature(protocol::Feature::kWriterFences))
     result.attributes.modification_time = object->truncation_time;
+  // A file that may have unstored writes has no certain change time.
+  if (view.get_state().header.has_feature(protocol::Feature::kConditionalRemoval) &&
+      !object->has_writers) {
+    result.attributes.change_time = object->change_time;
+  }
   return result;
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
 
 #include "base/content_limits.h"
 #include "base/units.h"
@@ -42,6 +43,27 @@ TEST_F(FsCommandTest, TrailingSlashRequiresADirectory) {
   ASSERT_EQ(run_fs({"mkdir", "/d/"}).exit_status, 0);
   EXPECT_EQ(run_fs({"mv", "/d/", "/e/"}).exit_status, 0);
   EXPECT_EQ(run_fs({"ls", "/"}).output, "a\nb\ne/\n");
+}
+
+TEST_F(FsCommandTest, MeasuresSearchesAndRemovesATree) {
+  for (const char* path : {"/a", "/a/b"}) ASSERT_EQ(run_fs({"mkdir", path}).exit_status, 0);
+  for (const char* path : {"/a/b/x\ny", "/a/z"})
+    ASSERT_EQ(run_fs({"put", path}, "12").exit_status, 0);
+  EXPECT_EQ(nlohmann::json::parse(run_fs({"du", "/a/", "--depth=1", "--json"}).output),
+            nlohmann::json::parse(R"([{"path": "/a", "bytes": 4, "entries": 3},
+                                      {"path": "/a/b", "bytes": 2, "entries": 1}])"));
+  EXPECT_EQ(run_fs({"find", "/a/b", "--print0"}).output, std::string("/a/b/x\ny") + '\0');
+  EXPECT_EQ(run_fs({"find", "/a", "--older-than=1d", "--delete"}).output, "");
+  EXPECT_EQ(run_fs({"find", "/a", "--type=d", "--newer-than=1d"}).output, "/a/b\n");
+  EXPECT_EQ(run_fs({"find", "/a/b", "--newer-than=1d", "--delete"}).output, "/a/b/x\ny\n");
+  EXPECT_THAT(run_fs({"find", "/a", "--older-than=30", "--delete"}), has_failure(2, "30m"));
+  EXPECT_THAT(run_fs({"find", "/a", "--older-than", "", "--delete"}), has_exit_status(2));
+  EXPECT_THAT(run_fs({"find", "/a", "--type", "", "--delete"}), has_exit_status(2));
+  EXPECT_THAT(run_fs({"rm", "--recursive", "//"}), has_failure(1, "the root cannot be removed"));
+  EXPECT_THAT(run_fs({"rm", "--recursive", "/a/b/.."}), has_failure(1, "must not contain"));
+  EXPECT_THAT(run_fs({"rm", "--recursive", "/absent"}), has_failure(1, "/absent: no such"));
+  EXPECT_EQ(run_fs({"rm", "--recursive", "/a"}).exit_status, 0);
+  EXPECT_EQ(run_fs({"ls", "/"}).output, "");
 }
 
 TEST_F(FsCommandTest, FailsIfAStandardStreamIsUnusable) {

@@ -169,6 +169,8 @@ void encode(const Step& step, const Result<StepResult>& result, proto::StepResul
     message.mutable_attributes()->set_link_count(result->attributes.link_count);
     message.mutable_attributes()->set_modification_time(
         protocol::encode_time(result->attributes.modification_time));
+    message.mutable_attributes()->set_change_time(
+        protocol::encode_time(result->attributes.change_time));
   } else if (step.get_entry_name() != nullptr) {
     proto::EntryState& entry = *message.mutable_entry();
     encode_target(result->entry.target, entry);

@@ -1,0 +1,32 @@
+# Tools for whole trees
+
+## Problem
+
+Through a mount of 7d169ffa, `find` took 6,500 entries a second, `du` 2,500 and `rm -r` 1,000. Each entry costs several upcalls, and one process has one request in progress. One walk of 2 billion files would take six days.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| A scan of each partition's store, as `fsck` does | About 500,000 objects a second, but of the whole cluster for any subtree. It would have to rebuild paths and check search permission on every ancestor. Not built |
+| Recursive totals in each directory, as in CephFS | Each write would change every ancestor, across partitions. Not built |
+| A parallel walk in the client library | **Chosen.** A listing already returns attributes, and servers check permissions, keys and the trash as for any client |
+
+One thread runs up to 1,024 walkers, depth first. Directory sizes are known from their parent's listing, so an empty directory costs no request.
+
+## Leaving the job its latency
+
+A window that follows the latency would need a baseline per partition, and would oscillate on a noisy network. A fixed budget per partition bounds the leader's queue directly.
+It is 2,048 units. A listing costs 16 and one per entry, and a removal 32. The effect on the main job is not measured yet.
+
+## Conditions at the commit
+
+A removal already locks its whole object, and returns the link count to the home partition. It now also returns the change time, or none if a writer is registered. The home partition compares that, so no step needs a new field.
+
+The change time also moves when another name of the file is removed, or its mode changes. The tool then looks the name up again and applies its filter anew.
+
+"Below `PATH`" is not checked at the commit, because that would lock every ancestor. The tool resolves the directory's path after each page instead. `rm -r` does not check it at all.
+
+## Result
+
+On a machine with a load average of 80 on 32 cores, in one run over 225,587 entries, `fs du` took 0.97 s, `fs find` 1.1 s and `fs rm --recursive` 18.9 s.
