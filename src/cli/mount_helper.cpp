@@ -118,6 +118,10 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& /*option*/, HelperArguments& arguments) {
        arguments.mount.options.buffers_without_sync = true;
      }},
+    {"cache_directories", "Let the kernel cache the directories that paths pass through.",
+     [](const ParsedOption& /*option*/, HelperArguments& arguments) {
+       arguments.mount.options.caches_directories = true;
+     }},
     {"timeout_seconds=N", "How long to wait for the cluster before mounting. The default is 60.",
      apply_timeout},
     {"suid, nosuid, dev, nodev, exec, noexec, sync, async",

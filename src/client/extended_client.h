@@ -27,6 +27,9 @@ struct EntryOperand {
   std::optional<ObjectId> required_object{};
   // Only for a removal. See RemoveRequest.required_change_time.
   std::optional<Timestamp> required_change_time{};
+  // Only for the source of a rename. Unless this is 0, the rename may also fail with that error
+  // once it has waited so long for the writers of what it moves.
+  std::chrono::milliseconds max_barrier_wait{};
 };
 
 // A client that may hold unstored bytes of a file, or has failed to store some.
@@ -139,6 +142,8 @@ class ExtendedClient : public Client {
   // files below them, may be incomplete. Valid until set_start_time ends the operation.
   [[nodiscard]] virtual std::vector<ObjectId> list_incomplete_operands(
       std::uint64_t operation_id) const = 0;
+  // Waits as the rename of `object` would: for its writers, or those of the files below it.
+  virtual Task<Result<void>> wait_for_writers(Context context, ObjectId object) = 0;
   // Updates the change time of `object`. For its owner or root, also clears setuid and setgid as a
   // change of the owner does.
   virtual Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) = 0;

@@ -138,6 +138,10 @@ class ClusterClient final : public ExtendedClient {
     return publish_by_rename(session_, files_, start_call(context), std::move(source),
                              std::move(target), mode);
   }
+  Task<Result<void>> wait_for_writers(Context context, ObjectId object) override {
+    return flush_other_writers(session_, files_.get_poller(), start_call(context).deadline, object,
+                               proto::WriterBarrier::PUBLICATION);
+  }
   Task<Result<Attributes>> clear_privilege_bits(Context context, ObjectId object) override {
     const Call call = start_call(context);
     co_return co_await files_.mutate(call, object,

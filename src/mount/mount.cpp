@@ -18,6 +18,7 @@
 #include "base/check.h"
 #include "client/data/threaded_chunk_client.h"
 #include "client/factory.h"
+#include "mount/cache/directory_cache.h"
 #include "mount/device/device_reader.h"
 #include "mount/device/init_flags.h"
 #include "mount/device/read_ahead.h"
@@ -108,6 +109,8 @@ void encode_options(const MountOptions& options, proto::MountDescription& descri
   description.set_is_foreground(options.is_foreground);
   if (options.buffers_without_sync) description.set_buffers_without_sync(true);
   if (!options.metrics_address.empty()) description.set_metrics_address(options.metrics_address);
+  if (options.caches_directories)
+    description.set_min_cached_lookup_count(options.min_cached_lookup_count);
   if (options.allows_preload && description.preload_key().empty()) {
     std::array<char, kPreloadKeyBytes> key{};
     check(getentropy(key.data(), key.size()) == 0, "getentropy succeeds");
@@ -346,6 +349,9 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   if (has_direct_mmap_) state.kernel.set_direct_mmap();
   if (mount_session_) raise_read_ahead(path_);
   prepare_sync(connection_, state.sync_barrier);
+  std::optional<DirectoryCache> directory_cache;
+  if (const int count = description.min_cached_lookup_count(); count > 0)
+    directory_cache.emplace(state, count, key->get_principal().squashes_root);
   state.saved.attach_store(store);
 
   std::optional<MountMetrics> metrics;

@@ -30,6 +30,12 @@ struct MountOptions {
   // stored. Turn it on where jobs rely only on close(2), fsync(2) and rename(2). See
   // journal/sync.md.
   bool buffers_without_sync = false;
+  // Lets the kernel cache the directories that paths pass through, so a stat(2) takes 3 upcalls at
+  // any depth instead of 2 per component. It is off because of the limit in
+  // docs/directory-cache.md. Turn it on for deep paths. See journal/directory-cache.md.
+  bool caches_directories = false;
+  // How many lookups within a few seconds make it cache a directory. Tests lower it.
+  int min_cached_lookup_count = 8;
   std::string source = "tetherfs";  // The first column of the mount table.
   std::string metrics_address;      // Empty serves no metrics.
   std::string key_restrictions{};   // Those that every daemon of a new mount must have.

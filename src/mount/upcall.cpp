@@ -13,6 +13,7 @@
 #include "base/access.h"
 #include "base/namespace_limits.h"
 #include "client/cache/cache_view.h"
+#include "mount/cache/directory_cache.h"
 #include "mount/implied_groups.h"
 #include "mount/kernel_types.h"
 #include "mount/threads/current_call.h"
@@ -198,6 +199,7 @@ void forget_node(MountState& state, fuse_ino_t node, std::uint64_t count) {
     state.orphan_opens.remove_node(node);
     state.permissions.remove_node(node);
     state.acls.remove_node(node);
+    if (state.directory_cache != nullptr) state.directory_cache->remove_node(node);
     state.files.forget(node);
     if (const auto fifo = state.retained_fifos.extract(node)) state.client.release(fifo.mapped());
   }
@@ -292,6 +294,7 @@ void Upcall::send_reply(Reply reply) const {
   if (const auto* object = std::get_if<Attributes>(&reply))
     state.acls.record_mode(header_.node, *object);
   state.sealed_inodes.add_timeout(header_.node, reply);
+  if (state.directory_cache != nullptr) state.directory_cache->prepare_reply(*this, reply);
   if (state.upcall_recorder != nullptr) {
     const Error* error = std::get_if<Error>(&reply);
     state.upcall_recorder->record_reply(header_.opcode, error == nullptr ? 0 : to_errno(*error),

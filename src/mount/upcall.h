@@ -44,6 +44,8 @@
 
 namespace tetherfs::mount {
 
+class DirectoryCache;
+
 // The fields of a request that libfuse does not keep.
 struct UpcallHeader {
   std::uint32_t opcode = 0;
@@ -77,7 +79,6 @@ struct MountState {
   vfs::FileSystem files{loop, client, kernel};
   SyncBarrier sync_barrier{
       loop, client, descriptors, syscall_threads, session, saved.get_upcalls()};
-  ThreadMap<std::size_t> call_signatures{};  // See bind_saved_state.
   // The kernel sends no OPEN for a FIFO, so each is retained until its FORGET.
   absl::flat_hash_map<fuse_ino_t, ObjectId> retained_fifos{};
   KernelLocks locks{loop, client, background_barrier};
@@ -92,6 +93,7 @@ struct MountState {
   LinkCountGuard link_counts{loop, client, nodes, syscall_threads, permissions};
   BusyPoller poller{loop};
   std::string preload_key{};                  // As in MountDescription.
+  DirectoryCache* directory_cache = nullptr;  // Null unless it is in use.
   UpcallRecorder* upcall_recorder = nullptr;  // Null unless metrics are served.
   UpcallHeader current_header{};              // Of the upcall that libfuse is dispatching.
   std::string_view current_upcall{};          // Its bytes. Empty between dispatches.

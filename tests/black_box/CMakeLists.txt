@@ -1,5 +1,5 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
-add_executable(tetherfs_black_box ${sources})
+add_executable(tetherfs_black_box ${sources} ${PROJECT_SOURCE_DIR}/src/cli/loopback_ports.cpp)
 precompile_headers(tetherfs_black_box tests/black_box/mount/round.h)
 target_link_libraries(tetherfs_black_box PRIVATE tetherfs_cluster_support tetherfs_conflict_workload
                       tetherfs_verify)
@@ -45,6 +45,9 @@ add_black_box_test(disk_replacement cluster --all-features --workload mount --du
 add_black_box_test(cut_link cluster --faults cut-link,cut-link-one-way --duration-seconds 12)
 add_black_box_test(takeover cluster --workload mount --faults take-over-mount,kill --servers 3
                    --duration-seconds 12)
+set(daemon_faults pause-mount,freeze-mount,cut-off-host,block-host-inbound,take-over-mount)
+add_black_box_test(directory_cache cluster --workload mount --cache-directories 2 --servers 3
+                   --faults ${daemon_faults} --duration-seconds 25)
 add_black_box_test(hot_path cluster --promises hot-path --hot-path-clients 160 --servers 3
                    --faults kill,pause,isolate,discard-replies --duration-seconds 6)
 
@@ -88,6 +91,15 @@ if(TETHERFS_PLANTED_BUGS)
   add_planted_feature_test(write-ignores-quota quota projects none)
   add_planted_feature_test(key-scope-ignored key-scope projects none)
   add_planted_feature_test(xattr-ignores-seal seal linearizability none)
+  add_planted_scenario_test(no-start-directories cached-path linearizability pause-mount
+                            --cache-directories 2)
+  foreach(bug recall-keeps-kernel-attributes cached-entry-is-not-checked)
+    add_planted_scenario_test(${bug} cached-path linearizability none --cache-directories 2)
+  endforeach()
+  # This one must cause no violation: each attribute timeout lasts an hour.
+  add_black_box_test(cached-path_tolerates_late-attribute-timeouts planted
+                     --planted-bug late-attribute-timeouts --promises cached-path --servers 3
+                     --cache-directories 2 --faults ${daemon_faults} --duration-seconds 20)
   foreach(scenario deep-path namespace)
     add_planted_scenario_test(kernel-caches-directories ${scenario} linearizability none)
   endforeach()

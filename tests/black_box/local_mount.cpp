@@ -9,6 +9,7 @@
 
 #include "black_box/admin_client.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/mount_metrics.h"
 
 namespace tetherfs::black_box {
 
@@ -33,7 +34,8 @@ LocalMount::LocalMount(const Options& options, const cluster_test::TestCluster& 
       link_path_(fs::canonical(cluster.get_scratch_directory()) / fmt::format("mount-{}", index)),
       log_path_(options.output_directory / fmt::format("mount-{}.log", index)),
       watchdog_timeout_(options.get_timeout() + std::chrono::minutes(1)),
-      allows_preload_(options.has_all_features) {
+      allows_preload_(options.has_all_features),
+      min_cached_lookup_count_(options.min_cached_lookup_count) {
   start_daemon();
 }
 
@@ -41,6 +43,11 @@ cluster_test::Arguments LocalMount::make_command(cluster_test::Arguments argumen
   arguments.insert(arguments.begin(), {binary_, "mount", "--foreground", "--timeout-seconds=80",
                                        "--config", client_config_});
   if (allows_preload_) arguments.emplace_back("--allow-preload");
+  if (min_cached_lookup_count_ > 0) {
+    arguments.insert(arguments.end(), {"--cache-directories", "--cache-directories-after",
+                                       std::to_string(min_cached_lookup_count_),
+                                       "--metrics-address", metrics_port_.get_addresses().front()});
+  }
   return cluster_test::redirect_output(arguments, log_path_);
 }
 
@@ -60,18 +67,21 @@ void LocalMount::start_daemon() {
   fs::rename(new_link_path, link_path_);
 }
 
-void LocalMount::kill_daemon() const {
+void LocalMount::kill_daemon() {
+  earlier_cache_events_ = count_directory_cache_events();
   require_running();
   cluster_test::kill_without_successor(cluster_test::wait_for_daemon(daemons_.back().mountpoint));
 }
 
 void LocalMount::restart_daemon() {
+  earlier_cache_events_ = count_directory_cache_events();
   send_signal(SIGKILL);
   Daemon& daemon = daemons_.back();
   daemon.current_pid = cluster_test::wait_for_daemon(daemon.mountpoint, daemon.current_pid);
 }
 
 void LocalMount::replace_daemon() {
+  earlier_cache_events_ = count_directory_cache_events();
   require_running();
   Daemon& daemon = daemons_.back();
   daemon.replacements.emplace_back(make_command({"--takeover", daemon.mountpoint}));
@@ -94,6 +104,13 @@ void LocalMount::send_signal_to_all(int signal) const {
     std::ifstream children(thread_path / "children");
     for (pid_t child = 0; children >> child;) kill(child, signal);
   }
+}
+
+std::map<std::string, std::uint64_t> LocalMount::count_directory_cache_events() const {
+  if (min_cached_lookup_count_ == 0) return {};
+  auto counts = cluster_test::read_directory_cache_events(metrics_port_.get_addresses().front());
+  for (const auto& [event, count] : earlier_cache_events_) counts[event] += count;
+  return counts;
 }
 
 void LocalMount::require_running() const {

@@ -4,8 +4,11 @@
 #include <cstddef>
 #include <filesystem>
 #include <list>
+#include <map>
+#include <string>
 
 #include "black_box/options.h"
+#include "cli/loopback_ports.h"
 #include "cluster/support/process.h"
 #include "cluster/support/test_cluster.h"
 
@@ -25,7 +28,7 @@ class LocalMount {
   // Returns when the new daemon serves, which needs an available cluster.
   void start_daemon();
   // Ends the mount as a crash of its host would.
-  void kill_daemon() const;
+  void kill_daemon();
   // Each keeps the mount working, and returns when the next daemon has taken over. The first sends
   // SIGKILL, and the second runs `tetherfs mount --takeover`, which needs an available cluster.
   void restart_daemon();
@@ -34,6 +37,8 @@ class LocalMount {
   // Like send_signal, also to each process that the daemon has started.
   void send_signal_to_all(int signal) const;
   void require_running() const;
+  // Returns the sums of all its daemons so far, which are empty without --cache-directories.
+  [[nodiscard]] std::map<std::string, std::uint64_t> count_directory_cache_events() const;
 
  private:
   // Destruction kills the process and removes the mountpoint.
@@ -56,6 +61,9 @@ class LocalMount {
   std::filesystem::path log_path_;
   std::chrono::seconds watchdog_timeout_;
   bool allows_preload_;
+  int min_cached_lookup_count_;
+  cli::PortReservation metrics_port_{1};
+  std::map<std::string, std::uint64_t> earlier_cache_events_;
   int generation_ = 0;
   // The last is current. Its predecessor stays mounted for the calls that have just read the link.
   std::list<Daemon> daemons_;

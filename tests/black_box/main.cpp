@@ -64,6 +64,10 @@ void add_local_cluster_options(CLI::App& group, Options& options) {
   group.add_option("--mounts", options.mount_count)->check(CLI::Range(2, 20));
   group.add_flag("--all-features", options.has_all_features,
                  "Data disks, erasure coding, a trash, a quota, a project key and preloading");
+  group
+      .add_option("--cache-directories", options.min_cached_lookup_count,
+                  "Let the kernel cache each directory after this many lookups")
+      ->check(CLI::Range(1, 1000));
   group.add_option("--mount-binary", options.mount_binary, "The binary of the mount daemons")
       ->check(CLI::ExistingFile);
   group
@@ -118,9 +122,10 @@ void select_workloads(Options& options) {
 }
 
 int run_test(Options& options) {
-  if (geteuid() != 0 &&
-      (options.has_all_features || std::ranges::any_of(options.promises, is_privileged_scenario))) {
-    fmt::print(stderr, "--all-features, or a scenario in --promises, needs root.\n");
+  if (geteuid() != 0 && (options.has_all_features || options.min_cached_lookup_count > 0 ||
+                         std::ranges::any_of(options.promises, is_privileged_scenario))) {
+    fmt::print(stderr,
+               "--all-features, --cache-directories, or a scenario in --promises, needs root.\n");
     return kExitSkipped;
   }
   select_workloads(options);

@@ -46,6 +46,15 @@ void TestRun::test_local_cluster() {
     target.host_configs.push_back(mount.get_client_config());
   }
   test_target(target);
+  for (const LocalMount& mount : testbed.mounts) {
+    const auto events = mount.count_directory_cache_events();
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [event, count] : events) report_.counts["directory_cache." + event] += count;
+  }
+  if (options_.min_cached_lookup_count > 0 &&
+      report_.counts["directory_cache.attributes_cached"] == 0) {
+    throw std::runtime_error("--cache-directories: no kernel has cached a directory");
+  }
 }
 
 void TestRun::test_existing_cluster() {

@@ -309,6 +309,12 @@ void add_mount_command(CLI::App& app) {
                    "Buffer writes even if sync cannot wait for them on this host");
   command.add_flag("--allow-preload", arguments->options.allows_preload,
                    "Serve libtetherfs_preload.so, which bypasses read-only bind mounts");
+  command.add_flag("--cache-directories", arguments->options.caches_directories,
+                   "Let the kernel cache the directories that paths pass through");
+  command.add_option("--cache-directories-after", arguments->options.min_cached_lookup_count)
+      ->check(CLI::Range(1, 1000))
+      ->needs("--cache-directories")
+      ->group("");
   command
       .add_option("--timeout-seconds", arguments->timeout_seconds,
                   "How long to wait for the cluster before mounting")

@@ -210,6 +210,7 @@ Task<Result<void>> rename(Session& session, Call call, EntryOperand source, Entr
   request.set_target_directory(to_underlying(target.directory));
   request.set_target_name(std::move(target.name));
   request.set_mode(to_underlying(mode));
+  request.set_max_barrier_milliseconds(source.max_barrier_wait.count());
   request.set_required_target(to_underlying(target.required_object.value_or(ObjectId{})));
   set_publisher(session, conditions.publisher_session, request);
   set_truncation_limit(conditions.truncation_limit, mutation);

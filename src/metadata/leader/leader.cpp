@@ -217,7 +217,7 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
       return store_reply(writer_monitor_.handle_poll(request.poll_writer_callbacks()),
                          *response.mutable_poll_writer_callbacks());
     case proto::Request::kFlushWriters:
-      return writer_monitor_.handle_flush(request.flush_writers());
+      return subtree_barriers_.handle_flush(request.flush_writers());
     case proto::Request::kListWriters:
       return store_reply(list_writers(term_, writer_monitor_, request.list_writers()),
                          *response.mutable_list_writers());

@@ -43,6 +43,8 @@ Task<Result<void>> SubtreeBarriers::flush_directory(ObjectId directory,
   if (is_new) tasks_.spawn(complete_run(id, run));
 
   if (!run->verdict) {
+    if (std::exchange(run->has_call, true)) co_return Error::kOverloaded;
+    const absl::Cleanup end_call = [&run] { run->has_call = false; };
     runtime::Timer timeout(loop);
     timeout.start_after(kMaxBarrierWait, [&run] { run->waiter->set_value({}); });
     co_await run->waiter.emplace(loop).get_future();
@@ -50,6 +52,15 @@ Task<Result<void>> SubtreeBarriers::flush_directory(ObjectId directory,
   if (run->verdict) co_return *run->verdict;
   run->has_outlasted_call = true;
   co_return term_.is_active() ? Error::kOverloaded : Error::kNotLeader;
+}
+
+Task<Result<void>> SubtreeBarriers::handle_flush(const proto::FlushWritersRequest& request) {
+  if (term_.is_active() && request.barrier().purpose() == proto::WriterBarrier::PUBLICATION) {
+    const auto object = term_.state.objects.find(ObjectId{request.file()});
+    if (object && object->type == ObjectType::kDirectory)
+      return flush_directory(object->id, request.barrier());
+  }
+  return monitor_.handle_flush(request);
 }
 
 bool SubtreeBarriers::is_expired(const Run& run) const {

@@ -24,8 +24,10 @@ class SubtreeBarriers {
   void stop() { tasks_.cancel_all(); }
 
   // As WriterMonitor::flush_file, for each file that is below `directory` throughout the barrier.
-  // `directory` may be in any partition. Calls for one `barrier` must not overlap.
+  // `directory` may be in any partition.
   Task<Result<void>> flush_directory(ObjectId directory, proto::WriterBarrier barrier);
+  // As WriterMonitor::handle_flush, but the barrier of a publication also accepts a directory.
+  Task<Result<void>> handle_flush(const proto::FlushWritersRequest& request);
 
  private:
   using RunId = std::tuple<std::uint64_t, std::uint64_t, ObjectId>;  // Client and sequence.
@@ -37,6 +39,7 @@ class SubtreeBarriers {
     runtime::MonotonicTime expiry_time;
     std::optional<Result<void>> verdict;
     std::optional<runtime::Promise<std::monostate>> waiter;
+    bool has_call = false;
     bool has_outlasted_call = false;
   };
 

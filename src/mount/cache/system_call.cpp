@@ -73,6 +73,46 @@ constexpr auto kCallsThatCheckTheLastDirectory = std::to_array<long>({
     SYS_chdir,   SYS_fchdir,  SYS_execve,    SYS_readlinkat,
 });
 
+constexpr long kFchmodat2 = 452;  // From Linux 6.6 on.
+
+// Together with kCallsWithoutAttributes and stat(2), except for chdir(2) and open(2) with O_PATH.
+constexpr auto kOtherNonRetainingCalls = std::to_array<long>({
+#ifdef SYS_open
+    SYS_mknod,
+    SYS_utime,
+    SYS_utimes,
+    SYS_futimesat,
+    SYS_getdents,
+#endif
+    SYS_fchmod,
+    kFchmodat2,
+    SYS_fchown,
+    SYS_setxattr,
+    SYS_lsetxattr,
+    SYS_fsetxattr,
+    SYS_fgetxattr,
+    SYS_listxattr,
+    SYS_llistxattr,
+    SYS_flistxattr,
+    SYS_removexattr,
+    SYS_lremovexattr,
+    SYS_fremovexattr,
+    SYS_execve,
+    SYS_execveat,
+    SYS_statfs,
+    SYS_getdents64,
+    SYS_lseek,
+    SYS_bind,
+    SYS_connect,
+    SYS_inotify_add_watch,
+    SYS_name_to_handle_at,
+});
+
+// One of these is on the stack during the LOOKUP of a path walk, whichever the compiler has
+// inlined.
+constexpr auto kFramesOfPathWalks = std::to_array<std::string_view>(
+    {" link_path_walk", " walk_component", " lookup_fast", " __lookup_slow", " path_parentat"});
+
 // Parts of the names of the entry functions on x86-64 and arm64.
 constexpr auto kFramesOf32BitCalls =
     std::to_array<std::string_view>({"ia32_", "int80_", "_syscall_32", "_svc_compat"});
@@ -177,6 +217,12 @@ bool SystemCall::may_open_path() const {
   return (find_open_flags(*number, arguments).value_or(0) & O_PATH) != 0;
 }
 
+bool SystemCall::may_retain_directory() const {
+  if (may_open_path() || number == SYS_chdir) return true;
+  return may_return_attributes && !is_stat &&
+         !absl::c_linear_search(kOtherNonRetainingCalls, *number);
+}
+
 bool SystemCall::is_permission_query() const {
 #ifdef SYS_access
   if (number == SYS_access) return true;
@@ -197,7 +243,6 @@ bool SystemCall::is_chown() const {
 }
 
 std::optional<mode_t> SystemCall::find_new_mode() const {
-  constexpr long kFchmodat2 = 452;  // From Linux 6.6 on.
 #ifdef SYS_chmod
   if (number == SYS_chmod) return arguments[1] & ALLPERMS;
 #endif
@@ -278,6 +323,13 @@ std::optional<KernelStack> parse_kernel_stack(std::string_view stack) {
 
 std::optional<KernelStack> read_kernel_stack(pid_t thread) {
   return parse_kernel_stack(read_stack(thread));
+}
+
+bool is_resolving_path(pid_t thread) {
+  const std::string stack = read_stack(thread);
+  return absl::c_any_of(kFramesOfPathWalks, [&](std::string_view frame) {
+    return stack.find(frame) != std::string::npos;
+  });
 }
 
 std::optional<std::string> read_string_argument(pid_t thread, std::uintptr_t address) {

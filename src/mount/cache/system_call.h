@@ -25,6 +25,9 @@ struct SystemCall {
   [[nodiscard]] std::optional<std::uintptr_t> find_flagged_link_source() const;
   // False only for a known call that returns no O_PATH descriptor.
   [[nodiscard]] bool may_open_path() const;
+  // False only for a known call after which no walk can start in its last directory, unless it has
+  // sent an OPENDIR.
+  [[nodiscard]] bool may_retain_directory() const;
   // True only for a call whose permission checks no server repeats, and that reads no ACL.
   [[nodiscard]] bool is_permission_query() const;
   // True only for a rename(2) without flags.
@@ -73,6 +76,10 @@ struct KernelStack {
 [[nodiscard]] std::optional<KernelStack> parse_kernel_stack(std::string_view stack);
 // Has the conditions of read_permission_check.
 [[nodiscard]] std::optional<KernelStack> read_kernel_stack(pid_t thread);
+
+// True only if `thread`, which waits for a LOOKUP, is known to be in a path walk. It then looks up
+// no operand of a rename(2). Has the conditions of read_permission_check.
+[[nodiscard]] bool is_resolving_path(pid_t thread);
 
 // Returns the string at `address` in the memory of `thread`. May wait for a page fault on the
 // mount, so call it on a SyscallThread.

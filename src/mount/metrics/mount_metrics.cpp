@@ -8,6 +8,7 @@
 #include <map>
 #include <utility>
 
+#include "mount/cache/directory_cache.h"
 #include "mount/upcall.h"
 
 namespace tetherfs::mount {
@@ -49,6 +50,20 @@ void add_upcall_metrics(const UpcallRecorder& recorder, metrics::MetricSet& metr
   }
 }
 
+void add_directory_metrics(const DirectoryCacheCounters& counters, metrics::MetricSet& metrics) {
+  metrics.add_gauge("tetherfs_mount_cached_directories",
+                    "Directories whose entry the kernel has cached.", counters.entry_count);
+  for (const auto& [event, count] :
+       {std::pair("entry_installed", counters.installation_count),
+        std::pair("entry_cancelled", counters.cancellation_count),
+        std::pair("attributes_cached", counters.attribute_timeout_count),
+        std::pair("walk_admitted", counters.cached_step_count),
+        std::pair("operand_cached", counters.cached_operand_count)}) {
+    metrics.add_counter("tetherfs_mount_directory_cache_events_total",
+                        "Uses of the kernel's directory cache.", count, {{"event", event}});
+  }
+}
+
 }  // namespace
 
 MountMetrics::MountMetrics(MountState& state, const std::string& address)
@@ -56,7 +71,10 @@ MountMetrics::MountMetrics(MountState& state, const std::string& address)
       query_(state.loop,
              [&state] {
                return Snapshot{state.client.get_counters(), state.client.get_lost_write_count(),
-                               state.upcalls.get_task_count()};
+                               state.upcalls.get_task_count(),
+                               state.directory_cache != nullptr
+                                   ? state.directory_cache->get_counters()
+                                   : DirectoryCacheCounters{}};
              }),
       endpoint_(address, std::bind_front(&MountMetrics::collect_metrics, this)) {
   state_.upcall_recorder = &recorder_;
@@ -77,6 +95,7 @@ void MountMetrics::collect_metrics(metrics::MetricSet& metrics) {
   metrics.add_counter("tetherfs_mount_lost_writes_total",
                       "Times that buffered writes were discarded without being stored.",
                       snapshot->lost_write_count);
+  add_directory_metrics(snapshot->directories, metrics);
   const ClientCounters& client = snapshot->client;
   metrics.add_counter("tetherfs_mount_requests_total", "Requests to metadata partitions.",
                       client.request_count);

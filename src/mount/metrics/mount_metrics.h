@@ -6,6 +6,7 @@
 
 #include "metrics/endpoint.h"
 #include "metrics/loop_query.h"
+#include "mount/cache/directory_cache_counters.h"
 #include "mount/metrics/upcall_recorder.h"
 #include "tetherfs/client_counters.h"
 
@@ -27,6 +28,7 @@ class MountMetrics {
     ClientCounters client;
     std::uint64_t lost_write_count = 0;
     std::size_t pending_upcall_count = 0;
+    DirectoryCacheCounters directories{};
   };
 
   void collect_metrics(metrics::MetricSet& metrics);

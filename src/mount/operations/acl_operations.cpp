@@ -10,6 +10,7 @@
 
 #include "base/acl.h"
 #include "client/cache/cache_view.h"
+#include "mount/cache/directory_cache.h"
 #include "mount/threads/current_call.h"
 #include "mount/upcall.h"
 #include "runtime/timer.h"
@@ -194,6 +195,10 @@ Task<Reply> prevent_caching(Upcall upcall, fuse_ino_t node, Task<Reply> handler)
 
 void serve_access_acl(fuse_req_t request, fuse_ino_t node, std::size_t max_bytes) {
   const Upcall upcall(request);
+  if (DirectoryCache* cache = upcall.get_state().directory_cache;
+      cache != nullptr && cache->has_attribute_timeout(node)) {
+    return upcall.send_reply(Error::kNoAttribute);
+  }
   serve_acl(upcall, node, answer_access_acl(upcall, node, max_bytes));
 }
 

@@ -223,6 +223,7 @@ void add_data_operations(fuse_lowlevel_ops& operations) {
     Upcall(request).get_state().kernel.record_retrieved_data(request, cookie, *data);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
+    Upcall(request).get_call().record_symlink();
     Upcall::serve(request, read_symlink, get_object(request, node));
   };
 }

@@ -1,9 +1,11 @@
 #include "mount/operations/directory_getattr.h"
 
 #include "client/cache/cache_view.h"
+#include "mount/cache/directory_cache.h"
 #include "mount/kernel_types.h"
 #include "mount/threads/current_call.h"
 #include "mount/tree/path_check.h"
+#include "mount/tree/rename.h"
 #include "mount/unchecked_access.h"
 #include "mount/upcall.h"
 
@@ -23,6 +25,7 @@ bool try_answer_from_cache(const Upcall& upcall, fuse_ino_t node) {
   if (!hit || has_saved_state(upcall) ||
       state.nodes.get_directories().has_duplicate_on_path(node) ||
       !is_path_confirmed_by_cache(state, node) ||
+      (state.directory_cache != nullptr && !state.directory_cache->try_admit_walk(upcall)) ||
       !state.permissions.record_reply(thread, node, to_stat(hit->value))) {
     return false;
   }
@@ -59,9 +62,12 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   const pid_t thread = upcall.get_thread();
   if (DentryWalker* walker = upcall.find_walker()) {
     const auto attributes = co_await walker->answer_get_attributes(state.nodes.get_object(node));
+    if (state.directory_cache != nullptr)
+      std::ignore = co_await state.directory_cache->admit_walk(upcall);
     co_return attributes ? Reply(*attributes) : attributes.error();
   }
   state.threads.record_get_attributes(thread);
+  if (upcall.get_call().has_blocked_rename()) co_await wait_for_blocked_rename(upcall);
   const auto path_status = co_await check_path(upcall, node);
   if (!path_status) co_return path_status.error();
   if (is_squashed_root(upcall)) {
@@ -70,6 +76,10 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   }
   const auto attributes = co_await state.directory_attributes.get_attributes(thread, node);
   if (!attributes) co_return attributes.error();
+  if (state.directory_cache != nullptr) {
+    const auto admitted = co_await state.directory_cache->admit_walk(upcall);
+    if (!admitted) co_return admitted.error();
+  }
   const struct stat values = to_stat(*attributes);
   if (!state.permissions.record_reply(thread, node, values)) {
     const bool is_refreshed = co_await state.permissions.wait_for_refresh(thread, node, values);

@@ -4,6 +4,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/cache/cache_view.h"
+#include "mount/cache/directory_cache.h"
 #include "mount/kernel_types.h"
 #include "mount/mount_paths.h"
 #include "mount/operations/operations.h"
@@ -204,9 +205,13 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
     }
     // A failure keeps the earlier result, which the kernel may hold as the source of a rename.
     if (object) upcall.get_call().get_lookup().object = *object;
-    const bool needs_alias =
+    bool needs_alias =
         state.operands.record_lookup(upcall.get_thread(), entry, object, is_repeated);
     if (!object) co_return object.error();
+    if (!needs_alias && state.directory_cache != nullptr &&
+        state.directory_cache->has_moved(object->id, entry)) {
+      needs_alias = co_await state.directory_cache->prepare_move(upcall, object->id);
+    }
     if (needs_alias) {
       // Starts the ThreadTracker's record of this entry, so that it keeps the node of the source.
       std::ignore = find_rename_source(upcall, entry);
@@ -321,6 +326,11 @@ Task<Reply> lookup_for_walker(Upcall upcall, DentryWalker* walker, NodeEntry ent
 Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
   if (entry.name == ".") return lookup_handle(upcall, entry.parent);
   if (entry.name == "..") return lookup_parent(upcall, entry.parent);
+  if (DirectoryCache* cache = upcall.get_state().directory_cache) {
+    if (cache->is_installer(upcall.get_thread()))
+      return cache->answer_installer(upcall, std::move(entry));
+    cache->start_lookup(upcall, entry);
+  }
   if (DentryWalker* walker = upcall.find_walker()) {
     return lookup_for_walker(upcall, walker, std::move(entry));
   }

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/whiteout.h"
+#include "mount/cache/directory_cache.h"
 #include "mount/kernel_types.h"
 #include "mount/operations/operations.h"
 #include "mount/threads/current_call.h"
@@ -51,6 +52,22 @@ Task<Reply> create_symlink(Upcall upcall, ObjectId directory, std::string name,
       upcall.get_context(), directory, std::move(name), std::move(target)));
 }
 
+// Makes the OperandTracker know a directory that the kernel has found without a LOOKUP.
+Task<Result<DirectoryCache::Operands>> confirm_operands(const Upcall& upcall,
+                                                        std::optional<NodeEntry> source,
+                                                        const NodeEntry& target) {
+  MountState& state = upcall.get_state();
+  if (state.directory_cache == nullptr) co_return DirectoryCache::Operands{};
+  auto operands =
+      co_await state.directory_cache->confirm_operands(upcall, std::move(source), target);
+  if (operands && operands->target != 0) {
+    const Attributes directory{.id = ObjectId{operands->target}, .type = ObjectType::kDirectory};
+    std::ignore =
+        state.operands.record_lookup(upcall.get_thread(), target, directory, /*is_repeated=*/false);
+  }
+  co_return operands;
+}
+
 // Returns `entry` with the condition under which it may be removed. See OperandTracker.
 Task<client::EntryOperand> start_removal(const Upcall& upcall, const NodeEntry& entry) {
   MountState& state = upcall.get_state();
@@ -67,10 +84,14 @@ Task<client::EntryOperand> start_removal(const Upcall& upcall, const NodeEntry& 
   co_return client::EntryOperand{get_directory(upcall, entry), entry.name, directory};
 }
 
-Task<Error> to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error error) {
-  if (error != Error::kWouldBlock) co_return to_entry_error(error);
+// `entry` is null for a rename that replaces nothing.
+Task<Error> to_removal_error(const Upcall& upcall, const NodeEntry* entry, Error error) {
+  if (error != Error::kWouldBlock) {
+    bind_saved_state(upcall, SystemCall{});
+    co_return to_entry_error(error);
+  }
   const SystemCall call = co_await wait_for_system_call(upcall);
-  upcall.get_state().operands.record_refusal(upcall.get_thread(), entry);
+  if (entry != nullptr) upcall.get_state().operands.record_refusal(upcall.get_thread(), *entry);
   bind_saved_state(upcall, call);
   co_return Error::kStale;
 }
@@ -78,13 +99,14 @@ Task<Error> to_removal_error(const Upcall& upcall, const NodeEntry& entry, Error
 void record_removal(const Upcall& upcall, const NodeEntry& entry) {
   upcall.get_state().prefetcher.record_removal({get_directory(upcall, entry), entry.name});
   upcall.get_state().nodes.record_removal(entry);
+  bind_saved_state(upcall, SystemCall{});
 }
 
 Task<Reply> remove_file(Upcall upcall, NodeEntry entry) {
   const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), entry);
   const auto orphan = co_await upcall.get_client().remove_file_entry(
       upcall.get_context(), {get_directory(upcall, entry), entry.name});
-  if (!orphan) co_return co_await to_removal_error(upcall, entry, orphan.error());
+  if (!orphan) co_return co_await to_removal_error(upcall, &entry, orphan.error());
   record_removal(upcall, entry);
   if (file && *file != *orphan)
     co_await upcall.get_state().link_counts.prepare_removal(*file, upcall.get_thread());
@@ -92,6 +114,8 @@ Task<Reply> remove_file(Upcall upcall, NodeEntry entry) {
 }
 
 Task<Reply> remove_directory(Upcall upcall, NodeEntry entry) {
+  const auto cached = co_await confirm_operands(upcall, /*source=*/std::nullopt, entry);
+  if (!cached) co_return co_await to_removal_error(upcall, &entry, cached.error());
   client::EntryOperand operand = co_await start_removal(upcall, entry);
   // After EINTR or ENOENT the kernel invalidates the entry.
   const absl::Cleanup suspect_entry = [&, &dentries = upcall.get_state().nodes.get_directories()] {
@@ -99,7 +123,7 @@ Task<Reply> remove_directory(Upcall upcall, NodeEntry entry) {
   };
   const auto status =
       co_await upcall.get_client().remove_directory_entry(upcall.get_context(), std::move(operand));
-  if (!status) co_return co_await to_removal_error(upcall, entry, status.error());
+  if (!status) co_return co_await to_removal_error(upcall, &entry, status.error());
   record_removal(upcall, entry);
   co_return EmptyReply{};
 }
@@ -151,15 +175,20 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
       co_return Error::kInvalidArgument;
     }
   }
-  const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), target);
-  RenameOperand source_operand{source, {get_directory(upcall, source), source.name}};
-  RenameOperand target_operand{target, co_await start_removal(upcall, target)};
   const bool may_replace = remove_whiteout_flag(*mode) == RenameMode::kReplace;
+  const NodeEntry* replaced_entry = may_replace ? &target : nullptr;
+  const auto cached = co_await confirm_operands(upcall, source, target);
+  if (!cached) co_return co_await to_removal_error(upcall, replaced_entry, cached.error());
+  const auto file = upcall.get_state().operands.find_file(upcall.get_thread(), target);
+  RenameOperand source_operand{
+      source, {get_directory(upcall, source), source.name}, cached->source};
+  RenameOperand target_operand{target, co_await start_removal(upcall, target), cached->target};
   if (!may_replace) target_operand.operand.required_object.reset();
   const auto status =
       co_await rename_and_move_dentries(upcall, source_operand, target_operand, *mode);
   if (!status) record_incomplete_operands(upcall);
-  if (!status) co_return co_await to_removal_error(upcall, target, status.error());
+  if (!status) co_return co_await to_removal_error(upcall, replaced_entry, status.error());
+  bind_saved_state(upcall, SystemCall{});
   upcall.get_state().prefetcher.record_rename(
       upcall.get_permitted_context(target_operand.operand.directory, kAccessExecute).credentials,
       source_operand.operand, target_operand.operand);

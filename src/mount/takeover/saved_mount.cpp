@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "client/recovery/recovery.h"
+#include "mount/cache/directory_cache.h"
 #include "mount/upcall.h"
 #include "protocol/saved_state.pb.h"
 #include "runtime/timer.h"
@@ -33,6 +34,7 @@ void SavedMount::attach_store(runtime::StateStore& store) {
 Task<void> SavedMount::recover() {
   state_.client.set_pending_changes(true);  // Until the DeviceReader has served them.
   co_await attach_nodes();
+  if (state_.directory_cache != nullptr) state_.directory_cache->attach_store(*store_);
   co_await state_.client.get_recovery().recover();
   attach_descriptors();
   state_.files.restore_baselines();
@@ -83,6 +85,7 @@ void SavedMount::prepare_reply(const Upcall& upcall, const Reply& reply) {
     case FUSE_LINK:
     case FUSE_RMDIR:
     case FUSE_RENAME:
+    case FUSE_RENAME2:
       threads_.mark_changed(upcall.get_thread());
       break;
     case FUSE_READDIR:
@@ -153,13 +156,13 @@ void SavedMount::attach_threads() {
   const auto encode = [this](pid_t thread, proto::SavedThread& saved) {
     const bool has_lookup = state_.threads.encode(thread, saved);
     state_.operands.encode(thread, saved);
-    saved.set_call_signature(state_.call_signatures[thread]);
+    saved.set_call_signature(state_.threads.get_call_signature(thread));
     return has_lookup || saved.operand_entry().parent() != 0 || saved.refused_link_source() != 0;
   };
   const auto restore = [this](pid_t thread, const proto::SavedThread& saved) {
     state_.threads.restore(thread, saved);
     state_.operands.restore(thread, saved);
-    state_.call_signatures[thread] = saved.call_signature();
+    state_.threads.set_call_signature(thread, saved.call_signature());
   };
   threads_.attach<proto::SavedThread>(*store_, proto::SAVED_THREAD, encode, restore);
 }

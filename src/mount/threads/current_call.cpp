@@ -15,13 +15,18 @@ bool has_saved_state(const Upcall& upcall) {
 }
 
 void bind_saved_state(const Upcall& upcall, const SystemCall& call) {
-  upcall.get_state().call_signatures[upcall.get_thread()] = call.signature;
+  upcall.get_state().threads.set_call_signature(upcall.get_thread(), call.signature);
+}
+
+bool is_repeated_call(const Upcall& upcall, const SystemCall& call) {
+  return call.signature != kUnknownSignature &&
+         call.signature == upcall.get_state().threads.get_call_signature(upcall.get_thread());
 }
 
 Task<void> discard_state_of_earlier_call(const Upcall& upcall) {
   MountState& state = upcall.get_state();
   const SystemCall call = co_await wait_for_system_call(upcall);
-  if (call.signature == state.call_signatures[upcall.get_thread()]) co_return;
+  if (call.signature == state.threads.get_call_signature(upcall.get_thread())) co_return;
   upcall.get_call().finish_call();
   state.threads.finish_call(upcall.get_thread());
   state.operands.finish_call(upcall.get_thread());

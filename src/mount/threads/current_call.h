@@ -15,6 +15,9 @@ Task<SystemCall> wait_for_system_call(const Upcall& upcall);
 [[nodiscard]] bool has_saved_state(const Upcall& upcall);
 // Call after saving such state for `call`.
 void bind_saved_state(const Upcall& upcall, const SystemCall& call);
+// Returns whether `call` may have used up the kernel's one retry after ESTALE. Its last upcall must
+// reset that with an unknown `call`, because the next call of a loop has the same signature.
+[[nodiscard]] bool is_repeated_call(const Upcall& upcall, const SystemCall& call);
 // Discards that state if the thread is in another call. Await it for each GETATTR while
 // has_saved_state, because every call that could use the state sends one first.
 Task<void> discard_state_of_earlier_call(const Upcall& upcall);

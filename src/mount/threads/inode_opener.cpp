@@ -101,6 +101,11 @@ fuse_ino_t read_working_directory_node(pid_t thread, dev_t device) {
   return read_link_node(fmt::format("/proc/{}/cwd", thread), device);
 }
 
+fuse_ino_t read_descriptor_node(pid_t thread, int descriptor, dev_t device) {
+  if (descriptor < 0) return 0;
+  return read_link_node(fmt::format("/proc/{}/fd/{}", thread, descriptor), device);
+}
+
 int open_through_thread(pid_t thread, const InodeIdentity& inode) {
   runtime::FileDescriptor directory;
   for (const fs::path& link : list_proc_links(fmt::format("/proc/{}", thread))) {

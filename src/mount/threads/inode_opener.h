@@ -37,5 +37,7 @@ struct InodeIdentity {
 [[nodiscard]] fuse_ino_t read_root_node(pid_t thread, dev_t device);
 // The same for its working directory.
 [[nodiscard]] fuse_ino_t read_working_directory_node(pid_t thread, dev_t device);
+// The same for one of its descriptors.
+[[nodiscard]] fuse_ino_t read_descriptor_node(pid_t thread, int descriptor, dev_t device);
 
 }  // namespace tetherfs::mount

@@ -47,6 +47,13 @@ class ThreadTracker {
   // Call when `thread` is known to be in another system call.
   void finish_call(pid_t thread) { threads_[thread] = {}; }
 
+  // The SystemCall::signature of the last call that has used up the kernel's retry after ESTALE,
+  // or may be about to. See current_call.h.
+  [[nodiscard]] std::size_t get_call_signature(pid_t thread) { return threads_[thread].signature; }
+  void set_call_signature(pid_t thread, std::size_t signature) {
+    threads_[thread].signature = signature;
+  }
+
   [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
 
   // In takeover/saved_tables.cpp. The first returns false if the state affects no later upcall.
@@ -65,6 +72,7 @@ class ThreadTracker {
     std::optional<Lookup> last_lookup;  // Since the last GETATTR.
     std::optional<ObjectId> last_found_object;
     bool is_repeating_open = false;
+    std::size_t signature = 0;
   };
 
   ThreadMap<Thread> threads_;

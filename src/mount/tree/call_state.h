@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include <absl/container/inlined_vector.h>
 
@@ -14,7 +16,8 @@ namespace tetherfs::mount {
 //
 // A path walk sends GETATTR for a directory before each lookup in it and before "..". A mutation
 // then takes the kernel's locks, looks up its names, and sends GETATTR again for each parent. Only
-// rename(2) looks up two names with no GETATTR between them.
+// rename(2) looks up two names with no GETATTR between them. With the DirectoryCache, the kernel
+// omits both upcalls for a cached directory, but never the GETATTR that follows its LOOKUP.
 class CallState {
  public:
   struct Lookup {
@@ -84,6 +87,19 @@ class CallState {
   // another result. Returns nothing if neither was of `entry`.
   [[nodiscard]] std::optional<fuse_ino_t> find_result(const NodeEntry& entry) const;
 
+  // Call for each READLINK. The walk may continue in a directory that needs no GETATTR.
+  void record_symlink() { is_after_lookup_ = false; }
+
+  // Call if a RENAME gets ESTALE, because it would wait for the writers of `entries`.
+  void record_blocked_rename(std::vector<NodeEntry> entries) {
+    record_restart();
+    blocked_entries_ = std::move(entries);
+  }
+  [[nodiscard]] bool has_blocked_rename() const { return !blocked_entries_.empty(); }
+  [[nodiscard]] std::vector<NodeEntry> take_blocked_entries() {
+    return std::exchange(blocked_entries_, {});
+  }
+
   // Call for each RENAME and MKDIR.
   void finish_call() { *this = {}; }
 
@@ -99,6 +115,7 @@ class CallState {
   absl::InlinedVector<fuse_ino_t, kMaxLockedCheckCount> locked_nodes_;
   fuse_ino_t outdated_parent_ = 0;
   std::optional<Check> outdated_check_;
+  std::vector<NodeEntry> blocked_entries_;
   bool has_visited_outdated_parent_ = false;
   bool has_outdated_source_ = false;
   bool is_restarting_ = false;

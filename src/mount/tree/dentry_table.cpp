@@ -39,6 +39,13 @@ DentryTable::NodeList DentryTable::list_nodes(ObjectId object) const {
   return nodes;
 }
 
+std::vector<fuse_ino_t> DentryTable::list_all_nodes() const {
+  std::vector<fuse_ino_t> nodes;
+  nodes.reserve(dentries_.size());
+  for (const auto& [node, dentry] : dentries_) nodes.push_back(node);
+  return nodes;
+}
+
 std::optional<fuse_ino_t> DentryTable::find_attachable_node(const NodeEntry& entry, ObjectId object,
                                                             bool may_change_name) const {
   std::optional<fuse_ino_t> result;

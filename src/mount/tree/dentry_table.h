@@ -99,6 +99,7 @@ class DentryTable {
   [[nodiscard]] std::optional<fuse_ino_t> find_hashed_node(const NodeEntry& entry) const;
   // Returns the nodes of `object` that are neither private nor obsolete, the primary node first.
   [[nodiscard]] NodeList list_nodes(ObjectId object) const;
+  [[nodiscard]] std::vector<fuse_ino_t> list_all_nodes() const;
   // Returns a node of `object` that the kernel can put at `entry` without a lock, because it has
   // that parent. Unless `may_change_name`, it also has that name or its temporary name.
   [[nodiscard]] std::optional<fuse_ino_t> find_attachable_node(const NodeEntry& entry,

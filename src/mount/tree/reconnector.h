@@ -33,6 +33,7 @@ class Reconnector {
 
   // Returns the walker that must answer the upcalls of `thread`, or null for any other caller.
   [[nodiscard]] DentryWalker* find_walker(pid_t thread) const;
+  [[nodiscard]] bool has_walkers() const { return !walkers_.empty(); }
 
   // Returns the node of the root directory of `caller`, or 0 if it is unknown or not on the mount.
   [[nodiscard]] fuse_ino_t read_caller_root(pid_t caller) const;

@@ -44,6 +44,7 @@ constexpr Scenario require_features(Scenario scenario) {
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"acl", promises::kLinearizability, make_acl_round, 4, 4s, /*needs_root=*/true},
     {"cache", promises::kLinearizability, make_cache_round, 4, 1ms, /*needs_root=*/true, 4},
+    {"cached-path", promises::kLinearizability, make_cached_path_round, 4, 4s},
     {"deep-path", promises::kLinearizability, make_deep_path_round},
     {"directory-handle", promises::kHandleIdentity, make_directory_handle_round, 4, 1s,
      /*needs_root=*/true},

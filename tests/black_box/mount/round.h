@@ -127,6 +127,7 @@ class Round {
 // Each is described in its source file.
 std::unique_ptr<Round> make_acl_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_cache_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_cached_path_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_deep_path_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_directory_handle_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_directory_tree_round(const RoundParameters& parameters);

@@ -13,6 +13,7 @@
 #include "metadata/operations/mutations.h"
 #include "metadata/writers/writer_updates.h"
 #include "rpc/wire_clock.h"
+#include "runtime/run_with_timeout.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -265,8 +266,18 @@ Task<Result<void>> Coordinator::satisfy_prerequisites(Prerequisites prerequisite
 
 Task<Result<void>> Coordinator::flush_object(EntryTarget object) {
   if (const auto status = co_await abort_attempt(); !status) co_return status;
-  const auto status = co_await barrier_.flush_object(object, deadline_);
-  if (!status && !is_publication_error(status.error()) && status.error() != Error::kWriterRevoked)
+  std::optional<Result<void>> verdict;
+  if (const std::chrono::milliseconds timeout{mutation_.rename().max_barrier_milliseconds()};
+      timeout.count() != 0) {
+    verdict = co_await runtime::run_with_timeout(term_.shard.loop, timeout,
+                                                 barrier_.flush_object(object, deadline_));
+  } else {
+    verdict = co_await barrier_.flush_object(object, deadline_);
+  }
+  // Like a verdict, this refusal is committed, so that no other transmission can succeed.
+  const Result<void> status = verdict.value_or(Error::kWouldBlock);
+  if (verdict && !status && !is_publication_error(status.error()) &&
+      status.error() != Error::kWriterRevoked)
     co_return status;
   proto::Plan::FlushedObject& flushed = *plan_.add_flushed_objects();
   flushed.set_object(to_underlying(object.id));

@@ -58,6 +58,11 @@ Arguments make_mount_command(const TestCluster& cluster, const fs::path& path,
   if (std::ranges::count(options, "--config") == 0) {
     arguments.insert(arguments.end(), {"--config", cluster.get_client_config()});
   }
+  const char* lookup_count = secure_getenv("TETHERFS_TEST_CACHE_DIRECTORIES");
+  if (lookup_count != nullptr && std::ranges::count(options, "--cache-directories") == 0) {
+    arguments.insert(arguments.end(),
+                     {"--cache-directories", "--cache-directories-after", lookup_count});
+  }
   arguments.insert(arguments.end(), options.begin(), options.end());
   return make_tetherfs_command(arguments);
 }

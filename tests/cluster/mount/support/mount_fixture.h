@@ -44,7 +44,8 @@ enum class PidNamespace : std::uint8_t { kShared, kOwn };
 [[nodiscard]] PidNamespace get_default_pid_namespace();
 
 // A `tetherfs mount --foreground` process with a watchdog, on a new directory of the cluster's
-// scratch directory.
+// scratch directory. If the environment variable TETHERFS_TEST_CACHE_DIRECTORIES is set, its kernel
+// caches each directory after that many lookups.
 class TestMount {
  public:
   // Passes `options` to `tetherfs mount`, and returns when mounted. Throws std::runtime_error on

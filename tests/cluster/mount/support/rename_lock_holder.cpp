@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 #include <sys/syscall.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -11,6 +10,7 @@
 
 #include <fmt/core.h>
 
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 
 namespace tetherfs::cluster_test {
@@ -52,9 +52,7 @@ RenameLockHolder::RenameLockHolder(const TestCluster& cluster, const std::filesy
   buffer_ = mmap(nullptr, kBufferBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE,
                  open_file(stopped_mount_.get_path() / name / "file", O_RDONLY).get(), 0);
   EXPECT_NE(buffer_, MAP_FAILED);
-  kill(stopped_mount_.get_pid(), SIGSTOP);
-  siginfo_t status{};
-  EXPECT_EQ(get_errno(waitid(P_PID, stopped_mount_.get_pid(), &status, WSTOPPED)), 0);
+  pause_daemon(stopped_mount_.get_pid()).Cancel();
 
   listing_thread_ = start_blocked_call(SYS_getdents64, /*is_lock_wait=*/false, [this, source] {
     const FileDescriptor directory = open_file(source.parent_path(), O_RDONLY);
