@@ -5,7 +5,7 @@
 **Symptom.** From another PID namespace, a file was open through one name and resized through another. `sendfile`, `copy_file_range` and `FIONREAD` on the first descriptor then stopped at the old size,
 and a `write` there gave `EAGAIN`, until the next poll.
 
-**Cause.** Each name has its own inode and `i_size`. The leader does not report a mount's own changes to its [size watches](../../docs/leases.md#size-watches), and nothing else resized the other inodes.
+**Cause.** Each name has its own inode and `i_size`. The leader does not report a mount's own changes to its [size watches](../../docs/sessions.md#size-watches), and nothing else resized the other inodes.
 
 **Fix.** A write, an `fallocate`, a truncation and a truncating `CREATE` resize the file's other inodes before their reply, as a watch does: those with a readable descriptor or a watch.
 An `open` queries the size again if another inode is writable, because a buffered write may have followed its first query. The flag that refused writes after such a change is gone.

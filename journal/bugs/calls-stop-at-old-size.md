@@ -6,7 +6,7 @@
 
 **Cause.** They compare with `i_size` and send no upcall. The daemon learned of the append only from a poll.
 
-**Fix.** Each readable descriptor outside a sealed tree now has a [size watch](../../docs/leases.md#size-watches), so the append returns only after the kernel has the size. Watches were built for a few writers. For every open file they needed:
+**Fix.** Each readable descriptor outside a sealed tree now has a [size watch](../../docs/sessions.md#size-watches), so the append returns only after the kernel has the size. Watches were built for a few writers. For every open file they needed:
 
 - Polls that carry only the changed watches. Each carried all, so opening N files took N² steps.
 - An index by file on the leader, and a wakeup of only the affected poll.

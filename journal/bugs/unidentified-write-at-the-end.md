@@ -10,7 +10,7 @@ The two differ once another client has changed the size, before the call or whil
 **Fix.** It has three parts.
 
 1. Such a write is stored before it returns, on the condition that the file has that size. No later change can conflict with it.
-2. The mount holds a [size watch](../../docs/leases.md#size-watches). Another client's change returns only after `i_size` has followed it, so a later call has the right offset in either meaning.
+2. The mount holds a [size watch](../../docs/sessions.md#size-watches). Another client's change returns only after `i_size` has followed it, so a later call has the right offset in either meaning.
 3. A write that still finds a larger size is concurrent with the extension. If its range is a hole, it is ordered first, where both meanings agree. The mount first asks the leader whether the watch has had a gap.
    A [truncation since then](unidentified-append-leaves-hole.md) refuses the write.
 

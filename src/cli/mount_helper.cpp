@@ -122,6 +122,12 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& /*option*/, HelperArguments& arguments) {
        arguments.mount.options.caches_directories = true;
      }},
+    {"lock_scope=SCOPE",
+     "With mount, the default, a lock orders the writes to all files. With file, only to the "
+     "locked one.",
+     [](const ParsedOption& option, HelperArguments& arguments) {
+       arguments.mount.options.lock_scope = parse_lock_scope(option.value);
+     }},
     {"timeout_seconds=N", "How long to wait for the cluster before mounting. The default is 60.",
      apply_timeout},
     {"suid, nosuid, dev, nodev, exec, noexec, sync, async",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -18,6 +19,9 @@ using rpc::SeedServer;
 
 inline constexpr std::size_t kDefaultCacheBytes = 128 * kMebibyte;
 
+// The files whose earlier writes a lock's next holder sees.
+enum class LockScope : std::uint8_t { kAllFiles, kLockedFile };
+
 // The content of client.toml and admin.toml.
 struct ClientConfig {
   FileSystemId file_system{};
@@ -32,6 +36,7 @@ struct ClientConfig {
   // For `tetherfs top` and `tetherfs host list`. Loading describes the calling process.
   std::optional<proto::ClientDescription> description{};
   bool logs_slow_calls = false;
+  LockScope lock_scope = LockScope::kAllFiles;  // Not in the file.
   HostIdentity host{};  // Not in the file: loading it reads that of this machine.
 };
 

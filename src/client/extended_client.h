@@ -112,6 +112,9 @@ class ExtendedClient : public Client {
   // `refresh` is not called after the result is destroyed.
   [[nodiscard]] virtual std::unique_ptr<SizeWatch> watch_size(ObjectId file,
                                                               SizeWatch::Refresh refresh) = 0;
+  // Requires Feature::kHeartbeats. Calls SizeWatch::Refresh for each change from before this call,
+  // without awaiting it. Returns the watched files for which it could not do so by `deadline`.
+  virtual Task<std::vector<ObjectId>> confirm_size_watches(runtime::MonotonicTime deadline) = 0;
 
   // Each grant of a lock waits for a Task of `listener`, unless that is empty.
   virtual void set_lock_listener(std::function<Task<void>()> listener) = 0;

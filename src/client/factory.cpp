@@ -32,7 +32,8 @@ class ClusterClient final : public ExtendedClient {
  public:
   ClusterClient(runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
                 const ClientOptions& options, const ChunkClientDecorator& decorate_chunks)
-      : session_(loop, network, config, options, decorate_chunks) {}
+      : session_(loop, network, config, options, decorate_chunks),
+        locks_(session_, files_, config.lock_scope) {}
 
   Task<Result<DirectoryEntry>> lookup_entry(Context context, ObjectId directory,
                                             std::string name) override {
@@ -365,6 +366,9 @@ class ClusterClient final : public ExtendedClient {
                                                       SizeWatch::Refresh refresh) override {
     return session_.get_size_watches().add_watch(file, std::move(refresh));
   }
+  Task<std::vector<ObjectId>> confirm_size_watches(runtime::MonotonicTime deadline) override {
+    return session_.get_size_watches().confirm_watches(deadline);
+  }
   [[nodiscard]] std::unique_ptr<ExtendedFile> open_descriptor(const Attributes& file,
                                                               DescriptorOptions options) override {
     return client::open_descriptor(session_, files_, content_, file, std::move(options));
@@ -436,7 +440,7 @@ class ClusterClient final : public ExtendedClient {
   OpenReporter open_reporter_{session_};
   ContentReader content_{session_};
   FileTable files_{session_, content_, open_reporter_};
-  LockManager locks_{session_, files_};
+  LockManager locks_;
   Recovery recovery_{session_, open_reporter_, files_, locks_};
 };
 

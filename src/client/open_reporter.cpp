@@ -12,6 +12,7 @@ namespace tetherfs::client {
 namespace {
 
 constexpr runtime::Duration kMinInterval = std::chrono::milliseconds(10);
+constexpr std::chrono::seconds kMinHeartbeatGracePeriod{60};
 
 }  // namespace
 
@@ -49,9 +50,11 @@ Task<void> OpenReporter::report_while_retained() {
         std::ranges::any_of(sets_, [](const auto& entry) { return entry.second.is_report_due(); });
     end_time = start_time + interval;
     update_sets(start_time - max_delay);
+    co_await renew_unchanged_sets();
     std::map<ServerId, std::vector<GroupId>> partitions_by_server;
     for (const auto& [partition, set] : sets_) {
-      partitions_by_server[session_.guess_leader(partition)].push_back(partition);
+      if (set.is_report_due())
+        partitions_by_server[session_.guess_leader(partition)].push_back(partition);
     }
     std::vector<Task<void>> tasks;
     for (auto& [server, partitions] : partitions_by_server) {
@@ -85,6 +88,27 @@ void OpenReporter::update_sets(runtime::MonotonicTime max_start_time) {
     sets.emplace(partition, std::move(set));
   }
   sets_ = std::move(sets);
+}
+
+Task<void> OpenReporter::renew_unchanged_sets() {
+  // With a short grace period, a failed heartbeat would leave no time for the reports.
+  if (!session_.get_heartbeats().is_enabled() ||
+      session_.get_orphan_grace_period() < kMinHeartbeatGracePeriod) {
+    co_return;
+  }
+  proto::SessionHeartbeatRequest request;
+  request.set_client(session_.get_instance_id());
+  for (const auto& [partition, set] : sets_) {
+    if (set.is_unchanged()) request.add_open_partitions(to_underlying(partition));
+  }
+  if (request.open_partitions().empty()) co_return;
+  HeartbeatClient::ReplyHandler handler = [this](const HeartbeatClient::Exchange& exchange) {
+    for (int index = 0; index < exchange.reply.open_statuses_size(); ++index) {
+      if (exchange.reply.open_statuses(index) == proto::CONFIRMED)
+        sets_.at(GroupId{exchange.request.open_partitions(index)}).confirm_heartbeat();
+    }
+  };
+  co_await session_.get_heartbeats().send_heartbeat(std::move(request), std::move(handler));
 }
 
 Task<void> OpenReporter::report_to_server(ServerId server, std::vector<GroupId> partitions,

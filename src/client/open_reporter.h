@@ -16,7 +16,8 @@ namespace tetherfs::client {
 // the orphan grace period and is spread over a quarter of that interval, unless reports are
 // overdue. It skips objects that were retained only just, so a short open costs no request, and
 // every object is still reported within half of the grace period. A round normally sends one
-// request to each server, with only the changes since the last round.
+// heartbeat for the partitions without a change, and one request to each server with the changes
+// since the last round.
 class OpenReporter {
  public:
   // Retains an object during its lifetime.
@@ -51,6 +52,7 @@ class OpenReporter {
   Task<void> report_while_retained();
   // Starts a round in each set that has objects, and erases the others.
   void update_sets(runtime::MonotonicTime max_start_time);
+  Task<void> renew_unchanged_sets();
   Task<void> report_to_server(ServerId server, std::vector<GroupId> partitions,
                               runtime::Duration delay, runtime::MonotonicTime deadline);
   // Returns whether there were due reports, and all have succeeded.

@@ -18,7 +18,7 @@ std::vector<std::uint64_t> subtract_ids(const auto& ids, const auto& subtracted_
 
 void OpenSet::start_round(std::vector<std::uint64_t> objects) {
   objects_ = std::move(objects);
-  is_report_due_ = true;
+  has_unconfirmed_report_ = std::exchange(is_report_due_, true);
   is_full_report_ = false;
   if (!is_stored_) start_full_report();
 }

@@ -18,6 +18,11 @@ class OpenSet {
     return std::ranges::binary_search(objects_, object);
   }
   [[nodiscard]] bool is_report_due() const { return is_report_due_; }
+  // Returns whether the due report would have no id, so that a heartbeat can replace it.
+  [[nodiscard]] bool is_unchanged() const {
+    return !is_full_report_ && confirmed_objects_ == objects_ && !has_unconfirmed_report_;
+  }
+  void confirm_heartbeat() { is_report_due_ = false; }
 
   // Returns the next report, with at most `max_id_count` ids and without `client`. `version`
   // exceeds that of each earlier report of this client.
@@ -32,8 +37,9 @@ class OpenSet {
   std::vector<std::uint64_t> confirmed_objects_;
   std::uint64_t confirmed_version_ = 0;
   bool is_report_due_ = false;
-  bool is_stored_ = false;       // The leader has stored every confirmed report.
-  bool is_full_report_ = false;  // This round lists all objects.
+  bool has_unconfirmed_report_ = false;  // The last round has failed, perhaps after its delivery.
+  bool is_stored_ = false;               // The leader has stored every confirmed report.
+  bool is_full_report_ = false;          // This round lists all objects.
 };
 
 }  // namespace tetherfs::client

@@ -313,6 +313,7 @@ Task<void> Session::record_hit() {
 ClientCounters Session::get_counters() const {
   ClientCounters counters = counters_;
   leases_.add_counters(counters);
+  counters.request_count += heartbeats_.get_heartbeat_count();
   return counters;
 }
 

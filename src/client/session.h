@@ -19,6 +19,7 @@
 #include "client/mutation_window.h"
 #include "client/recovery/operation_log.h"
 #include "client/request_sequencer.h"
+#include "client/sessions/heartbeat_client.h"
 #include "protocol/features.h"
 #include "protocol/rpc.pb.h"
 #include "rpc/connections/connection_pool.h"
@@ -146,6 +147,7 @@ class Session {
   Task<Result<proto::MutationReply>> send_mutation(const Call& call, GroupId partition,
                                                    proto::Mutation mutation);
 
+  [[nodiscard]] HeartbeatClient& get_heartbeats() { return heartbeats_; }
   [[nodiscard]] SizeLeaseClient& get_size_leases() { return size_leases_; }
   [[nodiscard]] SizeWatchClient& get_size_watches() { return size_watches_; }
   [[nodiscard]] LockLeases& get_lock_leases() { return lock_leases_; }
@@ -183,6 +185,7 @@ class Session {
   rpc::ConnectionPool pool_;
   rpc::Router router_;
   LeaseClient leases_;
+  HeartbeatClient heartbeats_{loop_, pool_, router_};
   PrefetchPolicy prefetch_policy_;
   PendingMisses pending_misses_{loop_, router_};
   ClientCounters counters_;  // Without those of `leases_`.
@@ -201,7 +204,7 @@ class Session {
   std::size_t listing_byte_count_ = 0;
   bool is_fetching_map_ = false;
   SizeLeaseClient size_leases_{*this};
-  SizeWatchClient size_watches_{*this, leases_};
+  SizeWatchClient size_watches_{*this, leases_, heartbeats_};
 };
 
 }  // namespace tetherfs::client

@@ -97,6 +97,7 @@ class PartitionReplica final : public Partition {
 
   void load() override {
     state_.load();
+    recent_changes_.reset(replica_.get_applied_index());
     record_session_expiry();
   }
 
@@ -123,6 +124,7 @@ class PartitionReplica final : public Partition {
     }
     if (command.has_expire_sessions()) record_session_expiry();
     record_truncation(command, applied);
+    record_content_change(index, command, applied);
     if (leader_) leader_->on_command_applied(applied);
     commands_.get_parser(index).forget_command();
     return std::move(applied.outcome);
@@ -154,6 +156,7 @@ class PartitionReplica final : public Partition {
         record_session_expiry();
       }
       state_.writers.observe_effect(effect);
+      record_content_change(effect);
     }
     if (has_header_changed) state_.header.load();
   }
@@ -164,6 +167,7 @@ class PartitionReplica final : public Partition {
     shard_.clock.observe(protocol::decode_time(state_.header->clock_time()));
     state_.extents.get_snapshots() = {};
     leader_ = std::make_shared<Leader>(shard_, replica_, state_, term);
+    leader_->get_size_watches().get_announcer().inherit_changes(recent_changes_);
     leader_->start();
   }
 
@@ -280,6 +284,37 @@ class PartitionReplica final : public Partition {
     }
   }
 
+  void record_content_change(LogIndex index, const proto::PartitionCommand& command,
+                             const AppliedCommand& applied) {
+    if (command.has_recover()) recent_changes_.reset(index);
+    const auto* outcome = std::any_cast<MutateOutcome>(&applied.outcome);
+    if (outcome == nullptr || !outcome->reply) return;
+    const proto::Attributes& file = outcome->reply->reply().attributes();
+    if (file.type() != to_underlying(ObjectType::kFile)) return;
+    const proto::Mutation& mutation = command.mutate().mutation();
+    if (mutation.has_create()) {
+      if (leader_) leader_->get_size_watches().get_announcer().record_creation(ObjectId{file.id()});
+      return;
+    }
+    const RecentChanges::Change change{index, ObjectId{file.id()},
+                                       shard_.loop.get_monotonic_time()};
+    recent_changes_.add_change(change);
+    if (leader_) leader_->get_size_watches().record_change(change, mutation.id().client());
+  }
+
+  // An effect does not show which fields of a record have changed.
+  void record_content_change(const storage::Effect& effect) {
+    if (effect.row.table != kObjectTable || effect.type != storage::Effect::Type::kPut ||
+        effect.column != kRecordColumn) {
+      return;
+    }
+    if (const Object object = state_.objects.parse_object(effect.row.id, effect.value);
+        object.type == ObjectType::kFile) {
+      recent_changes_.add_change(
+          {replica_.get_applied_index() + 1, object.id, shard_.loop.get_monotonic_time()});
+    }
+  }
+
   void record_session_expiry() { last_session_expiry_time_ = shard_.loop.get_monotonic_time(); }
 
   // Returns a time within which no mutation of an expired session has arrived. A leader of feature
@@ -302,6 +337,7 @@ class PartitionReplica final : public Partition {
   PartitionState state_;
   CommandWindow commands_;
   RecentTruncations truncations_{shard_.loop};
+  RecentChanges recent_changes_;
   std::shared_ptr<Leader> leader_;
   Term last_led_term_ = 0;
   // Or of the load of the state, which may follow any expiry.

@@ -16,6 +16,9 @@ namespace {
 constexpr std::chrono::milliseconds kOwnerPollInterval{400};
 // Each may be in another partition, and then needs a request of its own.
 constexpr std::size_t kMaxObjectsPerPoll = 4;
+// A pass over more objects takes too long to help a call, so it continues at the longer interval.
+constexpr int kMaxFastPollsPerPass = 16;
+constexpr std::chrono::seconds kSlowOwnerPollInterval{10};
 constexpr std::chrono::seconds kPathPollInterval{1};
 constexpr std::chrono::seconds kMinIdleTime{30};
 constexpr std::chrono::seconds kIdlePollInterval{20};
@@ -67,11 +70,15 @@ Task<void> wait_for_next_poll(runtime::EventLoop& loop, const BusyPoller& poller
 
 Task<void> poll_owners(MountState& state) {
   runtime::MonotonicTime root_poll_time = state.loop.get_monotonic_time();
+  int poll_count = 0;  // In the current pass.
   for (ObjectId cursor{};;) {
     const std::uint64_t last_descriptor = state.descriptors.get_last_descriptor();
     co_await wait_for_next_poll(state.loop, state.poller, kOwnerPollInterval);
+    if (poll_count >= kMaxFastPollsPerPass)
+      co_await runtime::sleep_for(state.loop, kSlowOwnerPollInterval);
     auto objects = state.descriptors.list_objects(last_descriptor, cursor, kMaxObjectsPerPoll);
     cursor = objects.size() == kMaxObjectsPerPoll ? *objects.rbegin() : ObjectId{};
+    poll_count = cursor == ObjectId{} ? 0 : poll_count + 1;
     if (const auto now = state.loop.get_monotonic_time();
         now - root_poll_time >= kIdlePollInterval) {
       root_poll_time = now;

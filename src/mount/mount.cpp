@@ -111,6 +111,8 @@ void encode_options(const MountOptions& options, proto::MountDescription& descri
   if (!options.metrics_address.empty()) description.set_metrics_address(options.metrics_address);
   if (options.caches_directories)
     description.set_min_cached_lookup_count(options.min_cached_lookup_count);
+  if (options.lock_scope)
+    description.set_locks_single_files(options.lock_scope == client::LockScope::kLockedFile);
   if (options.allows_preload && description.preload_key().empty()) {
     std::array<char, kPreloadKeyBytes> key{};
     check(getentropy(key.data(), key.size()) == 0, "getentropy succeeds");
@@ -324,6 +326,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   config.host.has_asynchronous_unmap = is_kernel_older_than("6.16");
   proto::MountDescription& description = connection_.description;
   describe_process(description);  // The process may have forked.
+  if (description.locks_single_files()) config.lock_scope = client::LockScope::kLockedFile;
   if (config.description) {
     config.description->set_process_id(getpid());
     config.logs_slow_calls = true;

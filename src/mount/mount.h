@@ -36,6 +36,8 @@ struct MountOptions {
   bool caches_directories = false;
   // How many lookups within a few seconds make it cache a directory. Tests lower it.
   int min_cached_lookup_count = 8;
+  // Empty keeps that of a predecessor, and otherwise means client::LockScope::kAllFiles.
+  std::optional<client::LockScope> lock_scope{};
   std::string source = "tetherfs";  // The first column of the mount table.
   std::string metrics_address;      // Empty serves no metrics.
   std::string key_restrictions{};   // Those that every daemon of a new mount must have.

@@ -312,6 +312,14 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
       return answer_with_status({});
     case proto::Request::kReportOpenBatch:
       return handle_open_report_batch(loop_, *this, request);
+    case proto::Request::kHeartbeat:
+      if (const ShardIndex relay_shard = HeartbeatRelay::get_shard(identity_.shard_count);
+          relay_shard != identity_.endpoint.shard) {
+        return relay_.relay_request(relay_shard, request);
+      }
+      return heartbeats_.handle_heartbeat(request);
+    case proto::Request::kReportSessions:
+      return heartbeats_.handle_report(std::move(*request.mutable_report_sessions()));
     case proto::Request::kResolvePaths:
       return metadata_->resolve_paths(request);
     case proto::Request::kGetActivity:
@@ -487,6 +495,7 @@ proto::ShardStatus Shard::get_status() const {
       {"requests", request_count_ - relay_.get_relayed_count()},
       {"requests_relayed", relay_.get_relayed_count()},
       {"lease_extensions", lease_relay_.get_extension_count()},
+      {"heartbeats", heartbeats_.get_heartbeat_count()},
       {"requests_forwarded", dispatcher_.get_forwarded_count()}};
   if (duplicating_caller_) {
     counters["duplicates_executed"] = duplicating_caller_->get_executed_count();

@@ -30,6 +30,7 @@
 #include "server/relay/lease_relay.h"
 #include "server/relay/notification_router.h"
 #include "server/server.h"
+#include "server/sessions/heartbeat_relay.h"
 #include "server/space/space_tracker.h"
 #include "server/transfer_loop.h"
 #include "storage/shard_store.h"
@@ -147,6 +148,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   runtime::TaskScope tasks_;
   runtime::TaskScope local_requests_;  // Requests of `router_` that this shard answers itself.
   LeaseRelay lease_relay_{loop_, router_, shared_.batch_renewals, identity_.endpoint.server};
+  HeartbeatRelay heartbeats_{loop_, pool_, router_, *this, identity_.endpoint.server};
   rpc::ShardRelay relay_;
   rpc::RpcServer rpc_server_;
 };

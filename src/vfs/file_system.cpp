@@ -100,7 +100,11 @@ void FileSystem::forget(NodeId node) { parts_->services.inodes.remove_inode(node
 Task<Result<Attributes>> FileSystem::get_attributes(Caller caller, NodeId node, Attributes file,
                                                     OpenFile* descriptor) {
   const InodePointer inode = parts_->services.inodes.get_or_add_inode(node, file);
-  return serve_get_attributes(parts_->services, inode, caller, file, descriptor);
+  if (!caller.is_daemon && !record_file_use(*inode)) {
+    record_return(*inode, caller.thread);
+    co_await wait_for_reader_watch(parts_->services, inode);
+  }
+  co_return co_await serve_get_attributes(parts_->services, inode, caller, file, descriptor);
 }
 
 Task<Result<Attributes>> FileSystem::set_attributes(Context context, ThreadId thread, NodeId node,
@@ -169,6 +173,7 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
   if (!is_planted(PlantedBug::kOpenKeepsOldPages))
     co_await refresh_pages(services, inode, file.content_version, Eviction::kChangedPages);
   start_reader_watch(services, inode, file.content_version);
+  record_file_use(*inode);
   if (is_writable && (request.flags & O_APPEND) == 0 &&
       !services.kernel.can_observe(request.thread)) {
     start_size_watch(services, inode);
@@ -189,7 +194,13 @@ Context FileSystem::get_context(const OpenFile& descriptor) { return descriptor.
 bool FileSystem::uses_direct_io(const OpenFile& descriptor) { return descriptor.uses_direct_io(); }
 
 Task<Result<std::string>> FileSystem::read(OpenFile& descriptor, ReadRequest request) {
-  return serve_read(parts_->services, descriptor, request);
+  const InodePointer inode = descriptor.get_inode();
+  // The refresh of the watch may wait for the pages that a READ keeps locked.
+  if (!record_file_use(*inode) && !request.fills_pages) {
+    record_return(*inode, request.thread);
+    co_await wait_for_reader_watch(parts_->services, inode);
+  }
+  co_return co_await serve_read(parts_->services, descriptor, request);
 }
 
 void FileSystem::start_cached_write(OpenFile& descriptor, std::uint64_t offset,
@@ -200,6 +211,7 @@ void FileSystem::start_cached_write(OpenFile& descriptor, std::uint64_t offset,
 void FileSystem::finish_cached_write(OpenFile& descriptor) { descriptor.finish_cached_write(); }
 
 Task<Result<void>> FileSystem::write(Context context, OpenFile& descriptor, WriteRequest request) {
+  record_file_use(*descriptor.get_inode());
   return serve_write(parts_->services, std::move(context), descriptor, std::move(request));
 }
 
@@ -217,6 +229,7 @@ Task<Result<void>> FileSystem::sync(Context context, ThreadId thread, OpenFile& 
   const InodePointer& inode = descriptor.get_inode();
   record_lock_holder(*inode);
   record_return(*inode, thread);
+  record_file_use(*inode);
   const auto status = co_await descriptor.get_file().flush(std::move(context));
   if (!status || (descriptor.is_writable() && !inode->is_read && !inode->may_have_pages))
     co_return status;
@@ -238,6 +251,7 @@ Task<Result<std::optional<std::uint64_t>>> FileSystem::seek(OpenFile& descriptor
                                                             SeekTarget target) {
   const InodePointer& inode = descriptor.get_inode();
   record_lock_holder(*inode);
+  record_file_use(*inode);
   // A store through a mapping may have filled a hole.
   co_await write_back_locked_inode(parts_->services, inode);
   co_return co_await descriptor.get_file().seek(descriptor.get_context(), offset, target);
@@ -259,6 +273,10 @@ Task<void> FileSystem::refresh_size(Attributes file) {
 
 void FileSystem::set_size_retention(std::function<bool(ObjectId)> keeps_size) {
   parts_->services.keeps_size = std::move(keeps_size);
+}
+
+void FileSystem::set_max_queried_inode_count(std::size_t count) {
+  parts_->services.max_queried_inode_count = count;
 }
 
 bool FileSystem::contains(NodeId node) const {

@@ -108,6 +108,9 @@ class FileSystem {
   // While `keeps_size` is true for a file, another client's truncation does not lower its i_size.
   // Its READs beyond the end then fail. The function may be empty.
   void set_size_retention(std::function<bool(ObjectId file)> keeps_size);
+  // With up to this many open inodes, a lock queries each, which the cache usually answers. With
+  // more, it confirms their watches instead.
+  void set_max_queried_inode_count(std::size_t count);
   // Returns whether a LOOKUP of `file` must not return `node`. See running_programs.h.
   [[nodiscard]] bool needs_new_inode(NodeId node, const Attributes& file) const;
   // Returns whether `node` is a regular file that a reply has named.

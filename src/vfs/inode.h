@@ -115,6 +115,8 @@ struct Inode {
   // size_watching
   std::unique_ptr<client::SizeWatch> reader_watch;
   std::unique_ptr<client::SizeWatch> size_watch;
+  std::uint64_t watched_version = 0;  // The content version that `reader_watch` has last reported.
+  bool needs_size_poll = false;       // Its size or pages may be old, and no watch will tell.
   // The reply to a truncation cannot be prepared yet, and may wait for another mount's watch.
   bool is_awaiting_truncation = false;
   bool has_deferred_change = false;  // A watch has meanwhile acknowledged one without a resize.
@@ -158,6 +160,8 @@ struct Inode {
   // revalidation. The value of `fill_count` before the last eviction during an outage.
   std::optional<std::uint64_t> evicted_fill_count;
   std::uint64_t lock_grant_count = 0;  // That of Services before the last refresh of the size.
+  std::uint64_t change_count = 0;      // Of other clients, and through aliases.
+  std::uint64_t revalidated_change_count = 0;  // Its value before the last refresh for a lock.
 
   // page_cache
   bool may_have_pages = false;

@@ -78,6 +78,7 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
       !is_planted(PlantedBug::kOpenerIsNoReader))
     record_reader(services, *this, request.thread, /*reaches_end=*/!uses_direct_io_);
   services.inodes.update_open_state(inode_);
+  services.lock_candidates.insert(inode_->node);
   if (can_modify_pages_) {
     // By the first page fill, a lazy unmount may have left no path to the mount.
     if (services.mappable_descriptor_count++ == 0) services.kernel.set_connection_pinned(true);
@@ -116,8 +117,11 @@ OpenFile::~OpenFile() {
     inode_->size_watch.reset();
   }
   if (needs_reader_watch_ && --inode_->readable_descriptor_count == 0) inode_->reader_watch.reset();
+  services_.lock_candidates.insert(inode_->node);
   std::erase_if(inode_->readers, [this](const auto& entry) { return entry.first.second == this; });
   if (--inode_->descriptor_count == 0) {
+    inode_->reader_watch.reset();
+    services_.lock_candidates.erase(inode_->node);
     inode_->readers.clear();
     inode_->has_unobservable_reader = inode_->is_read = false;
   }

@@ -7,6 +7,7 @@
 #include "base/planted_bug.h"
 #include "base/units.h"
 #include "vfs/padding.h"
+#include "vfs/revalidation.h"
 #include "vfs/running_programs.h"
 #include "vfs/saved_inodes.h"
 
@@ -171,7 +172,9 @@ void reset_page_version(Inode& inode) {
 
 void reset_alias_versions(Services& services, const Inode& inode) {
   for (const InodePointer& alias : services.inodes.list_opened_inodes(inode.file)) {
-    if (alias.get() != &inode) reset_page_version(*alias);
+    if (alias.get() == &inode) continue;
+    reset_page_version(*alias);
+    record_unapplied_change(services, *alias);
   }
 }
 

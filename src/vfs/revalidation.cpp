@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/planted_bug.h"
+#include "base/probe.h"
 #include "runtime/when_all.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
@@ -45,6 +46,7 @@ Task<void> evict_filled_pages(Services& services, InodePointer inode) {
 
 Task<void> revalidate_inode(Services& services, InodePointer inode) {
   const std::uint64_t grant_count = services.lock_grant_count;
+  const std::uint64_t change_count = inode->change_count;
   const auto file = co_await services.client.get_attributes({.timeout = kQueryTimeout}, inode->file,
                                                             Via::kDescriptor);
   if (!file) co_return co_await evict_filled_pages(services, inode);
@@ -55,6 +57,40 @@ Task<void> revalidate_inode(Services& services, InodePointer inode) {
   inode->lock_grant_count = std::max(inode->lock_grant_count, grant_count);
   if (has_older_pages(*inode, *file))
     co_await refresh_pages(services, inode, file->content_version);
+  inode->revalidated_change_count = std::max(inode->revalidated_change_count, change_count);
+}
+
+// Returns whether `inode` is current if its watch has reported every change.
+bool is_covered_by_watch(const Inode& inode) {
+  return inode.reader_watch && inode.revalidated_change_count == inode.change_count &&
+         inode.size.is_exact() &&
+         !has_older_pages(inode, {.content_version = inode.watched_version});
+}
+
+Task<std::vector<InodePointer>> list_unconfirmed_inodes(Services& services) {
+  std::vector<InodePointer> inodes;
+  if (services.inodes.get_open_inodes().size() <= services.max_queried_inode_count ||
+      !services.client.is_feature_active(protocol::Feature::kHeartbeats)) {
+    for (const auto& [node, inode] : services.inodes.get_open_inodes()) inodes.push_back(inode);
+    co_return inodes;
+  }
+  hit_probe<"session.lock_confirmed_watches">();
+  for (const ObjectId file :
+       co_await services.client.confirm_size_watches(services.get_time() + kQueryTimeout)) {
+    for (const InodePointer& inode : services.inodes.list_open_inodes(file))
+      record_file_change(services, *inode);
+  }
+  absl::erase_if(services.lock_candidates, [&](NodeId node) {
+    const InodePointer inode = services.inodes.find_inode(node);
+    if (inode->unsealed_descriptor_count == 0) return true;
+    if (!is_covered_by_watch(*inode)) {
+      inodes.push_back(inode);
+      return false;
+    }
+    // A failed write invalidates the pages without a change that the watch would report.
+    return inode->writable_descriptor_count == 0;
+  });
+  co_return inodes;
 }
 
 }  // namespace
@@ -65,11 +101,22 @@ bool has_outdated_pages(const Inode& inode, const Attributes& file) {
   return has_older_pages(inode, file) && !may_be_modified(inode) && !inode.program_version;
 }
 
+void record_file_change(Services& services, Inode& inode) {
+  if (inode.descriptor_count == 0) return;
+  ++inode.change_count;
+  services.lock_candidates.insert(inode.node);
+}
+
+void record_unapplied_change(Services& services, Inode& inode) {
+  record_file_change(services, inode);
+  inode.needs_size_poll = true;
+}
+
 Task<void> revalidate_open_files(Services& services) {
   if (is_planted(PlantedBug::kLockKeepsPagesOfOtherFiles)) co_return;
   ++services.lock_grant_count;
   std::vector<Task<void>> revalidations;
-  for (const auto& [node, inode] : services.inodes.get_open_inodes()) {
+  for (const InodePointer& inode : co_await list_unconfirmed_inodes(services)) {
     // Also without pages: sendfile(2) and a fault beyond i_size send no upcall.
     if (!inode->is_forgotten && inode->unsealed_descriptor_count > 0 && !inode->program_version &&
         inode->evicted_fill_count != inode->fill_count) {

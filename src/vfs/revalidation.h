@@ -10,8 +10,13 @@ namespace tetherfs::vfs {
 // request.
 [[nodiscard]] bool has_outdated_pages(const Inode& inode, const Attributes& file);
 
+// Makes the next lock refresh `inode`.
+void record_file_change(Services& services, Inode& inode);
+// For a change that no watch applies to `inode`. The SizePoller then refreshes it too.
+void record_unapplied_change(Services& services, Inode& inode);
+
 // Call after the grant of a lock, which may guard any file. Refreshes the size and the pages of
-// each open inode that has had pages. Another inode gets its size at its next READ.
+// each open inode, unless its watch shows that the file has not changed.
 Task<void> revalidate_open_files(Services& services);
 
 }  // namespace tetherfs::vfs

@@ -6,6 +6,8 @@
 #include <functional>
 #include <list>
 
+#include <absl/container/btree_set.h>
+
 #include "client/extended_client.h"
 #include "runtime/task_scope.h"
 #include "vfs/inode_table.h"
@@ -44,6 +46,10 @@ struct Services {
   std::size_t baseline_bytes = 0;             // Of all inodes.
   bool is_evicting_baselines = false;
   std::uint64_t lock_grant_count = 0;
+  // Includes each open inode that the next lock may have to refresh although its watch is
+  // confirmed.
+  absl::btree_set<NodeId> lock_candidates{};
+  std::size_t max_queried_inode_count = 16;  // As in FileSystem::set_max_queried_inode_count.
   std::list<ProgramCopyPointer> recent_program_copies{};      // The latest first.
   std::list<ProgramCopyPointer::weak_type> program_copies{};  // All, also those being read.
   runtime::TaskScope background{};  // For what must finish even if its upcall is cancelled.

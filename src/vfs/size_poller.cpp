@@ -21,6 +21,20 @@ constexpr std::size_t kIdleRoundCount = 10;
 constexpr std::size_t kMaxIdleFilesPerRound = 500;
 constexpr std::chrono::milliseconds kOrphanQueryInterval{100};
 
+// The caller of a pending reply may have restored an old size.
+bool is_current(const Inode& inode, const Attributes& file) {
+  const KernelSize& sizes = inode.size;
+  return file.size == sizes.get_recorded() && !sizes.has_conflict(file.size) &&
+         !sizes.has_replaced_sizes() && !has_outdated_pages(inode, file);
+}
+
+bool is_watch_sufficient(const Inode& inode) {
+  return inode.reader_watch && !inode.reader_watch->is_refused() && !inode.needs_size_poll &&
+         !inode.evicted_fill_count &&
+         is_current(inode,
+                    {.size = inode.size.get_recorded(), .content_version = inode.watched_version});
+}
+
 }  // namespace
 
 void SizePoller::start_polling() {
@@ -34,6 +48,7 @@ Task<void> SizePoller::poll_sizes() {
     co_await runtime::sleep_for(services_.loop, kPollInterval);
     if (services_.inodes.get_open_inodes().empty() && refreshing_nodes_.empty()) break;
     const std::vector<InodePointer> inodes = list_polled_inodes(round);
+    if (inodes.empty()) continue;
     std::vector<Handle> handles;
     handles.reserve(inodes.size());
     for (const InodePointer& inode : inodes)
@@ -55,14 +70,20 @@ Task<void> SizePoller::poll_sizes() {
 // Resets `round` when the idle files are included.
 std::vector<InodePointer> SizePoller::list_polled_inodes(std::uint64_t& round) {
   std::vector<InodePointer> inodes;
+  const bool has_heartbeats = services_.client.is_feature_active(protocol::Feature::kHeartbeats);
+  const runtime::MonotonicTime max_open_time = services_.get_time() - kPollInterval;
   for (const auto& [node, inode] : services_.inodes.get_open_inodes()) {
-    if (inode->open_time < services_.get_time() - kPollInterval) inodes.push_back(inode);
+    if (inode->open_time >= max_open_time || inode->unsealed_descriptor_count == 0) continue;
+    if (inode->readable_descriptor_count == 0) start_idle_watch(services_, inode);
+    if (!has_heartbeats || !is_watch_sufficient(*inode)) inodes.push_back(inode);
   }
   if (round >= std::max(kIdleRoundCount, inodes.size() / kMaxIdleFilesPerRound)) {
     idle_nodes_.clear();
     round = 0;
   }
   std::erase_if(inodes, [&](const auto& inode) { return idle_nodes_.contains(inode->node); });
+  // A change that is recorded from now on may be later than the query.
+  for (const InodePointer& inode : inodes) inode->needs_size_poll = false;
   return inodes;
 }
 
@@ -80,18 +101,20 @@ Task<void> SizePoller::poll_orphans(std::vector<InodePointer> inodes,
 
 void SizePoller::compare_size(const InodePointer& inode, const Result<Attributes>& file,
                               runtime::TaskScope& refreshes) {
-  if (!file || inode->descriptor_count == 0) return;
+  if (inode->descriptor_count == 0) return;
+  if (!file) {
+    // poll_orphans queries a file without a name.
+    inode->needs_size_poll |= !file.has_error(Error::kStale);
+    return;
+  }
   inode->evicted_fill_count.reset();  // The outage has ended.
   // For a descriptor from before the feature's activation.
   start_reader_watch(services_, inode, /*content_version=*/0);
   if (file->change_time < services_.loop.get_wall_time() - kMinIdleTime)
     idle_nodes_.insert(inode->node);
-  // The caller of a pending reply may have restored an old size.
-  const KernelSize& sizes = inode->size;
-  const bool is_current = file->size == sizes.get_recorded() && !sizes.has_conflict(file->size) &&
-                          !sizes.has_replaced_sizes() && !has_outdated_pages(*inode, *file);
-  if (!is_current && refreshing_nodes_.insert(inode->node).second)
-    refreshes.spawn(refresh_inode(inode, *file));
+  if (is_current(*inode, *file)) return;
+  record_unapplied_change(services_, *inode);
+  if (refreshing_nodes_.insert(inode->node).second) refreshes.spawn(refresh_inode(inode, *file));
 }
 
 Task<void> SizePoller::refresh_inode(InodePointer inode, Attributes file) {

@@ -8,9 +8,9 @@
 
 namespace tetherfs::vfs {
 
-// Updates the i_size of each open file that another client has resized. copy_file_range(2),
-// FIONREAD and asynchronous reads stop at that size without an upcall. Also evicts the pages of a
-// file that another client has changed, since a cached read sends no upcall either.
+// Gives each file that stays open a watch, and polls those whose watch is refused or has left the
+// size or the pages old. Before Feature::kHeartbeats it polls all, because a watch then reports
+// only the changes of the size.
 class SizePoller {
  public:
   explicit SizePoller(Services& services) : services_(services) {}

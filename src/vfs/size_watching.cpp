@@ -82,19 +82,47 @@ Task<bool> run_in_background(Services& services, InodePointer inode, Task<bool> 
   co_return result->value_or(false);
 }
 
+Task<bool> follow_change(Services& services, InodePointer inode, Attributes file) {
+  inode->watched_version = file.content_version;
+  record_file_change(services, *inode);
+  // The reply to a write or a truncation cannot wait for an activation, so such a watch stays
+  // active.
+  if (inode->writable_descriptor_count > 0) record_file_use(*inode);
+  const bool is_applied = co_await apply_change(services, inode, file);
+  if (!is_applied) record_unapplied_change(services, *inode);
+  co_return is_applied;
+}
+
+void start_watch(Services& services, const InodePointer& inode,
+                 client::SizeWatch::Options options) {
+  inode->watched_version = options.content_version;
+  inode->reader_watch = services.client.watch_size(
+      inode->file, [&services, weak_inode = std::weak_ptr(inode)](Attributes file, bool) {
+        const InodePointer watched = weak_inode.lock();
+        return run_in_background(services, watched, follow_change(services, watched, file));
+      });
+  inode->reader_watch->start(options);
+}
+
 }  // namespace
 
 void start_reader_watch(Services& services, const InodePointer& inode,
                         std::uint64_t content_version) {
   if (inode->reader_watch || inode->readable_descriptor_count == 0) return;
-  inode->reader_watch = services.client.watch_size(
-      inode->file, [&services, weak_inode = std::weak_ptr(inode)](Attributes file, bool) {
-        const InodePointer watched = weak_inode.lock();
-        return run_in_background(services, watched, apply_change(services, watched, file));
-      });
   // A write of this mount would give up the grant.
-  inode->reader_watch->start(
+  start_watch(
+      services, inode,
       {.content_version = content_version, .may_use_grant = inode->writable_descriptor_count == 0});
+}
+
+void start_idle_watch(Services& services, const InodePointer& inode) {
+  if (!inode->reader_watch && services.client.is_feature_active(protocol::Feature::kHeartbeats))
+    start_watch(services, inode, {.is_idle = true});
+}
+
+bool record_file_use(Inode& inode) {
+  return !inode.reader_watch || inode.readable_descriptor_count == 0 ||
+         inode.reader_watch->record_use();
 }
 
 Task<void> wait_for_reader_watch(Services& services, InodePointer inode) {
@@ -123,7 +151,9 @@ Task<void> refresh_alias_sizes(Services& services, InodePointer inode,
                                std::optional<std::uint64_t> end_offset) {
   const runtime::MonotonicTime deadline = services.get_time() + kAliasRefreshTimeout;
   for (const InodePointer& alias : services.inodes.list_open_inodes(inode->file)) {
-    if (alias == inode || (alias->readable_descriptor_count == 0 && !alias->size_watch)) continue;
+    if (alias == inode) continue;
+    record_unapplied_change(services, *alias);
+    if (alias->readable_descriptor_count == 0 && !alias->size_watch) continue;
     // A resize in progress may install a size from before the change.
     if (end_offset && *end_offset <= alias->size.get_min() && !alias->size_mutex.is_locked())
       continue;

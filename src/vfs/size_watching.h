@@ -15,7 +15,13 @@ namespace tetherfs::vfs {
 // ends with the last such descriptor.
 void start_reader_watch(Services& services, const InodePointer& inode,
                         std::uint64_t content_version);
-// Await this before the reply to an open, and keep its descriptor meanwhile.
+// For an inode without a readable descriptor: starts that watch as an idle one, for which no change
+// waits. It ends with the last descriptor.
+void start_idle_watch(Services& services, const InodePointer& inode);
+// Call for an application's upcall. Activates an idle reader watch. Returns false if the reply must
+// await wait_for_reader_watch, so that later calls without an upcall have the current size.
+bool record_file_use(Inode& inode);
+// Await this before the reply to an open.
 Task<void> wait_for_reader_watch(Services& services, InodePointer inode);
 
 // For unidentified writers: rule K9 of journal/kernel-rules.md. Does nothing if `inode` has this

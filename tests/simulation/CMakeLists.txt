@@ -65,6 +65,9 @@ else()
   add_simulation_test(projects tetherfs_simulator --workload projects --seeds 40 --require-coverage
                       --coverage-prefix projects. trash. orphan.linked)
   add_simulation_test(resizes tetherfs_simulator --workload resizes --seeds 400)
+  add_simulation_test(watches tetherfs_simulator --workload watches --seeds 100 --require-coverage
+                      --coverage-prefix session.watch session.idle session.flagged_watches
+                      session.lock session.report session.heartbeat session.unconfirmed_watches)
   add_simulation_test(missed_probe_fails_the_run ${CMAKE_COMMAND}
                       -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
                       -P ${CMAKE_CURRENT_SOURCE_DIR}/expect_missed_probe.cmake)
@@ -115,6 +118,12 @@ if(TETHERFS_PLANTED_BUGS)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload restores --planted-bug ${bug}
                         --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
+  endforeach()
+  foreach(bug confirmation-passes-change no-earlier-announcement no-first-change-announcement
+              upcall-keeps-watch-idle)
+    add_simulation_test(watches_detect_${bug} tetherfs_simulator --workload watches
+                        --planted-bug ${bug} --seeds 400 --expect-violations 1)
+    set_tests_properties(simulation.watches_detect_${bug} PROPERTIES LABELS planted)
   endforeach()
   # A search ends at its first violation. Some of these need hundreds of seeds.
   foreach(bug no-unobservable-reader-wait opener-is-no-reader referenced-page-stays

@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "simulation/session_frames.h"
 
 namespace tetherfs::simulation {
 
@@ -92,10 +93,22 @@ void FaultInjector::inject_fault() {
   fault.inject(target);
 }
 
+void FaultInjector::enable_frame_faults() {
+  network_.set_options(configuration_.network);
+  if (notification_loss_probability_ == 0) return;
+  network_.set_loss_filter([this](std::string_view frame) {
+    if (!is_session_notification(frame) || !random_.generate_bool(notification_loss_probability_))
+      return false;
+    hit_probe<"simulator.session_notification_lost">();
+    return true;
+  });
+}
+
 void FaultInjector::heal_all_faults() {
   spdlog::info("all faults end");
   ++heal_count_;
   network_.set_options({.latency = configuration_.network.latency});
+  network_.set_loss_filter(nullptr);
   network_.heal_partitions();
   for (ServerNode& node : cluster_.get_nodes()) {
     node.get_disk().schedule_power_loss(0, nullptr);

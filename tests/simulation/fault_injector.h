@@ -21,7 +21,8 @@ class FaultInjector {
                 MembershipFaults& membership, std::deque<ClientNode>& clients, Workload& workload,
                 ApplicationWorkload& applications, Counters& counters);
 
-  void enable_frame_faults() { network_.set_options(configuration_.network); }
+  // In some seeds, that includes the loss of many or all notifications of callbacks and watches.
+  void enable_frame_faults();
   // May advance virtual time.
   void inject_fault();
   // Ends every fault of processes, disk timing and the network: all enabled processes run, with
@@ -81,6 +82,7 @@ class FaultInjector {
 
   Simulation& simulation_;
   Random& random_;
+  const double notification_loss_probability_ = random_.choose_value({0.0, 0.0, 0.3, 1.0});
   SimulatedNetwork& network_;
   const Configuration& configuration_;
   Cluster& cluster_;

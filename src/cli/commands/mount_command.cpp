@@ -238,6 +238,12 @@ int run_successor() {
 
 }  // namespace
 
+client::LockScope parse_lock_scope(const std::string& name) {
+  if (name == "mount") return client::LockScope::kAllFiles;
+  if (name == "file") return client::LockScope::kLockedFile;
+  throw std::invalid_argument("expected mount or file");
+}
+
 int run_mount_process(mount::ProcessRole role) {
   try {
     return role == mount::ProcessRole::kReaper ? mount::run_reaper() : run_successor();
@@ -315,6 +321,14 @@ void add_mount_command(CLI::App& app) {
       ->check(CLI::Range(1, 1000))
       ->needs("--cache-directories")
       ->group("");
+  command
+      .add_option_function<std::string>(
+          "--lock-scope",
+          [arguments](const std::string& name) {
+            arguments->options.lock_scope = parse_lock_scope(name);
+          },
+          "Whether a lock orders the writes to all files (the default) or only to the locked one")
+      ->check(CLI::IsMember({"mount", "file"}));
   command
       .add_option("--timeout-seconds", arguments->timeout_seconds,
                   "How long to wait for the cluster before mounting")

@@ -12,6 +12,9 @@ namespace tetherfs::cli {
 
 inline constexpr std::uint32_t kMaxMountTimeoutSeconds = 1'000'000;
 
+// Throws std::invalid_argument unless `name` is "mount" or "file".
+[[nodiscard]] client::LockScope parse_lock_scope(const std::string& name);
+
 struct MountArguments {
   std::filesystem::path config_path;
   std::filesystem::path mountpoint;

@@ -4,13 +4,15 @@
 #include <functional>
 #include <utility>
 
+#include "base/planted_bug.h"
+#include "base/probe.h"
 #include "base/request_limits.h"
 #include "client/session.h"
 
 namespace tetherfs::client {
 namespace {
 
-// The leader answers after 1 s, and ends the watch after 3 s.
+// The leader answers a waiting poll after 1 s, and ends a watch 3 s after its change.
 constexpr std::chrono::seconds kPollTimeout{2};
 constexpr std::chrono::milliseconds kRetryDelay{100};
 constexpr std::chrono::milliseconds kEndTimeout{500};
@@ -33,12 +35,24 @@ class SizeWatchClient::Watch final : public SizeWatch {
   void start(Options options) override {
     entry_->applied_version = options.content_version;
     entry_->detects_gaps = options.detects_gaps;
+    entry_->is_idle = options.is_idle;
+    if (!options.is_idle) record_use();
     if (!options.may_use_grant || !try_defer()) owner_.register_entry(entry_);
   }
 
-  Task<void> wait_for_start(runtime::MonotonicTime deadline) override {
-    while (!entry_->is_started && co_await partition_.changed.wait(deadline)) continue;
+  bool record_use() override {
+    entry_->was_used = true;
+    partition_.use_time = entry_->use_time = owner_.session_.get_loop().get_monotonic_time();
+    if (entry_->is_idle && !is_planted(PlantedBug::kUpcallKeepsWatchIdle))
+      owner_.activate_entry(partition_, *entry_);
+    return entry_->is_started;
   }
+
+  Task<void> wait_for_start(runtime::MonotonicTime deadline) override {
+    return wait_for_entry(partition_, entry_, deadline);
+  }
+
+  [[nodiscard]] bool is_refused() const override { return entry_->state == State::kRefused; }
 
   Task<bool> confirm_continuity(runtime::MonotonicTime deadline) override {
     const std::uint64_t sequence = owner_.request_answer(partition_);
@@ -50,6 +64,11 @@ class SizeWatchClient::Watch final : public SizeWatch {
   }
 
  private:
+  static Task<void> wait_for_entry(Partition& partition, EntryPointer entry,
+                                   runtime::MonotonicTime deadline) {
+    while (!entry->is_started && co_await partition.changed.wait(deadline)) continue;
+  }
+
   bool try_defer() {
     const ObjectId file = entry_->file.id;
     const Credentials caller;
@@ -70,8 +89,11 @@ class SizeWatchClient::Watch final : public SizeWatch {
   runtime::Timer deferral_timer_{owner_.session_.get_loop()};
 };
 
-SizeWatchClient::SizeWatchClient(Session& session, LeaseClient& leases)
-    : session_(session), leases_(leases) {
+SizeWatchClient::SizeWatchClient(Session& session, LeaseClient& leases, HeartbeatClient& heartbeats)
+    : session_(session), leases_(leases), heartbeats_(heartbeats) {
+  heartbeats_.add_source(std::bind_front(&SizeWatchClient::add_state, this));
+  heartbeats_.add_notification_handler(
+      std::bind_front(&SizeWatchClient::handle_notification, this));
   leases_.set_grant_end_handler(std::bind_front(&SizeWatchClient::register_deferred_entries, this));
 }
 
@@ -96,21 +118,26 @@ auto SizeWatchClient::get_partition_state(ObjectId file) -> Partition& {
   return partitions_.try_emplace(id, Partition{id, Notifier(session_.get_loop())}).first->second;
 }
 
-void SizeWatchClient::schedule_update(Partition& partition, std::uint64_t id) {
-  partition.pending_updates[id] = partition.update_sequence = last_sequence_ + 1;
+void SizeWatchClient::start_polling(Partition& partition) {
   partition.changed.notify_all();
   if (!std::exchange(partition.is_polling, true)) scope_.spawn(poll_partition(partition));
 }
 
-std::uint64_t SizeWatchClient::request_answer(Partition& partition) const {
+void SizeWatchClient::schedule_update(Partition& partition, std::uint64_t id) {
+  partition.pending_updates[id] = partition.update_sequence = last_sequence_ + 1;
+  start_polling(partition);
+}
+
+std::uint64_t SizeWatchClient::request_answer(Partition& partition) {
   partition.required_sequence = partition.update_sequence = last_sequence_ + 1;
-  partition.changed.notify_all();
+  start_polling(partition);
   return partition.required_sequence;
 }
 
 void SizeWatchClient::register_entry(const EntryPointer& entry) {
   Partition& partition = get_partition_state(entry->file.id);
   if (!partition.entries.emplace(entry->id, entry).second) return;
+  heartbeats_.start();
   if (entry->detects_gaps) partition.gap_detector_ids.insert(entry->id);
   request_answer(partition);
   schedule_update(partition, entry->id);
@@ -128,18 +155,43 @@ bool SizeWatchClient::register_deferred_entries(ObjectId file) {
   return true;
 }
 
+void SizeWatchClient::activate_entry(Partition& partition, Entry& entry) {
+  hit_probe<"session.idle_watch_activated">();
+  entry.is_idle = entry.is_started = false;
+  entry.start_version.reset();
+  if (entry.state == State::kInherited) set_state(partition, entry, State::kUnregistered);
+  schedule_update(partition, entry.id);
+}
+
 void SizeWatchClient::remove_entry(Entry& entry) {
   entry.refresh = nullptr;
   deferred_entries_.erase({entry.file.id, entry.id});
   Partition& partition = get_partition_state(entry.file.id);
+  const bool is_inherited = entry.state == State::kInherited;
+  set_state(partition, entry, State::kUnregistered);
   partition.gap_detector_ids.erase(entry.id);
-  if (partition.entries.erase(entry.id) > 0) schedule_update(partition, entry.id);
+  if (!std::exchange(entry.is_started, true)) partition.changed.notify_all();
+  if (partition.entries.erase(entry.id) > 0 && !is_inherited) schedule_update(partition, entry.id);
+}
+
+void SizeWatchClient::set_state(Partition& partition, Entry& entry, State state) {
+  if (entry.state == State::kInherited) partition.inherited_ids.erase({entry.file.id, entry.id});
+  if (entry.state == State::kRefused) partition.refused_ids.erase(entry.id);
+  entry.state = state;
+  if (state == State::kInherited) partition.inherited_ids.emplace(entry.file.id, entry.id);
+  if (state == State::kRefused) partition.refused_ids.insert(entry.id);
+}
+
+bool SizeWatchClient::needs_poll(const Partition& partition) const {
+  if (!partition.pending_updates.empty()) return true;
+  return !partition.entries.empty() &&
+         (partition.answered_sequence < partition.required_sequence || !heartbeats_.is_enabled());
 }
 
 Task<void> SizeWatchClient::poll_partition(Partition& partition) {
   // Lets the creator of the first watch request its confirmation.
   co_await runtime::sleep_for(session_.get_loop(), {});
-  while (!partition.entries.empty() || !partition.pending_updates.empty()) {
+  while (needs_poll(partition)) {
     const proto::Request request = make_poll(partition);
     const proto::WatchSizesRequest& poll = request.watch_sizes();
     std::optional<Result<proto::Response>> response;
@@ -165,12 +217,14 @@ proto::Request SizeWatchClient::make_poll(const Partition& partition) {
   poll.set_client(session_.get_instance_id());
   poll.set_first_client(session_.get_client_id());
   poll.set_sequence(++last_sequence_);
-  poll.set_waits(partition.answered_sequence >= partition.required_sequence &&
-                 !partition.entries.empty() &&
-                 partition.pending_updates.size() <= kMaxWaitingUpdateCount);
-  poll.set_term(partition.last_reply.term());
-  poll.set_epoch(partition.last_reply.epoch());
-  poll.set_received_number(partition.last_reply.change_number());
+  poll.set_uses_heartbeats(heartbeats_.is_enabled());
+  poll.set_waits(
+      !poll.uses_heartbeats() && partition.answered_sequence >= partition.required_sequence &&
+      !partition.entries.empty() && partition.pending_updates.size() <= kMaxWaitingUpdateCount);
+  poll.set_term(partition.term);
+  poll.set_epoch(partition.epoch);
+  poll.set_received_number(partition.change_number);
+  if (!partition.inherited_ids.empty()) poll.set_announcement_cursor(partition.cursor);
   for (std::size_t count = 0; const auto& [id, sequence] : partition.pending_updates) {
     if (++count > kMaxOpenReportBatch) break;
     const auto entry = partition.entries.find(id);
@@ -182,6 +236,7 @@ proto::Request SizeWatchClient::make_poll(const Partition& partition) {
     update.set_id(id);
     update.set_file(to_underlying(entry->second->file.id));
     update.set_content_version(entry->second->applied_version);
+    update.set_is_idle(entry->second->is_idle);
     if (entry->second->state == State::kUnregistered) poll.set_waits(false);
   }
   return request;
@@ -189,34 +244,26 @@ proto::Request SizeWatchClient::make_poll(const Partition& partition) {
 
 Task<void> SizeWatchClient::send_poll(Partition& partition, proto::Request request,
                                       std::optional<Result<proto::Response>>& response) {
-  response = co_await session_.send_request(
-      partition.id, std::move(request), session_.get_loop().get_monotonic_time() + kPollTimeout);
+  const runtime::MonotonicTime send_time = session_.get_loop().get_monotonic_time();
+  response =
+      co_await session_.send_request(partition.id, std::move(request), send_time + kPollTimeout);
+  if (*response) partition.contact_time = std::max(partition.contact_time, send_time);
   partition.changed.notify_all();
 }
 
 void SizeWatchClient::apply_reply(Partition& partition, const proto::WatchSizesRequest& poll,
                                   const proto::WatchSizesReply& reply) {
-  if (reply.term() != poll.term() || reply.epoch() != poll.epoch()) {
-    for (const auto& [id, entry] : partition.entries) {
-      entry->state = State::kUnregistered;
-      ++entry->gap_count;
-      partition.pending_updates.try_emplace(id, poll.sequence());
-    }
+  if (reply.term() != partition.term || reply.epoch() != partition.epoch ||
+      partition.recovery_version != session_.get_recovery_version()) {
+    change_epoch(partition, reply.term(), reply.epoch(), poll.sequence());
   }
-  partition.last_reply.set_term(reply.term());
-  partition.last_reply.set_epoch(reply.epoch());
-  partition.last_reply.set_change_number(reply.change_number());
-  for (const proto::SizeChange& change : reply.changes()) {
-    const auto entry = partition.entries.find(change.watch());
-    if (entry == partition.entries.end()) {
-      schedule_update(partition, change.watch());
-      continue;
-    }
-    entry->second->file.size = change.size();
-    entry->second->file.content_version = change.content_version();
-    scope_.spawn(apply_change(partition, entry->second));
-  }
+  partition.change_number = reply.change_number();
+  for (const proto::SizeChange& change : reply.changes()) receive_change(partition, change);
   record_registrations(partition, poll, reply);
+  if (poll.uses_heartbeats() && reply.applied_index() != 0) {
+    apply_confirmation(partition, {poll.sequence(), poll.announcement_cursor() != 0,
+                                   reply.applied_index(), reply.announcement()});
+  }
   for (const std::uint64_t id : partition.gap_detector_ids) {
     const EntryPointer& entry = partition.entries.at(id);
     if (entry->state == State::kRegistered && entry->has_gap() && entry->refresh_count == 0)
@@ -234,34 +281,62 @@ void SizeWatchClient::record_registrations(Partition& partition,
     if (update != partition.pending_updates.end() && update->second <= poll.sequence())
       partition.pending_updates.erase(update);
   };
-  const auto set_state = [&](std::uint64_t id, State state) {
+  const auto record_state = [&](std::uint64_t id, State state, bool is_idle) {
     const auto position = partition.entries.find(id);
     if (position == partition.entries.end()) return;
     Entry& entry = *position->second;
-    entry.state = state;
-    entry.is_started |= entry.refresh_count == 0;
+    set_state(partition, entry, state);
     deferred_entries_.erase({entry.file.id, id});
+    // The watch may have been activated since an idle update was sent.
+    if (is_idle || entry.start_version) return;
+    entry.start_version = entry.file.content_version;
+    entry.is_started |= entry.change_count == 0;
   };
   for (const std::uint64_t id : poll.ended_watches()) confirm_update(id);
   for (const proto::SizeWatchUpdate& update : poll.updates()) {
     confirm_update(update.id());
-    set_state(update.id(), State::kRegistered);
+    record_state(update.id(), State::kRegistered, update.is_idle());
   }
-  for (const std::uint64_t id : reply.refused_watches()) set_state(id, State::kRefused);
+  for (const std::uint64_t id : reply.refused_watches())
+    record_state(id, State::kRefused, /*is_idle=*/false);
+}
+
+void SizeWatchClient::receive_change(Partition& partition, const proto::SizeChange& change) {
+  const auto position = partition.entries.find(change.watch());
+  if (position == partition.entries.end()) return schedule_update(partition, change.watch());
+  const EntryPointer& entry = position->second;
+  // Both a notification and a poll may deliver a change.
+  if (change.content_version() == entry->file.content_version) {
+    if (entry->change_count == 0 && !entry->is_idle) schedule_update(partition, entry->id);
+    return;
+  }
+  entry->file.size = change.size();
+  entry->file.content_version = change.content_version();
+  scope_.spawn(apply_change(partition, entry));
 }
 
 Task<void> SizeWatchClient::apply_change(Partition& partition, EntryPointer entry) {
   const std::uint64_t version = entry->file.content_version;
   // A forced recovery can restore an earlier version.
   entry->applied_version = std::min(entry->applied_version, version);
+  const bool is_unused = entry->is_started && !std::exchange(entry->was_used, false);
   const runtime::Promise<bool> finished(session_.get_loop());
   runtime::Timer timeout(session_.get_loop());
   timeout.start_after(kRefreshTimeout, [finished] { finished.set_value(false); });
+  ++entry->change_count;
   scope_.spawn(run_refresh(partition, entry, finished));
   if (!co_await finished.get_future()) ++entry->gap_count;
+  --entry->change_count;
   entry->applied_version = std::max(entry->applied_version, version);
-  entry->is_started = true;
-  if (entry->refresh) schedule_update(partition, entry->id);
+  entry->is_started |=
+      entry->start_version && (version >= *entry->start_version || entry->change_count == 0);
+  // No change waits for an idle watch, and the next poll confirms the receipt of this one.
+  if (!entry->refresh || entry->is_idle) co_return;
+  if (is_unused && !entry->was_used && !entry->detects_gaps && heartbeats_.is_enabled()) {
+    hit_probe<"session.watch_became_idle">();
+    entry->is_idle = true;
+  }
+  schedule_update(partition, entry->id);
 }
 
 Task<void> SizeWatchClient::run_refresh(Partition& partition, EntryPointer entry,

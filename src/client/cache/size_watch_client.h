@@ -6,9 +6,13 @@
 #include <optional>
 #include <set>
 #include <utility>
+#include <vector>
+
+#include <absl/container/btree_set.h>
 
 #include "base/ids.h"
 #include "client/notifier.h"
+#include "client/sessions/heartbeat_client.h"
 #include "client/size_watch.h"
 #include "protocol/rpc.pb.h"
 #include "runtime/task_scope.h"
@@ -20,22 +24,28 @@ namespace tetherfs::client {
 class LeaseClient;
 class Session;
 
-// Keeps one poll at each partition in which the session watches sizes, and runs the refreshes.
+// The size watches of one session, and their refreshes. Heartbeats renew them. A partition is
+// polled only to start, acknowledge or end a watch, or for the changes that a heartbeat has
+// flagged. Before Feature::kHeartbeats, one poll always waits at each partition.
+//
+// A new leader has no watch. Each is then *inherited*, and is registered again only when the leader
+// announces a change of its file, or at its next use. specs/watches.pml is the model.
 class SizeWatchClient {
  public:
-  SizeWatchClient(Session& session, LeaseClient& leases);
+  SizeWatchClient(Session& session, LeaseClient& leases, HeartbeatClient& heartbeats);
   SizeWatchClient(const SizeWatchClient&) = delete;
   SizeWatchClient& operator=(const SizeWatchClient&) = delete;
   ~SizeWatchClient();
 
-  // Implements ExtendedClient::watch_size.
+  // These two implement ExtendedClient::watch_size and ExtendedClient::confirm_size_watches.
   [[nodiscard]] std::unique_ptr<SizeWatch> add_watch(ObjectId file, SizeWatch::Refresh refresh);
+  Task<std::vector<ObjectId>> confirm_watches(runtime::MonotonicTime deadline);
   // Returns once each partition without a watch knows that, or after a short timeout.
   Task<void> wait_for_ended_watches();
 
  private:
   class Watch;
-  enum class State : std::uint8_t { kUnregistered, kRegistered, kRefused };
+  enum class State : std::uint8_t { kUnregistered, kRegistered, kInherited, kRefused };
   struct Entry {
     [[nodiscard]] bool has_gap() const { return detects_gaps && refreshed_gap_count != gap_count; }
 
@@ -45,10 +55,16 @@ class SizeWatchClient {
     State state = State::kUnregistered;
     bool is_started = false;  // As in SizeWatch::wait_for_start.
     bool detects_gaps = false;
+    bool is_idle = false;
+    bool was_used = true;  // Since the last change.
+    runtime::MonotonicTime use_time = runtime::MonotonicTime::min();
+    // Set once the leader has the watch as active. It starts with the refresh of this version.
+    std::optional<std::uint64_t> start_version{};
     std::uint64_t applied_version = 0;
     std::uint64_t gap_count = 1;
     std::uint64_t refreshed_gap_count = 0;  // `gap_count` at the start of a successful refresh.
     std::size_t refresh_count = 0;          // Of those in progress.
+    std::size_t change_count = 0;           // Of those that are not yet acknowledged.
   };
   using EntryPointer = std::shared_ptr<Entry>;
   struct Partition {
@@ -56,6 +72,8 @@ class SizeWatchClient {
     Notifier changed;
     std::map<std::uint64_t, EntryPointer> entries{};  // By id. Omits the deferred ones.
     std::set<std::uint64_t> gap_detector_ids{};
+    std::set<std::uint64_t> refused_ids{};
+    absl::btree_set<std::pair<ObjectId, std::uint64_t>> inherited_ids{};  // With their files.
     // The watches whose start, acknowledgement or end the leader has not confirmed. By id: the
     // sequence of the first poll that can have it.
     std::map<std::uint64_t, std::uint64_t> pending_updates{};
@@ -66,18 +84,40 @@ class SizeWatchClient {
     std::uint64_t required_sequence = 0;
     std::uint64_t answered_sequence = 0;
     std::uint64_t recall_sequence = 0;  // Recalls are acknowledged once this poll has ended.
-    proto::WatchSizesReply last_reply{};
+    // As in the last WatchSizesReply. The epoch is 0 if only a heartbeat has shown the term.
+    Term term = 0;
+    std::uint64_t epoch = 0;
+    std::uint64_t change_number = 0;
+    std::uint64_t recovery_version = 0;
+    // Each registered or inherited watch has received its changes up to this log index, or 0.
+    LogIndex cursor = 0;
+    // The sequence of the last poll or heartbeat that has advanced `cursor`.
+    std::uint64_t confirmed_sequence = 0;
+    runtime::MonotonicTime contact_time{};
+    runtime::MonotonicTime use_time = runtime::MonotonicTime::min();  // Of any entry.
+  };
+  // What a poll or a heartbeat has shown, if it has left no change pending.
+  struct Confirmation {
+    std::uint64_t sequence;
+    bool has_requested_announcement;
+    LogIndex applied_index;
+    const proto::ChangeAnnouncement& announcement;
   };
 
+  // size_watch_client.cpp
   Partition& get_partition_state(ObjectId file);
+  void start_polling(Partition& partition);
   void schedule_update(Partition& partition, std::uint64_t id);
   // Returns the sequence of the next poll, which the leader then answers at once.
-  std::uint64_t request_answer(Partition& partition) const;
+  std::uint64_t request_answer(Partition& partition);
   void register_entry(const EntryPointer& entry);
   bool register_deferred_entries(ObjectId file);
+  void activate_entry(Partition& partition, Entry& entry);
   void remove_entry(Entry& entry);
+  static void set_state(Partition& partition, Entry& entry, State state);
 
   Task<void> poll_partition(Partition& partition);
+  [[nodiscard]] bool needs_poll(const Partition& partition) const;
   [[nodiscard]] proto::Request make_poll(const Partition& partition);
   Task<void> send_poll(Partition& partition, proto::Request request,
                        std::optional<Result<proto::Response>>& response);
@@ -85,14 +125,28 @@ class SizeWatchClient {
                    const proto::WatchSizesReply& reply);
   void record_registrations(Partition& partition, const proto::WatchSizesRequest& poll,
                             const proto::WatchSizesReply& reply);
+  void receive_change(Partition& partition, const proto::SizeChange& change);
   Task<void> apply_change(Partition& partition, EntryPointer entry);
   static Task<void> run_refresh(Partition& partition, EntryPointer entry,
                                 runtime::Promise<bool> finished);
 
+  // size_watch_heartbeats.cpp
+  [[nodiscard]] HeartbeatClient::ReplyHandler add_state(proto::SessionHeartbeatRequest& request);
+  void apply_heartbeat(const HeartbeatClient::Exchange& exchange, std::uint64_t sequence);
+  void handle_notification(const proto::SessionNotification& notification);
+  // Call when the leader no longer has the watches of the partition's term and epoch. Those that
+  // are not inherited are registered again, from the poll with `sequence` on.
+  void change_epoch(Partition& partition, Term term, std::uint64_t epoch, std::uint64_t sequence);
+  void apply_confirmation(Partition& partition, const Confirmation& confirmation);
+  // A lock does not wait for such a partition.
+  [[nodiscard]] bool is_unreachable(const Partition& partition) const;
+  [[nodiscard]] bool is_recent_use(runtime::MonotonicTime use_time) const;
+
   Session& session_;
   LeaseClient& leases_;
+  HeartbeatClient& heartbeats_;
   std::uint64_t entry_count_ = 0;
-  std::uint64_t last_sequence_ = 0;
+  std::uint64_t last_sequence_ = 0;  // Of a poll or a heartbeat.
   std::map<GroupId, Partition> partitions_;
   // The watches for which a grant stands in, by file and id.
   std::map<std::pair<ObjectId, std::uint64_t>, EntryPointer> deferred_entries_;

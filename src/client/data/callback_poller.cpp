@@ -6,12 +6,14 @@
 
 #include "base/planted_bug.h"
 #include "base/probe.h"
+#include "protocol/session.h"
 #include "runtime/timer.h"
 
 namespace tetherfs::client {
 namespace {
 
-// The leader answers after 3 s. Two attempts fit into the 10 s after which it may revoke.
+// The leader answers a waiting poll after 3 s. Two attempts fit into the 10 s after which it may
+// revoke.
 constexpr std::chrono::milliseconds kPollTimeout{4500};
 constexpr std::chrono::milliseconds kRetryDelay{100};
 // Those 10 s, less a margin for the drift of clocks.
@@ -24,6 +26,16 @@ constexpr std::chrono::seconds kPendingChangeTimeout{5};
 constexpr int kMaxRecoveryCallbackCount = 64;
 
 }  // namespace
+
+CallbackPoller::CallbackPoller(Session& session, Handler handler)
+    : session_(session), handler_(std::move(handler)) {
+  session_.get_heartbeats().add_source([this](proto::SessionHeartbeatRequest& request) {
+    add_state(request);
+    return std::bind_front(&CallbackPoller::apply_heartbeat, this);
+  });
+  session_.get_heartbeats().add_notification_handler(
+      std::bind_front(&CallbackPoller::handle_notification, this));
+}
 
 proto::WriterUpdate CallbackPoller::make_registration() {
   proto::WriterUpdate update;
@@ -65,10 +77,11 @@ runtime::MonotonicTime CallbackPoller::get_expiry_time(GroupId partition,
 }
 
 void CallbackPoller::add_registration(GroupId partition) {
-  Partition& state =
-      partitions_.try_emplace(partition, Partition{Notifier(session_.get_loop())}).first->second;
-  ++state.registration_count;
-  if (!std::exchange(state.is_polling, true)) scope_.spawn(poll_partition(partition, state));
+  Partition& state = get_partition_state(partition);
+  if (state.registration_count++ > 0) return;
+  state.registration_time = session_.get_loop().get_monotonic_time();
+  session_.get_heartbeats().start();
+  if (needs_poll(state)) request_poll(state);
 }
 
 void CallbackPoller::remove_registration(GroupId partition) {
@@ -87,7 +100,11 @@ void CallbackPoller::remove_fence(ObjectId file) {
 
 void CallbackPoller::suspend_callbacks(std::set<GroupId> partitions) {
   suspended_partitions_ = std::move(partitions);
-  for (const GroupId partition : suspended_partitions_) add_registration(partition);
+  for (const GroupId partition : suspended_partitions_) {
+    // The leader has the predecessor's address.
+    get_partition_state(partition).needs_poll = true;
+    add_registration(partition);
+  }
 }
 
 void CallbackPoller::resume_callbacks() {
@@ -107,13 +124,83 @@ std::uint64_t CallbackPoller::get_session_id() {
   return session_id_;
 }
 
-Task<void> CallbackPoller::poll_partition(GroupId id, Partition& partition) {
-  while (partition.registration_count > 0) {
+CallbackPoller::Partition& CallbackPoller::get_partition_state(GroupId id) {
+  return partitions_.try_emplace(id, Partition{id, Notifier(session_.get_loop())}).first->second;
+}
+
+std::uint64_t CallbackPoller::get_progress() {
+  // A wait for another partition, which must renew a lock or resolve a commit, is no stall.
+  if (session_.get_lock_fence().has_waiters() || !suspended_partitions_.empty()) record_progress();
+  return progress_;
+}
+
+void CallbackPoller::add_state(proto::SessionHeartbeatRequest& request) {
+  const runtime::MonotonicTime min_contact_time =
+      session_.get_loop().get_monotonic_time() -
+      HeartbeatClient::kMaxUnconfirmedIntervals * protocol::kHeartbeatInterval;
+  for (auto& [id, partition] : partitions_) {
+    if (partition.registration_count == 0) continue;
+    request.add_writer_partitions(to_underlying(id));
+    if (std::max(partition.contact_time, partition.registration_time) <= min_contact_time &&
+        !partition.is_polling) {
+      hit_probe<"session.unconfirmed_writer_polled">();
+      request_poll(partition);
+    }
+  }
+  if (request.writer_partitions().empty()) return;
+  request.set_writer_session(get_session_id());
+  request.set_writer_progress(get_progress());
+}
+
+void CallbackPoller::apply_heartbeat(const HeartbeatClient::Exchange& exchange) {
+  for (int index = 0; index < exchange.reply.writer_statuses_size(); ++index) {
+    Partition& partition = partitions_.at(GroupId{exchange.request.writer_partitions(index)});
+    const proto::SessionStatus status = exchange.reply.writer_statuses(index);
+    if (status == proto::CONFIRMED) record_contact(partition, exchange.send_time);
+    // This is no contact: a callback that the client never receives gets it revoked as stalled.
+    if (status == proto::NEEDS_POLL && !partition.is_polling) {
+      hit_probe<"session.flagged_writer_polled">();
+      request_poll(partition);
+    }
+    report_recovery(partition);
+  }
+}
+
+void CallbackPoller::handle_notification(const proto::SessionNotification& notification) {
+  const GroupId id{notification.partition()};
+  if (notification.callbacks().empty() || !is_partition(id)) return;
+  Partition& partition = get_partition_state(id);
+  // The notification may have overtaken the reply that registers the client.
+  if (partition.registration_count == 0) return request_poll(partition);
+  for (const proto::WriterCallback& callback : notification.callbacks())
+    start_callback(partition, callback);
+}
+
+void CallbackPoller::record_contact(Partition& partition, runtime::MonotonicTime send_time) const {
+  const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
+  if (now > partition.contact_time + kMaxSilence) partition.first_contact_time = now;
+  partition.contact_time = std::max(partition.contact_time, send_time);
+}
+
+void CallbackPoller::request_poll(Partition& partition) {
+  partition.needs_poll = true;
+  partition.changed.notify_all();
+  if (!std::exchange(partition.is_polling, true)) scope_.spawn(poll_partition(partition));
+}
+
+bool CallbackPoller::needs_poll(const Partition& partition) const {
+  return partition.registration_count > 0 &&
+         (partition.needs_poll || !session_.get_heartbeats().is_enabled());
+}
+
+Task<void> CallbackPoller::poll_partition(Partition& partition) {
+  while (needs_poll(partition)) {
+    partition.needs_poll = false;
     const std::size_t finished_count = partition.finished_callbacks.size();
     const Callbacks acknowledged = partition.finished_callbacks;
     std::optional<Result<proto::Response>> response;
     runtime::TaskScope poll;
-    poll.spawn(send_poll(id, partition, response));
+    poll.spawn(send_poll(partition, response));
     // A callback that finishes is acknowledged at once, by a poll that replaces this one.
     while (!response && partition.finished_callbacks.size() == finished_count)
       co_await partition.changed.wait();
@@ -125,38 +212,32 @@ Task<void> CallbackPoller::poll_partition(GroupId id, Partition& partition) {
     report_recovery(partition);
     if (!response) continue;
     if (!*response) {
+      partition.needs_poll = true;
       co_await runtime::sleep_for(session_.get_loop(), kRetryDelay);
       continue;
     }
     for (const auto& entry : acknowledged) partition.finished_callbacks.erase(entry.first);
-    for (const auto& callback : (*response)->poll_writer_callbacks().callbacks()) {
-      const CallbackId callback_id{callback.term(), callback.number()};
-      if (partition.running_callbacks.emplace(callback_id, callback).second)
-        scope_.spawn(run_callback(partition, callback_id, callback));
-    }
+    for (const auto& callback : (*response)->poll_writer_callbacks().callbacks())
+      start_callback(partition, callback);
   }
   partition.is_polling = false;
 }
 
-Task<void> CallbackPoller::send_poll(GroupId id, Partition& partition,
+Task<void> CallbackPoller::send_poll(Partition& partition,
                                      std::optional<Result<proto::Response>>& response) {
   proto::Request request;
   proto::PollWriterCallbacksRequest& poll = *request.mutable_poll_writer_callbacks();
   poll.set_session(get_session_id());
-  // A wait for another partition, which must renew a lock or resolve a commit, is no stall.
-  if (session_.get_lock_fence().has_waiters() || !suspended_partitions_.empty()) record_progress();
-  poll.set_progress(progress_);
+  poll.set_progress(get_progress());
+  poll.set_skips_wait(session_.get_heartbeats().is_enabled());
   for (const auto& entry : partition.running_callbacks)
     *poll.add_running_callbacks() = entry.second;
   for (const auto& entry : partition.finished_callbacks)
     *poll.add_finished_callbacks() = entry.second;
   const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
-  response = co_await session_.send_request(id, std::move(request), start_time + kPollTimeout);
-  if (*response) {
-    const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
-    if (now > partition.contact_time + kMaxSilence) partition.first_contact_time = now;
-    partition.contact_time = start_time;
-  }
+  response =
+      co_await session_.send_request(partition.id, std::move(request), start_time + kPollTimeout);
+  if (*response) record_contact(partition, start_time);
   partition.changed.notify_all();
 }
 
@@ -180,6 +261,15 @@ Task<void> CallbackPoller::run_recovery_callbacks(Partition& partition) {
   }
 }
 
+// Both a notification and a poll may deliver a callback.
+void CallbackPoller::start_callback(Partition& partition, const proto::WriterCallback& callback) {
+  const CallbackId id{callback.term(), callback.number()};
+  if (!partition.finished_callbacks.contains(id) &&
+      partition.running_callbacks.emplace(id, callback).second) {
+    scope_.spawn(run_callback(partition, id, callback));
+  }
+}
+
 Task<void> CallbackPoller::run_callback(Partition& partition, CallbackId id,
                                         proto::WriterCallback callback) {
   hit_probe<"client.writer_called_back">();
@@ -200,7 +290,7 @@ Task<void> CallbackPoller::run_callback(Partition& partition, CallbackId id,
   if (is_planted(PlantedBug::kCallbackSkipsPages)) callback.set_includes_pages(false);
   if (!is_planted(PlantedBug::kCallbackStoresNothing)) co_await handler_(callback);
   partition.finished_callbacks.insert(partition.running_callbacks.extract(id));
-  partition.changed.notify_all();
+  request_poll(partition);
 }
 
 }  // namespace tetherfs::client

@@ -15,8 +15,9 @@
 
 namespace tetherfs::client {
 
-// The writer session of one client. It keeps a long poll at each partition that has a
-// registration, runs the callbacks that arrive, and acknowledges them with the next poll.
+// The writer session of one client. Its heartbeats name each partition that has a registration. It
+// runs the callbacks that a leader pushes, and acknowledges them with a poll. It also polls a
+// partition that flags a callback or stays unconfirmed, and each before Feature::kHeartbeats.
 //
 // It is used only on the client's event loop. Its destruction cancels the running callbacks.
 class CallbackPoller {
@@ -31,8 +32,7 @@ class CallbackPoller {
     std::uint64_t recovery_version = 0;
   };
 
-  CallbackPoller(Session& session, Handler handler)
-      : session_(session), handler_(std::move(handler)) {}
+  CallbackPoller(Session& session, Handler handler);
 
   // Call before any other function. Later numbers exceed `first_number`.
   void set_identity(std::uint64_t session_id, std::uint64_t first_number) {
@@ -54,7 +54,7 @@ class CallbackPoller {
   [[nodiscard]] Confirmation start_confirmation() const {
     return {session_.get_loop().get_monotonic_time(), session_.get_recovery_version()};
   }
-  // Returns until when the polls of `partition` protect what `confirmation` has shown from a
+  // Returns until when the contact with `partition` protects what `confirmation` has shown from a
   // revocation for silence. That time has passed if a forced recovery has followed.
   [[nodiscard]] runtime::MonotonicTime get_expiry_time(GroupId partition,
                                                        Confirmation confirmation) const;
@@ -64,7 +64,7 @@ class CallbackPoller {
     return overdue_files_.contains(file);
   }
 
-  // `partition` is polled while it has more additions than removals.
+  // Heartbeats name `partition` while it has more additions than removals.
   void add_registration(GroupId partition);
   void remove_registration(GroupId partition);
   // As those two. The handler also gets a callback for `file` after each forced recovery.
@@ -88,10 +88,14 @@ class CallbackPoller {
   using Callbacks = std::map<CallbackId, proto::WriterCallback>;
 
   struct Partition {
+    const GroupId id;
     Notifier changed;
     std::size_t registration_count = 0;
     bool is_polling = false;
-    // The start of the latest answered poll, and since when no gap could cause a revocation.
+    bool needs_poll = false;
+    runtime::MonotonicTime registration_time{};  // Since when `registration_count` is not 0.
+    // The start of the latest answered poll or confirmed heartbeat, and since when no gap could
+    // cause a revocation.
     runtime::MonotonicTime contact_time = runtime::MonotonicTime::min();
     runtime::MonotonicTime first_contact_time{};
     Callbacks running_callbacks{};
@@ -102,11 +106,19 @@ class CallbackPoller {
   };
 
   [[nodiscard]] std::uint64_t get_session_id();
-  Task<void> poll_partition(GroupId id, Partition& partition);
-  Task<void> send_poll(GroupId id, Partition& partition,
-                       std::optional<Result<proto::Response>>& response);
+  [[nodiscard]] Partition& get_partition_state(GroupId id);
+  [[nodiscard]] std::uint64_t get_progress();
+  void add_state(proto::SessionHeartbeatRequest& request);
+  void apply_heartbeat(const HeartbeatClient::Exchange& exchange);
+  void handle_notification(const proto::SessionNotification& notification);
+  void record_contact(Partition& partition, runtime::MonotonicTime send_time) const;
+  void request_poll(Partition& partition);
+  [[nodiscard]] bool needs_poll(const Partition& partition) const;
+  Task<void> poll_partition(Partition& partition);
+  Task<void> send_poll(Partition& partition, std::optional<Result<proto::Response>>& response);
   void report_recovery(Partition& partition);
   Task<void> run_recovery_callbacks(Partition& partition);
+  void start_callback(Partition& partition, const proto::WriterCallback& callback);
   Task<void> run_callback(Partition& partition, CallbackId id, proto::WriterCallback callback);
 
   Session& session_;

@@ -1,6 +1,7 @@
 #include "client/locks/lock_manager.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -21,9 +22,6 @@
 namespace tetherfs::client {
 namespace {
 
-// A leader keeps a lease for 1.1 periods after a renewal, which leaves a whole period of silence.
-constexpr int kRenewalsPerLease = 15;
-constexpr int kIntervalsPerRenewalTimeout = 3;
 constexpr int kUnlockBatchSize = 256;
 constexpr std::chrono::milliseconds kResendDelay{100};
 constexpr std::size_t kMaxUnlockingOwners = 16;
@@ -65,6 +63,11 @@ std::vector<LockRange> split_by_held_mode(const protocol::LockRanges& held_range
 }
 
 }  // namespace
+
+LockManager::LockManager(Session& session, FileTable& files, LockScope scope)
+    : session_(session), files_(files), lock_scope_(scope) {
+  session_.get_heartbeats().add_source(std::bind_front(&LockManager::add_state, this));
+}
 
 Task<Result<void>> LockManager::set_lock(Call call, ObjectId file, LockOwner owner, LockRange range,
                                          OnLockConflict on_conflict) {
@@ -273,8 +276,9 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
     std::ignore = co_await files_.synchronize(call, file.id);
     // A lock may guard other files, such as the journal of a database, and any process's writes.
     // After an expiry the fence must refuse the modified pages, whose age it cannot know later.
-    const bool guards_other_files =
-        strongest.mode == LockMode::kExclusive && !is_planted(PlantedBug::kUnlockSkipsOtherFiles);
+    const bool guards_other_files = strongest.mode == LockMode::kExclusive &&
+                                    lock_scope_ == LockScope::kAllFiles &&
+                                    !is_planted(PlantedBug::kUnlockSkipsOtherFiles);
     if (guards_other_files || !files_.get_lock_leases().is_lease_renewed(file.id))
       co_await write_back_caches();
     if (guards_other_files && file.lease != kExpiredLease) co_await files_.drain_buffers();
@@ -284,7 +288,7 @@ Task<void> LockManager::run_change(LockedFile& file, Change& change) {
 
   std::ignore = co_await files_.synchronize(call, file.id);
   co_await files_.refresh_external_cache(file.id);
-  co_await files_.revalidate_caches();
+  if (lock_scope_ == LockScope::kAllFiles) co_await files_.revalidate_caches();
   change.result.set_value({});
   if (co_await change.is_grant_received.get_future()) co_return;
   hit_probe<"client.unclaimed_lock_grant_reverted">();
@@ -440,53 +444,6 @@ Task<void> LockManager::log_expiry(ObjectId file, std::set<std::uint32_t> pids) 
       "the lock of process {} on {} (object {}) has expired, so every change by this mount or "
       "client fails until that file is unlocked or closed",
       fmt::join(pids, ", "), path ? escape_name(*path) : "an unknown path", to_underlying(file));
-}
-
-Task<void> LockManager::renew_while_locked(GroupId partition, bool is_overdue) {
-  runtime::EventLoop& loop = session_.get_loop();
-  const auto loaded = co_await session_.load_cluster_map(runtime::kNoDeadline);
-  const runtime::Duration interval =
-      loaded ? session_.get_lock_lease_period() / kRenewalsPerLease : kResendDelay;
-  runtime::MonotonicTime next_time = loop.get_monotonic_time();
-  if (!is_overdue) next_time += interval;
-  while (true) {
-    co_await runtime::sleep_for(loop, next_time - std::min(next_time, loop.get_monotonic_time()));
-    if (partitions_[partition].empty() && !files_.get_lock_leases().is_lease_pinned(partition))
-      break;
-    next_time = loop.get_monotonic_time() + interval;
-    co_await renew_lease(partition,
-                         loop.get_monotonic_time() + kIntervalsPerRenewalTimeout * interval);
-  }
-  partitions_.erase(partition);
-}
-
-Task<void> LockManager::renew_lease(GroupId partition, runtime::MonotonicTime deadline) {
-  // Lease numbers increase. The reply says nothing about a lease that began after the request.
-  std::uint64_t newest_lease = 0;
-  for (const auto& [id, file] : partitions_[partition]) {
-    if (file.lease != kExpiredLease) newest_lease = std::max(newest_lease, file.lease);
-  }
-  if (newest_lease == 0 && !files_.get_lock_leases().is_lease_pinned(partition)) co_return;
-  proto::Request request;
-  request.mutable_renew_lease()->set_client(session_.get_client_id());
-  const runtime::MonotonicTime send_time = session_.get_loop().get_monotonic_time();
-  const Timestamp wall_send_time = session_.get_loop().get_wall_time();
-  const auto response = co_await session_.send_request(partition, std::move(request), deadline);
-  // A client whose key is refused cannot renew its lease.
-  if (!response && response.error() != Error::kIncompatible) co_return;
-  if (response) cycles_.handle_probes(response->renew_lease());
-  const std::uint64_t lease = response ? response->renew_lease().lease() : 0;
-  LockLeases& leases = files_.get_lock_leases();
-  leases.record_renewal(partition, lease, send_time + session_.get_lock_lease_period(),
-                        wall_send_time + session_.get_lock_lease_period());
-  for (auto& [id, file] : partitions_[partition]) {
-    if (file.lease != 0 && file.lease <= newest_lease && file.lease != lease &&
-        (response || !leases.is_lease_confirmed(id))) {
-      hit_probe<"client.renewal_found_lease_expired">();
-      set_lease(file, kExpiredLease);
-      file.is_expiry_assumed = !response;
-    }
-  }
 }
 
 }  // namespace tetherfs::client

@@ -24,13 +24,14 @@ class SavedLocks;
 namespace tetherfs::client {
 
 // The advisory locks of one client, and the renewal of its lease in each partition that has any.
+// Heartbeats renew them. A partition that stays unconfirmed gets requests of its own.
 //
 // The changes to one file's locks run one at a time in a background task that has no deadline, so
 // the client always learns what the partition stored. A grant that its caller does not receive is
 // reverted before the next change.
 class LockManager {
  public:
-  LockManager(Session& session, FileTable& files) : session_(session), files_(files) {}
+  LockManager(Session& session, FileTable& files, LockScope scope);
 
   // Implement the methods of ExtendedClient that have the same names.
   Task<Result<void>> set_lock(Call call, ObjectId file, LockOwner owner, LockRange range,
@@ -87,6 +88,14 @@ class LockManager {
   };
   using LockedFiles = std::map<ObjectId, LockedFile>;
 
+  struct Renewal {
+    GroupId partition{};
+    // Lease numbers increase. The reply says nothing about a lease that began after the request.
+    std::uint64_t newest_lease = 0;
+    runtime::MonotonicTime send_time{};
+    Timestamp wall_send_time{};
+  };
+
   static constexpr std::uint64_t kFenceKey = 0;  // In `saved_`, whose other keys are files.
 
   static void encode_change(const Change& change, proto::SavedLocks& saved);
@@ -115,12 +124,22 @@ class LockManager {
   void update_unlocking(const LockedFile& file);
   void set_lease(LockedFile& file, std::uint64_t lease);
   Task<void> log_expiry(ObjectId file, std::set<std::uint32_t> pids);
+
+  // lock_renewal.cpp
+  [[nodiscard]] HeartbeatClient::ReplyHandler add_state(proto::SessionHeartbeatRequest& request);
   Task<void> renew_while_locked(GroupId partition, bool is_overdue = false);
+  // Returns nothing if the partition has no lease to renew.
+  [[nodiscard]] std::optional<Renewal> start_renewal(GroupId partition);
   Task<void> renew_lease(GroupId partition, runtime::MonotonicTime deadline);
+  // `lease` is empty if the client's key is refused.
+  void finish_renewal(const Renewal& renewal, std::optional<std::uint64_t> lease);
 
   Session& session_;
   FileTable& files_;
+  const LockScope lock_scope_;
   std::map<GroupId, LockedFiles> partitions_;  // Each has a task that renews, and later erases it.
+  // For those of `partitions_`: the send time of the last confirmed heartbeat.
+  std::map<GroupId, runtime::MonotonicTime> confirmation_times_;
   // Concurrent unlocks share calls of FileTable::write_back_caches, which run one at a time.
   std::uint64_t started_write_back_count_ = 0;
   std::uint64_t finished_write_back_count_ = 0;

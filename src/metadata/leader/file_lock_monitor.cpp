@@ -66,6 +66,12 @@ void FileLockMonitor::stop() {
 
 void FileLockMonitor::renew_lease(std::uint64_t client) { missed_check_counts_.erase(client); }
 
+proto::SessionStatus FileLockMonitor::get_status(std::uint64_t client) const {
+  // A lease whose expiry is proposed but not applied must not be confirmed.
+  if (expiring_clients_.contains(client)) return proto::UNCONFIRMED;
+  return queued_probes_.contains(client) ? proto::NEEDS_POLL : proto::CONFIRMED;
+}
+
 Task<Result<proto::RenewLeaseReply>> FileLockMonitor::handle_renewal(
     const proto::RenewLeaseRequest& request) {
   // A lease whose expiry is proposed but not applied must not be confirmed.

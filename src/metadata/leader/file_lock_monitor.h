@@ -32,6 +32,8 @@ class FileLockMonitor {
   void stop();
 
   void renew_lease(std::uint64_t client);
+  // For a heartbeat, after renew_lease and a read barrier.
+  [[nodiscard]] proto::SessionStatus get_status(std::uint64_t client) const;
   Task<Result<proto::RenewLeaseReply>> handle_renewal(const proto::RenewLeaseRequest& request);
 
   // See RenewLeaseRequest.unlocking_object.

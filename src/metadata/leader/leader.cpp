@@ -16,6 +16,7 @@
 #include "metadata/leader/transactions/staging.h"
 #include "metadata/operations/queries.h"
 #include "metadata/sealing/entry_check.h"
+#include "metadata/sessions/session_confirmation.h"
 #include "metadata/trash/trash_requests.h"
 #include "metadata/writers/report_indexer.h"
 #include "metadata/writers/subtree_reads.h"
@@ -214,8 +215,13 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kWatchSizes:
       return handle_size_watch(request, response);
     case proto::Request::kPollWriterCallbacks:
-      return store_reply(writer_monitor_.handle_poll(request.poll_writer_callbacks()),
+      return store_reply(writer_monitor_.handle_poll(request),
                          *response.mutable_poll_writer_callbacks());
+    case proto::Request::kConfirmSessions:
+      return store_reply(
+          confirm_sessions({term_, writer_monitor_, file_lock_monitor_, orphan_collector_},
+                           request.confirm_sessions()),
+          *response.mutable_confirm_sessions());
     case proto::Request::kFlushWriters:
       return subtree_barriers_.handle_flush(request.flush_writers());
     case proto::Request::kListWriters:
@@ -264,13 +270,14 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   if (placement_.needs_load_samples(mutation)) co_await placement_.sample_next_partitions();
   const Priority priority = priorities_.get_priority(mutation.id(), term_.shard.make_priority());
   const runtime::MonotonicTime deadline = term_.shard.make_deadline();
-  writer_monitor_.record_mutation(mutation);
+  writer_monitor_.record_mutation(request);
   coordinator.emplace(term_, attempts_, writer_monitor_, subtree_barriers_, request, priority,
                       placement_.choose_partition(mutation));
   auto record = co_await coordinator->run();
   coordinator->get_profile().add_to_report(response);
-  // A session begins to poll only after this reply, however long the commit has taken.
-  writer_monitor_.record_mutation(mutation);
+  // A session's heartbeats name the partition only after this reply, however long the commit has
+  // taken.
+  writer_monitor_.record_mutation(request);
   if (!record) {
     priorities_.expect_retry(mutation.id(), priority);
     if (record.has_error(Error::kUnavailable)) {

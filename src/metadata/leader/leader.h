@@ -34,6 +34,7 @@ class Leader {
   runtime::Future<std::monostate> wait_for_prefetches() { return term_.wait_for_prefetches(); }
 
   [[nodiscard]] KnownProjects& get_known_projects() { return usage_reporter_.get_known_projects(); }
+  [[nodiscard]] SizeWatches& get_size_watches() { return term_.size_watches; }
 
   void on_command_applied(const AppliedCommand& applied);
 

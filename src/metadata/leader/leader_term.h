@@ -31,7 +31,7 @@ class LeaderTerm {
         wait_queue(shard, state.intents, pending_commits),
         resolution_queue(shard, replica, term, pending_commits, wait_queue),
         leases(shard, replica, state, pending_commits, term),
-        size_watches(shard.loop, state, term, shard.options.max_size_watch_count),
+        size_watches(shard, replica, state, term),
         replica_(replica),
         term_(term) {}
 

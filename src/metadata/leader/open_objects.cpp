@@ -64,6 +64,14 @@ bool OpenObjects::apply_report(const proto::ReportOpenRequest& report) {
   return true;
 }
 
+bool OpenObjects::renew_report(std::uint64_t client) {
+  const auto set = sets_.find(client);
+  if (set == sets_.end()) return false;
+  set_current(set->second, true);
+  set->second.report_period = period_;
+  return true;
+}
+
 void OpenObjects::update_objects(ClientSet& set, const proto::ReportOpenRequest& report) {
   std::vector<std::uint64_t>& objects = set.objects;
   if (report.base_version() == 0) {

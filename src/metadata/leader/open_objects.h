@@ -22,6 +22,8 @@ class OpenObjects {
 
   // Returns ReportOpenReply.is_stored.
   [[nodiscard]] bool apply_report(const proto::ReportOpenRequest& report);
+  // Repeats the last report of `client`. Returns false if its set is not stored.
+  [[nodiscard]] bool renew_report(std::uint64_t client);
   // Returns whether a client may have `object` open, even one that is out of contact.
   [[nodiscard]] bool is_protected(std::uint64_t object) const;
   // Returns whether a current report lists `object`. A client that has exited, or has closed its

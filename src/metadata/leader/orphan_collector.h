@@ -24,6 +24,9 @@ class OrphanCollector {
 
   // `request` must outlive the Task.
   Task<Result<proto::ReportOpenReply>> handle_report(const proto::ReportOpenRequest& request);
+  [[nodiscard]] bool renew_report(std::uint64_t client) {
+    return open_objects_.renew_report(client);
+  }
 
  private:
   struct Checkpoint {

@@ -4,14 +4,18 @@
 #include <utility>
 #include <vector>
 
+#include "base/planted_bug.h"
 #include "base/request_limits.h"
 #include "protocol/conversions.h"
 #include "protocol/key_scope.h"
+#include "rpc/client_address.h"
 
 namespace tetherfs::metadata {
 namespace {
 
 constexpr std::chrono::seconds kPollTimeout{1};
+// A RequestId.client is the id of its client plus a small session index.
+constexpr std::uint64_t kMaxSessionIndex = std::uint64_t{1} << 32;
 
 // Returns 0 unless `mutation` may change the size of a file.
 std::uint64_t get_resized_file(const proto::Mutation& mutation) {
@@ -26,18 +30,9 @@ std::uint64_t get_resized_file(const proto::Mutation& mutation) {
 Task<Result<proto::WatchSizesReply>> SizeWatches::handle_poll(const proto::Request& request) {
   if (is_stopped_) co_return Error::kNotLeader;
   const proto::WatchSizesRequest& poll = request.watch_sizes();
-  erase_expired_watchers();
-  const auto [entry, is_new] =
-      watchers_.try_emplace(poll.client(), Watcher{runtime::Notifier(loop_)});
-  Watcher& watcher = entry->second;
-  if (poll.sequence() < watcher.sequence) co_return Error::kOverloaded;
-  if (is_new) {
-    watcher.epoch = ++last_number_;
-    watcher.first_client = poll.first_client();
-    replace_predecessor(poll);
-  }
-  watcher.sequence = poll.sequence();
-  watcher.expiry_time = loop_.get_monotonic_time() + kTimeout;
+  Watcher* const polling_watcher = record_poll(request);
+  if (polling_watcher == nullptr) co_return Error::kOverloaded;
+  Watcher& watcher = *polling_watcher;
   const bool is_known = poll.term() == term_ && poll.epoch() == watcher.epoch;
   if (is_known) {
     watcher.changes.erase(watcher.changes.begin(),
@@ -60,11 +55,101 @@ Task<Result<proto::WatchSizesReply>> SizeWatches::handle_poll(const proto::Reque
     if (!can_wait || !current->second.changes.empty() ||
         current->second.sequence != poll.sequence()) {
       list_changes(current->second, reply);
+      add_announcement(request, reply);
       co_return reply;
     }
     can_wait = co_await current->second.changed.wait(deadline);
   }
   co_return Error::kNotLeader;
+}
+
+auto SizeWatches::record_poll(const proto::Request& request) -> Watcher* {
+  const proto::WatchSizesRequest& poll = request.watch_sizes();
+  erase_expired_watchers();
+  // Only the changes of the size were queued for its watches, so the client must register them
+  // again.
+  if (const auto known = watchers_.find(poll.client());
+      known != watchers_.end() && !known->second.uses_heartbeats && poll.uses_heartbeats()) {
+    erase_watcher(poll.client());
+  }
+  const auto [entry, is_new] =
+      watchers_.try_emplace(poll.client(), Watcher{runtime::Notifier(loop_), poll.client()});
+  Watcher& watcher = entry->second;
+  if (poll.sequence() < watcher.sequence) return nullptr;
+  if (is_new) {
+    watcher.epoch = ++last_number_;
+    watcher.first_client = poll.first_client();
+    replace_predecessor(poll);
+  }
+  watcher.sequence = poll.sequence();
+  watcher.uses_heartbeats = poll.uses_heartbeats();
+  watcher.address = rpc::get_client_address(request);
+  watcher.expiry_time =
+      loop_.get_monotonic_time() + (poll.uses_heartbeats() ? kSilenceTimeout : kTimeout);
+  return &watcher;
+}
+
+void SizeWatches::record_heartbeat(std::uint64_t client, rpc::ClientAddress address) {
+  if (const auto entry = watchers_.find(client);
+      entry != watchers_.end() && entry->second.uses_heartbeats) {
+    entry->second.address = address;
+    entry->second.expiry_time = loop_.get_monotonic_time() + kSilenceTimeout;
+  }
+  erase_expired_watchers();
+}
+
+void SizeWatches::add_statuses(const proto::ConfirmSessionsRequest& request,
+                               proto::ConfirmSessionsReply& reply) const {
+  for (const std::uint64_t client : request.watch_clients()) {
+    const auto entry = watchers_.find(client);
+    const Watcher* watcher = entry != watchers_.end() ? &entry->second : nullptr;
+    const bool needs_poll =
+        watcher != nullptr &&
+        (!watcher->uses_heartbeats ||
+         (!watcher->changes.empty() && !is_planted(PlantedBug::kConfirmationPassesChange)));
+    reply.add_watch_statuses(needs_poll ? proto::NEEDS_POLL : proto::CONFIRMED);
+    reply.add_watch_epochs(watcher != nullptr ? watcher->epoch : 0);
+  }
+  LogIndex min_cursor = replica_.get_applied_index();
+  for (const LogIndex cursor : request.announcement_cursors()) {
+    if (cursor >= announcer_.get_min_cursor()) min_cursor = std::min(min_cursor, cursor);
+  }
+  const ChangeAnnouncer::Announcement announcement = announcer_.make_announcement(min_cursor);
+  reply.set_min_cursor(announcement.min_cursor);
+  for (const RecentChanges::Change& change : announcement.changes) {
+    reply.add_announced_files(to_underlying(change.file));
+    reply.add_announced_indexes(change.index);
+  }
+}
+
+void SizeWatches::add_announcement(const proto::Request& request,
+                                   proto::WatchSizesReply& reply) const {
+  const LogIndex cursor = request.watch_sizes().announcement_cursor();
+  if (cursor == 0) return;
+  const ChangeAnnouncer::Announcement announcement = announcer_.make_announcement(cursor);
+  // The files may belong to projects outside the scope of the client's key.
+  if (cursor < announcement.min_cursor || cursor > replica_.get_applied_index() ||
+      request.has_key_scope()) {
+    return reply.mutable_announcement()->set_is_incomplete(true);
+  }
+  for (const RecentChanges::Change& change : announcement.changes)
+    reply.mutable_announcement()->add_files(to_underlying(change.file));
+}
+
+void SizeWatches::record_change(RecentChanges::Change change, std::uint64_t request_client) {
+  announcer_.record_change(change);
+  auto key = armed_watches_.lower_bound({change.file});
+  if (key == armed_watches_.end() || key->file != change.file) return;
+  const auto file = state_.objects.find(change.file);
+  while (file && key != armed_watches_.end() && key->file == change.file) {
+    Watcher& watcher = watchers_.at(key->client);
+    const Watch& watch = watcher.watches.at(key->id);
+    const bool is_queued = watcher.uses_heartbeats &&
+                           request_client - watcher.first_client > kMaxSessionIndex &&
+                           watch.acknowledged_version != file->content_version;
+    if (is_queued) queue_change(watcher, key->id);
+    key = is_queued && watch.is_idle ? armed_watches_.erase(key) : std::next(key);
+  }
 }
 
 Task<void> SizeWatches::notify_watchers(const proto::Request& request,
@@ -95,12 +180,18 @@ Task<void> SizeWatches::notify_watchers(const proto::Request& request,
 auto SizeWatches::report_change(ObjectId file, std::uint64_t version, std::uint64_t first_client)
     -> std::vector<WatchKey> {
   std::vector<WatchKey> keys;
-  for (auto key = watches_by_file_.lower_bound({file});
-       key != watches_by_file_.end() && key->file == file; ++key) {
+  for (auto key = armed_watches_.lower_bound({file});
+       key != armed_watches_.end() && key->file == file; ++key) {
     Watcher& watcher = watchers_.at(key->client);
     const Watch& watch = watcher.watches.at(key->id);
-    if (watcher.first_client == first_client || watch.acknowledged_version >= version) continue;
-    if (watch.required_version < version) record_change(watcher, key->id, version);
+    if (watcher.first_client == first_client || watch.is_idle ||
+        watch.acknowledged_version >= version) {
+      continue;
+    }
+    if (watch.required_version < version) {
+      require_acknowledgement(watcher, key->id, version);
+      send_notification(watcher, key->id);
+    }
     keys.push_back(*key);
   }
   return keys;
@@ -114,56 +205,99 @@ void SizeWatches::replace_predecessor(const proto::WatchSizesRequest& poll) {
 
 void SizeWatches::stop() {
   is_stopped_ = true;
-  for (auto& [client, watcher] : watchers_) watcher.changed.notify_all();
+  for (auto& [client, watcher] : watchers_) {
+    watcher.changed.notify_all();
+    send_notification(watcher, std::nullopt);
+  }
 }
 
 bool SizeWatches::apply_update(Watcher& watcher, const proto::Request& request,
                                const proto::SizeWatchUpdate& update) {
   const std::uint64_t version = update.content_version();
+  const bool is_idle = update.is_idle() && watcher.uses_heartbeats;
   if (const auto entry = watcher.watches.find(update.id()); entry != watcher.watches.end()) {
-    if (std::exchange(entry->second.acknowledged_version, version) < version)
-      entry->second.deadline = loop_.get_monotonic_time() + kTimeout;
+    Watch& watch = entry->second;
+    if (std::exchange(watch.acknowledged_version, version) < version ||
+        (watch.is_idle && !is_idle)) {
+      watch.deadline = loop_.get_monotonic_time() + kTimeout;
+    }
+    watch.is_idle = is_idle;
+    armed_watches_.insert({watch.file, watcher.client, update.id()});
+    if (!watcher.changes.contains(watch.change_number)) return true;
+    // A notification has delivered the change.
+    if (const auto file = state_.objects.find(watch.file); file && file->content_version == version)
+      watcher.changes.erase(watch.change_number);
     return true;
   }
-  if (watches_by_file_.size() == max_watch_count_) return false;
+  if (watch_count_ == shard_.options.max_size_watch_count) return false;
   const auto file = state_.objects.find(ObjectId{update.file()});
   if (!file || !protocol::is_in_scope(request.key_scope(), file->project)) return false;
   // A forced recovery can restore an earlier version.
-  watcher.watches[update.id()] = {file->id, version <= file->content_version ? version : 0};
-  watches_by_file_.insert({file->id, request.watch_sizes().client(), update.id()});
-  if (version != file->content_version) record_change(watcher, update.id(), file->content_version);
+  watcher.watches[update.id()] = {
+      .file = file->id,
+      .acknowledged_version = version <= file->content_version ? version : 0,
+      .is_idle = is_idle};
+  ++watch_count_;
+  armed_watches_.insert({file->id, watcher.client, update.id()});
+  if (version != file->content_version)
+    require_acknowledgement(watcher, update.id(), file->content_version);
   return true;
 }
 
-void SizeWatches::record_change(Watcher& watcher, std::uint64_t id, std::uint64_t version) {
+void SizeWatches::queue_change(Watcher& watcher, std::uint64_t id) {
   Watch& watch = watcher.watches.at(id);
-  if (watch.acknowledged_version >= watch.required_version)
-    watch.deadline = loop_.get_monotonic_time() + kTimeout;
-  watch.required_version = version;
   watcher.changes.erase(std::exchange(watch.change_number, ++last_number_));
   watcher.changes.emplace(watch.change_number, id);
   watcher.changed.notify_all();
 }
 
-void SizeWatches::list_changes(const Watcher& watcher, proto::WatchSizesReply& reply) const {
+void SizeWatches::require_acknowledgement(Watcher& watcher, std::uint64_t id,
+                                          std::uint64_t version) {
+  Watch& watch = watcher.watches.at(id);
+  if (watch.acknowledged_version >= watch.required_version)
+    watch.deadline = loop_.get_monotonic_time() + kTimeout;
+  watch.required_version = version;
+  queue_change(watcher, id);
+}
+
+void SizeWatches::encode_change(const Watcher& watcher, std::uint64_t id,
+                                proto::SizeChange& change) const {
+  const Watch& watch = watcher.watches.at(id);
+  const auto file = state_.objects.find(watch.file);
+  change.set_watch(id);
+  change.set_size(file ? file->size : 0);
+  change.set_content_version(file ? file->content_version
+                                  : std::max(watch.required_version, watch.acknowledged_version));
+}
+
+void SizeWatches::list_changes(Watcher& watcher, proto::WatchSizesReply& reply) {
   for (const auto& [number, id] : watcher.changes) {
-    if (std::cmp_equal(reply.changes_size(), kMaxOpenReportBatch)) break;
-    const Watch& watch = watcher.watches.at(id);
-    const auto file = state_.objects.find(watch.file);
-    proto::SizeChange& change = *reply.add_changes();
-    change.set_watch(id);
-    change.set_size(file ? file->size : 0);
-    change.set_content_version(file ? file->content_version : watch.required_version);
+    if (std::cmp_equal(reply.changes_size(), kMaxOpenReportBatch)) return;
+    encode_change(watcher, id, *reply.add_changes());
     reply.set_change_number(number);
+    armed_watches_.insert({watcher.watches.at(id).file, watcher.client, id});
   }
+  reply.set_applied_index(replica_.get_applied_index());
+}
+
+void SizeWatches::send_notification(const Watcher& watcher, std::optional<std::uint64_t> id) const {
+  if (!watcher.uses_heartbeats || watcher.watches.empty()) return;
+  proto::SessionNotification notification;
+  notification.set_partition(to_underlying(state_.partition));
+  notification.set_watch_client(watcher.client);
+  proto::WatchSizesReply& watches = *notification.mutable_watches();
+  watches.set_term(term_);
+  watches.set_epoch(watcher.epoch);
+  if (id) encode_change(watcher, *id, *watches.add_changes());
+  shard_.notification_sender.send_notification(watcher.address, notification.SerializeAsString());
 }
 
 std::optional<runtime::MonotonicTime> SizeWatches::find_deadline(const WatchKey& key,
                                                                  std::uint64_t version) const {
-  if (is_stopped_ || !watches_by_file_.contains(key)) return std::nullopt;
+  if (is_stopped_ || !armed_watches_.contains(key)) return std::nullopt;
   const Watcher& watcher = watchers_.at(key.client);
   const Watch& watch = watcher.watches.at(key.id);
-  if (watch.acknowledged_version >= version) return std::nullopt;
+  if (watch.is_idle || watch.acknowledged_version >= version) return std::nullopt;
   return std::min(watch.deadline, watcher.expiry_time);
 }
 
@@ -171,15 +305,17 @@ void SizeWatches::erase_watch(std::uint64_t client, std::uint64_t id) {
   Watcher& watcher = watchers_.at(client);
   const auto watch = watcher.watches.extract(id);
   if (!watch) return;
+  --watch_count_;
   watcher.changes.erase(watch.mapped().change_number);
-  watches_by_file_.erase({watch.mapped().file, client, id});
+  armed_watches_.erase({watch.mapped().file, client, id});
 }
 
 // The next epoch tells the client that it may have missed a change.
 void SizeWatches::erase_watcher(std::uint64_t client) {
   const auto entry = watchers_.extract(client);
+  watch_count_ -= entry.mapped().watches.size();
   for (const auto& [id, watch] : entry.mapped().watches)
-    watches_by_file_.erase({watch.file, client, id});
+    armed_watches_.erase({watch.file, client, id});
   clients_.erase(entry.mapped().first_client);
   entry.mapped().changed.notify_all();
 }
@@ -190,7 +326,8 @@ void SizeWatches::erase_expired_watchers() {
   next_expiry_check_time_ = now + kPollTimeout;
   for (auto entry = watchers_.begin(); entry != watchers_.end();) {
     const auto& [client, watcher] = *entry++;
-    if (watcher.expiry_time <= now) erase_watcher(client);
+    const bool is_retained = watcher.uses_heartbeats && !watcher.watches.empty();
+    if (watcher.expiry_time <= (is_retained ? now - kSilentRetention : now)) erase_watcher(client);
   }
 }
 

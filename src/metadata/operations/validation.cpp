@@ -48,6 +48,10 @@ class Validator {
     require(std::cmp_less_equal(watches.updates_size() + watches.ended_watches_size(),
                                 kMaxOpenReportBatch));
     for (const proto::SizeWatchUpdate& update : watches.updates()) check_local(update.file());
+    const proto::ConfirmSessionsRequest& sessions = request.confirm_sessions();
+    require(sessions.writer_progresses_size() == sessions.writer_sessions_size() &&
+            sessions.writer_connections_size() == sessions.writer_sessions_size() &&
+            sessions.watch_connections_size() == sessions.watch_clients_size());
     if (request.has_prepare()) check_local(request.prepare().step().object());
     if (request.has_flush_writers()) {
       check_local(request.flush_writers().file());

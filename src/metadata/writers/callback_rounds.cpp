@@ -27,7 +27,7 @@ void CallbackRounds::start_round(Key key, std::span<const std::uint64_t> session
   for (const std::uint64_t session : sessions) {
     round.remaining_sessions.insert(session);
     callbacks_.emplace(CallbackId(session, round.number), key);
-    wake_poll(session);
+    if (!wake_poll(session)) send_callback_(session, make_callback(key, round.number));
   }
 }
 
@@ -64,8 +64,20 @@ void CallbackRounds::expire_rounds(Tick min_use_tick) {
   }
 }
 
-void CallbackRounds::wake_poll(std::uint64_t session) {
-  if (const auto poll = polls_.extract(session)) poll.mapped()->set_value(true);
+bool CallbackRounds::wake_poll(std::uint64_t session) {
+  const auto poll = polls_.extract(session);
+  if (poll) poll.mapped()->set_value(true);
+  return !poll.empty();
+}
+
+proto::WriterCallback CallbackRounds::make_callback(Key key, std::uint64_t number) const {
+  proto::WriterCallback callback;
+  callback.set_file(to_underlying(key.file));
+  callback.set_term(term_);
+  callback.set_number(number);
+  callback.set_includes_pages(key.includes_pages);
+  callback.set_awaits_changes(key.truncating_session.has_value());
+  return callback;
 }
 
 proto::PollWriterCallbacksReply CallbackRounds::list_new_callbacks(
@@ -80,13 +92,8 @@ proto::PollWriterCallbacksReply CallbackRounds::list_new_callbacks(
        reply.callbacks_size() < kMaxCallbacksPerReply;
        ++entry) {
     const std::uint64_t number = entry->first.second;
-    if (running_numbers.contains(number)) continue;
-    proto::WriterCallback& callback = *reply.add_callbacks();
-    callback.set_file(to_underlying(entry->second.file));
-    callback.set_term(term_);
-    callback.set_number(number);
-    callback.set_includes_pages(entry->second.includes_pages);
-    callback.set_awaits_changes(entry->second.truncating_session.has_value());
+    if (!running_numbers.contains(number))
+      *reply.add_callbacks() = make_callback(entry->second, number);
   }
   return reply;
 }
@@ -98,7 +105,8 @@ Task<proto::PollWriterCallbacksReply> CallbackRounds::handle_poll(
     if (callback.term() == term_) finish_callback({session, callback.number()});
   }
   wake_poll(session);
-  if (auto reply = list_new_callbacks(request); !reply.callbacks().empty()) co_return reply;
+  if (auto reply = list_new_callbacks(request); request.skips_wait() || !reply.callbacks().empty())
+    co_return reply;
 
   const runtime::Promise<bool> wakeup(loop_);
   polls_[session] = &wakeup;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -15,8 +16,8 @@
 
 namespace tetherfs::metadata {
 
-// One leader's callbacks, and the polls that deliver them. A *round* calls back every session that
-// a file has registered, and serves all the barriers that began before it.
+// One leader's callbacks, and the polls that acknowledge them. A *round* calls back every session
+// that a file has registered, and serves all the barriers that began before it.
 class CallbackRounds {
  public:
   // A truncation blocks the write-back of its own mount's pages, so its rounds run separately.
@@ -42,7 +43,11 @@ class CallbackRounds {
     runtime::Notifier changed;  // At the end of the round, and at each tick.
   };
 
-  CallbackRounds(runtime::EventLoop& loop, Term term) : loop_(loop), term_(term) {}
+  // Pushes a callback to a session. If it is lost, the session's next poll fetches it.
+  using Sender = std::function<void(std::uint64_t session, proto::WriterCallback callback)>;
+
+  CallbackRounds(runtime::EventLoop& loop, Term term, Sender send_callback)
+      : loop_(loop), term_(term), send_callback_(std::move(send_callback)) {}
 
   [[nodiscard]] std::uint64_t get_last_number() const { return last_number_; }
   // The result is valid until the next call of expire_rounds.
@@ -54,6 +59,10 @@ class CallbackRounds {
   // Forgets the rounds that were last used before `min_use_tick`, and wakes the waiters of all.
   void expire_rounds(Tick min_use_tick);
 
+  [[nodiscard]] bool has_callback(std::uint64_t session) const {
+    const auto callback = callbacks_.lower_bound({session, 0});
+    return callback != callbacks_.end() && callback->first.first == session;
+  }
   // Applies the acknowledgements of `request`, and waits until it can be answered.
   Task<proto::PollWriterCallbacksReply> handle_poll(
       const proto::PollWriterCallbacksRequest& request);
@@ -64,12 +73,15 @@ class CallbackRounds {
   using CallbackId = std::pair<std::uint64_t, std::uint64_t>;  // The session and the number.
 
   void finish_callback(CallbackId id);
-  void wake_poll(std::uint64_t session);
+  // Returns whether `session` had a waiting poll.
+  bool wake_poll(std::uint64_t session);
+  [[nodiscard]] proto::WriterCallback make_callback(Key key, std::uint64_t number) const;
   [[nodiscard]] proto::PollWriterCallbacksReply list_new_callbacks(
       const proto::PollWriterCallbacksRequest& request) const;
 
   runtime::EventLoop& loop_;
   Term term_;
+  Sender send_callback_;
   std::uint64_t last_number_ = 0;
   std::map<Key, Round> rounds_;
   absl::btree_map<CallbackId, Key> callbacks_;  // Those that are not finished.

@@ -7,14 +7,16 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "protocol/session.h"
+#include "rpc/notification.h"
 #include "runtime/event_loop.h"
 
 namespace tetherfs::metadata {
 
 // A count of kTickInterval since the start of a term. Unlike a clock, it stops while this process
-// is paused and therefore receives no poll.
+// is paused and therefore receives no heartbeat.
 using Tick = std::int64_t;
-inline constexpr runtime::Duration kTickInterval = std::chrono::milliseconds(250);
+using protocol::kTickInterval;
 
 // The result spans at least `duration`, although the first tick may follow at once.
 [[nodiscard]] constexpr Tick to_ticks(runtime::Duration duration) {
@@ -42,19 +44,27 @@ class SessionActivity {
     });
   }
 
-  void record_message(std::uint64_t session) {
+  // An `address` without a connection leaves the previous one.
+  void record_message(std::uint64_t session, rpc::ClientAddress address = {}) {
     Session& entry = find_or_insert(session);
+    if (address.connection != rpc::ConnectionId{}) entry.address = address;
     entry.message_tick = tick_;
     entry.has_message = true;
     entry.conflict_tick.reset();
   }
 
-  void record_poll(std::uint64_t session, std::uint64_t progress) {
-    record_message(session);
+  void record_progress(std::uint64_t session, std::uint64_t progress, rpc::ClientAddress address) {
+    record_message(session, address);
     Session& entry = sessions_.at(session);
     if (progress <= entry.progress) return;
     entry.progress = progress;
     entry.progress_tick = tick_;
+  }
+
+  // The result has no connection if the session has sent no message in this term.
+  [[nodiscard]] rpc::ClientAddress get_address(std::uint64_t session) const {
+    const auto entry = sessions_.find(session);
+    return entry != sessions_.end() ? entry->second.address : rpc::ClientAddress();
   }
 
   [[nodiscard]] bool is_silent(std::uint64_t session, Tick timeout = kSilenceTimeout) const {
@@ -90,6 +100,7 @@ class SessionActivity {
     Tick progress_tick = 0;
     std::uint64_t progress = 0;
     bool has_message = false;
+    rpc::ClientAddress address{};
     std::optional<Tick> conflict_tick{};  // The first since the last message.
   };
 

@@ -1,5 +1,6 @@
 #include "metadata/writers/writer_monitor.h"
 
+#include <functional>
 #include <vector>
 
 #include <spdlog/spdlog.h>
@@ -9,6 +10,7 @@
 #include "base/probe.h"
 #include "metadata/leases/pending_change.h"
 #include "metadata/writers/writer_updates.h"
+#include "rpc/client_address.h"
 
 namespace tetherfs::metadata {
 namespace {
@@ -52,6 +54,11 @@ std::vector<std::uint64_t> list_sessions(const WriterTable& writers, const Objec
 
 }  // namespace
 
+WriterMonitor::WriterMonitor(LeaderTerm& term)
+    : term_(term),
+      rounds_(term.shard.loop, term.get_term(),
+              std::bind_front(&WriterMonitor::send_callback, this)) {}
+
 Task<void> WriterMonitor::advance_ticks() {
   while (true) {
     co_await runtime::sleep_for(term_.shard.loop, kTickInterval);
@@ -63,23 +70,44 @@ Task<void> WriterMonitor::advance_ticks() {
   }
 }
 
-void WriterMonitor::record_mutation(const proto::Mutation& mutation) {
+void WriterMonitor::record_mutation(const proto::Request& request) {
+  const proto::Mutation& mutation = request.mutation();
   for (const std::uint64_t session :
        {mutation.create().writer().session(), mutation.set_attributes().writer().session(),
         mutation.write().writer().session(), mutation.write().fence().session(),
         mutation.set_attributes().fence().session(), mutation.set_xattr().fence().session()}) {
-    if (session != 0) activity_.record_message(session);
+    if (session != 0) activity_.record_message(session, rpc::get_client_address(request));
   }
 }
 
+proto::SessionStatus WriterMonitor::get_status(std::uint64_t session) const {
+  return rounds_.has_callback(session) && !is_planted(PlantedBug::kConfirmationPassesCallback)
+             ? proto::NEEDS_POLL
+             : proto::CONFIRMED;
+}
+
+void WriterMonitor::send_callback(std::uint64_t session, proto::WriterCallback callback) const {
+  const rpc::ClientAddress address = activity_.get_address(session);
+  if (address.connection == rpc::ConnectionId{}) return;
+  proto::SessionNotification notification;
+  notification.set_partition(to_underlying(term_.state.partition));
+  *notification.add_callbacks() = std::move(callback);
+  term_.shard.notification_sender.send_notification(address, notification.SerializeAsString());
+}
+
 Task<Result<proto::PollWriterCallbacksReply>> WriterMonitor::handle_poll(
-    const proto::PollWriterCallbacksRequest& request) {
+    const proto::Request& request) {
   if (!term_.is_active()) co_return Error::kNotLeader;
-  activity_.record_poll(request.session(), request.progress());
-  auto reply = co_await rounds_.handle_poll(request);
+  const proto::PollWriterCallbacksRequest& poll = request.poll_writer_callbacks();
+  activity_.record_progress(poll.session(), poll.progress(), rpc::get_client_address(request));
+  auto reply = co_await rounds_.handle_poll(poll);
+  if (poll.skips_wait()) {
+    const auto status = co_await term_.wait_for_read_barrier();
+    if (!status) co_return status.error();
+  }
   if (!term_.is_active()) co_return Error::kNotLeader;
   // An outage may have begun at any time while the poll was held.
-  activity_.record_message(request.session());
+  activity_.record_message(poll.session());
   co_return reply;
 }
 
@@ -288,7 +316,7 @@ void WriterMonitor::start_revocation(const Object& file, std::span<const std::ui
                  registration
                      ? fmt::format("on host \"{}\"", escape_name(registration->host().name()))
                      : "that holds no bytes",
-                 activity_.is_silent(session) ? "it has not polled for 10 s"
+                 activity_.is_silent(session) ? "it has been silent for 10 s"
                                               : "its callback makes no progress");
   }
   if (revocation.writers().empty()) return;

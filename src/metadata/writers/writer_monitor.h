@@ -29,15 +29,18 @@ class WriterMonitor {
   // What a writer that does not answer loses.
   enum class OnTimeout : std::uint8_t { kRevoke, kRevokeFence };
 
-  explicit WriterMonitor(LeaderTerm& term)
-      : term_(term), rounds_(term.shard.loop, term.get_term()) {}
+  explicit WriterMonitor(LeaderTerm& term);
 
   void start() { term_.spawn(advance_ticks()); }
   void stop() { rounds_.stop(); }
 
   [[nodiscard]] const SessionActivity& get_activity() const { return activity_; }
   // Counts a mutation as a message from the session that it names.
-  void record_mutation(const proto::Mutation& mutation);
+  void record_mutation(const proto::Request& request);
+  void record_heartbeat(std::uint64_t session, std::uint64_t progress, rpc::ClientAddress address) {
+    activity_.record_progress(session, progress, address);
+  }
+  [[nodiscard]] proto::SessionStatus get_status(std::uint64_t session) const;
   void on_registration_ended(WriterTable::EndedRegistration registration) {
     rounds_.remove_session(registration.file, registration.session, registration.is_fence);
   }
@@ -54,8 +57,7 @@ class WriterMonitor {
                                     runtime::MonotonicTime deadline);
   // As flush_file, with that proof.
   Task<Result<void>> handle_flush(const proto::FlushWritersRequest& request);
-  Task<Result<proto::PollWriterCallbacksReply>> handle_poll(
-      const proto::PollWriterCallbacksRequest& request);
+  Task<Result<proto::PollWriterCallbacksReply>> handle_poll(const proto::Request& request);
 
   // As flush_file, for a truncation to zero. It first waits until each session with a fence, other
   // than `truncating_session`, has finished its running changes or is revoked. specs/fences.pml is
@@ -83,6 +85,7 @@ class WriterMonitor {
   using BarrierId = std::tuple<std::uint64_t, std::uint64_t, ObjectId, bool>;
 
   Task<void> advance_ticks();
+  void send_callback(std::uint64_t session, proto::WriterCallback callback) const;
   // Error::kOverloaded means that `deadline` has passed.
   Task<Result<void>> await_fence_holders(ObjectId id, std::uint64_t truncating_session,
                                          BarrierStart start, runtime::MonotonicTime deadline);

@@ -103,6 +103,8 @@ class Router final : public Caller {
   // server.
   Task<Result<proto::Response>> call_relay(ServerId relay, proto::Request request,
                                            runtime::MonotonicTime deadline);
+  // If `server` is the relay, get_relay returns another one from now on.
+  void abandon_relay(ServerId server);
 
   // Fetches the map from any server, and adopts it if it is newer or the current map has no groups.
   Task<Result<void>> refresh_cluster_map(runtime::MonotonicTime deadline);
@@ -186,7 +188,6 @@ class Router final : public Caller {
   std::optional<Endpoint> choose_hot_endpoint(Route& route);
   std::optional<Endpoint> choose_first_call_forwarder(Route& route);
   [[nodiscard]] bool is_usable_relay(ServerId server) const;
-  void abandon_relay(ServerId server);
   [[nodiscard]] runtime::MonotonicTime limit_attempt_deadline(
       const Route& route, runtime::MonotonicTime deadline) const;
   void update_forwarder(Route& route, ServerId server, const Result<proto::Response>& result);

@@ -1,5 +1,6 @@
 // The metrics of servers and mounts, as curl, promtool and a real Prometheus see them.
 
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -13,7 +14,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/loopback_ports.h"
+#include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
 
 namespace tetherfs::cluster_test {
@@ -224,6 +227,40 @@ TEST_F(MetricsTest, ErrorNamesTheOptionAndTheCause) {
                               address, cluster.get_server_directory(1)}),
                 has_failure(1, "--metrics-address: " + cause));
   }
+}
+
+// A leader change costs a request for each partition with a recently opened file, so this waits for
+// one interval without such requests.
+TEST_F(MetricsTest, IdleMountSendsAtMostTwoRequestsASecondForOpenFilesInAllPartitions) {
+  constexpr std::chrono::seconds kInterval{5};
+  const auto client = create_client(cluster);
+  std::vector<FileDescriptor> files;
+  for (std::uint32_t partition = 0; partition < 8; ++partition) {
+    const fs::path directory = mount->get_path() / std::to_string(partition);
+    create_top_directory(*client, directory.filename(), partition);
+    for (int index = 0; index < 30; ++index) {
+      const int access_mode = std::array{O_RDONLY, O_WRONLY, O_RDWR}.at(index % 3);
+      files.push_back(open_file(directory / std::to_string(index), O_CREAT | access_mode));
+    }
+    ASSERT_EQ(flock(files.back().get(), LOCK_EX), 0);
+  }
+  const auto count_requests = [this] {
+    return sum_series(scrape_metrics(kMountIndex), "tetherfs_mount_requests_total");
+  };
+  double rate = 0;
+  EXPECT_TRUE(wait_until(
+      [&] {
+        const auto start_time = std::chrono::steady_clock::now();
+        const double start_count = count_requests();
+        std::this_thread::sleep_for(kInterval);
+        rate = count_requests() - start_count;
+        rate /=
+            std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+        return rate <= 2;
+      },
+      std::chrono::minutes(2)))
+      << rate;
+  EXPECT_GT(rate, 0);
 }
 
 TEST_F(MetricsTest, NewMountTakesThePortOfAnExitingDaemon) {

@@ -21,7 +21,10 @@ class Daemon {
         client_(client),
         directory_(directory),
         min_cached_file_bytes_(min_cached_file_bytes),
-        file_system_(loop, client, kernel) {}
+        file_system_(loop, client, kernel) {
+    // The scenarios open so few files that a lock would otherwise rarely confirm their watches.
+    if (loop.generate_random() % 4 != 0) file_system_.set_max_queried_inode_count(0);
+  }
   Daemon(const Daemon&) = delete;
   Daemon& operator=(const Daemon&) = delete;
   ~Daemon();

@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "simulation/mounts/burst_scenario.h"
 #include "simulation/mounts/creation_scenario.h"
+#include "simulation/mounts/follower_scenario.h"
 #include "simulation/mounts/host_faults.h"
 #include "simulation/mounts/log_scenario.h"
 #include "simulation/mounts/publication_scenario.h"
@@ -25,6 +26,7 @@ constexpr std::uint64_t kPageSize = 64;
 constexpr int kRoundCountWithoutFaults = 8;
 constexpr int kRoundCountWithFaults = 4;
 constexpr int kRoundCountAfterFaults = 2;
+constexpr int kRoundCountOfFollowers = 8;
 // Exceeds every timeout of the servers and of src/vfs.
 constexpr Duration kDeadlockTimeout = 180s;
 
@@ -93,6 +95,29 @@ class MountRun {
                                        SharedFileScenario::Mix::kResizes);
       finish_scenarios();
     }
+  }
+
+  void run_watch_rounds() {
+    start_hosts(generate_kernel_options);
+    add_scenario<FollowerScenario>("followed-1");
+    finish_scenarios();
+    environment_.are_faults_active = true;
+    testbed_.faults.enable_frame_faults();
+    add_scenario<FollowerScenario>("followed-2");
+    for (int round = 0;
+         round < kRoundCountOfFollowers && !run_threads(random_.generate_duration({0s, 6s}));
+         ++round) {
+      if (random_.generate_bool(0.6)) {
+        host_faults_.schedule_elections(1s);
+      } else if (random_.generate_bool(0.7)) {
+        testbed_.faults.inject_fault();
+      } else {
+        host_faults_.inject_fault(random_.choose_element(hosts_));
+      }
+    }
+    std::ignore = run_threads(2s);
+    end_faults();
+    finish_scenarios();
   }
 
   [[nodiscard]] const std::string& get_description() const { return description_; }
@@ -256,6 +281,10 @@ SeedResult run_mounts(std::uint64_t seed, bool is_verbose) {
 
 SeedResult run_resizes(std::uint64_t seed, bool is_verbose) {
   return run_workload(seed, is_verbose, &MountRun::run_resize_rounds);
+}
+
+SeedResult run_watches(std::uint64_t seed, bool is_verbose) {
+  return run_workload(seed, is_verbose, &MountRun::run_watch_rounds);
 }
 
 }  // namespace tetherfs::simulation::mounts

@@ -12,5 +12,7 @@ namespace tetherfs::simulation::mounts {
 [[nodiscard]] SeedResult run_mounts(std::uint64_t seed, bool is_verbose);
 // Like run_mounts, but only races cached reads with appends and truncations, without faults.
 [[nodiscard]] SeedResult run_resizes(std::uint64_t seed, bool is_verbose);
+// Like run_mounts, but only follows files through idle descriptors, while leaders change.
+[[nodiscard]] SeedResult run_watches(std::uint64_t seed, bool is_verbose);
 
 }  // namespace tetherfs::simulation::mounts

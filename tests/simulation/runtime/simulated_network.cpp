@@ -232,7 +232,7 @@ void SimulatedNetwork::send_frame(const SocketPointer& receiver, std::string_vie
     arrival_time = receiver->last_arrival_time = link.idle_time;
   }
   if (std::exchange(receiver->is_handshake_sent, true)) {
-    if (random.generate_bool(options_.loss_probability))
+    if (random.generate_bool(options_.loss_probability) || (loss_filter_ && loss_filter_(frame)))
       return report_frame_fault(*receiver, frame, Duration::max());
     if (random.generate_bool(options_.duplication_probability)) {
       const Duration delay = random.generate_duration(options_.reordering_delay);

@@ -82,6 +82,10 @@ class SimulatedNetwork {
   void set_frame_fault_handler(std::function<void(const FrameFault&)> handler) {
     frame_fault_handler_ = std::move(handler);
   }
+  // Each frame after the handshake is lost if `filter` is not empty and returns true for it.
+  void set_loss_filter(std::function<bool(std::string_view frame)> filter) {
+    loss_filter_ = std::move(filter);
+  }
   [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
   // Makes all frames to `address` pass one unbounded FIFO queue at that rate.
@@ -170,6 +174,7 @@ class SimulatedNetwork {
   Scheduler& scheduler_;
   NetworkOptions options_;
   std::function<void(const FrameFault&)> frame_fault_handler_;
+  std::function<bool(std::string_view)> loss_filter_;
   std::uint64_t socket_count_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::map<std::string, std::vector<NetworkEndpoint*>> hosts_;

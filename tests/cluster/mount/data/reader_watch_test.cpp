@@ -1,5 +1,6 @@
 // Mount a changes a file that mount b has open, and b then makes a call that stops at i_size.
 #include <linux/aio_abi.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/random.h>
 #include <sys/sendfile.h>
@@ -84,8 +85,37 @@ TEST_F(MountReaderWatchTest, AsyncReadReadsARemoteAppend) {
 }
 
 TEST_F(MountReaderWatchTest, FionreadCountsARemoteAppend) {
-  expect_reads_of_appends(
-      [](const FileDescriptor& file, off_t offset) { return get_kernel_size(file) - offset; });
+  expect_reads_of_appends([](const FileDescriptor& file, off_t offset) {
+    const off_t byte_count = get_kernel_size(file) - offset;
+    // The upcall keeps the watch active.
+    EXPECT_EQ(lseek(file.get(), 0, SEEK_END), offset + 1);
+    EXPECT_EQ(lseek(file.get(), 0, SEEK_SET), 0);
+    return byte_count;
+  });
+}
+
+TEST_F(MountReaderWatchTest, IdleWatchCatchesUpAndAnUpcallActivatesIt) {
+  const FileDescriptor appender = open_file(a / "f", O_CREAT | O_WRONLY | O_APPEND);
+  const FileDescriptor file = open_file(b / "f", O_RDONLY);
+  for (int count = 0; count < 10; ++count) ASSERT_EQ(try_write(appender, "x"), 0);
+  EXPECT_TRUE(wait_until([&] { return get_kernel_size(file) == 10; }));
+  ASSERT_EQ(read_content(file), std::string(10, 'x'));
+  ASSERT_EQ(try_write(appender, "x"), 0);
+  EXPECT_EQ(get_kernel_size(file), 11);
+}
+
+// With so many open files, the lock relies on their watches.
+TEST_F(MountReaderWatchTest, LockRefreshesTheFileOfAnIdleWatch) {
+  std::vector<FileDescriptor> files;
+  for (int index = 0; index < 40; ++index)
+    files.push_back(open_file(b / std::to_string(index), O_CREAT | O_RDONLY));
+  const FileDescriptor appender = open_file(a / "0", O_WRONLY | O_APPEND);
+  for (int size = 1; size <= 10; ++size) {
+    ASSERT_EQ(try_write(appender, "x"), 0);
+    ASSERT_EQ(get_errno(flock(files[1].get(), LOCK_EX)), 0);
+    EXPECT_EQ(get_kernel_size(files[0]), size);
+    ASSERT_EQ(get_errno(flock(files[1].get(), LOCK_UN)), 0);
+  }
 }
 
 TEST_F(MountReaderWatchTest, SendfileReadsARemoteOverwrite) {
@@ -159,7 +189,8 @@ TEST_F(MountReaderWatchTest, SuccessorContinuesTheWatch) {
   const FileDescriptor file = open_file(b / "f", O_RDONLY);
   mount_b->restart_daemon();
   wait_for_watches();
-  for (int size = 1; size <= 3; ++size) {
+  // The second change makes the watch idle.
+  for (int size = 1; size <= 2; ++size) {
     ASSERT_EQ(try_write(appender, "x"), 0);
     EXPECT_EQ(get_kernel_size(file), size);
   }

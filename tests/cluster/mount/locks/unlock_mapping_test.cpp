@@ -50,6 +50,22 @@ TEST_F(MountUnlockMappingTest, UnlockStoresTheMappingIfAChildHasLockedTheDescrip
   EXPECT_EQ(read_content(b / "data"), "new");
 }
 
+TEST_F(MountUnlockMappingTest, LockScopeOfOneFileStoresOnlyThatFileAlsoInASuccessor) {
+  TestMount mount(*cluster, "c", {"--lock-scope", "file"});
+  mount.restart_daemon();
+  for (const char* name : {"locked", "other"}) write_text_file(a / name, "old");
+  // An open of another mount would call the mappings back.
+  const std::array readers{open_file(b / "locked", O_RDONLY), open_file(b / "other", O_RDONLY)};
+  const std::array files{open_file(mount.get_path() / "locked", O_RDWR),
+                         open_file(mount.get_path() / "other", O_RDWR)};
+  ASSERT_EQ(get_errno(flock(files[0].get(), LOCK_EX)), 0);
+  const std::array mappings{SharedMapping(files[0], 3), SharedMapping(files[1], 3)};
+  for (const SharedMapping& mapping : mappings) mapping.store("new");
+  ASSERT_EQ(get_errno(flock(files[0].get(), LOCK_UN)), 0);
+  EXPECT_EQ(read_content(readers[0]), "new");
+  EXPECT_EQ(read_content(readers[1]), "old");
+}
+
 TEST_F(MountUnlockMappingTest, EachUnlockStoresTheMappingAgain) {
   write_text_file(a / "data", "old");
   const FileDescriptor lock = open_file(a / "lock", O_RDWR | O_CREAT);

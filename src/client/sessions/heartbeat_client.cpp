@@ -1,0 +1,169 @@
+#include "client/sessions/heartbeat_client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "protocol/cluster_map.h"
+#include "protocol/features.h"
+#include "protocol/session.h"
+
+namespace tetherfs::client {
+namespace {
+
+using protocol::kHeartbeatInterval;
+
+// A relay answers within a second. This exceeds the interval, so a heartbeat is always being
+// retried during an outage.
+constexpr std::chrono::milliseconds kHeartbeatTimeout{1500};
+// A leader keeps a lease for 1.1 periods after a renewal, which leaves a whole period of silence.
+constexpr int kRenewalsPerLockLease = 15;
+constexpr std::chrono::milliseconds kRetryDelay{100};
+constexpr std::chrono::minutes kMaxReportedSilence{1};
+
+bool has_state(const proto::SessionHeartbeatRequest& request) {
+  return !request.writer_partitions().empty() || !request.lock_partitions().empty() ||
+         !request.watch_partitions().empty();
+}
+
+bool is_reply_complete(const proto::SessionHeartbeatRequest& request,
+                       const proto::SessionHeartbeatReply& reply) {
+  const int watch_count = request.watch_partitions_size();
+  return reply.writer_statuses_size() == request.writer_partitions_size() &&
+         reply.lock_statuses_size() == request.lock_partitions_size() &&
+         reply.lock_leases_size() == request.lock_partitions_size() &&
+         reply.watch_statuses_size() == watch_count && reply.watch_terms_size() == watch_count &&
+         reply.watch_epochs_size() == watch_count && reply.applied_indexes_size() == watch_count &&
+         reply.open_statuses_size() == request.open_partitions_size();
+}
+
+}  // namespace
+
+HeartbeatClient::HeartbeatClient(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
+                                 rpc::Router& router)
+    : loop_(loop), router_(router) {
+  pool.add_notification_handler(
+      [this](ServerId /*server*/, std::string_view payload) { handle_notification(payload); });
+}
+
+bool HeartbeatClient::is_enabled() const {
+  return protocol::is_feature_active(*router_.get_cluster_map(), protocol::Feature::kHeartbeats);
+}
+
+void HeartbeatClient::start() {
+  if (!std::exchange(is_running_, true)) scope_.spawn(send_periodically());
+}
+
+void HeartbeatClient::start_permanently() {
+  is_permanent_ = true;
+  start();
+}
+
+runtime::Duration HeartbeatClient::get_lock_interval() const {
+  return protocol::get_lock_lease_period(router_.get_cluster_map()->parameters()) /
+         kRenewalsPerLockLease;
+}
+
+Task<void> HeartbeatClient::send_periodically() {
+  contact_time_ = loop_.get_monotonic_time();
+  for (runtime::Duration interval = kHeartbeatInterval;;) {
+    co_await runtime::sleep_for(loop_, interval);
+    proto::SessionHeartbeatRequest request;
+    std::vector<ReplyHandler> handlers;
+    handlers.reserve(sources_.size());
+    for (const StateSource& source : sources_) handlers.push_back(source(request));
+    if (!has_state(request) && !is_permanent_) break;
+    interval = kHeartbeatInterval;
+    if (!is_enabled()) {
+      contact_time_ = loop_.get_monotonic_time();
+      continue;
+    }
+    if (!request.lock_partitions().empty() && get_lock_interval() < interval) {
+      interval = get_lock_interval();
+      request.set_is_urgent(true);
+    }
+    scope_.spawn(exchange_heartbeat(std::move(request), std::move(handlers)));
+  }
+  is_running_ = false;
+  contact_recorded_.notify_all();
+}
+
+Task<void> HeartbeatClient::send_heartbeat(proto::SessionHeartbeatRequest request,
+                                           ReplyHandler handler) {
+  return exchange_heartbeat(std::move(request), {std::move(handler)});
+}
+
+Task<void> HeartbeatClient::exchange_heartbeat(proto::SessionHeartbeatRequest request,
+                                               std::vector<ReplyHandler> handlers) {
+  ++heartbeat_count_;
+  const runtime::MonotonicTime send_time = loop_.get_monotonic_time();
+  const Timestamp wall_send_time = loop_.get_wall_time();
+  const auto response = co_await call_relay(request, send_time + kHeartbeatTimeout);
+  if (!response || !is_reply_complete(request, response->heartbeat())) co_return;
+  const Exchange exchange{request, response->heartbeat(), send_time, wall_send_time};
+  record_contact(exchange);
+  for (const ReplyHandler& handler : handlers) handler(exchange);
+}
+
+Task<Result<proto::Response>> HeartbeatClient::call_relay(proto::SessionHeartbeatRequest& request,
+                                                          runtime::MonotonicTime deadline) {
+  while (true) {
+    const runtime::Duration silence =
+        std::min<runtime::Duration>(get_silence(), kMaxReportedSilence);
+    request.set_silence_milliseconds(silence / std::chrono::milliseconds(1));
+    if (silence >= kLapseTimeout) request.set_is_urgent(true);
+    proto::Request message;
+    *message.mutable_heartbeat() = request;
+    const ServerId relay = router_.get_relay();
+    auto response = co_await router_.call_relay(relay, std::move(message), deadline);
+    if (!response.has_error(Error::kUnavailable)) co_return response;
+    hit_probe<"session.heartbeat_failed">();
+    if (loop_.get_monotonic_time() + kRetryDelay >= deadline) {
+      // Its connection may answer pings while the shard for heartbeats is stuck.
+      router_.abandon_relay(relay);
+      co_return response;
+    }
+    co_await runtime::sleep_for(loop_, kRetryDelay);
+  }
+}
+
+runtime::Duration HeartbeatClient::get_silence() const {
+  if (!is_running_ || !is_enabled()) return {};
+  return std::max<runtime::Duration>(
+      loop_.get_monotonic_time() - contact_time_ - kHeartbeatInterval, {});
+}
+
+bool HeartbeatClient::may_have_lapsed() const { return get_silence() >= kLapseTimeout; }
+
+Task<bool> HeartbeatClient::wait_for_contact(runtime::MonotonicTime deadline) {
+  while (may_have_lapsed()) {
+    if (!co_await contact_recorded_.wait(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+void HeartbeatClient::record_contact(const Exchange& exchange) {
+  if (exchange.send_time <= contact_time_) return;
+  if (may_have_lapsed()) {
+    // The relay has counted its ticks in too short a time.
+    if (std::chrono::milliseconds(exchange.request.silence_milliseconds()) < kLapseTimeout) {
+      scope_.spawn(exchange_heartbeat({}, {}));
+      return;
+    }
+    // An interval of kLapseTimeout may contain one tick less.
+    if (exchange.reply.tick_count() + 1 >= kLapseTimeout / protocol::kTickInterval) {
+      hit_probe<"session.lapsed">();
+      if (lapse_handler_) lapse_handler_(contact_time_);
+    }
+  }
+  contact_time_ = exchange.send_time;
+  contact_recorded_.notify_all();
+}
+
+void HeartbeatClient::handle_notification(std::string_view payload) {
+  proto::SessionNotification notification;
+  if (!notification.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
+  for (const NotificationHandler& handler : notification_handlers_) handler(notification);
+}
+
+}  // namespace tetherfs::client
