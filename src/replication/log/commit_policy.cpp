@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 using runtime::Duration;
 
 constexpr Duration kWindowLength = 100ms;
+// One window sees only a few of the clients that each publish a file now and then.
+constexpr Duration kClientPeriodLength = 1s;
 constexpr std::size_t kMaxPollingClientCount = 2;
 constexpr std::int64_t kMinBatchingClientCount = 16;
 // Per window. A mount's kernel holds a directory's lock during each of them.
@@ -34,11 +36,20 @@ void CommitPolicy::update(runtime::MonotonicTime now) {
   const std::scoped_lock lock(mutex_);
   if (now < window_.start_time + kWindowLength) return;
   interval_ = std::max(options_.min_interval, choose_interval(now - window_.start_time));
-  const std::size_t client_count = window_.clients.count();
+  const std::size_t client_count = count_recent_clients(now);
   const bool has_few_busy_clients = std::cmp_less(client_count, kMinBatchingClientCount) &&
                                     window_.mutation_count >= kMinBusyMutationCount;
   permits_polling_ = client_count <= kMaxPollingClientCount || has_few_busy_clients;
   window_ = {.start_time = now};
+}
+
+std::size_t CommitPolicy::count_recent_clients(runtime::MonotonicTime now) {
+  if (now >= period_end_time_) {
+    period_end_time_ = now + kClientPeriodLength;
+    previous_period_clients_ = std::exchange(period_clients_, {});
+  }
+  period_clients_ |= window_.clients;
+  return (period_clients_ | previous_period_clients_).count();
 }
 
 // Each choice divides the longer ones, so servers with different loads stay in phase.

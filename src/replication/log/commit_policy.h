@@ -34,13 +34,17 @@ class CommitPolicy {
   [[nodiscard]] bool permits_polling() const { return permits_polling_; }
 
  private:
+  using ClientSet = std::bitset<1021>;  // Hashed, so the count is too low if it is large.
+
   struct Window {
     runtime::MonotonicTime start_time;
-    std::bitset<1021> clients;  // Hashed, so the count is too low if it is large.
+    ClientSet clients;
     std::int64_t mutation_count = 0;
     std::int64_t latency_bound_count = 0;
   };
 
+  // Adds the clients of `window_`, and returns the number of those of the last 1 to 2 s.
+  [[nodiscard]] std::size_t count_recent_clients(runtime::MonotonicTime now);
   [[nodiscard]] runtime::Duration choose_interval(runtime::Duration window_length) const;
 
   const CommitOptions options_;
@@ -48,6 +52,9 @@ class CommitPolicy {
   std::atomic<bool> permits_polling_ = true;
   std::mutex mutex_;
   Window window_;
+  runtime::MonotonicTime period_end_time_;
+  ClientSet period_clients_;
+  ClientSet previous_period_clients_;
 };
 
 }  // namespace tetherfs::replication

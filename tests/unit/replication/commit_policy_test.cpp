@@ -37,6 +37,17 @@ TEST_F(CommitPolicyTest, FewClientsMayBePolledForOnlyWhileTheyAreBusy) {
   }
 }
 
+TEST_F(CommitPolicyTest, ManyClientsThatTakeTurnsAreNotPolledFor) {
+  for (int window = 0; window < 50; ++window) {
+    for (int index = 0; index < 40; ++index)
+      policy.record_mutation(10 * window + index % 10, false);
+    run_window(0, 0, /*is_latency_bound=*/false);
+    EXPECT_EQ(policy.permits_polling(), window == 0);
+  }
+  for (int window = 0; window < 20; ++window) run_window(1, 10, /*is_latency_bound=*/true);
+  EXPECT_TRUE(policy.permits_polling());
+}
+
 TEST_F(CommitPolicyTest, IntervalGrowsWithTheNumberOfLatencyBoundClients) {
   for (const auto& [client_count, interval] :
        {std::pair{20, 0us}, {50, 500us}, {100, 1000us}, {4000, 2000us}}) {
