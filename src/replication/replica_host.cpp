@@ -185,7 +185,7 @@ void ReplicaHost::tick() {
   has_ticked_since_flush_ = true;
   schedule_tick(/*skipped_count=*/0);
   tick_disk_monitor();
-  shard_.commits.tick();
+  shard_.commits.tick(get_utilization(get_load()));
   shard_.links.set_catching_up(is_catching_up());
   for (Slot* slot : std::exchange(ticking_slots_, {})) {
     slot->is_ticking = false;

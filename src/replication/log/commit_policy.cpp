@@ -21,7 +21,10 @@ constexpr std::int64_t kMinBusyMutationCount = 30;
 // them to keep the server busy through it.
 constexpr Duration kIntervalPerClient = 12us;
 constexpr Duration kMinInterval = 500us;
-constexpr std::int64_t kMinMutationsPerInterval = 2;
+constexpr std::int64_t kMinMutationsPerInterval = 4;
+// CPU time is worth latency from the first utilization on, and until it falls below the second.
+constexpr double kBusyPercent = 75;
+constexpr double kIdlePercent = 55;
 
 }  // namespace
 
@@ -32,9 +35,11 @@ void CommitPolicy::record_mutation(std::uint64_t client, bool is_latency_bound) 
   if (is_latency_bound) ++window_.latency_bound_count;
 }
 
-void CommitPolicy::update(runtime::MonotonicTime now) {
+void CommitPolicy::update(runtime::MonotonicTime now, double utilization_percent) {
   const std::scoped_lock lock(mutex_);
+  window_.max_utilization_percent = std::max(window_.max_utilization_percent, utilization_percent);
   if (now < window_.start_time + kWindowLength) return;
+  is_busy_ = window_.max_utilization_percent >= (is_busy_ ? kIdlePercent : kBusyPercent);
   interval_ = std::max(options_.min_interval, choose_interval(now - window_.start_time));
   const std::size_t client_count = count_recent_clients(now);
   const bool has_few_busy_clients = std::cmp_less(client_count, kMinBatchingClientCount) &&
@@ -55,7 +60,7 @@ std::size_t CommitPolicy::count_recent_clients(runtime::MonotonicTime now) {
 // Each choice divides the longer ones, so servers with different loads stay in phase.
 Duration CommitPolicy::choose_interval(Duration window_length) const {
   const auto client_count = static_cast<std::int64_t>(window_.clients.count());
-  if (client_count < kMinBatchingClientCount) return {};
+  if (!is_busy_ || client_count < kMinBatchingClientCount) return {};
   Duration interval = options_.max_interval;
   if (2 * window_.latency_bound_count >= window_.mutation_count) {
     while (interval > client_count * kIntervalPerClient) interval /= 2;

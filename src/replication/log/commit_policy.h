@@ -17,15 +17,15 @@ struct CommitOptions {
 };
 
 // Chooses between the latency and the CPU cost of a server's commits, from the clients that have
-// sent it mutations recently. Thread-safe. See journal/commit-path.md.
+// sent it mutations recently and from its utilization. Thread-safe. See journal/commit-path.md.
 class CommitPolicy {
  public:
   explicit CommitPolicy(CommitOptions options) : options_(options) {}
 
   // `is_latency_bound` means that the client sent the mutation directly after a response.
   void record_mutation(std::uint64_t client, bool is_latency_bound);
-  // Call on each tick of each shard.
-  void update(runtime::MonotonicTime now);
+  // Call on each tick of each shard, with its utilization (replication/leadership/load_meter.h).
+  void update(runtime::MonotonicTime now, double utilization_percent);
 
   // Proposals wait for the next multiple of this on the wall clock, so that all shards and servers
   // share their messages and syncs. 0 means that they do not wait.
@@ -41,6 +41,7 @@ class CommitPolicy {
     ClientSet clients;
     std::int64_t mutation_count = 0;
     std::int64_t latency_bound_count = 0;
+    double max_utilization_percent = 0;
   };
 
   // Adds the clients of `window_`, and returns the number of those of the last 1 to 2 s.
@@ -52,6 +53,7 @@ class CommitPolicy {
   std::atomic<bool> permits_polling_ = true;
   std::mutex mutex_;
   Window window_;
+  bool is_busy_ = false;
   runtime::MonotonicTime period_end_time_;
   ClientSet period_clients_;
   ClientSet previous_period_clients_;

@@ -14,8 +14,8 @@ constexpr std::size_t kMaxPendingCountForPolling = 8;
 
 }  // namespace
 
-void CommitScheduler::tick() {
-  policy_.update(loop_.get_monotonic_time());
+void CommitScheduler::tick(double utilization_percent) {
+  policy_.update(loop_.get_monotonic_time(), utilization_percent);
   log_.set_commit_interval(policy_.get_interval());
 }
 

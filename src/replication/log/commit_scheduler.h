@@ -18,7 +18,7 @@ class CommitScheduler {
                   runtime::Callback on_release)
       : loop_(loop), log_(log), policy_(policy), on_release_(std::move(on_release)) {}
 
-  void tick();
+  void tick(double utilization_percent);
   // `pending_count` is the number of earlier proposals of the group that are not applied yet.
   void record_proposal(std::size_t pending_count, runtime::MonotonicTime now);
   [[nodiscard]] bool is_holding_proposals() const { return release_timer_.is_pending(); }

@@ -14,11 +14,12 @@ class CommitPolicyTest : public testing::Test {
       policy.record_mutation(index % client_count, is_latency_bound);
     }
     now += 100ms;
-    policy.update(now);
+    policy.update(now, utilization_percent);
   }
 
   CommitPolicy policy{CommitOptions()};
   runtime::MonotonicTime now;
+  double utilization_percent = 90;
 };
 
 TEST_F(CommitPolicyTest, OneClientNeverWaitsAndMayBePolledFor) {
@@ -62,6 +63,15 @@ TEST_F(CommitPolicyTest, OtherClientsWaitOnlyIfThatFillsBatches) {
   EXPECT_EQ(policy.get_interval(), 2ms);
   run_window(20, 20, /*is_latency_bound=*/false);
   EXPECT_EQ(policy.get_interval(), 0ms);
+}
+
+TEST_F(CommitPolicyTest, CommitsWaitOnlyWhileTheServerIsBusy) {
+  for (const auto& [percent, interval] :
+       {std::pair{30, 0ms}, {65, 0ms}, {80, 2ms}, {65, 2ms}, {50, 0ms}}) {
+    utilization_percent = percent;
+    run_window(200, 1000, /*is_latency_bound=*/false);
+    EXPECT_EQ(policy.get_interval(), interval) << percent;
+  }
 }
 
 using CommitIntervalTest = ClusterTest;
