@@ -361,7 +361,8 @@ bool GroupReplica::hedge_if_late(runtime::MonotonicTime now) {
 }
 
 std::optional<raft::WriteId> GroupReplica::write_output() {
-  has_unsent_proposals_ = false;
+  if (std::exchange(has_unsent_proposals_, false) && shard_.commits.uses_all_members())
+    node_.release_deferred_messages();
   track_peers();
   if (node_.is_leader() && won_term_ != node_.get_term()) record_election();
   raft::Output output = node_.take_output();

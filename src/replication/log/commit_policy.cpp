@@ -45,6 +45,7 @@ void CommitPolicy::update(runtime::MonotonicTime now, double utilization_percent
   const bool has_few_busy_clients = std::cmp_less(client_count, kMinBatchingClientCount) &&
                                     window_.mutation_count >= kMinBusyMutationCount;
   permits_polling_ = client_count <= kMaxPollingClientCount || has_few_busy_clients;
+  uses_all_members_ = !is_busy_ && std::cmp_greater_equal(client_count, kMinBatchingClientCount);
   window_ = {.start_time = now};
 }
 

@@ -32,6 +32,8 @@ class CommitPolicy {
   [[nodiscard]] runtime::Duration get_interval() const { return interval_; }
   // True if so few clients are active that their commits may be awaited by polling.
   [[nodiscard]] bool permits_polling() const { return permits_polling_; }
+  // True if entries go to the spare members at once, so that the fastest follower commits each.
+  [[nodiscard]] bool uses_all_members() const { return uses_all_members_; }
 
  private:
   using ClientSet = std::bitset<1021>;  // Hashed, so the count is too low if it is large.
@@ -51,6 +53,7 @@ class CommitPolicy {
   const CommitOptions options_;
   std::atomic<runtime::Duration> interval_{};
   std::atomic<bool> permits_polling_ = true;
+  std::atomic<bool> uses_all_members_ = false;
   std::mutex mutex_;
   Window window_;
   bool is_busy_ = false;

@@ -22,6 +22,7 @@ class CommitScheduler {
   // `pending_count` is the number of earlier proposals of the group that are not applied yet.
   void record_proposal(std::size_t pending_count, runtime::MonotonicTime now);
   [[nodiscard]] bool is_holding_proposals() const { return release_timer_.is_pending(); }
+  [[nodiscard]] bool uses_all_members() const { return policy_.uses_all_members(); }
 
   // Returns whether the followers should poll too, once for each proposal that started polling.
   [[nodiscard]] bool take_polling_request() { return std::exchange(has_polling_request_, false); }

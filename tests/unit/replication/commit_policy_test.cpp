@@ -65,12 +65,13 @@ TEST_F(CommitPolicyTest, OtherClientsWaitOnlyIfThatFillsBatches) {
   EXPECT_EQ(policy.get_interval(), 0ms);
 }
 
-TEST_F(CommitPolicyTest, CommitsWaitOnlyWhileTheServerIsBusy) {
+TEST_F(CommitPolicyTest, OnlyABusyServerTradesLatencyForCpuTime) {
   for (const auto& [percent, interval] :
        {std::pair{30, 0ms}, {65, 0ms}, {80, 2ms}, {65, 2ms}, {50, 0ms}}) {
     utilization_percent = percent;
     run_window(200, 1000, /*is_latency_bound=*/false);
     EXPECT_EQ(policy.get_interval(), interval) << percent;
+    EXPECT_EQ(policy.uses_all_members(), interval == 0ms) << percent;
   }
 }
 

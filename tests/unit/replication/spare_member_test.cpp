@@ -77,5 +77,12 @@ TEST_F(SpareMemberTest, MemberIsSpareAgainOnceTheDiskOfTheLeaderHasRecovered) {
   EXPECT_LT(cluster->sum_counter(&Counters::raft_messages_sent) - message_count, 2200);
 }
 
+TEST_F(SpareMemberTest, StalledFollowerDelaysNoCommitOfAnIdleLeaderWithManyClients) {
+  for (std::uint64_t client = 0; client < 100; ++client)
+    cluster->get_commit_policy(kServer1).record_mutation(client, /*is_latency_bound=*/false);
+  run_for(200ms);
+  expect_commit_despite_each_stalled_follower(1s, 3ms);
+}
+
 }  // namespace
 }  // namespace tetherfs::replication

@@ -422,6 +422,10 @@ simulation::SimulatedExecutor& TestCluster::get_store_executor(ServerId server) 
   return get_machine(server).instance->store_executor;
 }
 
+CommitPolicy& TestCluster::get_commit_policy(ServerId server) {
+  return get_machine(server).instance->commit_policy;
+}
+
 ReplicaHost& TestCluster::get_host(ServerId server, GroupId group) {
   std::deque<Shard>& shards = get_machine(server).instance->shards;
   return shards[get_shard(group, shards.size())].get_host();

@@ -101,6 +101,7 @@ class TestCluster {
   [[nodiscard]] simulation::Process& get_process(ServerId server);
   [[nodiscard]] simulation::SimulatedExecutor& get_log_executor(ServerId server);
   [[nodiscard]] simulation::SimulatedExecutor& get_store_executor(ServerId server);
+  [[nodiscard]] CommitPolicy& get_commit_policy(ServerId server);
   [[nodiscard]] ReplicaHost& get_host(ServerId server, GroupId group = {});
   [[nodiscard]] GroupReplica& get_replica(ServerId server, GroupId group = {});
 
