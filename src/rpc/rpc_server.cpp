@@ -13,6 +13,8 @@ namespace tetherfs::rpc {
 namespace {
 
 constexpr std::size_t kMinOptionalConnectionsPerShard = 32;
+// Each change of the connection may reorder batches, so changes must be rare.
+constexpr runtime::Duration kReturnPathSuspension = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -35,6 +37,21 @@ void RpcServer::accept_connection(std::unique_ptr<runtime::Connection> connectio
 void RpcServer::send_notification(ConnectionId connection, std::string payload) {
   const auto session = sessions_.find(to_underlying(connection));
   if (session != sessions_.end()) session->second->send_notification(std::move(payload));
+}
+
+bool RpcServer::return_peer_batch(Endpoint receiver, std::string_view payload) {
+  const auto path = return_paths_.find(receiver);
+  if (path == return_paths_.end() || loop_.get_monotonic_time() < path->second.suspension_end_time)
+    return false;
+  const auto session = sessions_.find(path->second.session_id);
+  if (session != sessions_.end()) session->second->send_peer_batch(payload);
+  return session != sessions_.end();
+}
+
+void RpcServer::suspend_returned_batches(Endpoint receiver) {
+  const auto path = return_paths_.find(receiver);
+  if (path != return_paths_.end())
+    path->second.suspension_end_time = loop_.get_monotonic_time() + kReturnPathSuspension;
 }
 
 std::vector<ServerId> RpcServer::list_removed_peers() const {

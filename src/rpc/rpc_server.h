@@ -107,6 +107,14 @@ class RpcServer {
   // As in NotificationSender, but only on this shard and for its connections.
   void send_notification(ConnectionId connection, std::string payload);
 
+  // Sends `payload` on the connection that has delivered the latest batch of `receiver`, if that
+  // has the lower server id. The batches of both directions then carry each other's TCP
+  // acknowledgements. Returns false if there is no such connection, and the caller must use its
+  // own.
+  [[nodiscard]] bool return_peer_batch(Endpoint receiver, std::string_view payload);
+  // `receiver` may not get those batches, so return_peer_batch returns false for some seconds.
+  void suspend_returned_batches(Endpoint receiver);
+
   // Returns the peer of each connection from a removed server.
   [[nodiscard]] std::vector<ServerId> list_removed_peers() const;
   // Returns one element per connection of a client that has described itself.
@@ -122,6 +130,11 @@ class RpcServer {
 
  private:
   friend class Session;
+
+  struct ReturnPath {
+    std::uint64_t session_id = 0;
+    runtime::MonotonicTime suspension_end_time = runtime::MonotonicTime::min();
+  };
 
   void accept_connection(std::unique_ptr<runtime::Connection> connection);
   // Returns true if the slice is used up. Session::end_turn_wait is then called for the next one.
@@ -160,6 +173,7 @@ class RpcServer {
   runtime::Timer slice_timer_{loop_};
 
   absl::btree_map<std::uint64_t, std::shared_ptr<Session>> sessions_;
+  absl::btree_map<Endpoint, ReturnPath> return_paths_;
   runtime::TaskScope requests_;
 };
 

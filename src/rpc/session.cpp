@@ -152,6 +152,12 @@ void Session::send_notification(std::string payload) {
   update_backpressure();
 }
 
+void Session::send_peer_batch(std::string_view payload) {
+  // The rest of the queue is for responses.
+  if (connection_->get_queued_bytes() <= server_.options_.max_queued_bytes_while_paused / 2)
+    rpc::send_peer_batch(*connection_, payload);
+}
+
 void Session::close() {
   if (std::exchange(is_optional_, false)) --server_.optional_session_count_;
   server_.buffer_bytes_ -= std::exchange(buffer_bytes_, 0);
@@ -164,6 +170,7 @@ void Session::close() {
 bool Session::process_frame(std::string_view frame) {
   if (const std::optional<std::string_view> payload = find_peer_batch(frame); payload && sender_) {
     connection_->set_low_priority(false);
+    if (is_return_path_) server_.return_paths_[*sender_].session_id = id_;
     return is_peer_removed() || server_.handler_.handle_peer_batch(*sender_, *payload);
   }
   proto::Envelope envelope;
@@ -225,6 +232,8 @@ void Session::answer_hello(const proto::Hello& hello) {
   handshake_timer_.cancel();
   if (hello.sender_server() != 0) {
     sender_ = Endpoint{ServerId{hello.sender_server()}, hello.sender_shard()};
+    is_return_path_ =
+        hello.accepts_peer_batches() && sender_->server < server_.identity_.endpoint.server;
   }
   if (!sender_ && hello.has_client()) client_ = truncate_description(hello.client());
   accepts_notifications_ = !sender_ && hello.accepts_notifications();

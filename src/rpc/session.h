@@ -25,6 +25,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::size_t measure_buffers();
   void end_turn_wait();
   void send_notification(std::string payload);
+  // Drops `payload` if the queue is full.
+  void send_peer_batch(std::string_view payload);
   // Returns the peer if it is a removed server.
   [[nodiscard]] std::optional<ServerId> find_removed_peer() const;
   // May destroy this object.
@@ -70,6 +72,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   SharedClientDescription client_;
   bool accepts_notifications_ = false;
   bool is_optional_ = false;
+  bool is_return_path_ = false;  // See RpcServer::return_peer_batch.
   bool is_unregistered_writer_ = false;
   runtime::Timer handshake_timer_;
   runtime::Timer pause_timer_;  // Pending while receipt is paused.

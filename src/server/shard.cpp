@@ -158,6 +158,9 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                             std::bind_front(&rpc::ShardRelay::call_shard, &relay_));
   router_.set_local_handler(local_requests_,
                             std::bind_front(&Dispatcher::handle_if_leader, &dispatcher_));
+  pool_.set_peer_batch_handler([this](rpc::Endpoint sender, std::string_view payload) {
+    return is_server_removed(sender.server) || handle_peer_batch(sender, payload);
+  });
   pool_.set_close_handler(
       std::bind_front(&replication::ReplicaHost::on_connection_closed, &replicas_));
   router_.set_map_handler([this](rpc::SharedClusterMap map) {

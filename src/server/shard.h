@@ -140,7 +140,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   chunk::FragmentService fragments_{chunk_context_, start_id_};
   control::ShardContext control_context_;
   storage::ShardStore store_;
-  replication::PoolTransport transport_{pool_};
+  replication::PoolTransport transport_{pool_, rpc_server_};
   replication::ReplicaHost replicas_;
   StateExchange state_exchange_;
   replication::ReplicaManager replica_manager_;

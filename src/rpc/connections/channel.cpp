@@ -54,6 +54,7 @@ bool Channel::connect() {
   proto::Envelope hello = make_hello(pool_.identity_, endpoint_.server);
   hello.mutable_hello()->set_accepts_notifications(!pool_.notification_handlers_.empty());
   hello.mutable_hello()->set_is_optional(is_optional_);
+  hello.mutable_hello()->set_accepts_peer_batches(pool_.peer_batch_handler_ != nullptr);
   send_envelope(*connection_, hello);
   monitor_.start(now);
   return true;
@@ -114,6 +115,9 @@ void Channel::on_frame(std::string_view frame) {
   server_.suspicion_end_time = MonotonicTime::min();
   server_.input_time = now;
 
+  if (const auto batch = find_peer_batch(frame);
+      batch && is_established_ && pool_.peer_batch_handler_)
+    return receive_peer_batch(*batch);
   proto::Envelope envelope;
   const bool is_parsed = parse_envelope(frame, envelope);
   if (is_parsed && !is_established_ && envelope.has_hello_reply()) {
@@ -137,6 +141,15 @@ void Channel::on_frame(std::string_view frame) {
   if (!envelope.has_notification()) return;
   for (auto& handler : pool_.notification_handlers_)
     handler(endpoint_.server, envelope.notification());
+}
+
+void Channel::receive_peer_batch(std::string_view payload) {
+  if (!has_calls()) monitor_.stop();
+  const Endpoint sender{endpoint_.server, endpoint_.shard % server_.shard_count.value_or(1)};
+  if (pool_.peer_batch_handler_(sender, payload)) return;
+  get_logger().warn("closing the connection to server {}: malformed batch",
+                    to_underlying(sender.server));
+  on_close();
 }
 
 void Channel::complete_handshake(const proto::HelloReply& reply) {

@@ -28,6 +28,7 @@ class Channel final : private runtime::ConnectionHandler {
   bool connect();
   // The same for a connection that the pool can do without, and that the server may refuse.
   bool connect_optionally();
+  void set_optional(bool is_optional);
   Task<Result<proto::Response>> call(proto::Request& request, runtime::MonotonicTime deadline);
   bool send_peer_batch(std::string_view payload);
   [[nodiscard]] std::size_t get_queued_bytes() const;
@@ -69,7 +70,7 @@ class Channel final : private runtime::ConnectionHandler {
   void handle_refusal(const std::string& refusal);
   void handle_full_server(const std::string& refusal);
   void close_connection();
-  void set_optional(bool is_optional);
+  void receive_peer_batch(std::string_view payload);
   void record_connection_limit(runtime::MonotonicTime now);
   void scale_timeouts(int factor);
   [[nodiscard]] runtime::Duration get_silence_timeout() const;

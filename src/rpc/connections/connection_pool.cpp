@@ -91,7 +91,8 @@ Endpoint ConnectionPool::get_endpoint(ServerId server, GroupId group) const {
 }
 
 void ConnectionPool::connect(Endpoint endpoint) {
-  if (Channel* channel = find_or_create_channel(endpoint)) channel->connect();
+  Channel* channel = find_or_create_channel(endpoint);
+  if (channel != nullptr && channel->connect() && identity_.endpoint) channel->set_optional(false);
 }
 
 std::optional<Endpoint> ConnectionPool::find_connected_endpoint(ServerId server) const {

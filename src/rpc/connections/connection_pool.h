@@ -71,6 +71,8 @@ class ConnectionPool {
  public:
   using EndpointHandler = absl::AnyInvocable<void(Endpoint)>;
   using NotificationHandler = absl::AnyInvocable<void(ServerId, std::string_view payload)>;
+  // As InboundHandler::handle_peer_batch.
+  using PeerBatchHandler = absl::AnyInvocable<bool(Endpoint sender, std::string_view payload)>;
   using LocalTransport = absl::AnyInvocable<Task<Result<proto::Response>>(
       ShardIndex, proto::Request&, runtime::MonotonicTime deadline)>;
 
@@ -137,6 +139,11 @@ class ConnectionPool {
   // server's pool. Returns false if `payload` was dropped at once, because the reconnect delay has
   // not passed or the queue is full. Otherwise it may still be lost, duplicated or reordered.
   bool send_peer_batch(Endpoint endpoint, std::string_view payload);
+
+  // Connections that open after this call accept the batches of RpcServer::return_peer_batch.
+  void set_peer_batch_handler(PeerBatchHandler handler) {
+    peer_batch_handler_ = std::move(handler);
+  }
 
   // Pings `endpoint` until a frame arrives from it, and closes the connection if none does. Does
   // nothing without a connection.
@@ -217,6 +224,7 @@ class ConnectionPool {
   int timeout_factor_ = 1;
   EndpointHandler connect_handler_;
   EndpointHandler close_handler_;
+  PeerBatchHandler peer_batch_handler_;
   std::vector<NotificationHandler> notification_handlers_;  // Each gets every payload.
   std::map<ServerId, Server> servers_;                      // Channels refer to the elements.
   absl::btree_map<Endpoint, std::unique_ptr<Channel>> channels_;

@@ -153,7 +153,7 @@ class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwne
         CommitPolicy& commit_policy, SnapshotLimiters& limiters, StateOwner& state_owner)
       : loop_(process.get_loop(endpoint.shard)),
         pool_(loop_, process.get_network(endpoint.shard), {.endpoint = endpoint}),
-        transport_(pool_),
+        transport_(pool_, rpc_server_),
         store_(loop_, writer, cluster.options_.store),
         host_(loop_, endpoint, process.get_loop_count(), log, store_, transport_, liveness,
               commit_policy, limiters, state_owner, cluster.options_.replication,
@@ -166,6 +166,7 @@ class TestCluster::Shard final : public rpc::InboundHandler, private ReplicaOwne
         rpc_server_(loop_, process.get_network(endpoint.shard),
                     {.endpoint = endpoint, .shard_count = process.get_loop_count()}, *this) {
     for (const ServerId server : cluster.servers_) pool_.set_address(server, get_address(server));
+    pool_.set_peer_batch_handler(std::bind_front(&Shard::handle_peer_batch, this));
     pool_.set_close_handler(std::bind_front(&ReplicaHost::on_connection_closed, &host_));
     if (state_owner.get_boot_state().is_old()) {
       recovery_.spawn(

@@ -143,6 +143,36 @@ TEST_F(ServerConnectionTest, StuckCounterpartIsBypassedUntilItRunsAgain) {
   EXPECT_EQ(requests.size(), 1);
 }
 
+TEST_F(ServerConnectionTest, BatchesReturnOnTheConnectionOfTheLowerServerUnlessItIsSuspected) {
+  start_server(3, {.shard_count = 2});
+  start_server(4);
+  pool->send_peer_batch({ServerId{4}, 0}, "as from an earlier release");
+  std::vector<std::pair<Endpoint, std::string>> batches;
+  pool->set_peer_batch_handler([&](Endpoint sender, std::string_view payload) {
+    batches.emplace_back(sender, payload);
+    return true;
+  });
+  const Endpoint higher{ServerId{3}, 1};
+  for (const Endpoint endpoint : {kFirstEndpoint, higher})
+    pool->send_peer_batch(endpoint, "append");
+  simulation.run_for(1s);
+  EXPECT_FALSE(servers.at(1).shards[0].return_peer_batch(kOwnEndpoint, "unsent"));
+  EXPECT_FALSE(servers.at(4).shards[0].return_peer_batch(kOwnEndpoint, "unsent"));
+
+  RpcServer& server = servers.at(3).shards[1];
+  EXPECT_TRUE(server.return_peer_batch(kOwnEndpoint, "first"));
+  server.suspend_returned_batches(kOwnEndpoint);
+  EXPECT_FALSE(server.return_peer_batch(kOwnEndpoint, "unsent"));
+  simulation.run_for(5s);
+  EXPECT_TRUE(server.return_peer_batch(kOwnEndpoint, "second"));
+  simulation.run_for(1s);
+  EXPECT_THAT(batches, testing::ElementsAre(testing::Pair(higher, "first"),
+                                            testing::Pair(higher, "second")));
+  pool.reset();
+  simulation.run_for(1s);
+  EXPECT_FALSE(server.return_peer_batch(kOwnEndpoint, "unsent"));
+}
+
 TEST_F(ServerConnectionTest, OwnShardsAreCalledInMemoryAndByTheDeadline) {
   ScriptedHandler& own_handler = start_server(2);
   ScriptedHandler handler(loop);
