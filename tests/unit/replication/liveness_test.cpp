@@ -14,11 +14,12 @@ class LivenessTest : public ClusterTest {
   }
 
   // Server 1 is the preferred leader of group 0 on shard 0, and of group 3 on shard 3.
-  void start_with_four_shards() {
-    start_cluster({.group_count = 12});
+  void start_with_four_shards(std::uint64_t seed = 1, runtime::Duration start_interval = {}) {
+    start_cluster({.seed = seed, .group_count = 12});
     for (const ServerId server : cluster->get_servers()) {
       cluster->crash_server(server);
       cluster->start_server(server, 4);
+      if (start_interval > 0s) run_for(start_interval);
     }
     run_for(10s);
     ASSERT_EQ(cluster->find_leader(), kServer1);
@@ -49,12 +50,15 @@ TEST_F(LivenessTest, IdleGroupsSendNoMessages) {
   EXPECT_LE(cluster->sum_counter(&Counters::peer_batches_sent) - batch_count, 6 * 401);
 }
 
+// The servers tick in different phases. See journal/commit-path.md for those that do not.
 TEST_F(LivenessTest, IdleShardsShareOneBeaconPerPairOfServers) {
-  start_with_four_shards();
-  const std::uint64_t batch_count = cluster->sum_counter(&Counters::peer_batches_sent);
-  run_for(10s);
-  EXPECT_LE(cluster->sum_counter(&Counters::peer_batches_sent) - batch_count, 6 * 201);
-  EXPECT_EQ(cluster->sum_counter(&Counters::peer_timeouts), 0);
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    start_with_four_shards(seed, 7ms);
+    const std::uint64_t batch_count = cluster->sum_counter(&Counters::peer_batches_sent);
+    run_for(10s);
+    EXPECT_LE(cluster->sum_counter(&Counters::peer_batches_sent) - batch_count, 6 * 201) << seed;
+    EXPECT_EQ(cluster->sum_counter(&Counters::peer_timeouts), 0) << seed;
+  }
 }
 
 TEST_F(LivenessTest, ReplacesOnlyTheLeadersOfAStuckEventLoop) {

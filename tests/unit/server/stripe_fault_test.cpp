@@ -364,8 +364,9 @@ INSTANTIATE_TEST_SUITE_P(DisksPerServer, StripeDataDiskTest, testing::Values(1, 
 TEST_F(StripeFaultTest, DataDisksGetStripesOnceTheUnreadableFilesAreDeleted) {
   start_cluster(4);
   attach_data_disks();
-  write_files(64);
   enable_coding();
+  // With several stripes per group, the fourth server has data fragments too.
+  for (int round = 0; round < 8; ++round) write_files(8);
   ASSERT_NO_FATAL_FAILURE(hide_fragments_of_three_servers());
   std::erase_if(files_, [&](const auto& file) {
     return !is_readable(file.first) && run_task(client_->unlink({}, kRootId, file.first));
@@ -422,8 +423,9 @@ TEST_F(KnownIssueStripeTest, ConversionUsesEarlierCopiesOfThreeDataDisks) {
 TEST_F(KnownIssueStripeTest, StripesWithoutALostChunkMoveToEarlierCopiesOfThreeDataDisks) {
   start_cluster(4);
   attach_data_disks();
-  write_files(64);
   enable_coding();
+  // With several stripes per group, the fourth server has data fragments too.
+  for (int round = 0; round < 8; ++round) write_files(8);
   ASSERT_NO_FATAL_FAILURE(hide_fragments_of_three_servers());
   std::erase_if(files_, [&](const auto& file) {
     return !is_readable(file.first) && run_task(client_->unlink({}, kRootId, file.first));
