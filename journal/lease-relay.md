@@ -3,8 +3,8 @@
 ## Problem
 
 Every active client renewed its lease with the root's leader 3 to 4 times a second. With 4,000 clients that
-[congested its server](root-congestion.md), and the clients' reactions kept it congested. [docs/leases.md](../docs/leases.md#hot-partitions)
-describes the result.
+[congested its server](root-congestion.md), and the clients' reactions kept it congested. Releases up to 0.3.0 have the result.
+[Relays that cache](relay-cache.md) have replaced it.
 
 ## Options
 

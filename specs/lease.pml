@@ -65,7 +65,6 @@ typedef Leader {
   byte proof_age;
   byte earlier_lease_ticks;
   bool has_ended_leases;
-  bool has_handover;
   mtype writer = IDLE;
   /* LeaseSession */
   byte sequence;
@@ -79,12 +78,6 @@ typedef Leader {
   byte recall_ticks
 };
 
-/* A proto::BatchLeaseRenewal that covers the client's session. */
-typedef BatchRenewal {
-  byte term;
-  byte lease_ticks
-};
-
 Leader leaders[TERM_COUNT];
 byte current_term;
 byte committed_value; /* In the home partition, so any client may have seen it. */
@@ -93,12 +86,6 @@ byte write_count;
 Call calls[CALL_COUNT];
 byte request_count;
 Update notification; /* The latest one. It may arrive at any time, any number of times. */
-
-/* With RELAY, another server passes batch renewals on. Its clock is as slow as the client's. */
-mtype fetch_state = IDLE;
-byte fetch_age;
-BatchRenewal fetched_batch_renewal;
-BatchRenewal relay_batch_renewal;
 
 byte client_term;
 byte client_sequence;
@@ -138,13 +125,6 @@ inline advance_client_clock() {
     :: else
     fi
   }
-  if
-  :: fetch_state != IDLE -> COUNT_UP(fetch_age)
-  :: else
-  fi;
-#ifndef BATCH_RENEWAL_DOES_NOT_AGE
-  COUNT_DOWN(relay_batch_renewal.lease_ticks);
-#endif
   COUNT_DOWN(client_lease_ticks);
   COUNT_DOWN(ticks_until_drift)
 }
@@ -233,18 +213,8 @@ inline erase_holder(term_index) {
 #define IS_RELEASE_CURRENT (LEADER.holder_sequence <= CALL.applied_sequence)
 #endif
 
-#ifdef HANDOVER_ENDS_AT_ANY_REQUEST
-#define HAS_LEFT_EARLIER_SESSION(index) true
-#else
-#define HAS_LEFT_EARLIER_SESSION(index) (CALL.term >= index || CALL.closes_session)
-#endif
-
 /* GrantTable::apply_request */
 inline apply_request(term_index, call_index) {
-  if /* EarlierLeases::observe_request */
-  :: LEADER.has_handover && HAS_LEFT_EARLIER_SESSION(term_index) -> LEADER.earlier_lease_ticks = 0
-  :: else
-  fi;
   if
   :: CALL.term == term_index ->
     LEADER.acknowledged_sequence = MAX(LEADER.acknowledged_sequence, CALL.applied_sequence);
@@ -347,59 +317,6 @@ inline start_term(wait_ticks) {
   current_term++
 }
 
-/* A relay */
-
-#ifdef BATCH_RENEWAL_PASSES_RECALL
-#define IS_RENEWABLE true
-#else
-#define IS_RENEWABLE (LEADER.recall_sequence <= LEADER.acknowledged_sequence)
-#endif
-
-/* BatchRenewalIssuer::issue_batch_renewal */
-inline issue_batch_renewal(term_index) {
-  fetch_state = ANSWERED;
-  fetched_batch_renewal.term = term_index;
-  fetched_batch_renewal.lease_ticks = SUBTRACT(LEASE_TICKS - LEADER.proof_age, DRIFT_TICKS);
-#ifndef BATCH_RENEWAL_NOT_RECORDED
-  LEADER.lease_ticks = LEASE_TICKS - LEADER.proof_age
-#endif
-}
-
-/* BatchRenewalCache::store_batch_renewal */
-inline store_batch_renewal() {
-#ifdef BATCH_RENEWAL_COUNTED_FROM_REPLY
-  fetch_age = 0;
-#endif
-  relay_batch_renewal.term = fetched_batch_renewal.term;
-  relay_batch_renewal.lease_ticks = SUBTRACT(fetched_batch_renewal.lease_ticks, fetch_age);
-  fetch_state = IDLE; fetch_age = 0;
-  fetched_batch_renewal.term = 0; fetched_batch_renewal.lease_ticks = 0
-}
-
-/* BatchRenewalCache::extend_lease */
-inline extend_lease(call_index) {
-  CALL.state = ANSWERED;
-  CALL.response.term = CALL.term;
-  CALL.response.lease_ticks = relay_batch_renewal.lease_ticks
-}
-
-proctype run_relay(byte call_index) {
-#ifdef BATCH_RENEWAL_OF_OTHER_SESSION
-#define IS_COVERED true
-#else
-#define IS_COVERED (relay_batch_renewal.term == CALL.term)
-#endif
-end:
-  do
-  :: d_step { fetch_state == IDLE -> fetch_state = SENT }
-  :: d_step { fetch_state == ANSWERED -> store_batch_renewal() }
-  :: d_step {
-      CALL.state == SENT && relay_batch_renewal.lease_ticks > 0 && IS_COVERED ->
-      extend_lease(call_index)
-    }
-  od
-}
-
 proctype run_call(byte call_index) {
 end:
   do
@@ -441,12 +358,6 @@ end:
       HAS_MAJORITY && LEADER.writer == IDLE && !LEADER.has_intent && write_count < MAX_WRITES ->
       begin_write(term_index)
     }
-#ifdef RELAY
-  :: d_step {
-      term_index <= current_term && fetch_state == SENT && IS_GRANTING && IS_RENEWABLE ->
-      issue_batch_renewal(term_index)
-    }
-#endif
   :: d_step { LEADER.writer == RECALLING -> LEADER.writer = IDLE } /* The writer times out. */
   :: d_step { LEADER.writer == RECALLING && MAY_PROPOSE -> LEADER.writer = PROPOSED }
   :: d_step { /* The command is a mutation. */
@@ -469,13 +380,9 @@ end:
     }
   :: d_step { HAS_SUCCESSOR -> start_term(LEASE_TICKS - LEADER.proof_age) } /* An election. */
   :: d_step { HAS_SUCCESSOR && !LEADER.has_ended_leases -> end_leases(term_index) }
-#ifdef HANDOVER
-  :: d_step { /* The transfer of a hot partition. */
-      HAS_SUCCESSOR && LEADER.has_ended_leases && LEADER.earlier_lease_ticks == 0 ->
-      leaders[current_term + 1].has_handover = true;
-      start_term(LEADER.lease_ticks)
+  :: d_step { /* The transfer of a partition that also has sessions of relays. */
+      HAS_SUCCESSOR && LEADER.has_ended_leases -> start_term(LEADER.lease_ticks)
     }
-#endif
 #ifdef TRANSFER_BEFORE_ACKNOWLEDGEMENT
   :: d_step { HAS_SUCCESSOR && LEADER.has_ended_leases -> start_term(0) }
 #else
@@ -487,12 +394,7 @@ end:
 init {
   byte first, second;
   atomic {
-    for (first : 0 .. CALL_COUNT - 1) {
-#ifdef RELAY
-      run run_relay(first);
-#endif
-      run run_call(first)
-    }
+    for (first : 0 .. CALL_COUNT - 1) { run run_call(first) }
     for (first : 0 .. TERM_COUNT - 1) {
       run run_leader(first);
       for (second : 0 .. CALL_COUNT - 1) { run serve_call(first, second) }

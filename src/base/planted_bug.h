@@ -142,7 +142,6 @@ enum class PlantedBug : std::uint8_t {
   kRecallKeepsKernelAttributes,
   kCachedEntryIsNotChecked,
   kLeaseCountedFromReply,
-  kBatchRenewalPassesRecall,
   kRelayReleasesBeforeClients,
   kRelayHitAfterLapse,
   kRelayJoinsSentQuery,

@@ -149,7 +149,6 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"recall-keeps-kernel-attributes", PlantedBug::kRecallKeepsKernelAttributes},
       {"cached-entry-is-not-checked", PlantedBug::kCachedEntryIsNotChecked},
       {"lease-counted-from-reply", PlantedBug::kLeaseCountedFromReply},
-      {"batch-renewal-passes-recall", PlantedBug::kBatchRenewalPassesRecall},
       {"relay-releases-before-clients", PlantedBug::kRelayReleasesBeforeClients},
       {"relay-hit-after-lapse", PlantedBug::kRelayHitAfterLapse},
       {"relay-joins-sent-query", PlantedBug::kRelayJoinsSentQuery},

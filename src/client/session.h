@@ -77,8 +77,11 @@ class Session {
   [[nodiscard]] CacheView view_cache(const Call& call) { return {get_cache(), call.credentials}; }
   [[nodiscard]] PrefetchPolicy& get_prefetch_policy() { return prefetch_policy_; }
   [[nodiscard]] PendingMisses& get_pending_misses() { return pending_misses_; }
-  // Returns whether to await wait_for_lease before the cache is searched for an item of `object`.
-  [[nodiscard]] bool needs_lease(ObjectId object) { return leases_.needs_renewal(object); }
+  // Returns whether to await wait_for_lease before the cache is searched for that item. See
+  // MetadataCache::is_suspended.
+  [[nodiscard]] bool needs_lease(ObjectId object, std::string_view name = {}) {
+    return get_cache().is_suspended(object, name);
+  }
   Task<void> wait_for_lease(const Call& call, ObjectId object) {
     return leases_.wait_for_renewal(get_partition(object), call.deadline);
   }

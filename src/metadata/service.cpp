@@ -374,6 +374,8 @@ class ShardService final : public Service {
     co_return response;
   }
 
+  ShardContext& get_context() override { return shard_; }
+
   Timestamp get_time() override { return shard_.clock.get_time(); }
   void set_clock_correction(runtime::Duration correction) override {
     shard_.clock.set_correction(correction);
@@ -405,7 +407,7 @@ class ShardService final : public Service {
             {"windows_compacted", counters.windows_compacted},
             {"lease_sessions_opened", counters.lease_sessions_opened},
             {"lease_renewals", counters.lease_renewals},
-            {"lease_batches", counters.lease_batches},
+            {"relay_updates", counters.relay_updates},
             {"grants_issued", counters.grants_issued},
             {"grants_withheld", counters.grants_withheld},
             {"grants_recalled", counters.grants_recalled},

@@ -59,9 +59,11 @@ struct ServiceOptions {
   std::size_t max_directory_moves = 128;
   // The grants of a shard, at about 50 bytes each. The leader with the most loses some first.
   std::size_t max_grant_count = std::size_t{1} << 20;
-  // A partition is hot while this many clients use its cached items. Other servers then renew their
-  // leases and carry their recalls. See journal/root-congestion.md.
+  // A partition becomes hot when this many clients use its cached items, or proportionally more
+  // beyond 16 servers. They then use relays. See journal/relay-cache.md.
   std::size_t hot_session_count = 128;
+  // It stays hot until it has had under a quarter of them for this long.
+  runtime::Duration cooling_duration = std::chrono::seconds(30);
   // New directories up to this depth are spread over all partitions: /project and /project/run.
   // More balances a few large projects, but turns most mkdir calls and renames into transactions.
   // See journal/partitioning.md.
@@ -72,6 +74,8 @@ struct ServiceOptions {
   // See replication/leadership/load_meter.h.
   std::function<std::uint32_t()> get_utilization_percent = [] { return 0; };
 };
+
+struct ShardContext;
 
 // The metadata service of one shard. It must outlive its partitions.
 class Service {
@@ -84,6 +88,9 @@ class Service {
 
   // Answers a resolve_paths request, on any server.
   virtual Task<proto::Response> resolve_paths(const proto::Request& request) = 0;
+
+  // The shard's relays share its budget of grants and its counters.
+  [[nodiscard]] virtual ShardContext& get_context() = 0;
 
   // Returns the shard's hybrid logical clock, for Response.time.
   [[nodiscard]] virtual Timestamp get_time() = 0;

@@ -46,7 +46,7 @@ struct Counters {
   std::uint64_t writers_revoked = 0;
   std::uint64_t lease_sessions_opened = 0;
   std::uint64_t lease_renewals = 0;
-  std::uint64_t lease_batches = 0;
+  std::uint64_t relay_updates = 0;
   std::uint64_t grants_issued = 0;
   std::uint64_t grants_withheld = 0;
   std::uint64_t grants_recalled = 0;
@@ -98,7 +98,6 @@ struct ShardContext {
   Counters counters;
   // They outlast the term and the replica of the attempt.
   runtime::TaskScope abort_deliveries;
-  runtime::TaskScope lease_handovers{};  // So do these.
   LeaseUsage lease_usage{};
   ReadScheduler read_scheduler{loop};
   PartitionMonitor partition_monitor{loop, caller};

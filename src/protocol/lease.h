@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
@@ -44,12 +43,8 @@ struct LeaseItem {
 // Limits of one Request.
 inline constexpr std::size_t kMaxLeaseRequests = 4;
 inline constexpr std::size_t kMaxReleasedItems = 1024;  // Per LeaseRequest.
-inline constexpr std::size_t kMaxLeaseExtensions = 8;
 inline constexpr std::size_t kMaxPrefetchedEntries = 4;
 inline constexpr std::size_t kMaxRevalidatedItems = 1024;
-
-// A client asks for the extension of a lease that has less than this left.
-inline constexpr std::chrono::milliseconds kLeaseExtensionMargin{200};
 
 // Returns the position of `name` in every listing. `name_hash_seed` is that of the
 // FileSystemParameters.

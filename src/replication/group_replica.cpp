@@ -205,10 +205,6 @@ Task<Result<void>> GroupReplica::wait_for_read_barrier() {
   co_return co_await barriers_.back().result.get_future();
 }
 
-void GroupReplica::request_leadership_proof() {
-  if (node_.request_read_round()) shard_.schedule_output(group_);
-}
-
 proto::ReplicaStatus GroupReplica::get_status() const {
   proto::ReplicaStatus status;
   status.set_group(to_underlying(group_));

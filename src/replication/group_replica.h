@@ -60,7 +60,6 @@ class GroupReplica final : public Replica {
   [[nodiscard]] runtime::MonotonicTime get_leadership_proof_time() override {
     return is_leading() ? lease_.get_proof_time() : runtime::MonotonicTime::min();
   }
-  void request_leadership_proof() override;
   [[nodiscard]] runtime::MonotonicTime get_earlier_lease_expiry() const override {
     return lease_.get_earlier_lease_expiry();
   }

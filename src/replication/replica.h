@@ -115,8 +115,6 @@ class Replica {
   // lease may last until kMaxLeaseDuration after it. Returns MonotonicTime::min() if there is no
   // such round, if leases are disabled, and after StateMachine::end_leases.
   [[nodiscard]] virtual runtime::MonotonicTime get_leadership_proof_time() = 0;
-  // Starts a round, if this replica leads.
-  virtual void request_leadership_proof() = 0;
   // Returns when every lease of earlier terms has ended. Until then, a leader must not propose a
   // change to anything that a lease can cover.
   [[nodiscard]] virtual runtime::MonotonicTime get_earlier_lease_expiry() const = 0;

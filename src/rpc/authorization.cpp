@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/relay.h"
 #include "protocol/repairs.h"
 
 namespace tetherfs::rpc {
@@ -14,6 +15,10 @@ using proto::Request;
 enum class Privilege : std::uint8_t { kProjectClient, kSquashedClient, kClient, kAdmin, kServer };
 
 Privilege get_required_privilege(const Request& request) {
+  // A revalidation reads with the privileges of root, in every project.
+  if (protocol::is_from_relay(request) || !request.update_lease().revalidated_items().empty()) {
+    return Privilege::kServer;
+  }
   switch (request.body_case()) {
     case Request::kMutation:
       if (protocol::is_exempt_repair(request.mutation())) return Privilege::kAdmin;

@@ -21,6 +21,17 @@ inline constexpr unsigned kConnectionShardBits = 16;
   return to_underlying(connection) % (1U << kConnectionShardBits);
 }
 
+inline constexpr std::uint64_t kRelayConnectionSerial = UINT64_MAX >> kConnectionShardBits;
+
+// Addresses a server's own relay of `partition`. No connection has this id.
+[[nodiscard]] constexpr ConnectionId make_relay_connection_id(GroupId partition) {
+  return make_connection_id(to_underlying(partition), kRelayConnectionSerial);
+}
+
+[[nodiscard]] constexpr bool is_relay_connection(ConnectionId connection) {
+  return to_underlying(connection) >> kConnectionShardBits == kRelayConnectionSerial;
+}
+
 // The connection on which some server has received a client's request.
 struct ClientAddress {
   ServerId server{};  // 0 for this server.

@@ -8,6 +8,7 @@
 #include "base/namespace_limits.h"
 #include "base/transport_limits.h"
 #include "base/units.h"
+#include "protocol/relay.h"
 #include "protocol/request_cost.h"
 #include "rpc/authorization.h"
 #include "rpc/connections/handshake.h"
@@ -56,7 +57,8 @@ bool is_lock_wait(const proto::Request& request) {
 bool is_heartbeat(const proto::Request& request) {
   return request.has_renew_lease() || request.has_poll_writer_callbacks() ||
          request.has_watch_sizes() || request.has_heartbeat() || request.has_report_sessions() ||
-         request.has_confirm_sessions();
+         request.has_confirm_sessions() ||
+         (request.has_update_lease() && protocol::is_from_relay(request));
 }
 
 bool is_bulk_request(const proto::Request& request) {

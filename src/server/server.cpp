@@ -63,7 +63,6 @@ Server::Server(ServerRuntime runtime, ServerId id, const proto::ClusterMap& clus
       fetch_window_,
       disk_state_,
       executors_,
-      batch_renewals_,
       trust_lease_,
       std::bind_front(&Server::send_notifications, this),
       [this](ShardIndex shard) -> rpc::ShardRelay& { return shards_[shard]->get_relay(); },
@@ -104,9 +103,13 @@ proto::ShardStatus Server::get_shard_status(ShardIndex shard) const {
 void Server::send_notifications(ShardIndex shard, proto::NotifyClientsRequest batch) {
   runtime_.shards[shard].loop.post([this, shard, batch = std::move(batch)]() mutable {
     for (auto& notification : *batch.mutable_notifications()) {
-      shards_[shard]->get_rpc_server().send_notification(
-          rpc::ConnectionId{notification.connection_id()},
-          std::move(*notification.mutable_payload()));
+      const rpc::ConnectionId connection{notification.connection_id()};
+      if (rpc::is_relay_connection(connection)) {
+        shards_[shard]->get_relay_service().handle_notification(notification.payload());
+      } else {
+        shards_[shard]->get_rpc_server().send_notification(
+            connection, std::move(*notification.mutable_payload()));
+      }
     }
   });
 }

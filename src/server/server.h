@@ -22,7 +22,6 @@
 #include "runtime/threads/machine_load.h"
 #include "server/disk_state_file.h"
 #include "server/options.h"
-#include "server/relay/batch_renewal_cache.h"
 #include "server/relay/offload_policy.h"
 #include "server/space/disk_executors.h"
 #include "server/trust_lease.h"
@@ -144,7 +143,6 @@ class Server {
   std::vector<ShardRequestCount> request_counts_{runtime_.shards.size()};
   replication::SnapshotLimiters snapshot_limiters_;
   chunk::FetchWindow fetch_window_;
-  BatchRenewalCache batch_renewals_;
   TrustLease trust_lease_;
   // These two are used only on the log's executor.
   std::uint64_t stored_map_version_;

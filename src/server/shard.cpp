@@ -17,6 +17,7 @@
 #include "protocol/conversions.h"
 #include "protocol/features.h"
 #include "protocol/history.h"
+#include "protocol/relay.h"
 #include "runtime/timer.h"
 #include "server/disks/disk_registry.h"
 #include "server/metrics/activity_report.h"
@@ -24,6 +25,7 @@
 #include "server/recovery/corruption_restart.h"
 #include "server/recovery/shard_recovery.h"
 #include "server/relay/open_report_batch.h"
+#include "server/relay/renewal_batch.h"
 
 namespace tetherfs::server {
 namespace {
@@ -290,7 +292,6 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
     return answer_with_status(shared_.disk_state.is_old() ? Error::kUnavailable
                                                           : Error::kIncompatible);
   }
-  if (!request.lease_extensions().empty()) return handle_with_lease_extensions(request);
   if (protocol::is_feature_version_pending(cluster_map_) && depends_on_feature_version(request)) {
     return answer_with_status(Error::kNotLeader);
   }
@@ -305,10 +306,7 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
     return relay_.relay_bulk_request(shard, request);
   switch (request.body_case()) {
     case proto::Request::kUpdateLease:
-      if (request.update_lease().is_relayed()) return lease_relay_.handle_update(request);
-      break;
-    case proto::Request::kRelayLeases:
-      notifications_.connect_to_server(ServerId{request.relay_leases().server()});
+      if (is_renewal_batch(request)) return handle_renewal_batch(loop_, *this, request);
       break;
     case proto::Request::kNotifyClients:
       notifications_.deliver_batch(std::move(*request.mutable_notify_clients()));
@@ -369,16 +367,15 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
     default:
       break;
   }
-  if (shard == identity_.endpoint.shard) return dispatcher_.dispatch_request(request);
-  hit_probe<"server.request_forwarded_to_own_shard">();
-  return relay_.relay_request(shard, request);
-}
-
-Task<proto::Response> Shard::handle_with_lease_extensions(proto::Request& request) {
-  LeaseRelay::Updates extensions = lease_relay_.extend_leases(request);
-  proto::Response response = co_await handle_request(request);
-  *response.mutable_lease_extensions() = std::move(extensions);
-  co_return response;
+  if (shard != identity_.endpoint.shard) {
+    hit_probe<"server.request_forwarded_to_own_shard">();
+    return relay_.relay_request(shard, request);
+  }
+  if (is_relay_request(request)) return relay_service_.handle_request(request);
+  if (request.has_update_lease() && protocol::is_from_relay(request)) {
+    notifications_.connect_to_server(ServerId{request.forwarding_server()});
+  }
+  return dispatcher_.dispatch_request(request);
 }
 
 Task<proto::Response> Shard::start_scrub(GroupId group) {
@@ -497,7 +494,6 @@ proto::ShardStatus Shard::get_status() const {
   std::map<std::string, std::uint64_t> counters = {
       {"requests", request_count_ - relay_.get_relayed_count()},
       {"requests_relayed", relay_.get_relayed_count()},
-      {"lease_extensions", lease_relay_.get_extension_count()},
       {"heartbeats", heartbeats_.get_heartbeat_count()},
       {"requests_forwarded", dispatcher_.get_forwarded_count()}};
   if (duplicating_caller_) {
@@ -507,6 +503,7 @@ proto::ShardStatus Shard::get_status() const {
   counters.merge(replicas_.get_counters().to_map());
   counters.merge(replicas_.get_shard_store().get_counters());
   counters.merge(metadata_->get_counters());
+  counters.merge(relay_service_.get_counters());
   counters.merge(chunk_context_.counters.to_map());
   status.mutable_counters()->insert(counters.begin(), counters.end());
   return status;

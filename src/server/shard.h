@@ -27,8 +27,8 @@
 #include "server/map_distribution.h"
 #include "server/options.h"
 #include "server/recovery/state_exchange.h"
-#include "server/relay/lease_relay.h"
 #include "server/relay/notification_router.h"
+#include "server/relay/relay_service.h"
 #include "server/server.h"
 #include "server/sessions/heartbeat_relay.h"
 #include "server/space/space_tracker.h"
@@ -49,7 +49,6 @@ struct SharedServices {
   chunk::FetchWindow& fetch_window;
   DiskStateFile& disk_state;
   const DiskExecutors& executors;
-  BatchRenewalCache& batch_renewals;
   TrustLease& trust_lease;
   NotificationRouter::ShardSender send_notifications;
   rpc::ShardRelay::RelayFinder find_relay;
@@ -82,6 +81,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   void set_cluster_map(rpc::SharedClusterMap cluster_map);
 
   [[nodiscard]] rpc::ShardRelay& get_relay() { return relay_; }
+  [[nodiscard]] RelayService& get_relay_service() { return relay_service_; }
   [[nodiscard]] rpc::RpcServer& get_rpc_server() { return rpc_server_; }
   // The next two are thread-safe.
   [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
@@ -108,7 +108,6 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   Task<Result<proto::Response>> send_bulk_request(ServerId server,
                                                   std::shared_ptr<proto::Request> request);
   void offer_applied_map(const proto::ClusterMap& cluster_map);
-  Task<proto::Response> handle_with_lease_extensions(proto::Request& request);
   Task<proto::Response> start_scrub(GroupId group);
   Task<proto::Response> answer_locally(const proto::Request& request);
 
@@ -147,7 +146,7 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   chunk::DiskMaintenance disk_maintenance_;
   runtime::TaskScope tasks_;
   runtime::TaskScope local_requests_;  // Requests of `router_` that this shard answers itself.
-  LeaseRelay lease_relay_{loop_, router_, shared_.batch_renewals, identity_.endpoint.server};
+  RelayService relay_service_{*metadata_, dispatcher_, identity_.endpoint.server};
   HeartbeatRelay heartbeats_{loop_, pool_, router_, *this, identity_.endpoint.server};
   rpc::ShardRelay relay_;
   rpc::RpcServer rpc_server_;

@@ -66,7 +66,7 @@ if(TETHERFS_PLANTED_BUGS)
   add_planted_bug_test(no-lock-fence library locks none --lock-lease-seconds 1)
   add_planted_bug_test(observed-time-ignored library timestamps small-clock-skew)
   add_planted_bug_test(vote-after-data-loss library durability empty-disk-and-stale-peer)
-  add_planted_bug_test(batch-renewal-passes-recall library hot-path discard-replies
+  add_planted_bug_test(relay-releases-before-clients library hot-path discard-replies
                        --hot-path-clients 160)
 
   add_planted_bug_test(no-ancestor-validation mount atomic-rename none)

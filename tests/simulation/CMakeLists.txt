@@ -80,7 +80,9 @@ if(TETHERFS_PLANTED_BUGS)
               acknowledge-before-sync no-chunk-fence no-lock-fence no-provisional-record
               chunk-acknowledged-before-sync vote-after-data-loss pre-vote-counts-as-vote
               read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait
-              batch-renewal-passes-recall disk-loss-ignored disk-removed-before-empty only-locked-file-fenced unlock-skips-other-files
+              relay-releases-before-clients relay-hit-after-lapse relay-joins-sent-query
+              revalidation-ignores-value sublease-exceeds-lease grants-survive-relay-change
+              disk-loss-ignored disk-removed-before-empty only-locked-file-fenced unlock-skips-other-files
               lock-expires-without-conflict)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload library --planted-bug ${bug}
                         --seeds 400 --expect-violations 3)

@@ -122,6 +122,8 @@ server::ServerOptions generate_server_options(Random& random) {
       vary_option(random, options.metadata.max_grant_count, {4, 16, 128});
   options.metadata.hot_session_count =
       vary_option(random, options.metadata.hot_session_count, {1, 1, 2});
+  options.metadata.cooling_duration =
+      vary_option(random, options.metadata.cooling_duration, {100ms, 2s});
   metadata::EntryHistoryOptions& history = options.metadata.entry_history;
   history.min_entry_count = random.choose_value<std::uint64_t>({0, 0, 2, history.min_entry_count});
   history.max_bytes = vary_option(random, history.max_bytes, {kKibibyte});

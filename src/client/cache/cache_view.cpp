@@ -21,7 +21,7 @@ Hit<T> CacheView::make_hit(T value, std::uint64_t version) {
   if (is_sealed_) return {std::move(value), version, cache_.sealed_expiry_.monotonic};
   const runtime::MonotonicTime expiry = session_->expiry.monotonic;
   if (expiry - now_.monotonic < kRenewalMargin) cache_.start_renewal(partition_, *session_);
-  return {std::move(value), version, expiry};
+  return {std::move(value), version + session_->version_offset, expiry};
 }
 
 std::optional<Hit<EntryTarget>> CacheView::find_entry(ObjectId directory, std::string_view name) {

@@ -6,8 +6,13 @@
 #include <utility>
 #include <vector>
 
+#include <absl/algorithm/container.h>
+#include <absl/container/inlined_vector.h>
+
 #include "base/planted_bug.h"
 #include "client/cache/own_mutation.h"
+#include "protocol/features.h"
+#include "protocol/relay.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 
@@ -16,6 +21,8 @@ namespace {
 
 // By then the lease has ended, so no change waits for the request any longer.
 constexpr std::chrono::milliseconds kLeaseRequestTimeout{500};
+// Bounds the requests that a wrong prediction of the next partitions wastes.
+constexpr int kMaxRelatedDirectRenewals = 2;
 constexpr std::uint64_t kClosingSequence = std::numeric_limits<std::uint64_t>::max();
 
 }  // namespace
@@ -25,9 +32,7 @@ LeaseClient::LeaseClient(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rp
     : loop_(loop),
       router_(router),
       client_id_(client_id),
-      cache_(loop, max_cache_bytes, std::bind_front(&LeaseClient::start_renewal, this)),
-      extender_(loop, cache_, client_id,
-                [this](GroupId partition) { scope_.spawn(request_extensions(partition)); }) {
+      cache_(loop, max_cache_bytes, std::bind_front(&LeaseClient::start_renewal, this)) {
   if (!cache_.is_enabled()) return;
   pool.add_notification_handler(
       [this](ServerId /*server*/, std::string_view payload) { handle_notification(payload); });
@@ -70,14 +75,35 @@ Task<void> LeaseClient::close_sessions() {
   co_await runtime::when_all(loop_, std::move(calls));
 }
 
+LeaseClient::Issuer LeaseClient::get_issuer(GroupId partition) const {
+  const auto issuer = issuers_.find(partition);
+  return issuer != issuers_.end() ? issuer->second : Issuer{.client_id = client_id_};
+}
+
+bool LeaseClient::update_issuer(GroupId partition) {
+  const proto::ClusterMap& map = *router_.get_cluster_map();
+  const bool uses_relay =
+      (router_.is_group_hot(partition) || protocol::is_always_hot(partition, map.servers_size())) &&
+      protocol::is_feature_active(map, protocol::Feature::kRelayCaches) &&
+      protocol::are_leases_enabled(map);
+  const ServerId relay = uses_relay ? router_.get_relay() : ServerId{};
+  if (relay == get_issuer(partition).relay) return false;
+  issuers_[partition] = {relay, loop_.generate_random()};
+  cache_.forget_session(partition);
+  return true;
+}
+
 proto::LeaseRequest& LeaseClient::add_session(proto::Request& request, GroupId partition) const {
   proto::LeaseRequest& lease = *request.add_leases();
-  lease.set_client(client_id_);
+  const Issuer issuer = get_issuer(partition);
+  lease.set_client(issuer.client_id);
+  lease.set_relay(to_underlying(issuer.relay));
   cache_.describe_session(partition, lease);
   return lease;
 }
 
 void LeaseClient::request_grants(proto::Request& request) {
+  update_issuer(GroupId{request.group()});
   request_times_[GroupId{request.group()}] = loop_.get_monotonic_time();
   proto::LeaseRequest& lease = add_session(request, GroupId{request.group()});
   cache_.release_unused_items(lease);
@@ -95,7 +121,8 @@ void LeaseClient::add_released_items(proto::Request& request,
         std::ranges::find(leases, to_underlying(partition), &proto::LeaseRequest::partition);
     if (lease != leases.end()) {
       protocol::encode(item, *lease->add_released_items());
-    } else if (std::cmp_less(leases.size(), protocol::kMaxLeaseRequests)) {
+    } else if (std::cmp_less(leases.size(), protocol::kMaxLeaseRequests) &&
+               get_issuer(partition).relay == ServerId{}) {  // A prepare passes no relay.
       protocol::encode(item, *add_session(request, partition).add_released_items());
     }
   }
@@ -104,7 +131,7 @@ void LeaseClient::add_released_items(proto::Request& request,
 proto::Request LeaseClient::make_lease_request(GroupId partition) const {
   proto::Request request;
   request.set_group(to_underlying(partition));
-  request.mutable_update_lease()->set_is_relayed(router_.is_group_hot(partition));
+  request.mutable_update_lease();
   add_session(request, partition);
   return request;
 }
@@ -112,20 +139,23 @@ proto::Request LeaseClient::make_lease_request(GroupId partition) const {
 Task<Result<proto::Response>> LeaseClient::call_and_apply(proto::Request request,
                                                           runtime::MonotonicTime deadline) {
   LeaseTime send_time = LeaseTime::read_clocks(loop_);
-  extender_.add_extensions(request, send_time.monotonic);
-  for (proto::LeaseRequest& lease : *request.mutable_lease_extensions())
-    apply_acknowledgement_limit(lease);
+  absl::InlinedVector<std::pair<GroupId, std::uint64_t>, protocol::kMaxLeaseRequests> client_ids;
   for (proto::LeaseRequest& lease : *request.mutable_leases()) {
+    client_ids.emplace_back(GroupId{lease.partition()}, lease.client());
     apply_acknowledgement_limit(lease);
     for (const proto::LeaseItem& item : lease.released_items()) report_grant_end(item);
   }
   auto response = co_await router_.call(std::move(request), deadline);
   if (is_planted(PlantedBug::kLeaseCountedFromReply)) send_time = LeaseTime::read_clocks(loop_);
   if (!response) co_return response;
-  for (const proto::LeaseUpdate& update : response->lease_extensions()) {
-    apply_update(update, send_time);
-  }
-  if (response->has_lease()) apply_update(response->lease(), send_time);
+  const auto apply_if_current = [&](const proto::LeaseUpdate& update) {
+    const GroupId partition{update.partition()};
+    if (absl::c_linear_search(client_ids, std::pair(partition, get_issuer(partition).client_id))) {
+      apply_update(update, send_time);
+    }
+  };
+  if (response->has_lease()) apply_if_current(response->lease());
+  std::ranges::for_each(response->batched_leases(), apply_if_current);
   if (response->has_sealed_grants()) {
     cache_.install_sealed_grants(response->sealed_grants(), send_time,
                                  router_.get_cluster_map()->parameters().name_hash_seed());
@@ -168,16 +198,14 @@ void LeaseClient::apply_update(const proto::LeaseUpdate& update,
   }
   cache_.apply_update(update, send_time, router_.get_cluster_map()->parameters().name_hash_seed());
   if (!cache_.is_enabled() || update.lease_microseconds() == 0) return;
-  const GroupId partition{update.partition()};
-  router_.set_group_hot(partition, update.is_hot());
-  if (update.is_hot()) extender_.add_partition(partition);
+  router_.set_group_hot(GroupId{update.partition()}, update.uses_relays());
 }
 
 void LeaseClient::handle_notification(std::string_view payload) {
   proto::LeaseUpdate update;
   if (!update.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
   const GroupId partition{update.partition()};
-  if (!is_partition(partition) || update.client() != client_id_) return;
+  if (!is_partition(partition) || update.client() != get_issuer(partition).client_id) return;
   apply_update(update, std::nullopt);
   const Notification notification{LeaseSession::decode_id(update.session()),
                                   update.closes_session() ? kClosingSequence : update.sequence()};
@@ -212,43 +240,74 @@ Task<void> LeaseClient::renew_lease(GroupId partition) {
   // The call that had the hit often goes on to send a request, whose response renews the lease.
   co_await runtime::sleep_for(loop_, {});
   if (loop_.get_monotonic_time() - request_times_[partition] >= kMinRenewalInterval) {
-    co_await send_renewal(partition);
+    if (get_issuer(partition).relay != ServerId{}) {
+      start_resumptions(partition, /*includes_direct_sessions=*/false);
+    } else if (!resumptions_.contains(partition)) {
+      start_resumption({partition});
+    }
+    if (resumptions_.contains(partition)) co_await resumptions_.at(partition).ended.wait();
   }
   co_await runtime::sleep_for(loop_, kMinRenewalInterval);
   cache_.finish_renewal(partition);
 }
 
-Task<void> LeaseClient::send_renewal(GroupId partition) {
-  proto::Request request = make_lease_request(partition);
-  request.mutable_leases(0)->set_renews_lease(true);
-  ++renewal_count_;
-  std::ignore = co_await call_and_apply(std::move(request),
-                                        loop_.get_monotonic_time() + kLeaseRequestTimeout);
-}
-
-bool LeaseClient::needs_renewal(ObjectId object) {
-  return router_.is_group_hot(get_partition(object)) && cache_.is_suspended(object);
-}
-
 Task<void> LeaseClient::wait_for_renewal(GroupId partition, runtime::MonotonicTime deadline) {
-  if (resumptions_.try_emplace(partition, loop_).second) scope_.spawn(resume_lease(partition));
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
-  co_await resumptions_.at(partition).wait(now + (deadline - now) / 2);
+  deadline = now + (deadline - now) / 2;
+  start_resumptions(partition, /*includes_direct_sessions=*/true);
+  const bool is_batched = resumptions_.at(partition).is_batched;
+  const bool has_ended = co_await resumptions_.at(partition).ended.wait(deadline);
+  if (!has_ended || !is_batched || cache_.has_lease(partition)) co_return;
+  if (!resumptions_.contains(partition)) start_resumption({partition});
+  co_await resumptions_.at(partition).ended.wait(deadline);
 }
 
-Task<void> LeaseClient::resume_lease(GroupId partition) {
-  co_await runtime::sleep_for(loop_, {});  // The first waiter needs the element of `resumptions_`.
-  co_await send_renewal(partition);
-  resumptions_.extract(partition).mapped().notify_all();
+void LeaseClient::start_resumptions(GroupId partition, bool includes_direct_sessions) {
+  if (resumptions_.contains(partition)) return;
+  std::vector<GroupId> partitions = cache_.list_related_partitions(partition);
+  partitions.insert(partitions.begin(), partition);
+  std::vector<GroupId> relayed_partitions;
+  for (int direct_count = 0; const GroupId next : partitions) {
+    if (resumptions_.contains(next)) continue;
+    if (get_issuer(next).relay != ServerId{}) {
+      if (relayed_partitions.size() < protocol::kMaxLeaseRequests)
+        relayed_partitions.push_back(next);
+    } else if (next == partition ||
+               (includes_direct_sessions && ++direct_count <= kMaxRelatedDirectRenewals)) {
+      start_resumption({next});
+    }
+  }
+  if (!relayed_partitions.empty()) start_resumption(std::move(relayed_partitions));
 }
 
-Task<void> LeaseClient::request_extensions(GroupId hot_partition) {
+void LeaseClient::start_resumption(std::vector<GroupId> partitions) {
+  for (const GroupId partition : partitions) {
+    resumptions_.emplace(partition, Resumption{runtime::Notifier(loop_), partitions.size() > 1});
+  }
+  scope_.spawn(resume_leases(std::move(partitions)));
+}
+
+Task<void> LeaseClient::resume_leases(std::vector<GroupId> partitions) {
+  co_await runtime::sleep_for(loop_, {});  // The first waiter needs its element of `resumptions_`.
   proto::Request request;
-  request.set_group(to_underlying(hot_partition));
-  request.mutable_update_lease()->set_is_relayed(true);
-  ++renewal_count_;
-  std::ignore = co_await call_and_apply(std::move(request),
-                                        loop_.get_monotonic_time() + kLeaseRequestTimeout);
+  for (const GroupId partition : partitions) {
+    // A request since start_resumption may have moved the session away from the relay.
+    if (!cache_.is_enabled() || update_issuer(partition) ||
+        (partitions.size() > 1 && get_issuer(partition).relay == ServerId{})) {
+      continue;
+    }
+    add_session(request, partition).set_renews_lease(true);
+  }
+  if (!request.leases().empty()) {
+    request.set_group(request.leases(0).partition());
+    request.mutable_update_lease();
+    ++renewal_count_;
+    std::ignore = co_await call_and_apply(std::move(request),
+                                          loop_.get_monotonic_time() + kLeaseRequestTimeout);
+  }
+  for (const GroupId partition : partitions) {
+    resumptions_.extract(partition).mapped().ended.notify_all();
+  }
 }
 
 }  // namespace tetherfs::client

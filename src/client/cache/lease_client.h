@@ -6,10 +6,10 @@
 #include <map>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
-#include "client/cache/lease_extender.h"
 #include "client/cache/metadata_cache.h"
 #include "rpc/routing/router.h"
 #include "runtime/task_scope.h"
@@ -39,10 +39,9 @@ class LeaseClient {
   Task<Result<proto::Response>> send_mutation(proto::Request request,
                                               runtime::MonotonicTime deadline);
 
-  // Returns whether items of `object` are cached under a lapsed lease that a relay can resume.
-  [[nodiscard]] bool needs_renewal(ObjectId object);
-  // Waits for one renewal, for at most half of the time until `deadline`. All callers share it, so
-  // that they send no queries for items that the client still holds.
+  // Waits for a renewal, for at most half of the time until `deadline`. All callers share it, so
+  // that they send no queries for items that the client still holds. The partitions that were used
+  // together with `partition` are renewed at the same time, so a path walk waits only once.
   Task<void> wait_for_renewal(GroupId partition, runtime::MonotonicTime deadline);
 
   void set_grant_end_handler(GrantEndHandler handler) { on_grant_end_ = std::move(handler); }
@@ -60,6 +59,22 @@ class LeaseClient {
     auto operator<=>(const Notification&) const = default;
   };
 
+  // Where the session for one partition is. Each change of `relay` takes a new `client_id`, so that
+  // no update of the previous issuer is applied, and no request acknowledges its recalls.
+  struct Issuer {
+    ServerId relay{};  // 0 for the leader.
+    std::uint64_t client_id = 0;
+  };
+
+  // A renewal in progress.
+  struct Resumption {
+    runtime::Notifier ended;
+    bool is_batched = false;  // The relay answers at once, also if it has no lease to pass on.
+  };
+
+  [[nodiscard]] Issuer get_issuer(GroupId partition) const;
+  // Returns whether the issuer has changed, which drops the grants of `partition`.
+  bool update_issuer(GroupId partition);
   proto::LeaseRequest& add_session(proto::Request& request, GroupId partition) const;
   void request_grants(proto::Request& request);
   void add_released_items(proto::Request& request,
@@ -78,21 +93,22 @@ class LeaseClient {
   Task<void> send_acknowledgement(proto::Request request);
   void start_renewal(GroupId partition);
   Task<void> renew_lease(GroupId partition);
-  Task<void> request_extensions(GroupId hot_partition);
-  Task<void> resume_lease(GroupId partition);
-  Task<void> send_renewal(GroupId partition);
+  // Starts one request for the sessions with the relay, and one for each of the others.
+  void start_resumptions(GroupId partition, bool includes_direct_sessions);
+  void start_resumption(std::vector<GroupId> partitions);
+  Task<void> resume_leases(std::vector<GroupId> partitions);
 
   runtime::EventLoop& loop_;
   rpc::Router& router_;
   const std::uint64_t client_id_;
   MetadataCache cache_;
-  LeaseExtender extender_;
+  absl::flat_hash_map<GroupId, Issuer> issuers_;  // By default the leader, with `client_id_`.
   absl::flat_hash_map<GroupId, Notification> notifications_;  // Each has a task that acknowledges.
   GrantEndHandler on_grant_end_;
   absl::flat_hash_map<GroupId, Notification> acknowledgement_limits_;
   // When the last request that asks for grants was sent to each partition.
   absl::flat_hash_map<GroupId, runtime::MonotonicTime> request_times_;
-  std::map<GroupId, runtime::Notifier> resumptions_;  // Each has a resume_lease task.
+  std::map<GroupId, Resumption> resumptions_;  // Each belongs to a resume_leases task.
   std::uint64_t renewal_count_ = 0;
   std::uint64_t acknowledgement_count_ = 0;
   runtime::TaskScope scope_;

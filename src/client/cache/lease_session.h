@@ -16,7 +16,7 @@ inline constexpr std::chrono::milliseconds kRenewalMargin{100};
 // Bounds the requests to a server that extends the lease little or not at all.
 inline constexpr std::chrono::milliseconds kMinRenewalInterval{30};
 
-// The client's side of its session with the leader of one partition.
+// The client's side of its session for one partition, with its leader or with a relay.
 struct LeaseSession {
   using Id = std::pair<std::uint64_t, std::uint64_t>;  // A LeaseSessionId.
 
@@ -33,10 +33,11 @@ struct LeaseSession {
   // Increases whenever all grants are dropped. Objects of earlier epochs are erased lazily.
   std::uint64_t epoch = 0;
   std::uint64_t applied_sequence = 0;
+  std::uint64_t revalidation_count = 0;
+  std::uint64_t version_offset = 0;  // Added to the version of each hit.
   LeaseTime expiry{};
   // When a call last needed a cached object, also if the lease had lapsed.
   runtime::MonotonicTime use_time = runtime::MonotonicTime::min();
-  bool is_hot = false;
   bool is_closed = false;
   bool is_renewing = false;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/planted_bug.h"
 #include "base/probe.h"
 #include "client/cache/drop_observer.h"
 #include "protocol/conversions.h"
@@ -18,8 +19,21 @@ constexpr std::chrono::seconds kMaxServerExpiryLag{1};
 constexpr std::size_t kMaxListingEntries = 65'536;
 constexpr std::size_t kBudgetBytesPerListedEntry = 1024;
 
+// Exceeds the longest lease.
+constexpr std::chrono::milliseconds kRelatedUseInterval{500};
+
+// Exceeds the number of grants that a client installs, so that versions stay unique.
+constexpr std::uint64_t kVersionsPerRevalidation = std::uint64_t{1} << 44;
+
 // As long as the longest lease, which bounds the use of a cache after its key's revocation.
 constexpr std::chrono::milliseconds kSealedGrantLifetime{400};
+
+void restart_session(LeaseSession& session, LeaseSession::Id id) {
+  session = {.id = id,
+             .epoch = session.epoch,
+             .use_time = session.use_time,
+             .is_renewing = session.is_renewing};
+}
 
 // Returns the object at which `query` starts, or 0.
 std::uint64_t get_first_object(const proto::Query& query) {
@@ -48,14 +62,38 @@ void MetadataCache::add_counters(ClientCounters& counters) const {
   counters.cached_bytes += objects_.get_byte_count();
 }
 
-bool MetadataCache::is_suspended(ObjectId object) {
-  const auto session = sessions_.find(get_partition(object));
-  const LeaseTime now = LeaseTime::read_clocks(loop_);
-  if (session == sessions_.end() || now.is_before(session->second.expiry)) return false;
+bool MetadataCache::has_lease(GroupId partition) const {
+  const auto session = sessions_.find(partition);
+  return session != sessions_.end() &&
+         LeaseTime::read_clocks(loop_).is_before(session->second.expiry);
+}
+
+bool MetadataCache::is_suspended(ObjectId object, std::string_view name) {
+  if (has_lease(get_partition(object))) return false;
   const CachedObject* cached = find_object(object);
   if (cached == nullptr || cached->epoch == kSealedEpoch) return false;
-  session->second.use_time = now.monotonic;
-  return true;
+  sessions_.at(get_partition(object)).use_time = loop_.get_monotonic_time();
+  const CachedDirectory* directory = cached->directory.get();
+  if (name.empty()) return cached->attributes.has_value();
+  if (directory == nullptr || !directory->permissions) return false;
+  return name == ".." || directory->find_granted_listing() != nullptr ||
+         directory->entries.contains(protocol::compute_cookie(name, name_hash_seed_));
+}
+
+std::vector<GroupId> MetadataCache::list_related_partitions(GroupId partition) const {
+  const runtime::MonotonicTime min_use_time =
+      sessions_.at(partition).expiry.monotonic - kRelatedUseInterval;
+  const runtime::MonotonicTime max_expiry = loop_.get_monotonic_time() + 2 * kRenewalMargin;
+  std::vector<GroupId> partitions;
+  for (const auto& [id, session] : sessions_) {
+    if (id != partition && !session.is_closed && session.use_time >= min_use_time &&
+        session.expiry.monotonic < max_expiry) {
+      partitions.push_back(id);
+    }
+  }
+  std::ranges::sort(partitions, std::greater(),
+                    [this](GroupId id) { return std::pair(sessions_.at(id).use_time, id); });
+  return partitions;
 }
 
 bool MetadataCache::describe_session(GroupId partition, proto::LeaseRequest& request) const {
@@ -78,12 +116,11 @@ void MetadataCache::apply_update(const proto::LeaseUpdate& update,
   LeaseSession& session = sessions_[GroupId{update.partition()}];
   const LeaseSession::Id id = LeaseSession::decode_id(update.session());
   if (id > session.id) {
-    if (session.epoch > 0) hit_probe<"cache.session_replaced">();
-    if (session.epoch > 0 && drop_observer_ != nullptr) drop_observer_->record_closed_session();
-    session = {.id = id,
-               .epoch = session.epoch + 1,
-               .use_time = session.use_time,
-               .is_renewing = session.is_renewing};
+    if (session.id != LeaseSession::Id{}) {
+      hit_probe<"cache.session_replaced">();
+      close_session(session);
+    }
+    restart_session(session, id);
   }
   if (id < session.id || session.is_closed) return;
   if (update.closes_session()) return close_session(session);
@@ -104,7 +141,11 @@ void MetadataCache::apply_update(const proto::LeaseUpdate& update,
   }
 
   const std::chrono::microseconds duration(update.lease_microseconds());
-  if (update.lease_microseconds() > 0) session.is_hot = update.is_hot();
+  if (update.revalidation_count() > session.revalidation_count &&
+      std::exchange(session.revalidation_count, update.revalidation_count()) != 0) {
+    session.version_offset += kVersionsPerRevalidation;
+    if (drop_observer_ != nullptr) drop_observer_->record_closed_session();
+  }
   if (send_time && send_time->monotonic + duration > session.expiry.monotonic) {
     session.expiry = *send_time + duration;
   }
@@ -140,6 +181,14 @@ void MetadataCache::install_sealed_grants(const proto::LeaseUpdate& update, Leas
   install_grants(update, kSealedEpoch);
   const LeaseTime expiry = send_time + kSealedGrantLifetime;
   if (expiry.monotonic > sealed_expiry_.monotonic) sealed_expiry_ = expiry;
+}
+
+void MetadataCache::forget_session(GroupId partition) {
+  const auto entry = sessions_.find(partition);
+  if (entry == sessions_.end()) return;
+  hit_probe<"lease.issuer_changed">();
+  if (!is_planted(PlantedBug::kGrantsSurviveRelayChange)) close_session(entry->second);
+  restart_session(entry->second, {});
 }
 
 std::vector<GroupId> MetadataCache::close_sessions() {

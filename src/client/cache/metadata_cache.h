@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -39,17 +40,20 @@ class MetadataCache {
 
   // Sessions
 
-  // Requires that an update of `partition` has been applied.
-  [[nodiscard]] const LeaseSession& get_session(GroupId partition) const {
-    return sessions_.at(partition);
-  }
-  // Returns whether items of `object` are held under a lapsed lease. That counts as a use.
-  [[nodiscard]] bool is_suspended(ObjectId object);
+  [[nodiscard]] bool has_lease(GroupId partition) const;
+  // Returns whether the entry `name` of `object` is held under a lapsed lease. An empty name
+  // stands for the attributes, and ".." for the parent. It counts as a use.
+  [[nodiscard]] bool is_suspended(ObjectId object, std::string_view name);
+  // Returns the other partitions that were in use during the last lease of `partition`, and whose
+  // leases end soon or have lapsed. The most recently used is first.
+  [[nodiscard]] std::vector<GroupId> list_related_partitions(GroupId partition) const;
   // Sets the fields of `request` that describe the session. Returns false if there is none.
   bool describe_session(GroupId partition, proto::LeaseRequest& request) const;
   // `send_time` precedes the request that `update` answers, and is empty for a notification.
   void apply_update(const proto::LeaseUpdate& update, std::optional<LeaseTime> send_time,
                     std::uint64_t name_hash_seed);
+  // Drops the grants of `partition`, and accepts any session for it.
+  void forget_session(GroupId partition);
   // Drops all grants and disables the cache. Returns the partitions where a change could still have
   // to wait for this client.
   [[nodiscard]] std::vector<GroupId> close_sessions();

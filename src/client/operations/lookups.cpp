@@ -239,7 +239,8 @@ Task<Result<Attributes>> walk_path(Session& session, const Call& call, Names nam
   for (bool has_missed = false;; has_missed = true) {
     walk_cached_names(session, call, walk, needs_attributes ? 1 : 0);
     for (ObjectId awaited{}; walk.target.id != awaited && walk.check_target() &&
-                             !walk.remaining.empty() && session.needs_lease(walk.target.id);) {
+                             !walk.remaining.empty() &&
+                             session.needs_lease(walk.target.id, walk.remaining.front());) {
       awaited = walk.target.id;
       co_await session.wait_for_lease(call, awaited);
       walk_cached_names(session, call, walk, needs_attributes ? 1 : 0);
@@ -288,7 +289,7 @@ Error to_path_error(Error error) { return error == Error::kStale ? Error::kNotFo
 
 Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId directory,
                                           std::string name) {
-  if (session.needs_lease(directory)) co_await session.wait_for_lease(call, directory);
+  if (session.needs_lease(directory, name)) co_await session.wait_for_lease(call, directory);
   if (session.get_pending_misses().has_query(directory, name)) {
     co_await wait_for_entry(session, call, directory, name);
   }
@@ -307,7 +308,7 @@ Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId 
 }
 
 Task<Result<Attributes>> lookup(Session& session, Call call, ObjectId directory, std::string name) {
-  if (session.needs_lease(directory)) co_await session.wait_for_lease(call, directory);
+  if (session.needs_lease(directory, name)) co_await session.wait_for_lease(call, directory);
   if (session.get_pending_misses().has_query(directory, name)) {
     co_await session.get_pending_misses().wait_for_hit(directory, name, call.deadline, [&] {
       return find_cached_object(session, call, directory, name).has_value();

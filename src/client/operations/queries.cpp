@@ -143,7 +143,7 @@ Task<Result<std::string>> read_symlink(Session& session, Call call, ObjectId sym
 Task<Result<ObjectId>> get_parent(Session& session, Call call, ObjectId directory, Via via) {
   constexpr std::string_view kParentName = "..";
   PendingMisses& misses = session.get_pending_misses();
-  if (session.needs_lease(directory)) co_await session.wait_for_lease(call, directory);
+  if (session.needs_lease(directory, kParentName)) co_await session.wait_for_lease(call, directory);
   if (misses.has_query(directory, kParentName)) {
     co_await misses.wait_for_hit(directory, kParentName, call.deadline, [&] {
       return find_cached_parent(session, call, directory).has_value();

@@ -141,33 +141,18 @@ Task<Result<void>> Leader::handle_with_lease(const proto::LeaseRequest& lease,
   const runtime::MonotonicTime arrival_time = term_.shard.loop.get_monotonic_time();
   term_.leases.apply_request(lease);
   Result<void> status;
-  if (!request.has_update_lease()) {
-    status = co_await dispatch_request(request, response);
-  } else if (lease.renews_lease()) {
-    ++term_.shard.counters.lease_renewals;
+  if (request.has_update_lease()) {
+    Counters& counters = term_.shard.counters;
+    ++(lease.is_relay()       ? counters.relay_updates
+       : lease.renews_lease() ? counters.lease_renewals
+                              : counters.recall_acknowledgements);
     // The barrier ensures a recent proof of leadership, from which the lease counts.
-    status = co_await term_.wait_for_read_barrier();
+    if (lease.renews_lease()) status = co_await term_.wait_for_read_barrier();
   } else {
-    ++term_.shard.counters.recall_acknowledgements;
-  }
-  if (const auto item = status ? term_.leases.find_widely_recalled_item(lease, request, response)
-                               : std::nullopt) {
-    co_await term_.leases.wait_for_change(*item);
-    response.Clear();
-    rpc::report_wait(response, "lease recalls",
-                     term_.shard.loop.get_monotonic_time() - arrival_time);
     status = co_await dispatch_request(request, response);
   }
   // Grants cover the values in a query's reply, so nothing may suspend between its read and this.
   if (status) term_.leases.add_update(lease, request, arrival_time, response);
-  co_return status;
-}
-
-Task<Result<void>> Leader::handle_relay_leases(const proto::RelayLeasesRequest& request,
-                                               proto::Response& response) {
-  term_.leases.apply_batch(request);
-  const auto status = co_await term_.wait_for_read_barrier();
-  if (status) term_.leases.answer_batch(request, *response.mutable_relay_leases());
   co_return status;
 }
 
@@ -230,10 +215,6 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kDeclareHostDead:
       return store_reply(declare_host_dead(term_, writer_monitor_, request.declare_host_dead()),
                          *response.mutable_declare_host_dead());
-    case proto::Request::kHandOverLeases:
-      return return_status(term_.leases.accept_handover(request.hand_over_leases()));
-    case proto::Request::kRelayLeases:
-      return handle_relay_leases(request.relay_leases(), response);
     case proto::Request::kFenceChunks:
       return handle_fence_chunks(request.fence_chunks(), response);
     default:

@@ -46,8 +46,6 @@ class Leader {
 
   Task<Result<void>> handle_with_lease(const proto::LeaseRequest& lease,
                                        const proto::Request& request, proto::Response& response);
-  Task<Result<void>> handle_relay_leases(const proto::RelayLeasesRequest& request,
-                                         proto::Response& response);
   Task<Result<void>> dispatch_request(const proto::Request& request, proto::Response& response);
   Task<Result<void>> handle_mutation(const proto::Request& request, proto::Response& response);
   Task<Result<void>> handle_seal(proto::Request request, proto::Response& response);

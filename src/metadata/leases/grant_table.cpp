@@ -1,10 +1,17 @@
 #include "metadata/leases/grant_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 
 namespace tetherfs::metadata {
+namespace {
+
+// Each of a client's calls in progress gets the recalls that it has not acknowledged.
+constexpr int kMaxRecallsPerResponse = 64;
+
+}  // namespace
 
 void GrantTable::set_grant_count(std::size_t grant_count) {
   LeaseUsage& usage = shard_.lease_usage;
@@ -19,6 +26,44 @@ void GrantTable::add_grant(const LeaseSession& session, LeaseItem item) {
   if (is_new || holder->second.is_recalled()) set_grant_count(grant_count_ + 1);
   holder->second = {.sequence = session.sequence};
   ++shard_.counters.grants_issued;
+}
+
+LeaseSession* GrantTable::issue_update(const proto::LeaseRequest& lease,
+                                       const proto::Request& request,
+                                       runtime::MonotonicTime arrival_time,
+                                       proto::LeaseUpdate& update) {
+  // This may close the client's session, so it comes first.
+  evict_grants(shard_, update.grants_size());
+  LeaseSession* session = sessions_.open_session(lease.client());
+  if (session == nullptr) return nullptr;
+
+  session->is_relay = lease.is_relay();
+  session->address = {ServerId{request.forwarding_server()},
+                      lease.is_relay() ? rpc::make_relay_connection_id(GroupId{lease.partition()})
+                                       : rpc::ConnectionId{request.connection_id()}};
+  session->last_request_time = std::max(session->last_request_time, arrival_time);
+  if (!update.grants().empty()) ++session->sequence;
+  for (const proto::Grant& grant : update.grants()) {
+    add_grant(*session, protocol::decode(grant.item()));
+  }
+  if (!request.has_update_lease() &&
+      std::cmp_greater(session->recalls.size(), kMaxRecallsPerResponse)) {
+    // Grants and a lease must follow all recalls.
+    update.clear_grants();
+    sessions_.encode_update(*session, session->acknowledged_sequence, update,
+                            kMaxRecallsPerResponse);
+    return nullptr;
+  }
+  sessions_.encode_update(*session, session->acknowledged_sequence, update);
+  return session;
+}
+
+bool GrantTable::has_holder(LeaseItem item) {
+  for (auto holder = holders_.lower_bound({item, 0});
+       holder != holders_.end() && holder->first.first == item; ++holder) {
+    if (sessions_.find_session(holder->first.second) != nullptr) return true;
+  }
+  return false;
 }
 
 GrantTable::Holders::iterator GrantTable::erase_holder(Holders::iterator position) {
@@ -37,7 +82,7 @@ void GrantTable::apply_request(const proto::LeaseRequest& request) {
   const std::uint64_t applied_sequence = std::min(request.applied_sequence(), session->sequence);
   for (const PendingRecall& recall : sessions_.acknowledge_recalls(*session, applied_sequence)) {
     // The item may have been granted again after this recall.
-    release_grant(*session, recall.item, recall.sequence);
+    if (!request.is_relay()) release_grant(*session, recall.item, recall.sequence);
   }
   for (const proto::LeaseItem& item : request.released_items()) {
     release_grant(*session, protocol::decode(item), applied_sequence);
@@ -69,7 +114,7 @@ LeaseSession* GrantTable::recall_holder(Holders::iterator position, runtime::Mon
   return holder.recall_deadline > now ? session : nullptr;
 }
 
-LeaseItems GrantTable::recall_items(std::span<const LeaseItem> items, WideRecalls& wide_recalls) {
+LeaseItems GrantTable::recall_items(std::span<const LeaseItem> items) {
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
   LeaseItems held_items;
   std::vector<LeaseSession*> holding_sessions;
@@ -86,9 +131,9 @@ LeaseItems GrantTable::recall_items(std::span<const LeaseItem> items, WideRecall
         holder = erase_holder(holder);
       }
     }
-    const std::size_t holder_count = holding_sessions.size() - earlier_holder_count;
-    if (is_recall_in_progress || holder_count > 0) held_items.push_back(item);
-    if (holder_count >= shard_.options.hot_session_count) wide_recalls.add_item(item, holder_count);
+    if (is_recall_in_progress || holding_sessions.size() > earlier_holder_count) {
+      held_items.push_back(item);
+    }
   }
   for (LeaseSession* session : holding_sessions) sessions_.notify_client(*session);
   return held_items;

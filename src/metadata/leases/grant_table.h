@@ -10,7 +10,6 @@
 #include <absl/container/btree_map.h>
 
 #include "metadata/leases/lease_sessions.h"
-#include "metadata/leases/wide_recalls.h"
 #include "metadata/operations/changed_items.h"
 #include "runtime/future.h"
 #include "runtime/timer.h"
@@ -19,26 +18,27 @@ namespace tetherfs::metadata {
 
 // Records which sessions may cache which items. A grant stays in the table until its client has
 // released it or acknowledged its recall, or until the lease that it had at the recall has ended.
-// Later leases do not matter, because the response that starts one carries the recall.
+// Later leases do not matter, because the response that starts one carries the recall. A relay
+// acknowledges a recall before its clients do, so only its release counts.
 class GrantTable {
  public:
   GrantTable(ShardContext& shard, LeaseSessions& sessions) : shard_(shard), sessions_(sessions) {}
 
-  // `item` is granted in the update with the session's current sequence number.
-  void add_grant(const LeaseSession& session, LeaseItem item);
+  // Opens the session of `lease`, an element of request.leases. Records the grants in `update`, and
+  // adds the session's recalls. Returns the session if `update` may also carry a lease. Without
+  // room for a session, `update` gets none.
+  LeaseSession* issue_update(const proto::LeaseRequest& lease, const proto::Request& request,
+                             runtime::MonotonicTime arrival_time, proto::LeaseUpdate& update);
   // Applies the acknowledgement and the releases in `request`.
   void apply_request(const proto::LeaseRequest& request);
 
-  // Recalls every grant on `items`, and returns the items that a client may still use. Adds
-  // those with at least ServiceOptions::hot_session_count such clients to `wide_recalls`.
-  [[nodiscard]] LeaseItems recall_items(std::span<const LeaseItem> items,
-                                        WideRecalls& wide_recalls);
+  // Returns whether a client may use `item` now or after a renewal.
+  [[nodiscard]] bool has_holder(LeaseItem item);
+  // Recalls every grant on `items`, and returns the items that a client may still use.
+  [[nodiscard]] LeaseItems recall_items(std::span<const LeaseItem> items);
   // Ends when no client may use `item`, or at clear. The item must not be granted meanwhile.
   Task<void> wait_for_recall(LeaseItem item);
 
-  // Recalls a bounded number of grants, so that `new_grant_count` more fit in the shard's budget.
-  // They are those of its largest table.
-  static void evict_grants(ShardContext& shard, std::size_t new_grant_count);
   // Must be called before the table is destroyed.
   void clear();
 
@@ -60,6 +60,11 @@ class GrantTable {
     std::vector<runtime::Promise<bool>> wakeups;
   };
 
+  // `item` is granted in the update with the session's current sequence number.
+  void add_grant(const LeaseSession& session, LeaseItem item);
+  // Recalls a bounded number of grants, so that `new_grant_count` more fit in the shard's budget.
+  // They are those of its largest table.
+  static void evict_grants(ShardContext& shard, std::size_t new_grant_count);
   void set_grant_count(std::size_t grant_count);
   void recall_next_grants(std::size_t max_count);
   // Returns the session if its client may still use the grant. Otherwise the holder can be erased.

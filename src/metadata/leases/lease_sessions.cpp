@@ -45,19 +45,22 @@ LeaseSession* LeaseSessions::find_session(const proto::LeaseRequest& request) {
   return session != nullptr && session->client == request.client() ? session : nullptr;
 }
 
-LeaseSession* LeaseSessions::find_open_session(std::uint64_t client) {
-  const auto session = open_sessions_.find(client);
-  return session == open_sessions_.end() ? nullptr : session->second;
+bool LeaseSessions::has_relay_lease() const {
+  const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
+  return std::ranges::any_of(sessions_, [now](const auto& entry) {
+    return entry.second.is_relay && entry.second.deadline > now;
+  });
 }
 
 LeaseSession* LeaseSessions::open_session(std::uint64_t client) {
-  if (LeaseSession* session = find_open_session(client)) return session;
+  if (const auto open = open_sessions_.find(client); open != open_sessions_.end()) {
+    return open->second;
+  }
   if (sessions_.size() >= kMaxSessionCount) return nullptr;
   ++shard_.counters.lease_sessions_opened;
   LeaseSession& session = sessions_[++last_number_];
   session.number = last_number_;
   session.client = client;
-  ordered_sessions_.emplace(session.number, &session);
   open_sessions_.emplace(client, &session);
   return &session;
 }
@@ -119,6 +122,17 @@ void LeaseSessions::encode_update(const LeaseSession& session, std::uint64_t bas
   }
 }
 
+void LeaseSessions::answer_acknowledgement(const proto::LeaseRequest& lease, bool is_granting,
+                                           proto::LeaseUpdate& update) {
+  if (lease.session().number() == 0 || lease.closes_session()) return;
+  if (const LeaseSession* session = find_session(lease); session != nullptr && is_granting) {
+    return encode_update(*session, session->acknowledged_sequence, update);
+  }
+  update.set_partition(lease.partition());
+  *update.mutable_session() = lease.session();
+  update.set_closes_session(true);
+}
+
 void LeaseSessions::close_session(LeaseSession& session) {
   if (std::exchange(session.is_closed, true)) return;
   ++session.sequence;
@@ -128,9 +142,9 @@ void LeaseSessions::close_session(LeaseSession& session) {
 
 void LeaseSessions::close_all_sessions() {
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
-  for (const auto& [number, session] : ordered_sessions_) {
-    close_session(*session);
-    if (session->deadline > now) notify_client(*session);
+  for (auto& [number, session] : sessions_) {
+    close_session(session);
+    if (session.deadline > now) notify_client(session);
   }
 }
 
@@ -144,22 +158,21 @@ runtime::MonotonicTime LeaseSessions::find_latest_deadline() const {
 
 void LeaseSessions::erase_session(LeaseSession& session) {
   close_session(session);
-  ordered_sessions_.erase(session.number);
   sessions_.erase(sessions_.find(session.number));
 }
 
 void LeaseSessions::erase_unused_sessions() {
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
   std::vector<LeaseSession*> unused_sessions;
-  for (const auto& [number, session] : ordered_sessions_) {
-    if (now >= (session->is_closed ? session->deadline : session->last_request_time + kMaxIdleTime))
-      unused_sessions.push_back(session);
+  for (auto& [number, session] : sessions_) {
+    if (now >= (session.is_closed ? session.deadline : session.last_request_time + kMaxIdleTime))
+      unused_sessions.push_back(&session);
   }
   for (LeaseSession* session : unused_sessions) erase_session(*session);
 }
 
 void LeaseSessions::clear() {
-  while (!sessions_.empty()) erase_session(*ordered_sessions_.begin()->second);
+  while (!sessions_.empty()) erase_session(sessions_.begin()->second);
 }
 
 }  // namespace tetherfs::metadata

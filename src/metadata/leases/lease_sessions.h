@@ -2,11 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <vector>
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include "metadata/shard_context.h"
 #include "protocol/lease.h"
@@ -20,11 +19,11 @@ struct PendingRecall {
   LeaseItem item;
 };
 
-// What a leader knows about one client that caches items of its partition.
+// What a leader or a relay knows about one client that caches items of its partition.
 struct LeaseSession {
   std::uint64_t number = 0;
   std::uint64_t client = 0;
-  rpc::ClientAddress address;  // Of its latest request or report.
+  rpc::ClientAddress address;  // Of its latest request.
   std::uint64_t sequence = 0;  // Of the latest recall, or response with grants.
   std::uint64_t acknowledged_sequence = 0;
   std::uint64_t notified_sequence = 0;
@@ -32,6 +31,8 @@ struct LeaseSession {
   runtime::MonotonicTime deadline;     // From then on the client uses no grant until it renews.
   runtime::MonotonicTime last_request_time;
   runtime::MonotonicTime cache_use_time = runtime::MonotonicTime::min();
+  std::size_t counted_client_count = 0;  // For CacheUserCounter.
+  bool is_relay = false;
   // A closed session is never renewed, so it needs no record of its recalls.
   bool is_closed = false;
 };
@@ -41,22 +42,17 @@ struct LeaseSession {
 [[nodiscard]] std::uint32_t encode_lease_duration(runtime::MonotonicTime deadline,
                                                   runtime::MonotonicTime now);
 
-// The lease sessions of one leader, and the updates that it sends to them. A session exists until
-// its client can no longer use any of its grants.
+// The lease sessions of one leader or relay, and the updates that it sends to them. A session
+// exists until its client can no longer use any of its grants.
 class LeaseSessions {
  public:
   LeaseSessions(ShardContext& shard, GroupId partition, Term term);
 
   [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
-  [[nodiscard]] Term get_term() const { return term_; }
-  // In the order of their numbers.
-  [[nodiscard]] const absl::btree_map<std::uint64_t, LeaseSession*>& get_sessions() {
-    return ordered_sessions_;
-  }
+  [[nodiscard]] bool has_relay_lease() const;
   // Each returns null if there is no such session.
   [[nodiscard]] LeaseSession* find_session(std::uint64_t number);
   [[nodiscard]] LeaseSession* find_session(const proto::LeaseRequest& request);
-  [[nodiscard]] LeaseSession* find_open_session(std::uint64_t client);
   // Returns the client's open session or a new one, or null if there are too many.
   LeaseSession* open_session(std::uint64_t client);
 
@@ -71,6 +67,10 @@ class LeaseSessions {
   // `base_sequence`.
   void encode_update(const LeaseSession& session, std::uint64_t base_sequence,
                      proto::LeaseUpdate& update, int max_recall_count = INT32_MAX) const;
+  // For a request without renews_lease and accepts_grants. Sends the recalls of a lost
+  // notification, or closes a session that will not be renewed.
+  void answer_acknowledgement(const proto::LeaseRequest& lease, bool is_granting,
+                              proto::LeaseUpdate& update);
 
   // Closes and notifies every session.
   void close_all_sessions();
@@ -87,10 +87,7 @@ class LeaseSessions {
   const GroupId partition_;
   const Term term_;
   std::uint64_t last_number_;
-  absl::node_hash_map<std::uint64_t, LeaseSession> sessions_;  // By number.
-  // Each batch renewal visits all sessions. Unlike the nodes of a std::map, the processor can fetch
-  // these in parallel.
-  absl::btree_map<std::uint64_t, LeaseSession*> ordered_sessions_;
+  std::map<std::uint64_t, LeaseSession> sessions_;                   // By number.
   absl::flat_hash_map<std::uint64_t, LeaseSession*> open_sessions_;  // By client.
 };
 

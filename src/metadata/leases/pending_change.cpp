@@ -12,10 +12,7 @@ namespace tetherfs::metadata {
 
 PendingChange::~PendingChange() {
   set_untracked(false);
-  for (const LeaseItem item : items_) {
-    issuer_.changes_.end_change(item);
-    issuer_.wide_recalls_.remove_item(item);
-  }
+  for (const LeaseItem item : items_) issuer_.changes_.end_change(item);
 }
 
 void PendingChange::set_untracked(bool is_untracked) {
@@ -33,7 +30,7 @@ void PendingChange::add_items(const LeaseItems& items) {
   if (is_planted(PlantedBug::kNoRecall)) return;
 
   const auto new_items = std::span(items_).subspan(old_item_count);
-  const LeaseItems held_items = issuer_.grants_.recall_items(new_items, issuer_.wide_recalls_);
+  const LeaseItems held_items = issuer_.grants_.recall_items(new_items);
   held_items_.insert(held_items_.end(), held_items.begin(), held_items.end());
   const runtime::MonotonicTime now = issuer_.shard_.loop.get_monotonic_time();
   for (const LeaseItem item : new_items) {

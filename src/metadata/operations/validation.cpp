@@ -68,11 +68,8 @@ class Validator {
     require(
         std::cmp_less_equal(request.prefetched_entries_size(), protocol::kMaxPrefetchedEntries));
     for (const proto::ParentLink& entry : request.prefetched_entries()) check_entry(entry);
-    const proto::HandOverLeasesRequest& handover = request.hand_over_leases();
-    require(handover.session_numbers_size() == handover.clients_size());
-    const proto::RelayLeasesRequest& batch = request.relay_leases();
-    require(batch.lease_connections_size() == batch.leases_size() &&
-            batch.active_connections_size() == batch.active_clients_size());
+    require(std::cmp_less_equal(request.update_lease().revalidated_items_size(),
+                                protocol::kMaxRevalidatedItems));
     return status_;
   }
 

@@ -28,6 +28,7 @@ struct Router::Route {
     bool has_failed_link = false;
     bool has_left_group = false;
     bool is_forwarder_tried = false;
+    bool has_relay_answered = false;
     bool is_overloaded = false;
   };
 
@@ -35,8 +36,9 @@ struct Router::Route {
   GroupId group;
   Endpoint endpoint;  // For Target::kEndpoint and Target::kRelay.
   Round round;
-  bool is_hot = false;  // Until the call has failed for too long.
-  bool needs_relay = false;
+  bool is_hot = false;       // Until the call has failed for too long.
+  bool needs_relay = false;  // The request names a session with a relay.
+  bool is_at_relay = false;  // In the current attempt.
   bool may_start_at_forwarder = false;
   bool may_bypass_link = false;  // A server's call, which is forwarded only past a failed link.
   bool starts_at_any_replica = false;

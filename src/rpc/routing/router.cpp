@@ -11,6 +11,7 @@
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
 #include "protocol/history.h"
+#include "protocol/relay.h"
 #include "protocol/request_cost.h"
 #include "rpc/request_recorder.h"
 #include "rpc/routing/backoff.h"
@@ -114,21 +115,29 @@ Router::Router(runtime::EventLoop& loop, ConnectionPool& pool, SharedClusterMap 
 }
 
 Task<Result<proto::Response>> Router::call(proto::Request request, MonotonicTime deadline) {
-  // The leader answers a lease request with notifications, which need the direct link.
-  const bool may_bypass_link = options_.no_forward && !request.no_forward() &&
-                               !request.has_relay_leases() && !request.has_hand_over_leases();
-  if (options_.no_forward) request.set_no_forward(true);
+  const ServerId relay = protocol::find_relay(request);
+  const bool needs_relay = relay != ServerId{};
   const GroupId group{request.group()};
-  // A relay that has failed unnoticed would delay the change until its silence is detected.
+  if (needs_relay && request.has_update_lease()) {
+    return call_with_retries({.target = Route::Target::kRelay,
+                              .group = group,
+                              .endpoint = pool_.get_any_endpoint(relay),
+                              .needs_relay = true},
+                             std::move(request), deadline);
+  }
+  const bool may_bypass_link = options_.no_forward && !request.no_forward();
+  if (options_.no_forward) request.set_no_forward(true);
+  // A forwarder that has failed unnoticed would delay the change until its silence is detected.
   const bool bypasses_forwarder =
       request.has_mutation() &&
       loop_.get_monotonic_time() > forwarder_response_time_ + kMaxElectionDuration;
   Route route{.target = Route::Target::kLeader,
               .group = group,
-              .is_hot = is_routed_as_hot(group) && !request.no_forward() && !bypasses_forwarder,
-              .needs_relay = request.update_lease().is_relayed(),
-              .may_start_at_forwarder =
-                  options_.forwards_first_calls && is_small_request(request) && !bypasses_forwarder,
+              .is_hot = needs_relay ||
+                        (is_routed_as_hot(group) && !request.no_forward() && !bypasses_forwarder),
+              .needs_relay = needs_relay,
+              .may_start_at_forwarder = !needs_relay && options_.forwards_first_calls &&
+                                        is_small_request(request) && !bypasses_forwarder,
               .may_bypass_link = may_bypass_link};
   route.starts_at_any_replica = request.is_sealed_read() && !options_.pinned_server;
   return call_with_retries(std::move(route), std::move(request), deadline);
@@ -163,7 +172,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
   runtime::Duration next_log_duration = kFirstProgressLogDuration;
 
   for (MonotonicTime now; (now = profile.get_end_time()) < deadline;) {
-    if (request->has_query()) {
+    if (request->has_query() || route.needs_relay) {
       request->set_age_milliseconds(std::min(profile.get_duration(), kMaxQueryAge) /
                                     std::chrono::milliseconds(1));
     }
@@ -197,9 +206,8 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
                      loop_.get_monotonic_time() - now);
         learn_from_response(route, attempt->server, *result);
       }
-      if (route.target == Route::Target::kRelay) {
-        // An expired deadline says nothing about the relay.
-        if (!result && loop_.get_monotonic_time() < deadline) abandon_relay(route.endpoint.server);
+      if (route.target == Route::Target::kRelay || route.needs_relay) {
+        update_relay(route, attempt->server.value_or(ServerId{}), result, now, deadline);
       } else if (attempt->server) {
         update_forwarder(route, *attempt->server, result);
       }
@@ -211,6 +219,10 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
           restamp_refused_mutation(*request, *result)) {
         hit_probe<"rpc.mutation_restamped">();
         route.is_restamped = true;
+        route.round = {};
+        continue;
+      }
+      if (result && result->is_pending()) {
         route.round = {};
         continue;
       }
@@ -283,7 +295,7 @@ Task<void> Router::wait_for_next_round(Route& route, Backoff& backoff, Monotonic
     now = loop_.get_monotonic_time();
     if (!is_paced || retry_pacer_.try_start_attempt(route.group, now)) break;
   }
-  // Calls with short timeouts would otherwise never leave a relay that is cut off.
+  // Calls with short timeouts would otherwise never leave a forwarder that is cut off.
   if (now >= deadline && round.is_forwarder_tried) forwarder_.reset();
 }
 
@@ -301,8 +313,7 @@ std::optional<Router::Attempt> Router::start_attempt(Route& route,
   const std::optional<Endpoint> endpoint = choose_endpoint(route);
   if (!endpoint) return std::nullopt;
   route.round.tried.push_back(*endpoint);
-  return Attempt{pool_.call(*endpoint, *request, limit_attempt_deadline(route, deadline)),
-                 endpoint->server};
+  return Attempt{pool_.call(*endpoint, *request, deadline), endpoint->server};
 }
 
 Task<Result<proto::Response>> Router::await_local_handler(
@@ -328,7 +339,12 @@ std::optional<Endpoint> Router::choose_endpoint(Route& route) {
             choose_any_replica(*cluster_map_, pool_, route.group, any_server_index_))
       return replica;
   }
-  if (route.is_hot) return choose_hot_endpoint(route);
+  if (route.needs_relay) {
+    if (const auto relay = choose_relay_endpoint(route)) return relay;
+    if (!may_bypass_relay(route)) return std::nullopt;
+  } else if (route.is_hot) {
+    return choose_hot_endpoint(route);
+  }
   if (const auto relay = choose_first_call_forwarder(route)) return relay;
 
   if (const std::optional<ServerId> leader = get_cached_leader(route.group)) {

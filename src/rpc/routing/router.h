@@ -94,8 +94,8 @@ class Router final : public Caller {
                                               runtime::MonotonicTime deadline);
 
   // Returns the client's relay: the server that caches its items of hot partitions and carries its
-  // heartbeats. It is a random active server, and changes only if it fails or is drained. Requires
-  // a map with groups.
+  // heartbeats. It is a random active server, and changes only if it fails, is drained, or cannot
+  // reach a leader that others can. Requires a map with groups.
   [[nodiscard]] ServerId get_relay();
   // Makes one attempt at `relay`, which is a present or earlier result of get_relay, on any of its
   // shards. A nonzero Response.error is returned as the Error if it is final, and any other
@@ -132,8 +132,8 @@ class Router final : public Caller {
 
   // Thousands of clients use a hot group, and must not all connect to one of its replicas at once.
   // For up to a second, a call to it therefore goes to the leader only on an existing connection,
-  // and otherwise through a relay: a server that this Router uses for other groups, or a random
-  // one. An update_lease request with is_relayed always starts at the relay.
+  // and otherwise through a server that this Router uses for other groups, or a random one. A
+  // request that names a session with a relay starts at get_relay instead.
   void set_group_hot(GroupId group, bool is_hot);
   [[nodiscard]] bool is_group_hot(GroupId group) const { return hot_groups_.contains(group); }
 
@@ -188,8 +188,10 @@ class Router final : public Caller {
   std::optional<Endpoint> choose_hot_endpoint(Route& route);
   std::optional<Endpoint> choose_first_call_forwarder(Route& route);
   [[nodiscard]] bool is_usable_relay(ServerId server) const;
-  [[nodiscard]] runtime::MonotonicTime limit_attempt_deadline(
-      const Route& route, runtime::MonotonicTime deadline) const;
+  std::optional<Endpoint> choose_relay_endpoint(Route& route);
+  [[nodiscard]] bool may_bypass_relay(const Route& route) const;
+  void update_relay(Route& route, ServerId server, const Result<proto::Response>& result,
+                    runtime::MonotonicTime start_time, runtime::MonotonicTime deadline);
   void update_forwarder(Route& route, ServerId server, const Result<proto::Response>& result);
 
   // router_map_updates.cpp
@@ -215,6 +217,8 @@ class Router final : public Caller {
   std::size_t any_server_index_ = 0;
   absl::flat_hash_set<GroupId> hot_groups_;
   std::optional<ServerId> relay_;
+  // For each group that the relay has last failed to reach: from when calls also try its replicas.
+  absl::flat_hash_map<GroupId, runtime::MonotonicTime> relay_bypass_times_;
   // Forwards the calls for leaders without a connection. It has answered recently.
   std::optional<ServerId> forwarder_;
   runtime::MonotonicTime forwarder_response_time_ = runtime::MonotonicTime::min();

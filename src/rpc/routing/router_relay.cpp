@@ -4,7 +4,9 @@
 #include <utility>
 #include <vector>
 
+#include "base/probe.h"
 #include "protocol/cluster_map.h"
+#include "protocol/relay.h"
 #include "rpc/routing/route.h"
 
 namespace tetherfs::rpc {
@@ -12,10 +14,11 @@ namespace {
 
 // On average, for a group that is not hot.
 constexpr std::uint64_t kForwardedCallsPerConnect = 8;
-constexpr int kMinLargeClusterSize = 10;
-// Half of the time that remains of a lease when its extension is requested.
-constexpr runtime::Duration kRelayTimeout = std::chrono::milliseconds(50);
-// Bounds how often a slow leader makes a client change its relay.
+// After one half to all of this time without an answer for a group, calls also try its replicas.
+// Most elections are shorter.
+constexpr runtime::Duration kMaxRelayOutage = std::chrono::seconds(1);
+// A failed relay is avoided for this long. It also bounds how often an outage of a leader makes a
+// client change its relay.
 constexpr runtime::Duration kRelayFailureDuration = std::chrono::seconds(10);
 
 }  // namespace
@@ -48,8 +51,55 @@ Task<Result<proto::Response>> Router::call_relay(ServerId relay, proto::Request 
 void Router::abandon_relay(ServerId server) {
   if (relay_ != server) return;
   relay_.reset();
+  relay_bypass_times_.clear();
   failed_relay_ = server;
   failed_relay_end_time_ = loop_.get_monotonic_time() + kRelayFailureDuration;
+}
+
+std::optional<Endpoint> Router::choose_relay_endpoint(Route& route) {
+  if (route.round.has_relay_answered) return std::nullopt;
+  const std::optional<Endpoint> endpoint = find_untried_endpoint(route, get_relay());
+  route.is_at_relay = endpoint.has_value();
+  return endpoint;
+}
+
+bool Router::may_bypass_relay(const Route& route) const {
+  const auto bypass = relay_bypass_times_.find(route.group);
+  return !route.is_hot ||
+         (bypass != relay_bypass_times_.end() && loop_.get_monotonic_time() >= bypass->second);
+}
+
+void Router::update_relay(Route& route, ServerId server, const Result<proto::Response>& result,
+                          runtime::MonotonicTime start_time, runtime::MonotonicTime deadline) {
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  const bool is_at_relay =
+      std::exchange(route.is_at_relay, false) || route.target == Route::Target::kRelay;
+  if (!result) {
+    // Neither an expired deadline nor an oversized request says anything about the relay.
+    if (is_at_relay && now < deadline && !result.has_error(Error::kInvalidArgument)) {
+      abandon_relay(server);
+    }
+    return;
+  }
+  if (!route.needs_relay) return;
+  route.round.has_relay_answered |= is_at_relay;
+  if (result->error() != 0 && Route::get_error(result) != Error::kOverloaded &&
+      get_retry_class(Route::get_error(result)) != RetryClass::kFinal) {
+    if (server != relay_ || relay_bypass_times_.contains(route.group)) return;
+    relay_bypass_times_[route.group] =
+        start_time + Backoff(kMaxRelayOutage, kMaxRelayOutage).draw_delay(loop_);
+  } else if (route.target == Route::Target::kRelay) {
+    const auto end_outage = [this](const proto::LeaseUpdate& update) {
+      if (update.lease_microseconds() > 0) relay_bypass_times_.erase(GroupId{update.partition()});
+    };
+    end_outage(result->lease());
+    std::ranges::for_each(result->batched_leases(), end_outage);
+  } else if (is_at_relay) {
+    relay_bypass_times_.erase(route.group);
+  } else if (relay_ && route.round.has_relay_answered && now >= failed_relay_end_time_) {
+    hit_probe<"rpc.relay_left_for_its_failed_link">();
+    abandon_relay(*relay_);
+  }
 }
 
 void Router::set_group_hot(GroupId group, bool is_hot) {
@@ -60,16 +110,15 @@ void Router::set_group_hot(GroupId group, bool is_hot) {
   }
 }
 
-// All clients that start at once need the root before any response could tell them that it is hot.
 bool Router::is_routed_as_hot(GroupId group) const {
-  return is_group_hot(group) || (group == kRootPartition && options_.forwards_first_calls &&
-                                 cluster_map_->servers_size() >= kMinLargeClusterSize);
+  return is_group_hot(group) || (options_.forwards_first_calls &&
+                                 protocol::is_always_hot(group, cluster_map_->servers_size()));
 }
 
 std::optional<Endpoint> Router::choose_hot_endpoint(Route& route) {
   if (route.round.is_forwarder_tried) return std::nullopt;
   const std::optional<ServerId> leader = get_cached_leader(route.group);
-  if (leader && !route.needs_relay && pool_.find_connected_endpoint(*leader)) {
+  if (leader && pool_.find_connected_endpoint(*leader)) {
     if (const auto endpoint = find_untried_endpoint(route, *leader)) return endpoint;
   }
   route.round.is_forwarder_tried = true;
@@ -99,27 +148,16 @@ bool Router::is_usable_relay(ServerId server) const {
          (server != failed_relay_ || loop_.get_monotonic_time() >= failed_relay_end_time_);
 }
 
-runtime::MonotonicTime Router::limit_attempt_deadline(const Route& route,
-                                                      runtime::MonotonicTime deadline) const {
-  if (!route.needs_relay || !route.is_at_forwarder) return deadline;
-  const runtime::MonotonicTime now = loop_.get_monotonic_time();
-  return now < failed_relay_end_time_ ? deadline : std::min(deadline, now + kRelayTimeout);
-}
-
 void Router::update_forwarder(Route& route, ServerId server,
                               const Result<proto::Response>& result) {
-  const bool is_forwarded = std::exchange(route.is_at_forwarder, false) && !route.needs_relay;
+  const bool is_forwarded = std::exchange(route.is_at_forwarder, false);
   const runtime::MonotonicTime now = loop_.get_monotonic_time();
   if (!result) {
     if (forwarder_ == server) forwarder_.reset();
-    if (route.needs_relay && now >= failed_relay_end_time_) {
-      failed_relay_ = server;
-      failed_relay_end_time_ = now + kRelayFailureDuration;
-    }
     return;
   }
   if (result->error() != 0 && get_retry_class(Route::get_error(result)) != RetryClass::kFinal) {
-    // The relay may have waited for a silent leader, which this call must not do again.
+    // The forwarder may have waited for a silent leader, which this call must not do again.
     if (is_forwarded && !route.is_hot && Route::get_error(result) != Error::kNotLeader) {
       pool_.suspect_server(guess_leader(route.group));
     }

@@ -20,8 +20,11 @@ void NotificationRouter::send_notification(rpc::ClientAddress client, std::strin
 void NotificationRouter::deliver_batch(proto::NotifyClientsRequest batch) {
   std::map<ShardIndex, proto::NotifyClientsRequest> shard_batches;
   for (proto::NotifyClientsRequest::Notification& notification : *batch.mutable_notifications()) {
-    const ShardIndex shard =
-        rpc::get_connection_shard(rpc::ConnectionId{notification.connection_id()});
+    const rpc::ConnectionId connection{notification.connection_id()};
+    ShardIndex shard = rpc::get_connection_shard(connection);
+    if (rpc::is_relay_connection(connection)) {
+      shard = get_shard(static_cast<GroupId>(shard), identity_.shard_count);
+    }
     // The connection may be from before a restart with fewer shards.
     if (shard < identity_.shard_count) {
       *shard_batches[shard].add_notifications() = std::move(notification);

@@ -30,12 +30,12 @@ constexpr DurationRange kChangeInterval{500ms, 5s};
 // Covers the last lease of a failed leader or relay.
 constexpr DurationRange kChangeDelayAfterFault{0ms, 500ms};
 constexpr runtime::Duration kFaultPollInterval = 10ms;
-// One reader in this many has idle periods, some of which outlast its lease extensions.
+// One reader in this many has idle periods, some of which outlast its leases.
 constexpr std::size_t kIdleReaderStride = 10;
 constexpr DurationRange kIdlePeriod{300ms, 6s};
 constexpr runtime::Duration kCounterSampleInterval = 1s;
-// From the end of the faults until a relay must have extended a lease.
-constexpr std::chrono::seconds kExtensionTimeout = 90s;
+// From the end of the faults until a relay must have issued a sublease.
+constexpr std::chrono::seconds kSubleaseTimeout = 90s;
 
 struct Reader {
   std::unique_ptr<Client> client;
@@ -74,7 +74,7 @@ class HotPathChecker {
       reader_tasks.spawn(index % kIdleReaderStride == 0 ? schedule_idle_periods(readers_[index])
                                                         : send_cache_misses(readers_[index]));
     }
-    tasks.push_back(require_lease_extensions());
+    tasks.push_back(require_subleases());
     co_await runtime::when_all(checker_.get_loop(), std::move(tasks));
     for (const Reader& reader : readers_) {
       checker_.add_count("cache_hits", reader.client->get_counters().hit_count);
@@ -167,7 +167,7 @@ class HotPathChecker {
                     value, path_register.get_path(), minimum, item->bounds.get_maximum()));
   }
 
-  // Each request can carry a lease extension, so a reader uses several relays.
+  // Misses add grants to the sessions, and mostly go to partitions that are not hot.
   Task<void> send_cache_misses(const Reader& reader) {
     while (true) {
       co_await sleep_within(kCacheMissInterval);
@@ -187,22 +187,22 @@ class HotPathChecker {
     }
   }
 
-  // Counts the relays' work until they have extended a lease after the last fault. Without that,
+  // Counts the relays' work until they have issued a sublease after the last fault. Without that,
   // the run would not have tested them.
-  Task<void> require_lease_extensions() {
-    CounterMonitor monitor(checker_, "lease_extensions");
+  Task<void> require_subleases() {
+    CounterMonitor monitor(checker_, "relay_subleases");
     while (checker_.is_running()) {
       co_await runtime::sleep_for(checker_.get_loop(), kCounterSampleInterval);
       co_await monitor.record_increase();
     }
-    const WallTime deadline = get_wall_time() + kExtensionTimeout;
+    const WallTime deadline = get_wall_time() + kSubleaseTimeout;
     while (get_wall_time() < deadline) {
       co_await runtime::sleep_for(checker_.get_loop(), kCounterSampleInterval / 4);
       if (co_await monitor.record_increase() > 0) co_return;
     }
     checker_.report_violation(
-        fmt::format("lease_extensions did not increase on any server within {} s, with {} clients",
-                    kExtensionTimeout.count(), readers_.size()));
+        fmt::format("relay_subleases did not increase on any server within {} s, with {} clients",
+                    kSubleaseTimeout.count(), readers_.size()));
   }
 
   Checker& checker_;

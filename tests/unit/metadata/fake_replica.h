@@ -155,7 +155,6 @@ class FakeReplica final : public replication::Replica {
   runtime::MonotonicTime get_leadership_proof_time() override {
     return loop_.get_monotonic_time() - kRoundTrip;
   }
-  void request_leadership_proof() override {}
   runtime::MonotonicTime get_earlier_lease_expiry() const override { return earlier_lease_expiry; }
 
   runtime::MonotonicTime earlier_lease_expiry;

@@ -1,0 +1,85 @@
+// A client that pauses for longer than a lease between its calls.
+#include "runtime/timer.h"
+#include "unit/server/relay/relay_fixture.h"
+
+namespace tetherfs::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr runtime::Duration kRoundTripTime = 2ms;
+
+ServerOptions make_options() {
+  ServerOptions options;
+  options.metadata.hot_session_count = 2;
+  return options;
+}
+
+// In /job/project/output, the partitions of the root and of /job are hot, and the third is not.
+class LeaseResumptionTest : public RelayFixture {
+ protected:
+  LeaseResumptionTest() : RelayFixture(make_options(), {.replica_count = 3}) {
+    ObjectId directory = kRootId;
+    for (const auto& [name, partition] : {std::pair("job", 1U), {"project", 2}, {"output", 2}}) {
+      directory =
+          run(writer_->create_directory({}, directory, name, {.partition = partition})).value().id;
+    }
+    output_ = directory;
+    get_network().set_options({.latency = {kRoundTripTime / 2, kRoundTripTime / 2}});
+    run_for(5s);
+    Client& other = *add_client().client;
+    for (int count = 0; count < 5; ++count, run_for(500ms)) {
+      EXPECT_TRUE(run(other.lookup_directory({}, "/job/project")));
+      walk_path();
+    }
+  }
+
+  // Returns how long it took.
+  runtime::Duration walk_path() {
+    const runtime::Duration start_time = get_time();
+    EXPECT_EQ(run(client_.lookup_directory({}, "/job/project/output")).value(), output_);
+    return get_time() - start_time;
+  }
+
+  // Returns the requests per file other than its 3 mutations.
+  double count_lease_requests(runtime::Duration interval) {
+    constexpr int kFileCount = 20;
+    walk_path();
+    const std::uint64_t request_count = client_.get_counters().request_count;
+    for (int index = 0; index < kFileCount; ++index) {
+      const runtime::Duration start_time = get_time();
+      walk_path();
+      const ObjectId file = run(client_.create_file({}, output_, "new", {})).value().attributes.id;
+      EXPECT_TRUE(run(client_.set_attributes({}, file, {.size = 1}, Via::kHandle)));
+      walk_path();
+      EXPECT_TRUE(run(client_.rename({}, output_, "new", output_, "result", {})));
+      run_for(start_time + interval - get_time());
+    }
+    return static_cast<double>(client_.get_counters().request_count - request_count) / kFileCount -
+           3;
+  }
+
+  Client& client_ = *add_client().client;
+  ObjectId output_{};
+};
+
+TEST_F(LeaseResumptionTest, WalkThroughThreePartitionsWaitsForOneRoundTrip) {
+  const ClientCounters before = client_.get_counters();
+  const std::uint64_t sublease_count = sum_server_counter("relay_subleases");
+  // The idle leader of the third partition needs a further one to confirm its leadership.
+  EXPECT_LT(walk_path(), 2 * kRoundTripTime + kRoundTripTime / 2);
+  EXPECT_EQ(sum_server_counter("relay_subleases") - sublease_count, 2);
+  EXPECT_EQ(client_.get_counters().request_count - before.request_count, 2);
+  EXPECT_EQ(client_.get_counters().renewal_count - before.renewal_count, 2);
+}
+
+TEST_F(LeaseResumptionTest, PublicationNeedsAtMostTwoRenewalsAtAnyRate) {
+  EXPECT_LE(count_lease_requests(100ms), 0.6);
+  EXPECT_LE(count_lease_requests(200ms), 1);
+  for (const auto interval : {300ms, 400ms, 1000ms, 2000ms}) {
+    EXPECT_LE(count_lease_requests(interval), 2) << interval.count();
+  }
+}
+
+}  // namespace
+}  // namespace tetherfs::server
