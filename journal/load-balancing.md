@@ -37,6 +37,13 @@ Instead the new leader keeps the group while its return would overload the prefe
 | One group on a machine of half the speed | The same |
 | Two overloaded loops, and room for one group on the third | 1 |
 
+### What real processes showed
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| On a loaded machine, the only group of `OverloadTest` left its saturated loop for an equal one | A saturated thread is preempted often and an idle one hardly ever, so the voter seemed faster | A higher speed counts only if the voter's machine is also less busy |
+| With one of three servers confined to one processor, its 8 partitions left within 16 s, but there were 8 further transfers, and one partition left twice | Groups of under 5 points always returned, and several returned at once | Every group with 100 requests/s is checked, and a return to a loaded leader needs a reservation. The next run of 25 s had 2 further transfers, and moved no partition twice for load |
+
 ## New directories
 
 Before it spreads a directory, the leader asks the next eight partitions for their utilization, unless it has samples of the next two from the last 2 s. That costs such a `mkdir` one round trip, and at most 25 ms.

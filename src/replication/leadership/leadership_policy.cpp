@@ -139,8 +139,8 @@ void LeadershipPolicy::tick(StateMachine& state_machine) {
     reset_in_sync_time();
   } else {
     in_sync_time_ += replica_.shard.options.tick_interval;
-    if (in_sync_time_ >= get_return_delay() && !is_return_withheld() &&
-        poll_applied_index(*find_preferred_leader()) && lease_.end_leases(state_machine)) {
+    if (in_sync_time_ >= get_return_delay() && poll_applied_index(*find_preferred_leader()) &&
+        acquire_return_capacity(*find_preferred_leader()) && lease_.end_leases(state_machine)) {
       return_time_ = replica_.shard.loop.get_monotonic_time();
       start_transfer(*find_preferred_leader());
     }
@@ -264,9 +264,14 @@ bool LeadershipPolicy::can_return_leadership() const {
 }
 
 // Once the leases have ended, the transfer is the cheapest way to get new ones.
-bool LeadershipPolicy::is_return_withheld() const {
-  return !has_ended_leases() && overloads_target(replica_.shard.load_meter.get_load(),
-                                                 describe_move(*find_preferred_leader()));
+bool LeadershipPolicy::acquire_return_capacity(ServerId preferred_leader) {
+  if (has_ended_leases()) return true;
+  ShardContext& shard = replica_.shard;
+  const LeadershipMove move = describe_move(preferred_leader);
+  return !overloads_target(shard.load_meter.get_load(), move) &&
+         (!needs_reservation(move) ||
+          shard.links.acquire_reservation(preferred_leader, replica_.group,
+                                          shard.loop.get_monotonic_time()));
 }
 
 // A server is the preferred leader of consecutive groups. They return in steps over half the delay,

@@ -60,7 +60,8 @@ class LeadershipPolicy {
   [[nodiscard]] bool has_healthy_majority() const;
   [[nodiscard]] bool has_member_without_log() const;
   [[nodiscard]] bool can_return_leadership() const;
-  [[nodiscard]] bool is_return_withheld() const;
+  // Returns whether `preferred_leader` can carry the load of the group now.
+  [[nodiscard]] bool acquire_return_capacity(ServerId preferred_leader);
   [[nodiscard]] runtime::Duration get_return_delay() const;
   [[nodiscard]] std::uint32_t get_step() const;
   [[nodiscard]] raft::ServerList list_successors() const;

@@ -12,6 +12,8 @@ namespace {
 constexpr double kOverloadedPercent = 70;
 constexpr double kMaxReturnPercent = 60;
 constexpr double kMinReliefPercent = 5;
+constexpr double kMinMachineDifferencePercent = 20;
+constexpr double kMinReservedReturnPercent = 30;
 // The predicted utilization of the target, over the present one of the source. The gap between the
 // two exceeds the error of a prediction.
 constexpr double kMaxMoveRatio = 0.8;
@@ -25,10 +27,18 @@ double get_cost_percent(const proto::LoopLoad& own_load, const LeadershipMove& m
   return own_load.busy_percent() * move.request_share;
 }
 
+// A loop with little work is rarely preempted, so its speed is too high even on an equal machine.
+// The target counts as faster only if other work also keeps its machine less busy.
 double predict_target_utilization(const proto::LoopLoad& own_load, const LeadershipMove& move) {
-  return get_utilization(move.target_load, get_cost_percent(own_load, move) *
-                                               own_load.speed_percent() /
-                                               std::max(move.target_load.speed_percent(), 1U));
+  const double cost_percent = get_cost_percent(own_load, move);
+  const double cpu_percent = cost_percent * own_load.speed_percent() / 100;
+  const bool is_machine_busier =
+      own_load.machine_busy_percent() - cpu_percent / std::max(own_load.processor_count(), 1U) >=
+      move.target_load.machine_busy_percent() + kMinMachineDifferencePercent;
+  const double scaled_percent = 100 * cpu_percent / std::max(move.target_load.speed_percent(), 1U);
+  return get_utilization(move.target_load, is_machine_busier
+                                               ? scaled_percent
+                                               : std::max(scaled_percent, cost_percent));
 }
 
 // A server of an earlier release reports none.
@@ -37,9 +47,13 @@ bool has_target_load(const LeadershipMove& move) { return move.target_load.speed
 }  // namespace
 
 bool overloads_target(const proto::LoopLoad& own_load, const LeadershipMove& move) {
-  return has_target_load(move) && get_cost_percent(own_load, move) >= kMinReliefPercent &&
+  return has_target_load(move) && move.request_share > 0 &&
          predict_target_utilization(own_load, move) >
              std::max(kMaxReturnPercent, kMaxReturnRatio * get_utilization(own_load));
+}
+
+bool needs_reservation(const LeadershipMove& move) {
+  return move.request_share > 0 && get_utilization(move.target_load) >= kMinReservedReturnPercent;
 }
 
 bool LoadBalancer::record_load(const proto::LoopLoad& load, runtime::MonotonicTime now) {

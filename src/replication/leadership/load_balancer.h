@@ -20,6 +20,8 @@ struct LeadershipMove {
 // Returns whether `move`, which returns a group to its preferred leader, would make that busier
 // than the shard with `own_load`, and nearly overload it. The group then stays where it is.
 [[nodiscard]] bool overloads_target(const proto::LoopLoad& own_load, const LeadershipMove& move);
+// Returns whether several returns like `move` at once could overload the preferred leader.
+[[nodiscard]] bool needs_reservation(const LeadershipMove& move);
 
 // Decides when an overloaded shard hands over one of its groups. A move must leave its target well
 // below the utilization that the shard had, so the reverse move never qualifies, and a group that

@@ -100,6 +100,7 @@ TEST_F(LoadBalancingTest, OneOfTwoBusyGroupsLeavesWithinSecondsAndReturnsAfterTh
 
 TEST_F(LoadBalancingTest, GroupLeavesASlowMachineAndStaysAway) {
   machines_[kServer1].speed_percent = 50;
+  machines_[kServer1].load = {.busy_percent = 60, .processor_count = 4};
   costs_[kGroup] = 45;
   run_load(4s);
   EXPECT_NE(cluster->find_leader(kGroup), kServer1);
@@ -119,9 +120,36 @@ TEST_F(LoadBalancingTest, GroupLeavesACrowdedMachineForTheLeastBusyOne) {
 
 TEST_F(LoadBalancingTest, TwoOverloadedLoopsDoNotBothMoveToOneWithRoomForOneGroup) {
   costs_ = {{GroupId{0}, 35}, {GroupId{3}, 35}, {GroupId{1}, 35}, {GroupId{4}, 35}};
-  for (const ServerId server : {kServer1, kServer2}) machines_[server].speed_percent = 85;
+  for (const ServerId server : {kServer1, kServer2}) {
+    machines_[server].speed_percent = 85;
+    machines_[server].load = {.busy_percent = 40, .processor_count = 4};
+  }
   run_load(1min);
   EXPECT_EQ(count_transfers(), 1);
+}
+
+TEST_F(LoadBalancingTest, PreemptedLoopKeepsItsOnlyGroupIfAllMachinesAreEquallyBusy) {
+  machines_[kServer1].speed_percent = 50;
+  for (auto& [server, machine] : machines_)
+    machine.load = {.busy_percent = 40, .processor_count = 32};
+  costs_[kGroup] = 50;
+  run_load(30s);
+  EXPECT_EQ(count_transfers(), 0);
+}
+
+TEST_F(LoadBalancingTest, GroupsReturnToABusyLeaderOneAtATimeAndOnlyWhileItHasRoom) {
+  costs_ = {{kGroup, 25}, {kGroup3, 25}};
+  for (const ServerId server : {kServer2, kServer3})
+    machines_[server].load = {.busy_percent = 10, .processor_count = 4};
+  machines_[kServer1].speed_percent = 30;
+  machines_[kServer1].load = {.busy_percent = 90, .processor_count = 2};
+  run_load(20s);
+  ASSERT_EQ(count_transfers(), 2);
+
+  machines_[kServer1].speed_percent = 70;
+  machines_[kServer1].load = {.busy_percent = 35, .processor_count = 2};
+  run_load(3min);
+  EXPECT_EQ(count_transfers(), 3);
 }
 
 TEST_F(LoadBalancingTest, HotGroupStays) {
