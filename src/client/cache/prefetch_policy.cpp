@@ -15,8 +15,11 @@ constexpr std::uint64_t kMinMissCount = 3;
 // A prefetch waits until the misses have cost a server about as much as it will.
 constexpr std::uint64_t kEntriesPerMiss = 16;
 constexpr std::uint64_t kEntriesPerMissAfterListing = 256;
-// For prefetches that start at the missed entry.
+// On average, for a directory of several pages.
 constexpr std::uint32_t kAttributeWindowEntries = 256;
+// Three standard deviations more.
+constexpr std::uint32_t kMaxAttributeWindowEntries = 304;
+// For a prefetch that starts at the missed entry.
 constexpr std::uint32_t kContentWindowEntries = 64;
 
 proto::ReadDirectoryRequest make_prefetch(EntryPosition first, std::uint32_t entry_count) {
@@ -53,11 +56,16 @@ PrefetchPolicy::Prefetch PrefetchPolicy::record_lookup_miss(CacheView& view, Obj
   if (!attributes || attributes->value.type != ObjectType::kDirectory) return std::nullopt;
   const std::uint64_t entry_count = attributes->value.size;
   if (entry_count > kMaxPageEntries) {
-    // More misses than windows mean that the program does not follow the order of the listing.
-    if (!lookups.is_listed || lookups.miss_count > 2 * entry_count / kAttributeWindowEntries) {
-      return std::nullopt;
-    }
-    return make_prefetch({directory, view.compute_cookie(name)}, kAttributeWindowEntries);
+    lookups.max_entry_count = std::max(lookups.max_entry_count, entry_count);
+    const std::uint64_t window_count = lookups.max_entry_count / kAttributeWindowEntries;
+    // With more misses, the cache is too small for the order in which the program visits them.
+    if (!lookups.is_listed || lookups.miss_count > 2 * window_count) return std::nullopt;
+    // Cookies are uniform. Fixed windows are each fetched once, also by rm(1), which sorts each
+    // 100,000 entries of the listing by their inode numbers.
+    const std::uint64_t cookie = view.compute_cookie(name);
+    const std::uint64_t first_cookie = cookie - cookie % (protocol::kMaxCookie / window_count);
+    return make_prefetch({directory, std::max(first_cookie, protocol::kMinCookie)},
+                         kMaxAttributeWindowEntries);
   }
   const std::uint64_t threshold = lookups.is_listed ? 1 + entry_count / kEntriesPerMissAfterListing
                                                     : kMinMissCount + entry_count / kEntriesPerMiss;

@@ -32,6 +32,7 @@ class PrefetchPolicy {
   struct MissSequence {
     ObjectId directory{};
     std::uint64_t miss_count = 0;
+    std::uint64_t max_entry_count = 0;  // Removals leave the other windows as full as they were.
     bool is_listed = false;
     bool is_prefetched = false;
 

@@ -360,6 +360,22 @@ TEST_F(ClientCacheTest, VisitOfEachListedFileIsPrefetched) {
   EXPECT_LE(reader_.take_request_count(), 6);
 }
 
+// The budget is too small for the listing, and rm(1) does not follow its order.
+TEST_F(ClientCacheTest, RemovalOfALargeDirectoryInAnotherOrderIsPrefetched) {
+  constexpr int kFileCount = 6000;
+  constexpr int kRemovalCount = 1000;
+  for (int index = 0; index < kFileCount; ++index) create_file(std::to_string(index));
+  run_for(2s);
+  ClientHost remover(cluster_, "remover:1", {.cache_bytes = 5 * kMebibyte});
+  ASSERT_FALSE(list_names(remover, leaf_).empty());
+  remover.take_request_count();
+  for (int index = 0; index < kRemovalCount; ++index) {
+    ASSERT_TRUE(run(remover->lookup({}, leaf_, std::to_string(index))));
+    ASSERT_TRUE(run(remover->unlink({}, leaf_, std::to_string(index))));
+  }
+  EXPECT_LE(remover.take_request_count(), kRemovalCount + kRemovalCount / 10);
+}
+
 TEST_F(ClientCacheTest, InterleavedVisitsOfTwoDirectoriesArePrefetched) {
   const ObjectId other = run(reader_->create_directory({}, leaf_, "other", {})).value().id;
   for (int index = 0; index < 50; ++index) {
