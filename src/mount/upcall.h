@@ -65,9 +65,9 @@ struct MountState {
   NodeTable nodes{loop.generate_random()};
   DirectoryAttributes directory_attributes{loop, client, nodes, syscall_threads, mountpoint};
   Reconnector reconnector{loop, client, nodes, syscall_threads};
-  DirectoryUsers directory_users{syscall_threads};
   ThreadMap<CallState> calls{};
   WorkerPool workers{loop};
+  DirectoryUsers directory_users{workers, syscall_threads};
   PermissionRefresher permissions{loop, client, nodes, syscall_threads};
   ReplyWriter replies{};
   KernelAcls acls{};

@@ -56,12 +56,12 @@ std::map<pid_t, fuse_ino_t> read_working_directories(const ProcessSet& processes
 
 }  // namespace
 
-DirectoryUsers::DirectoryUsers(SyscallThreadPool& threads)
-    : threads_(threads), mount_table_(open("/proc/self/mounts", O_RDONLY | O_CLOEXEC)) {}
+DirectoryUsers::DirectoryUsers(WorkerPool& workers, const SyscallThreadPool& threads)
+    : workers_(workers),
+      threads_(threads),
+      mount_table_(open("/proc/self/mounts", O_RDONLY | O_CLOEXEC)) {}
 
 Task<DirectoryUsers::Usage> DirectoryUsers::read_usage() {
-  const SyscallThreadPool::Handle thread = threads_.try_acquire();
-  if (!thread) co_return Usage{};
   const pid_t last_id = read_last_process_id();
   const pid_t first_id =
       std::exchange(older_process_id_, std::exchange(newer_process_id_, last_id));
@@ -85,7 +85,8 @@ Task<DirectoryUsers::Usage> DirectoryUsers::read_usage() {
     if (reads_mounts) usage->covered_paths = list_covered_paths(device);
     return 0;
   };
-  co_await thread->run(scan);
+  // It sends no upcall, and a SyscallThread would cost three times the wake-ups.
+  co_await workers_.start(scan);
   co_return usage_ = std::move(*usage);
 }
 

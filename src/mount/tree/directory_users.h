@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "mount/data/worker_pool.h"
 #include "mount/fuse.h"
 #include "mount/threads/syscall_thread.h"
 #include "runtime/file_descriptor.h"
@@ -24,7 +25,7 @@ class DirectoryUsers {
     std::vector<std::string> covered_paths;  // See list_covered_paths.
   };
 
-  explicit DirectoryUsers(SyscallThreadPool& threads);
+  DirectoryUsers(WorkerPool& workers, const SyscallThreadPool& threads);
 
   // Call for each GETATTR of a directory.
   void record_caller(pid_t thread) {
@@ -37,7 +38,8 @@ class DirectoryUsers {
   // With this many callers or new processes, all of /proc is read.
   static constexpr int kMaxCandidateCount = 512;
 
-  SyscallThreadPool& threads_;
+  WorkerPool& workers_;
+  const SyscallThreadPool& threads_;
   runtime::FileDescriptor mount_table_;
   absl::flat_hash_set<pid_t> callers_;
   Usage usage_;
