@@ -14,12 +14,13 @@ template <typename T>
 Task<std::optional<T>> run_with_timeout(EventLoop& loop, Duration timeout, Task<T> task) {
   std::optional<T> result;
   Notifier task_finished(loop);
-  const auto store_result = [&]() -> Task<void> {
-    result = co_await std::move(task);
-    task_finished.notify_all();
+  const auto store_result = [](Task<T> source, std::optional<T>& value,
+                               Notifier& notifier) -> Task<void> {
+    value = co_await std::move(source);
+    notifier.notify_all();
   };
   TaskScope scope;
-  scope.spawn(store_result());
+  scope.spawn(store_result(std::move(task), result, task_finished));
   if (!result) co_await task_finished.wait(loop.get_monotonic_time() + timeout);
   co_return result;
 }

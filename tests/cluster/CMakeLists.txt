@@ -42,6 +42,15 @@ gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
                      PROPERTIES LABELS cluster TIMEOUT 300 PROCESSORS 2
                      ENVIRONMENT TETHERFS_TEST_PID_NAMESPACE=own)
 
+# The races of rmdir and rename run again with a kernel that caches each directory at once.
+set(tests_of_cached_directories MountEntryCacheTest.* MountRenameTypeTest.* MountContainerTest.*
+    MountLastParentTest.* MountAclCacheTest.* MountRaceTest.* PidNamespaces/MountOperandRaceTest.*/0)
+list(JOIN tests_of_cached_directories ":" included_tests)
+gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
+                     TEST_PREFIX directory_cache. TEST_FILTER ${included_tests}
+                     PROPERTIES LABELS cluster TIMEOUT 300 PROCESSORS 2
+                     ENVIRONMENT TETHERFS_TEST_CACHE_DIRECTORIES=1)
+
 file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cpp)
 foreach(source ${preload_sources})
   cmake_path(GET source STEM name)

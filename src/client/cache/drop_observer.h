@@ -9,13 +9,12 @@ namespace tetherfs::client {
 // lease. The methods must not call the cache.
 class DropObserver {
  public:
+  virtual ~DropObserver() = default;
+
   // Also called for an item that the cache does not hold.
   virtual void record_dropped_item(protocol::LeaseItem item) = 0;
   // All grants of one session have ended.
   virtual void record_closed_session() = 0;
-
- protected:
-  ~DropObserver() = default;
 };
 
 }  // namespace tetherfs::client

@@ -237,7 +237,11 @@ Task<Result<void>> DirectoryCache::admit_walk(Upcall upcall) {
       callers_[upcall.get_thread()].may_have_outdated_source(entries_, upcall.get_header().node);
   finish_admission(upcall);
   if (!is_outdated) co_return Result<void>();
-  bind_saved_state(upcall, co_await wait_for_system_call(upcall));
+  const SystemCall call = co_await wait_for_system_call(upcall);
+  // rename(2) checks the parent of its source after its walks.
+  if (is_resolving_path(upcall.get_thread()) || read_permission_check(upcall.get_thread()) == false)
+    co_return Result<void>();
+  bind_saved_state(upcall, call);
   upcall.get_call().record_restart();
   co_return Error::kStale;
 }
@@ -375,7 +379,9 @@ void DirectoryCache::prepare_lookup_reply(const Upcall& upcall, fuse_entry_param
   caller.finish_lookup(node, /*has_found_object=*/entry != nullptr);
   // What the kernel takes from its cache after this reply must not be older.
   attribute_timeouts_.invalidate_expired_nodes();
-  if (starts_.get_walks().contains(thread)) {
+  if (caller.get_last_entry().name == ".") {
+    starts_.add_permanent_directory(node);  // The caller has opened its handle.
+  } else if (starts_.get_walks().contains(thread) && caller.get_last_entry().name != "..") {
     starts_.record_lookup(thread, node);
   } else if (!caller.is_identified()) {
     starts_.add_permanent_directory(node);

@@ -47,7 +47,7 @@ class DirectoryCache final : client::DropObserver {
   DirectoryCache(MountState& state, int min_lookup_count, bool squashes_root);
   DirectoryCache(const DirectoryCache&) = delete;
   DirectoryCache& operator=(const DirectoryCache&) = delete;
-  ~DirectoryCache();
+  ~DirectoryCache() override;
 
   // Call after the nodes are restored, and before any upcall. Resets MountState::directory_cache if
   // this daemon can cache nothing and has inherited no timeout.
@@ -68,7 +68,7 @@ class DirectoryCache final : client::DropObserver {
     return entry_timeouts_.is_installer(thread);
   }
   Task<Reply> answer_installer(Upcall upcall, NodeEntry entry);
-  // Call at the start of each other LOOKUP of a name.
+  // Call at the start of each other LOOKUP.
   void start_lookup(const Upcall& upcall, const NodeEntry& entry);
   // Call the first if that has found `directory`, and await the second if it returns true. If the
   // second returns true, the reply must have a new alias.

@@ -31,8 +31,9 @@ constexpr std::chrono::seconds kEntryTimeout{10};
 // Three ticks at the lowest CONFIG_HZ.
 constexpr std::chrono::milliseconds kTickMargin{30};
 constexpr std::chrono::seconds kLookupWindow{4};
-// Each batch clones the mount, which takes a lock of the whole host.
-constexpr std::chrono::milliseconds kInstallationInterval{100};
+// The installer clones the mount, which takes a lock of the whole host. The clone delays the end of
+// the daemon after an unmount.
+constexpr std::chrono::milliseconds kInstallerIdleTimeout{200};
 constexpr std::chrono::milliseconds kCancellationPollInterval{5};
 // Bounds the delay of a path by the partition of a directory that is not on it.
 constexpr std::chrono::milliseconds kRenewalTimeout{25};
@@ -65,6 +66,7 @@ EntryTimeouts::EntryTimeouts(MountState& state, CachedEntries& entries,
       entries_(entries),
       attributes_(attributes),
       min_lookup_count_(min_lookup_count),
+      node_queued_(state.loop),
       timeout_changed_(state.loop) {}
 
 std::vector<fuse_ino_t> EntryTimeouts::attach_store(runtime::StateStore& store) {
@@ -77,30 +79,39 @@ void EntryTimeouts::count_lookup(fuse_ino_t node) {
   if (lookups.count == 0 || now > lookups.start_time + kLookupWindow) lookups = {now};
   if (++lookups.count != min_lookup_count_ || queued_nodes_.size() >= kMaxTimeoutCount) return;
   queued_nodes_.push_back(node);
-  if (installer_.get_task_count() == 0) installer_.spawn(install_queued_nodes());
+  node_queued_.notify_all();
+  if (installer_.get_task_count() == 0) installer_.spawn(run_installer());
 }
 
-Task<void> EntryTimeouts::install_queued_nodes() {
-  // The other components of the same path are about to follow.
-  co_await runtime::sleep_for(state_.loop, kCancellationPollInterval);
-  while (!queued_nodes_.empty()) {
-    for (const fuse_ino_t node : entries_.list_expired_nodes(read_tick_clock())) end_timeout(node);
-    co_await install_nodes(std::exchange(queued_nodes_, {}));
-    co_await runtime::sleep_for(state_.loop, kInstallationInterval);
-  }
-}
-
-// A descriptor on the mount itself would make umount(2) fail.
-Task<void> EntryTimeouts::install_nodes(std::vector<fuse_ino_t> nodes) {
+std::vector<fuse_ino_t> EntryTimeouts::take_installable_nodes() {
+  if (entries_.get_timeout_count() + queued_nodes_.size() > kMaxTimeoutCount)
+    end_expired_timeouts();
+  std::vector nodes = std::exchange(queued_nodes_, {});
   std::erase_if(nodes, [this](fuse_ino_t node) {
     if (!is_path_confirmed_by_cache(state_, node)) {
       lookup_counts_.erase(node);
       return true;
     }
     const fuse_ino_t parent = state_.nodes.get_directories().find(node)->entry.parent;
-    return entries_.get_children(parent).size() >= kMaxTimeoutsPerDirectory;
+    return entries_.get_children(parent).size() >= kMaxTimeoutsPerDirectory ||
+           entries_.get_timeout_count() >= kMaxTimeoutCount;
   });
-  if (nodes.empty() || entries_.get_timeout_count() >= kMaxTimeoutCount) co_return;
+  return nodes;
+}
+
+void EntryTimeouts::end_expired_timeouts() {
+  const runtime::MonotonicTime now = state_.loop.get_monotonic_time();
+  if (now < next_expiry_check_time_) return;
+  next_expiry_check_time_ = now + kInstallerIdleTimeout;
+  for (const fuse_ino_t node : entries_.list_expired_nodes(read_tick_clock())) end_timeout(node);
+}
+
+// A descriptor on the mount itself would make umount(2) fail.
+Task<void> EntryTimeouts::run_installer() {
+  // The reply to the LOOKUP that has queued the first node is not sent yet.
+  co_await runtime::sleep_for(state_.loop, {});
+  std::vector nodes = take_installable_nodes();
+  if (nodes.empty()) co_return;
   const SyscallThreadPool::Handle thread = state_.syscall_threads.try_acquire();
   if (!thread) co_return;
   SyscallThread::Function clone_mount = [&threads = state_.syscall_threads] {
@@ -108,7 +119,13 @@ Task<void> EntryTimeouts::install_nodes(std::vector<fuse_ino_t> nodes) {
   };
   const int root = co_await thread->run(std::move(clone_mount));
   if (root < 0) co_return;
-  for (const fuse_ino_t node : nodes) co_await install_node(*thread, root, node);
+  while (true) {
+    for (const fuse_ino_t node : nodes) co_await install_node(*thread, root, node);
+    if (queued_nodes_.empty())
+      co_await node_queued_.wait(state_.loop.get_monotonic_time() + kInstallerIdleTimeout);
+    if (queued_nodes_.empty()) co_return;
+    nodes = take_installable_nodes();
+  }
 }
 
 Task<void> EntryTimeouts::install_node(SyscallThread& thread, int root, fuse_ino_t node) {

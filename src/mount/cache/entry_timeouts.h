@@ -69,8 +69,9 @@ class EntryTimeouts {
     std::optional<NodeEntry> granted_entry{};
   };
 
-  Task<void> install_queued_nodes();
-  Task<void> install_nodes(std::vector<fuse_ino_t> nodes);
+  [[nodiscard]] std::vector<fuse_ino_t> take_installable_nodes();
+  void end_expired_timeouts();
+  Task<void> run_installer();
   Task<void> install_node(SyscallThread& thread, int root, fuse_ino_t node);
   Task<void> wait_for_installation(fuse_ino_t node);
   Task<void> open_handles(std::vector<fuse_ino_t> nodes, pid_t caller);
@@ -87,6 +88,8 @@ class EntryTimeouts {
   std::size_t running_cancellation_count_ = 0;
   std::uint64_t installation_count_ = 0;
   std::uint64_t cancellation_count_ = 0;
+  runtime::MonotonicTime next_expiry_check_time_;
+  runtime::Notifier node_queued_;
   runtime::Notifier timeout_changed_;
   runtime::TaskScope installer_;
 };

@@ -76,36 +76,19 @@ constexpr auto kCallsThatCheckTheLastDirectory = std::to_array<long>({
 constexpr long kFchmodat2 = 452;  // From Linux 6.6 on.
 
 // Together with kCallsWithoutAttributes and stat(2), except for chdir(2) and open(2) with O_PATH.
+// name_to_handle_at(2) is absent, because its handle opens without an upcall.
 constexpr auto kOtherNonRetainingCalls = std::to_array<long>({
 #ifdef SYS_open
-    SYS_mknod,
-    SYS_utime,
-    SYS_utimes,
-    SYS_futimesat,
-    SYS_getdents,
+    SYS_mknod,        SYS_utime,       SYS_utimes,
+    SYS_futimesat,    SYS_getdents,
 #endif
-    SYS_fchmod,
-    kFchmodat2,
-    SYS_fchown,
-    SYS_setxattr,
-    SYS_lsetxattr,
-    SYS_fsetxattr,
-    SYS_fgetxattr,
-    SYS_listxattr,
-    SYS_llistxattr,
-    SYS_flistxattr,
-    SYS_removexattr,
-    SYS_lremovexattr,
-    SYS_fremovexattr,
-    SYS_execve,
-    SYS_execveat,
-    SYS_statfs,
-    SYS_getdents64,
-    SYS_lseek,
-    SYS_bind,
-    SYS_connect,
-    SYS_inotify_add_watch,
-    SYS_name_to_handle_at,
+    SYS_fchmod,       kFchmodat2,      SYS_fchown,
+    SYS_setxattr,     SYS_lsetxattr,   SYS_fsetxattr,
+    SYS_fgetxattr,    SYS_listxattr,   SYS_llistxattr,
+    SYS_flistxattr,   SYS_removexattr, SYS_lremovexattr,
+    SYS_fremovexattr, SYS_execve,      SYS_execveat,
+    SYS_statfs,       SYS_getdents64,  SYS_lseek,
+    SYS_bind,         SYS_connect,     SYS_inotify_add_watch,
 });
 
 // One of these is on the stack during the LOOKUP of a path walk, whichever the compiler has

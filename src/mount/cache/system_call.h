@@ -77,7 +77,7 @@ struct KernelStack {
 // Has the conditions of read_permission_check.
 [[nodiscard]] std::optional<KernelStack> read_kernel_stack(pid_t thread);
 
-// True only if `thread`, which waits for a LOOKUP, is known to be in a path walk. It then looks up
+// True only if `thread`, which waits for a reply, is known to be in a path walk. It then looks up
 // no operand of a rename(2). Has the conditions of read_permission_check.
 [[nodiscard]] bool is_resolving_path(pid_t thread);
 

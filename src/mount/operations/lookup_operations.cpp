@@ -324,13 +324,13 @@ Task<Reply> lookup_for_walker(Upcall upcall, DentryWalker* walker, NodeEntry ent
 }
 
 Task<Reply> lookup(Upcall upcall, NodeEntry entry) {
-  if (entry.name == ".") return lookup_handle(upcall, entry.parent);
-  if (entry.name == "..") return lookup_parent(upcall, entry.parent);
   if (DirectoryCache* cache = upcall.get_state().directory_cache) {
     if (cache->is_installer(upcall.get_thread()))
       return cache->answer_installer(upcall, std::move(entry));
     cache->start_lookup(upcall, entry);
   }
+  if (entry.name == ".") return lookup_handle(upcall, entry.parent);
+  if (entry.name == "..") return lookup_parent(upcall, entry.parent);
   if (DentryWalker* walker = upcall.find_walker()) {
     return lookup_for_walker(upcall, walker, std::move(entry));
   }

@@ -12,7 +12,7 @@ namespace tetherfs::mount {
 namespace {
 
 // For writers that answer, a barrier takes a few round trips.
-constexpr std::chrono::milliseconds kMaxBarrierWaitUnderLock{200};
+constexpr std::chrono::milliseconds kMaxBarrierWaitUnderLock{100};
 
 // The kernel moves the dentry that it looked up, whatever other threads have found since. Returns 0
 // unless that is a directory.

@@ -20,6 +20,9 @@ namespace fs = std::filesystem;
 
 const fs::path kDeepPath = "d1/d2/d3/d4/d5/d6/d7/d8";
 
+// Few calls then fit in an attribute timeout, so the tests count only the LOOKUPs.
+bool is_emulated() { return secure_getenv("TETHERFS_TEST_EMULATED") != nullptr; }
+
 class MountDirectoryCacheTest : public MountNameTest {
  protected:
   void SetUp() override {
@@ -43,6 +46,7 @@ class MountDirectoryCacheTest : public MountNameTest {
   [[nodiscard]] std::uint64_t read_upcall_count() const {
     auto counts =
         read_mount_counters(get_address(), "tetherfs_mount_upcall_duration_seconds_count");
+    if (is_emulated()) return counts["lookup"];
     counts.erase("other");
     std::uint64_t sum = 0;
     for (const auto& [operation, count] : counts) sum += count;
@@ -53,12 +57,13 @@ class MountDirectoryCacheTest : public MountNameTest {
   // each installation adds a few.
   [[nodiscard]] bool wait_for_upcall_count(double expected_count,
                                            const std::function<void()>& call) const {
-    constexpr int kCallCount = 200;
+    const int call_count = is_emulated() ? 20 : 200;
+    if (is_emulated()) expected_count = expected_count >= 3 ? 1 : 0;
     double average = 0;
     const bool is_reached = wait_until([&] {
       const std::uint64_t initial_count = read_upcall_count();
-      for (int count = 0; count < kCallCount; ++count) call();
-      average = static_cast<double>(read_upcall_count() - initial_count) / kCallCount;
+      for (int count = 0; count < call_count; ++count) call();
+      average = static_cast<double>(read_upcall_count() - initial_count) / call_count;
       return initial_count > 0 && average < expected_count + 0.5;
     });
     EXPECT_TRUE(is_reached) << "upcalls per call: " << average;
@@ -200,6 +205,66 @@ TEST_F(MountDirectoryCacheTest, RmdirOfACachedDirectoryMarksItAsDeleted) {
     EXPECT_EQ(try_stat(a / "job"), ENOENT);
     return read_event_count("operand_cached") > 0;
   }));
+}
+
+// In these, the call has resolved its parents and waits for a lock when the other mount changes its
+// operand. The kernel then takes the outdated entry from its cache.
+class MountCachedOperandTest : public MountDirectoryCacheTest {
+ protected:
+  void SetUp() override {
+    MountDirectoryCacheTest::SetUp();
+    if (IsSkipped() || HasFatalFailure()) return;
+    create_directories({"locked/job", "spare"});
+  }
+
+  // No other call may check the parent meanwhile, because that would cancel the entry.
+  int run_overtaken_call(const std::function<int()>& call,
+                         const std::function<void()>& change) const {
+    int error = 0;
+    run_with_overtaking_change([&] { error = call(); }, change, /*starts_rename=*/false);
+    return error;
+  }
+
+  int rename_job_after(const std::function<void()>& change) const {
+    cache_directory("locked/job");
+    return run_overtaken_call([this] { return try_rename(a / "locked/job", a / "locked/done"); },
+                              change);
+  }
+};
+
+TEST_F(MountCachedOperandTest, OnlyOneOfTwoEqualRenamesSucceeds) {
+  EXPECT_EQ(rename_job_after([this] { fs::rename(b / "locked/job", b / "locked/done"); }), ENOENT);
+}
+
+TEST_F(MountCachedOperandTest, RenameOfARemovedDirectoryOntoALaterFileGivesEnoent) {
+  const int error = rename_job_after([this] {
+    fs::remove(b / "locked/job");
+    write_text_file(b / "locked/done", "");
+  });
+  EXPECT_EQ(error, ENOENT);
+}
+
+TEST_F(MountCachedOperandTest, RenameMovesTheDirectoryThatHasReplacedItsSource) {
+  const ino_t earlier_inode = get_stat(b / "locked/job").st_ino;
+  const ino_t expected_inode = get_stat(b / "spare").st_ino;
+  const int error = rename_job_after(
+      [this] { EXPECT_EQ(try_rename(b / "spare", b / "locked/job", RENAME_EXCHANGE), 0); });
+  EXPECT_EQ(error, 0);
+  EXPECT_EQ(get_stat(a / "locked/done").st_ino, expected_inode);
+  EXPECT_EQ(get_stat(a / "spare").st_ino, earlier_inode);
+}
+
+// The kernel would mark the directory that it has cached as deleted.
+TEST_F(MountCachedOperandTest, RmdirSparesTheDirectoryThatHasLeftItsEntry) {
+  const FileDescriptor job = open_file(a / "locked/job", O_RDONLY);
+  cache_directory("locked/job", /*expected_count=*/2);
+  const int error = run_overtaken_call(
+      [this] { return get_errno(rmdir((a / "locked/job").c_str())); },
+      [this] { EXPECT_EQ(try_rename(b / "spare", b / "locked/job", RENAME_EXCHANGE), 0); });
+  EXPECT_EQ(error, 0);
+  EXPECT_EQ(try_stat(b / "locked/job"), ENOENT);
+  EXPECT_EQ(get_errno(mkdirat(job.get(), "child", S_IRWXU)), 0);
+  EXPECT_EQ(try_stat(b / "spare/child"), 0);
 }
 
 // The child is in execve(2), whose lock excludes a read of /proc/PID/syscall, during its FLUSH.

@@ -50,8 +50,9 @@ class MountNameTest : public MountTest {
   // Runs `call`, which must create an entry in the directory "locked" of mount a. Another thread
   // runs `change` while it waits for the lock of that directory.
   void run_with_overtaking_change(const std::function<void()>& call,
-                                  const std::function<void()>& change) const {
-    std::optional<RenameLockHolder> lock(std::in_place, *cluster, a);
+                                  const std::function<void()>& change,
+                                  bool starts_rename = true) const {
+    std::optional<RenameLockHolder> lock(std::in_place, *cluster, a, "locked", starts_rename);
     const std::filesystem::path status_path = fmt::format("/proc/self/task/{}/stat", gettid());
     const std::jthread changer([&] {
       EXPECT_TRUE(wait_until(

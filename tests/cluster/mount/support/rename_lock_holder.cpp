@@ -43,7 +43,7 @@ std::jthread start_blocked_call(long number, bool is_lock_wait, std::function<vo
 }  // namespace
 
 RenameLockHolder::RenameLockHolder(const TestCluster& cluster, const std::filesystem::path& root,
-                                   const std::string& name)
+                                   const std::string& name, bool starts_rename)
     : stopped_mount_(cluster, "stopped-" + name) {
   const std::filesystem::path source = root / name / "file";
   const std::filesystem::path target = root / (name + "-target") / "file";
@@ -58,6 +58,7 @@ RenameLockHolder::RenameLockHolder(const TestCluster& cluster, const std::filesy
     const FileDescriptor directory = open_file(source.parent_path(), O_RDONLY);
     EXPECT_GT(syscall(SYS_getdents64, directory.get(), buffer_, kBufferBytes), 0);
   });
+  if (!starts_rename) return;
   rename_thread_ = start_blocked_call(SYS_renameat2, /*is_lock_wait=*/true, [source, target] {
     EXPECT_EQ(syscall(SYS_renameat2, AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), 0), 0);
   });
@@ -66,7 +67,7 @@ RenameLockHolder::RenameLockHolder(const TestCluster& cluster, const std::filesy
 RenameLockHolder::~RenameLockHolder() {
   kill(stopped_mount_.get_pid(), SIGCONT);
   listing_thread_.join();
-  rename_thread_.join();
+  if (rename_thread_.joinable()) rename_thread_.join();
   munmap(buffer_, kBufferBytes);
 }
 

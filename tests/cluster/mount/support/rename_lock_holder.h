@@ -14,9 +14,10 @@ namespace tetherfs::cluster_test {
 // rename(2) out of that directory waits for it under the rename lock.
 class RenameLockHolder {
  public:
-  // Also blocks the uncached lookups in the subdirectory `name`, which it creates.
+  // Also blocks the uncached lookups in the subdirectory `name`, which it creates. Without
+  // `starts_rename`, it holds only the shared lock of that directory, which blocks its mutations.
   RenameLockHolder(const TestCluster& cluster, const std::filesystem::path& root,
-                   const std::string& name = "locked");
+                   const std::string& name = "locked", bool starts_rename = true);
   RenameLockHolder(const RenameLockHolder&) = delete;
   RenameLockHolder& operator=(const RenameLockHolder&) = delete;
   ~RenameLockHolder();
