@@ -139,10 +139,8 @@ Task<Result<void>> Leader::store_and_log(ChunkKey key, proto::WriteChunkRequest&
   add.mutable_record()->set_owner(write.owner());
   add.mutable_record()->set_length(write.data().size());
   add.mutable_record()->set_checksum(write.checksum());
-  if (protocol::is_feature_active(shard_.cluster_map, protocol::Feature::kErasureCoding)) {
-    add.mutable_record()->set_write_time_seconds(shard_.loop.get_wall_time().time_since_epoch() /
-                                                 std::chrono::seconds(1));
-  }
+  add.mutable_record()->set_write_time_seconds(shard_.loop.get_wall_time().time_since_epoch() /
+                                               std::chrono::seconds(1));
 
   proto::StoreChunkRequest chunk;
   *chunk.mutable_chunk() = add.chunk();
@@ -252,10 +250,7 @@ void Leader::start_collection() {
 Task<void> Leader::sweep_chunks() {
   const proto::ClusterMap& map = shard_.cluster_map;
   const Term recovery_term = map.coding().collectable_recovery_term();
-  if (recovery_term <= catalog_.get_swept_recovery_term() ||
-      !protocol::is_feature_active(map, protocol::Feature::kChunkSweeps)) {
-    co_return;
-  }
+  if (recovery_term <= catalog_.get_swept_recovery_term()) co_return;
   bool is_complete = true;
   for (ChunkKey first;;) {
     co_await runtime::sleep_for(shard_.loop, kSweepPause);

@@ -24,7 +24,6 @@ void merge_status(const proto::ShardStatus& shard, proto::ShardStatus& total) {
   total.set_map_version(std::min(shard.map_version(), total.map_version()));
   total.set_is_recovering(shard.is_recovering() || total.is_recovering());
   total.set_loop_delay_percent(std::max(shard.loop_delay_percent(), total.loop_delay_percent()));
-  if (shard.has_unregistered_writers()) total.set_has_unregistered_writers(true);
   if (shard.inventory_id() != 0) total.set_inventory_id(shard.inventory_id());
   if (shard.is_disk_stalled()) total.set_is_disk_stalled(true);
   if (shard.has_chunk_repair())

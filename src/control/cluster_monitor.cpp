@@ -28,7 +28,6 @@ void ClusterMonitor::record_server(const ServerHealth& health, runtime::Duration
   server.start_id = health.status.start_id();
   server.feature_version = health.status.feature_version();
   server.is_recovering = health.status.is_recovering();
-  server.has_unregistered_writers = health.status.has_unregistered_writers();
   if (health.status.is_disk_stalled()) {
     server.stall_duration =
         server.stall_duration ? *server.stall_duration + elapsed : runtime::Duration::zero();

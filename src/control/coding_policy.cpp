@@ -47,9 +47,6 @@ std::optional<Refusal> check_code(const proto::ClusterMap& map, const proto::Era
 
 std::optional<Refusal> change_coding_policy(proto::ClusterMap& map,
                                             const proto::CodingPolicyChange& change) {
-  if (!protocol::is_feature_active(map, protocol::Feature::kErasureCoding)) {
-    return Refusal{"erasure coding needs feature version 5; upgrade every server first"};
-  }
   const bool sets_code = change.code().data_count() > 0;
   if (sets_code) {
     if (auto refusal = check_code(map, change.code())) return refusal;

@@ -94,10 +94,7 @@ Task<proto::Response> ControlGroup::change_membership(const proto::MembershipReq
 
 Task<Result<void>> ControlGroup::handle_project_request(const proto::Request& request,
                                                         proto::Response& response) {
-  if (!usage_) co_return Error::kNotLeader;
-  if (!protocol::is_feature_active(get_map(), protocol::Feature::kProjects)) {
-    co_return Error::kUnsupported;
-  }
+  if (!usage_ || protocol::is_feature_version_pending(get_map())) co_return Error::kNotLeader;
   usage_->set_partition_count(get_map().partitions_size());
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
   if (request.has_report_usage()) {
@@ -107,20 +104,10 @@ Task<Result<void>> ControlGroup::handle_project_request(const proto::Request& re
     *response.mutable_usage() = usage_->get_usage(request.get_usage(), now);
     if (request.has_key_scope()) limit_to_scope(request.key_scope(), *response.mutable_usage());
   } else {
-    const bool has_random_ids =
-        protocol::is_feature_active(get_map(), protocol::Feature::kRandomProjectIds);
-    // The counter may be behind the id of a lost project, whose keys and trash still exist.
-    if (request.change_projects().has_create_project() && !has_random_ids &&
-        get_map().recovery_version() != 0) {
-      response.mutable_change_projects()->set_refusal(
-          "after a forced recovery, a new project needs feature version 6; upgrade every server, "
-          "and remove the lost ones");
-      co_return {};
-    }
     proto::ControlCommand command;
     *command.mutable_change_projects() = request.change_projects();
     command.mutable_change_projects()->set_new_project_id(
-        has_random_ids ? make_project_id(shard_.loop.generate_random()) : 0);
+        make_project_id(shard_.loop.generate_random()));
     const Result<std::any> applied = co_await propose(std::move(command));
     if (!applied) co_return applied.error();
     *response.mutable_change_projects() = std::any_cast<proto::ChangeProjectsReply>(*applied);

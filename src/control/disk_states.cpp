@@ -53,10 +53,7 @@ void merge_record(const DiskRecord& reported, proto::ServerInfo& server) {
   record->set_state(std::max(record->state(), reported.state()));
 }
 
-Refusal refuse_unknown_disk(const proto::ClusterMap& map, std::uint64_t disk_id) {
-  if (!protocol::is_feature_active(map, protocol::Feature::kDataDisks)) {
-    return {"data disks are unused until every server supports feature version 5"};
-  }
+Refusal refuse_unknown_disk(std::uint64_t disk_id) {
   return {fmt::format("there is no disk {}", format_config_id(disk_id)), true};
 }
 
@@ -96,7 +93,6 @@ std::optional<Refusal> check_remaining_space(proto::ServerInfo& server,
 }  // namespace
 
 void follow_disks(proto::ClusterMap& map, const ClusterObservation& observation) {
-  if (!protocol::is_feature_active(map, protocol::Feature::kDataDisks)) return;
   for (proto::ServerInfo& server : *map.mutable_servers()) {
     const ServerObservation& observed = observation.get_server(server.id());
     if (!observed.is_reachable) continue;
@@ -109,7 +105,7 @@ void follow_disks(proto::ClusterMap& map, const ClusterObservation& observation)
 std::optional<Refusal> fail_disk(proto::ClusterMap& map, const ClusterObservation& observation,
                                  std::uint64_t disk_id) {
   const auto [server, record] = find_disk(map, disk_id);
-  if (record == nullptr) return refuse_unknown_disk(map, disk_id);
+  if (record == nullptr) return refuse_unknown_disk(disk_id);
   if (record->state() >= DiskRecord::FAILED) return std::nullopt;
   const ServerObservation& observed = observation.get_server(server->id());
   if (!observed.is_reachable || observed.find_attached_disk(disk_id) != nullptr) {
@@ -122,7 +118,7 @@ std::optional<Refusal> fail_disk(proto::ClusterMap& map, const ClusterObservatio
 std::optional<Refusal> remove_disk(proto::ClusterMap& map, const ClusterObservation& observation,
                                    std::uint64_t disk_id) {
   const auto [server, record] = find_disk(map, disk_id);
-  if (record == nullptr) return refuse_unknown_disk(map, disk_id);
+  if (record == nullptr) return refuse_unknown_disk(disk_id);
   if (record->state() >= DiskRecord::FAILED) {
     record->set_state(DiskRecord::REMOVED);
     return std::nullopt;

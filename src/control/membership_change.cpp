@@ -317,8 +317,6 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
     case proto::MembershipRequest::kReplicaCount:
       return raise_replica_count(*map.mutable_policy(), request.replica_count());
     case proto::MembershipRequest::kAreAclsEnabled:
-      if (!protocol::is_feature_active(map, protocol::Feature::kAcls))
-        return Refusal{"ACLs need feature version 5"};
       map.set_are_acls_enabled(request.are_acls_enabled());
       return std::nullopt;
     case proto::MembershipRequest::kAreLeasesDisabled:

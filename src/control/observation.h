@@ -23,7 +23,6 @@ struct ServerObservation {
   std::uint64_t start_id = 0;
   std::uint32_t feature_version = 0;
   bool is_recovering = false;
-  bool has_unregistered_writers = false;
   // In the data directory, and for chunks.
   std::optional<std::uint64_t> available_bytes;
   std::optional<std::uint64_t> available_chunk_bytes;

@@ -60,11 +60,8 @@ Result<void> check_key_scope(const PartitionState& state, const proto::Request& 
 
 // An ACL can be removed while they are off.
 bool is_refused_xattr_change(const proto::SetXattrRequest& request, const proto::ClusterMap& map) {
-  if (is_trusted_xattr_name(request.name()))
-    return !protocol::is_feature_active(map, protocol::Feature::kOverlayLayers);
-  return is_acl_name(request.name()) &&
-         (!protocol::is_feature_active(map, protocol::Feature::kAcls) ||
-          (!protocol::are_acls_enabled(map) && !request.value().empty()));
+  return is_acl_name(request.name()) && !protocol::are_acls_enabled(map) &&
+         !request.value().empty();
 }
 
 // Returns whether the sender of `mutation` must have a later cluster map than `map`.
@@ -72,11 +69,6 @@ bool needs_inactive_feature(const proto::Mutation& mutation, const proto::Cluste
   using protocol::Feature;
   const std::pair<bool, Feature> requirements[] = {
       {mutation.remove().has_required_change_time(), Feature::kConditionalRemoval},
-      {mutation.has_seal() || mutation.remove().is_sealed_tree(), Feature::kSealedTrees},
-      {mutation.has_purge_trash(), Feature::kTrash},
-      {mutation.create().naming() != to_underlying(FileNaming::kNamed), Feature::kUnnamedFiles},
-      {mutation.credentials().has_user_namespace(), Feature::kUserNamespaces},
-      {leaves_whiteout(static_cast<RenameMode>(mutation.rename().mode())), Feature::kOverlayLayers},
   };
   return std::ranges::any_of(requirements, [&](const auto& requirement) {
     return requirement.first && !protocol::is_feature_active(map, requirement.second);

@@ -70,11 +70,6 @@ inline constexpr std::uint32_t kMaxFeatureVersion = 7;
   return map.feature_version() < kMinFeatureVersion;
 }
 
-[[nodiscard]] inline bool refuses_unregistered_writers(const proto::ClusterMap& map) {
-  return is_feature_active(map, Feature::kUnregisteredWriterRefusal) &&
-         !map.accepts_unregistered_writers();
-}
-
 // Returns whether leaders may rely on leases, their own and those of clients.
 [[nodiscard]] inline bool are_leases_enabled(const proto::ClusterMap& map) {
   return !is_feature_version_pending(map) && !map.are_leases_disabled();

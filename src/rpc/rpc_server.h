@@ -51,9 +51,6 @@ class InboundHandler {
   // While this is false, a client's key may have been revoked. The handler then receives only the
   // requests for which is_permitted_without_trust_lease is true.
   [[nodiscard]] virtual bool is_trust_current(runtime::MonotonicTime /*now*/) const { return true; }
-
-  // While this is true, a client from before protocol::Feature::kRegisteredWriters can only read.
-  [[nodiscard]] virtual bool refuses_unregistered_writers() const { return false; }
 };
 
 // The limits apply to each connection unless their names say otherwise.
@@ -119,10 +116,6 @@ class RpcServer {
   [[nodiscard]] std::vector<ServerId> list_removed_peers() const;
   // Returns one element per connection of a client that has described itself.
   [[nodiscard]] std::vector<SharedClientDescription> list_clients() const;
-  // Of the latest request from a client that registers no writers, or else of the construction.
-  [[nodiscard]] runtime::MonotonicTime get_unregistered_writer_time() const {
-    return unregistered_writer_time_;
-  }
   // Thread-safe.
   [[nodiscard]] RequestRecorder& get_recorder() { return recorder_; }
   [[nodiscard]] std::size_t get_connection_count() const { return sessions_.size(); }
@@ -157,7 +150,6 @@ class RpcServer {
   RequestRecorder recorder_;
   SlowCallLog slow_calls_{loop_};
   std::string last_logged_refusal_;
-  runtime::MonotonicTime unregistered_writer_time_ = loop_.get_monotonic_time();
   std::uint64_t last_session_id_ = 0;
   // Sums over the sessions, which maintain them. Buffers drain without notice, so the last may be
   // too high until enforce_buffer_limit runs.

@@ -244,8 +244,6 @@ void Session::answer_hello(const proto::Hello& hello) {
 
 // No server would know of the writes that such a client buffers, so a rename could omit them.
 bool Session::limit_unregistered_writer(proto::Request& request) {
-  server_.unregistered_writer_time_ = frame_time_;
-  if (!server_.handler_.refuses_unregistered_writers()) return true;
   // With a grant, it would open the file for writing without a request.
   for (proto::LeaseRequest& lease : *request.mutable_leases()) lease.clear_accepts_grants();
   runtime::Principal reader = peer_;

@@ -30,9 +30,6 @@
 namespace tetherfs::server {
 namespace {
 
-// An idle client asks a server for the map every 30 s.
-constexpr runtime::Duration kUnregisteredWriterTimeout = std::chrono::minutes(10);
-
 template <typename Service>
 Dispatcher::Handler make_handler(Service& service) {
   return std::bind_front(&Service::handle_request, &service);
@@ -53,8 +50,7 @@ std::vector<ServerId> list_removed_servers(const proto::ClusterMap& map) {
   return servers;
 }
 
-// A client chooses the form of its requests by its first map, and a leader that of its commands by
-// its own.
+// Clients and leaders rely on every feature up to protocol::kMinFeatureVersion.
 bool depends_on_feature_version(const proto::Request& request) {
   if (!request.has_get_cluster_map()) return request.has_mutation() || request.has_query();
   return request.get_cluster_map().known_version() == 0 &&
@@ -425,10 +421,6 @@ bool Shard::is_server_removed(ServerId server) const {
   return protocol::is_server_removed(cluster_map_, server);
 }
 
-bool Shard::refuses_unregistered_writers() const {
-  return protocol::refuses_unregistered_writers(cluster_map_);
-}
-
 void Shard::set_cluster_map(rpc::SharedClusterMap cluster_map) {
   shared_.disks.follow_cluster_map(*cluster_map, identity_.endpoint.server);
   const std::vector<ServerId> known_removals = list_removed_servers(cluster_map_);
@@ -469,9 +461,6 @@ proto::ShardStatus Shard::get_status() const {
   *status.mutable_history() = cluster_map_.history();
   status.set_awaits_map_confirmation(needs_confirmation(*router_.get_cluster_map()));
   status.set_map_version(cluster_map_.version());
-  status.set_has_unregistered_writers(loop_.get_monotonic_time() <
-                                      rpc_server_.get_unregistered_writer_time() +
-                                          kUnregisteredWriterTimeout);
   status.set_loop_delay_percent(replicas_.get_loop_monitor().get_lasting_delay_percent());
   status.set_is_disk_stalled(replicas_.get_disk_monitor().is_stalled());
   status.set_has_store_corruption(has_latent_corruption());

@@ -71,7 +71,6 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   [[nodiscard]] bool is_trust_current(runtime::MonotonicTime now) const override {
     return shared_.trust_lease.is_valid(now);
   }
-  [[nodiscard]] bool refuses_unregistered_writers() const override;
   [[nodiscard]] std::vector<ServerId> list_silent_servers() const override {
     return pool_.list_silent_servers();
   }

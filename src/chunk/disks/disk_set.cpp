@@ -146,7 +146,7 @@ void DiskSet::set_directory_error(const std::string& path, const std::string& er
 
 void DiskSet::follow_cluster_map(const proto::ClusterMap& map, ServerId server) {
   const std::scoped_lock lock(mutex_);
-  is_feature_active_ |= protocol::is_feature_active(map, protocol::Feature::kDataDisks);
+  has_feature_version_ |= !protocol::is_feature_version_pending(map);
   if (const proto::ServerInfo* info = protocol::find_server(map, server)) {
     for (const DiskRecord& record : info->disks()) {
       if (record.id() == kBuiltinDisk || !DiskRecord::State_IsValid(record.state())) continue;
@@ -163,17 +163,17 @@ void DiskSet::follow_cluster_map(const proto::ClusterMap& map, ServerId server) 
 void DiskSet::update_roles() {
   bool has_data_disk = false;
   for (auto& [id, entry] : entries_) {
-    if (is_feature_active_ && entry.is_attached()) entry.record.clear_is_unused();
+    if (has_feature_version_ && entry.is_attached()) entry.record.clear_is_unused();
     has_data_disk |= id != kBuiltinDisk && !entry.record.is_unused();
   }
-  if (is_feature_active_ && has_data_disk) {
+  if (has_feature_version_ && has_data_disk) {
     raise_state(entries_.at(kBuiltinDisk), DiskRecord::REMOVING, {});
   }
   for (const auto& [id, entry] : entries_) {
     if (!entry.is_attached()) continue;
     if (entry.record.state() == DiskRecord::REMOVING) {
       entry.disk->set_role(DataDisk::Role::kRemoving);
-    } else if (is_feature_active_ || id == kBuiltinDisk) {
+    } else if (has_feature_version_ || id == kBuiltinDisk) {
       entry.disk->set_role(DataDisk::Role::kWritable);
     }
   }

@@ -114,7 +114,7 @@ class DiskSet {
   std::map<DiskId, Entry> entries_;  // Includes the built-in disk, whose record is not durable.
   proto::DiskRegistry stored_registry_;
   std::map<std::string, std::string> directory_errors_;
-  bool is_feature_active_ = false;
+  bool has_feature_version_ = false;
 };
 
 }  // namespace tetherfs::chunk

@@ -90,21 +90,6 @@ void raise_feature_version(proto::ClusterMap& map, const ClusterObservation& obs
   map.set_feature_version(std::max({version, map.feature_version(), protocol::kMinFeatureVersion}));
 }
 
-// Mounts of an earlier release keep working through an upgrade, until the last of them has ended.
-void follow_unregistered_writers(const proto::ClusterMap& previous, proto::ClusterMap& map,
-                                 const ClusterObservation& observation) {
-  constexpr auto kFeature = protocol::Feature::kUnregisteredWriterRefusal;
-  if (!protocol::is_feature_active(map, kFeature)) return;
-  if (!protocol::is_feature_active(previous, kFeature)) {
-    return map.set_accepts_unregistered_writers(!protocol::is_feature_version_pending(previous));
-  }
-  const auto may_have_writers = [&](std::uint32_t id) {
-    const ServerObservation& server = observation.get_server(id);
-    return !server.is_reachable || server.has_unregistered_writers;
-  };
-  if (std::ranges::none_of(map.ring(), may_have_writers)) map.clear_accepts_unregistered_writers();
-}
-
 bool is_new_cluster(const proto::ClusterMap& map) {
   return map.awaits_feature_version() && protocol::is_feature_version_pending(map);
 }
@@ -176,7 +161,7 @@ proto::ClusterMap plan_next_map(const proto::ClusterMap& map, const ClusterObser
   update_server_states(next, observation, options);
   if (is_new_cluster(next)) choose_initial_feature_version(next, observation);
   if (!is_new_cluster(next)) raise_feature_version(next, observation);
-  follow_unregistered_writers(map, next, observation);
+  next.clear_accepts_unregistered_writers();  // Servers of release 0.3.0 obey it.
   if (next.has_trust_policy() && remove_lease_marker(*next.mutable_trust_policy())) {
     next.set_are_leases_disabled(true);
   }

@@ -249,10 +249,7 @@ Task<void> FileLockMonitor::expire_leases_periodically() {
 
 void FileLockMonitor::check_leases() {
   const FileLockTable& locks = term_.state.file_locks;
-  const bool keeps_lapsed_leases =
-      protocol::is_feature_active(term_.shard.cluster_map,
-                                  protocol::Feature::kLockExpiryOnConflict) &&
-      !is_planted(PlantedBug::kLockExpiresWithoutConflict);
+  const bool keeps_lapsed_leases = !is_planted(PlantedBug::kLockExpiresWithoutConflict);
   std::vector<std::uint64_t> ended_clients;
   std::vector<std::pair<int, std::uint64_t>> lapsed_clients;  // With their missed checks.
   bool has_new_lapse = false;

@@ -25,9 +25,6 @@ Task<void> InheritedOrphans::load_cohort() {
   cohort_ = term_.state.header->orphan_cohort();
   const bool is_new = queue.list({}, cohort_.max_queue_index(), 1).empty();
   if (is_new) {
-    if (!protocol::is_feature_active(term_.shard.cluster_map, protocol::Feature::kOrphanCohorts)) {
-      co_return;
-    }
     cohort_.set_max_queue_index(term_.get_applied_index());
     cohort_.clear_waited_milliseconds();
   }

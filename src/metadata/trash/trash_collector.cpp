@@ -88,8 +88,7 @@ Task<void> TrashCollector::count_ticks() {
   const proto::ClusterMap& map = term_.shard.cluster_map;
   while (true) {
     co_await runtime::sleep_for(term_.shard.loop, protocol::get_trash_hold_period(map));
-    if (!oldest_time_ || !protocol::is_feature_active(map, protocol::Feature::kTrashVerification))
-      continue;
+    if (!oldest_time_) continue;
     proto::PartitionCommand command;
     command.mutable_count_trash_tick();
     std::ignore = co_await term_.propose(command);

@@ -67,8 +67,7 @@ Task<void> index_reports(LeaderTerm& term) {
         scan_page(state, term.shard.options.max_scan_page_cells, page);
       }
     } else if (!state.is_initialized() ||
-               !protocol::is_feature_active(term.shard.cluster_map,
-                                            protocol::Feature::kRegisteredWriters)) {
+               protocol::is_feature_version_pending(term.shard.cluster_map)) {
       co_await runtime::sleep_for(term.shard.loop, kRetryDelay);
       continue;
     }

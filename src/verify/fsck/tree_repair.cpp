@@ -77,8 +77,7 @@ class TreeRepairer {
         map_(map),
         options_(options),
         reader_(loop, caller, map, options.request_timeout),
-        follows_recovery_(map.awaits_tree_repair()),
-        is_exempt_(protocol::is_feature_active(map, protocol::Feature::kRepairExemptions)) {}
+        follows_recovery_(map.awaits_tree_repair()) {}
 
   Task<RepairReport> repair_tree() {
     co_await find_suspects();
@@ -130,7 +129,7 @@ class TreeRepairer {
       for (const auto& [id, records] : records_by_id) add_mismatches(id, records);
     }
     project_suspects_.clear();
-    while (is_exempt_) {
+    while (true) {
       const std::vector<ObjectId> suspects = found.project_sums.take_nonzero_objects();
       if (suspects.empty()) break;
       project_suspects_.insert(project_suspects_.end(), suspects.begin(), suspects.end());
@@ -193,13 +192,8 @@ class TreeRepairer {
     co_return protocol::encode_time(attributes->change_time) < get_replacement_time(orphan);
   }
 
-  // A client that moves an object during the scans makes its entry a suspect. Before feature
-  // version 6, only the removal of the entry confirms it.
+  // A client that moves an object during the scans makes its entry a suspect.
   Task<bool> confirm_stale_entry(ObjectName name) {
-    if (!is_exempt_) {
-      co_await remove_entry(name);
-      co_return removed_names_.contains(name.entry);
-    }
     proto::Mutation mutation = make_entry_removal(name);
     mutation.mutable_repair_entry()->set_is_dry_run(true);
     const auto result = co_await send_mutation(name.entry.directory, std::move(mutation));
@@ -318,7 +312,7 @@ class TreeRepairer {
     rename.set_target_directory(to_underlying(lost_and_found_));
     rename.set_target_name(make_lost_and_found_entry(link).name);
     rename.set_mode(to_underlying(RenameMode::kNoReplace));
-    rename.set_is_repair(is_exempt_);
+    rename.set_is_repair(true);
     const auto result = co_await send_mutation(link.entry.directory, std::move(mutation));
     // A client has renamed the directory since the scan, which need not have ended the cycle.
     if (result.has_error(Error::kWouldBlock) || result.has_error(Error::kNotFound)) {
@@ -357,7 +351,7 @@ class TreeRepairer {
     creation.set_name(name);
     creation.set_type(to_underlying(ObjectType::kDirectory));
     creation.set_mode(S_IRWXU);
-    creation.set_is_repair(is_exempt_);
+    creation.set_is_repair(true);
     // Another partition would check the quota.
     creation.set_partition(to_underlying(get_partition(kRootId)));
     const auto result = co_await send_mutation(kRootId, std::move(mutation));
@@ -390,7 +384,6 @@ class TreeRepairer {
   const FsckOptions& options_;
   ClusterReader reader_;
   bool follows_recovery_;
-  bool is_exempt_;  // See protocol::is_exempt_repair.
   std::uint64_t client_id_ = loop_.generate_random();
   std::uint64_t last_sequence_ = 0;
   std::set<std::uint64_t> pending_sequences_;

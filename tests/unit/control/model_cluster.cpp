@@ -113,8 +113,6 @@ const ClusterObservation& ModelCluster::poll_servers(runtime::Duration elapsed) 
     if (stopped_servers_.contains(info.id())) server.error = Error::kUnavailable;
     server.status.set_start_id(start_counts_[info.id()] + 1);
     server.status.set_is_disk_stalled(stalled_servers.contains(info.id()));
-    server.status.set_has_unregistered_writers(
-        servers_with_unregistered_writers.contains(info.id()));
     if (available_bytes.contains(info.id())) {
       server.status.mutable_disk_space()->set_total_bytes(UINT64_MAX);
       server.status.mutable_disk_space()->set_available_bytes(available_bytes[info.id()]);

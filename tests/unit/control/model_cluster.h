@@ -53,7 +53,6 @@ class ModelCluster {
   std::map<std::uint32_t, double> request_rates;
   // By server. An absent value is the highest version.
   std::map<std::uint32_t, std::uint32_t> feature_versions;
-  std::set<std::uint32_t> servers_with_unregistered_writers;
   // By server. An absent value is not reported.
   std::map<std::uint32_t, std::uint64_t> available_bytes;
   std::map<std::uint32_t, std::uint64_t> chunk_capacities;  // Likewise. All of it is available.
