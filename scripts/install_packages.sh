@@ -7,7 +7,7 @@ packages=(
   clang-19 lld-19 ccache cmake ninja-build pkgconf protobuf-compiler fuse3
   libabsl-dev libasio-dev libcli11-dev libexpected-dev libfmt-dev libfuse3-dev libjemalloc-dev
   libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
-  libisal-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
+  libisal-dev libsystemd-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
 )
 packaging_packages=(build-essential debhelper python3-pip python3-setuptools python3-wheel)
 case "${1:-}" in

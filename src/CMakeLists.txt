@@ -37,7 +37,7 @@ add_layer(control tetherfs_replication)
 add_layer(server tetherfs_chunk tetherfs_control tetherfs_metadata tetherfs_metrics)
 add_layer(client tetherfs_rpc)
 add_layer(vfs tetherfs_client)
-add_layer(mount tetherfs_metrics tetherfs_vfs PkgConfig::fuse3)
+add_layer(mount tetherfs_metrics tetherfs_vfs PkgConfig::fuse3 PkgConfig::systemd)
 add_layer(verify tetherfs_client tetherfs_metadata)
 add_layer(bench tetherfs_client tetherfs_control tetherfs_verify)
 

@@ -118,6 +118,10 @@ ClusterDirectory::ClusterDirectory(const fs::path& path)
 
 bool ClusterDirectory::is_formatted() const { return fs::exists(path_ / kOptionsFileName); }
 
+bool ClusterDirectory::is_format_interrupted() const {
+  return fs::exists(path_ / kPendingOptionsFileName);
+}
+
 void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, FormatOptions options,
                               std::optional<std::uint32_t> shard_count) const {
   if (is_formatted())
@@ -135,7 +139,32 @@ void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, Format
   // The servers may run an earlier release than this command, or have feature_version configured.
   map.set_feature_version(protocol::kInitialFeatureVersion);
   map.set_awaits_feature_version(true);
+  write_files(map, options, shard_count, std::nullopt);
+}
 
+void ClusterDirectory::format_for_restore(proto::ClusterMap map,
+                                          std::optional<std::uint32_t> shard_count) const {
+  const proto::FileSystemParameters& parameters = map.parameters();
+  const FormatOptions options{
+      .server_count = std::max(map.last_server_id(),
+                               std::ranges::max(map.servers(), {}, &proto::ServerInfo::id).id()),
+      .replica_count = map.policy().replica_count(),
+      .partition_count = map.partitions_size(),
+      .object_number_bits = parameters.object_number_bits(),
+      .orphan_grace_seconds = parameters.orphan_grace_milliseconds() / 1000,
+      .lock_lease_seconds =
+          std::chrono::ceil<std::chrono::seconds>(protocol::get_lock_lease_period(parameters))
+              .count(),
+      .lost_server_seconds = map.policy().lost_server_seconds()};
+  const std::uint64_t source_id = parameters.file_system_id();
+  map.mutable_parameters()->set_file_system_id(generate_parameters(options).file_system_id());
+  map.mutable_trust_policy()->clear_authorities();
+  write_files(map, options, shard_count, source_id);
+}
+
+void ClusterDirectory::write_files(const proto::ClusterMap& map, const FormatOptions& options,
+                                   std::optional<std::uint32_t> shard_count,
+                                   std::optional<std::uint64_t> restored_file_system_id) const {
   discard_interrupted_format();
   for (const fs::path& output : list_outputs(options)) {
     if (!fs::exists(fs::symlink_status(output))) continue;
@@ -146,7 +175,12 @@ void ClusterDirectory::format(std::span<const proto::ServerInfo> servers, Format
   const auto authority = runtime::KeyAuthority::create(
       path_ / kAuthorityDirectoryName, FileSystemId{map.parameters().file_system_id()});
   for (const ServerFiles& files : list_servers(options)) {
-    format_server(files, map, authority, shard_count);
+    if (!restored_file_system_id) {
+      format_server(files, map, authority, shard_count);
+    } else if (protocol::find_server(map, files.server) != nullptr) {
+      configure_server(files, map, authority, shard_count, /*has_started=*/true);
+      sync_file(files.get_restore_source_path(*restored_file_system_id));
+    }
   }
   write_client_config(get_client_config_path(), map, authority, runtime::Role::kClient);
   write_client_config(get_admin_config_path(), map, authority, runtime::Role::kAdmin);
@@ -239,7 +273,7 @@ std::vector<fs::path> ClusterDirectory::list_outputs(const FormatOptions& option
 
 // None of the removed paths existed when the pending file was written.
 void ClusterDirectory::discard_interrupted_format() const {
-  if (!fs::exists(path_ / kPendingOptionsFileName)) return;
+  if (!is_format_interrupted()) return;
   for (const fs::path& output : list_outputs(load_options(kPendingOptionsFileName)))
     fs::remove_all(output);
 }

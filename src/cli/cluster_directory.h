@@ -65,12 +65,17 @@ class ClusterDirectory {
   explicit ClusterDirectory(const std::filesystem::path& path);
 
   [[nodiscard]] bool is_formatted() const;
+  [[nodiscard]] bool is_format_interrupted() const;
 
   // Creates a new file system on `servers`, whose ids must be 1, 2 and so on, with a root directory
   // that belongs to the calling user. The creation of cluster.toml is the commit point: a format
   // that was interrupted before it is discarded by the next one.
   void format(std::span<const proto::ServerInfo> servers, FormatOptions options,
               std::optional<std::uint32_t> shard_count) const;
+
+  // As format, for the servers and groups of `map`, under a new file system id and a new authority.
+  // It creates no data directory.
+  void format_for_restore(proto::ClusterMap map, std::optional<std::uint32_t> shard_count) const;
 
   // Throws if a value in `requested` differs from the stored one, except for a higher server count.
   void validate_options(const FormatOptions& requested) const;
@@ -95,6 +100,9 @@ class ClusterDirectory {
   [[nodiscard]] std::vector<ServerFiles> list_servers(const FormatOptions& options) const;
   [[nodiscard]] std::vector<std::filesystem::path> list_outputs(const FormatOptions& options) const;
   void discard_interrupted_format() const;
+  void write_files(const proto::ClusterMap& map, const FormatOptions& options,
+                   std::optional<std::uint32_t> shard_count,
+                   std::optional<std::uint64_t> restored_file_system_id) const;
 
   std::filesystem::path path_;
   runtime::FileDescriptor lock_;

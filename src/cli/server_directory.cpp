@@ -7,6 +7,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "base/config_file.h"
 #include "cli/membership.h"
 #include "cli/trust_policy_client.h"
 #include "protocol/cluster_map.h"
@@ -37,6 +38,10 @@ ServerId find_joined_server(const client::ClientConfig& admin_config,
 
 }  // namespace
 
+fs::path ServerFiles::get_restore_source_path(std::uint64_t file_system_id) const {
+  return directory / ("restored-from-" + format_config_id(file_system_id));
+}
+
 void sync_file(const fs::path& path) {
   const std::unique_ptr<runtime::Disk> disk = runtime::open_posix_disk(path.parent_path());
   disk->open_file(path.filename())->sync();
@@ -47,8 +52,13 @@ void format_server(const ServerFiles& files, const proto::ClusterMap& map,
                    const runtime::KeyAuthority& authority,
                    std::optional<std::uint32_t> shard_count) {
   server::format_data_directory(files.get_data_path(), files.server, map);
-  server::write_server_backup(server::get_backup_path(files.get_config_path()), map,
-                              /*has_started=*/false);
+  configure_server(files, map, authority, shard_count, /*has_started=*/false);
+}
+
+void configure_server(const ServerFiles& files, const proto::ClusterMap& map,
+                      const runtime::KeyAuthority& authority,
+                      std::optional<std::uint32_t> shard_count, bool has_started) {
+  server::write_server_backup(server::get_backup_path(files.get_config_path()), map, has_started);
   authority.issue_key(files.get_key_path(),
                       {.role = runtime::Role::kServer, .server = files.server});
   server::write_server_config(

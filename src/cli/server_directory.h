@@ -23,6 +23,8 @@ struct ServerFiles {
     return directory / server::kServerKeyFileName;
   }
   [[nodiscard]] std::filesystem::path get_log_path() const { return directory / "server.log"; }
+  // Exists only in a server of `cluster restore`. It names the file system of the backup.
+  [[nodiscard]] std::filesystem::path get_restore_source_path(std::uint64_t file_system_id) const;
   [[nodiscard]] std::filesystem::path get_pid_path() const { return directory / "pid"; }
 };
 
@@ -31,7 +33,12 @@ struct ServerFiles {
 // Makes a file that was just created durable, with its name.
 void sync_file(const std::filesystem::path& path);
 
-// Creates the config, the key and the data directory of a server of `map`.
+// Creates the config and the key of a server of `map`. With `has_started`, its data directory must
+// come from a backup or from the other servers.
+void configure_server(const ServerFiles& files, const proto::ClusterMap& map,
+                      const runtime::KeyAuthority& authority,
+                      std::optional<std::uint32_t> shard_count, bool has_started);
+// Also creates its data directory.
 void format_server(const ServerFiles& files, const proto::ClusterMap& map,
                    const runtime::KeyAuthority& authority,
                    std::optional<std::uint32_t> shard_count);

@@ -24,13 +24,26 @@ constexpr std::string_view kMapColumn = "map";
 constexpr storage::RowKey kProjectRow{.table = 1, .id = 1};
 constexpr std::string_view kProjectColumn = "projects";
 
+// The log and the store of a restored backup have maps of the file system that it was made of,
+// until its forced recovery replaces them.
+bool is_same_file_system(const proto::ClusterMap& first, const proto::ClusterMap& second) {
+  return first.parameters().file_system_id() == second.parameters().file_system_id();
+}
+
+bool is_logged_map_valid(const proto::ClusterMap& map, proto::FileSystemParameters parameters) {
+  parameters.set_file_system_id(map.parameters().file_system_id());
+  return is_map_valid(map, parameters);
+}
+
 Result<proto::ClusterMap> compute_next_map(const proto::ControlCommand& command,
                                            std::optional<proto::ClusterMap> map) {
   if (command.has_seed_map()) return map.value_or(command.seed_map());
   Result<void> status;
   if (command.has_recovered_map()) {
     const std::uint64_t epoch = command.recovered_map().recovery_epoch();
-    if (!map || map->version() < command.recovered_map().version()) map = command.recovered_map();
+    if (!map || map->version() < command.recovered_map().version() ||
+        !is_same_file_system(*map, command.recovered_map()))
+      map = command.recovered_map();
     map->set_recovery_epoch(epoch);
     map->set_version(std::max(map->version() + protocol::kMinEpochSkip, epoch));
   } else if (map && command.has_update_map()) {
@@ -117,7 +130,9 @@ Task<Result<void>> ControlGroup::handle_project_request(const proto::Request& re
 
 Task<Result<void>> ControlGroup::wait_for_current_map() {
   const Result<void> barrier = co_await replica_.wait_for_read_barrier();
-  if (!barrier || (map_ && map_->version() >= seed_map_.version())) co_return barrier;
+  if (!barrier ||
+      (map_ && map_->version() >= seed_map_.version() && is_same_file_system(*map_, seed_map_)))
+    co_return barrier;
 
   proto::ControlCommand command;
   if (map_) {
@@ -168,7 +183,7 @@ storage::CellValidator ControlGroup::get_cell_validator() const {
       return storage::try_parse_record<proto::ProjectTable>(value).has_value();
     if (row != kMapRow) return true;
     const auto map = storage::try_parse_record<proto::ClusterMap>(value);
-    return map && is_map_valid(*map, parameters);
+    return map && is_logged_map_valid(*map, parameters);
   };
 }
 
@@ -180,7 +195,7 @@ void ControlGroup::load() {
   if (const auto stored = replica_.get_store().get(kMapRow, kMapColumn)) {
     check(map_.emplace().ParseFromArray(stored->data(), static_cast<int>(stored->size())),
           "the stored cluster map is well formed");
-    on_map_changed_(*map_);
+    if (is_same_file_system(*map_, seed_map_)) on_map_changed_(*map_);
   }
 }
 
@@ -198,7 +213,7 @@ std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
   }
   Result<proto::ClusterMap> next_map = compute_next_map(decoded, map_);
   if (!next_map) return Result<void>(next_map.error());
-  if (!is_map_valid(*next_map, seed_map_.parameters())) {
+  if (!is_logged_map_valid(*next_map, seed_map_.parameters())) {
     spdlog::error("ignoring a command for an inconsistent cluster map, version {}",
                   next_map->version());
     return Result<void>(Error::kInvalidArgument);
@@ -237,7 +252,7 @@ void ControlGroup::store_projects() {
 
 void ControlGroup::store_map() {
   replica_.get_store().put(kMapRow, kMapColumn, get_map().SerializeAsString());
-  on_map_changed_(get_map());
+  if (is_same_file_system(get_map(), seed_map_)) on_map_changed_(get_map());
 }
 
 }  // namespace tetherfs::control

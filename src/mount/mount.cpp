@@ -327,6 +327,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   proto::MountDescription& description = connection_.description;
   describe_process(description);  // The process may have forked.
   if (description.locks_single_files()) config.lock_scope = client::LockScope::kLockedFile;
+  protect_from_memory_shortage();
   if (config.description) {
     config.description->set_process_id(getpid());
     config.logs_slow_calls = true;

@@ -1,6 +1,7 @@
 #include "rpc/request_recorder.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tetherfs::rpc {
 namespace {
@@ -11,14 +12,18 @@ using google::protobuf::OneofDescriptor;
 
 // Derived from the schema, so a new request needs no entry here.
 struct OperationTable {
+  std::size_t add_operation(std::string name) {
+    names.push_back(std::move(name));
+    return names.size() - 1;
+  }
+
   // Returns the operation for each field number of `oneof`.
   std::vector<std::size_t> add_operations(const OneofDescriptor& oneof) {
     std::vector<std::size_t> operations;
     for (int index = 0; index < oneof.field_count(); ++index) {
       const FieldDescriptor& field = *oneof.field(index);
       operations.resize(std::max<std::size_t>(operations.size(), field.number() + 1));
-      operations[field.number()] = names.size();
-      names.push_back(field.name());
+      operations[field.number()] = add_operation(field.name());
     }
     return operations;
   }
@@ -30,11 +35,18 @@ struct OperationTable {
   std::vector<std::size_t> queries = add_operations(query);
   std::vector<std::size_t> bodies =
       add_operations(*proto::Request::descriptor()->FindOneofByName("body"));
+  // A WriteRequest that only changes a registration or a fence.
+  std::size_t writer_update = add_operation("update_writer");
 };
 
 const OperationTable& get_operation_table() {
   static const OperationTable table;
   return table;
+}
+
+bool is_writer_update(const proto::WriteRequest& write) {
+  return write.extents().empty() && !write.has_attribute_changes() &&
+         (write.has_writer() || write.fence().action() != proto::WriterFence::CHECK);
 }
 
 // Returns the first object id in the member of `oneof` that `parent` has, or 0.
@@ -60,6 +72,7 @@ const std::vector<std::string>& get_operation_names() { return get_operation_tab
 
 std::size_t get_operation(const proto::Request& request) {
   const OperationTable& table = get_operation_table();
+  if (is_writer_update(request.mutation().write())) return table.writer_update;
   if (request.has_mutation()) return table.mutations[request.mutation().operation_case()];
   if (request.has_query()) return table.queries[request.query().operation_case()];
   return table.bodies[request.body_case()];

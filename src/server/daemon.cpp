@@ -44,6 +44,7 @@
 #include "server/disk_state_file.h"
 #include "server/disks/disk_attacher.h"
 #include "server/metrics/server_metrics.h"
+#include "server/recovery/address_check.h"
 #include "server/recovery/mount_record.h"
 #include "server/recovery/quarantine.h"
 #include "server/recovery/version_record.h"
@@ -289,6 +290,9 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
         "{}: server {} was removed from the cluster; use add-server to give this machine a new id",
         config.path.string(), to_underlying(config.server)));
   }
+  validate_own_address(config, directory.get_cluster_map(), load_key(config),
+                       /*may_be_copy=*/!directory.get_old_disk_evidence().empty() ||
+                           is_disk_old(directory.get_disk()));
   // A restart cannot cure corruption that is reported while new files are created.
   if (directory.has_storage()) restart_on_corruption(config);
   DiskReserve reserve(config.data_directory);

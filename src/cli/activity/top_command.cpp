@@ -7,10 +7,12 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <tuple>
 
 #include <fmt/core.h>
 
 #include "base/escape.h"
+#include "base/ids.h"
 #include "base/units.h"
 #include "cli/activity/activity_query.h"
 #include "cli/commands.h"
@@ -27,6 +29,7 @@ using Samples = std::vector<proto::RequestSample>;
 // Bounds the requests for paths.
 constexpr std::size_t kMaxDirectorySampleCount = 2048;
 constexpr std::chrono::seconds kPathTimeout{2};
+constexpr const char* kRemovedDirectory = "(removed)";
 
 struct TopArguments {
   std::filesystem::path config_path;
@@ -51,6 +54,14 @@ void add_sample(const proto::RequestSample& sample, Load& load) {
   load.received_bytes += sample.weight() * static_cast<double>(sample.received_bytes());
   load.sent_bytes += sample.weight() * static_cast<double>(sample.sent_bytes());
   load.counts_by_operation[sample.operation()] += sample.weight();
+}
+
+// A mount sends update_writer as a consequence of other calls.
+std::string get_main_operation(const Load& load) {
+  const auto get_rank = [](const auto& item) {
+    return std::pair(item.first != "update_writer", item.second);
+  };
+  return std::ranges::max_element(load.counts_by_operation, {}, get_rank)->first;
 }
 
 // Returns the busiest rows. `get_key` returns the columns that identify the row of a sample, or
@@ -79,9 +90,7 @@ Json rank_samples(const TopArguments& arguments, const Samples& samples, bool sh
       row["write_mebibytes_per_second"] = get_rate(load.received_bytes / kMebibyte);
       row["read_mebibytes_per_second"] = get_rate(load.sent_bytes / kMebibyte);
     }
-    row["main_operation"] = std::ranges::max_element(load.counts_by_operation, {}, [](auto& item) {
-                              return item.second;
-                            })->first;
+    row["main_operation"] = get_main_operation(load);
     row.update(key);
     rows.push_back(std::move(row));
   }
@@ -138,7 +147,7 @@ std::map<ObjectId, std::string> resolve_directories(const TopArguments& argument
     std::string& directory = directories[handles[index].id];
     if (!paths[index] || !objects[index]) {
       const bool is_removed = paths[index].has_error(Error::kStale);
-      directory = is_removed ? "(removed)" : "(unknown)";
+      directory = is_removed ? kRemovedDirectory : "(unknown)";
       continue;
     }
     std::filesystem::path path = *paths[index];
@@ -146,6 +155,33 @@ std::map<ObjectId, std::string> resolve_directories(const TopArguments& argument
     directory = escape_name(truncate_path(path.string(), arguments.depth));
   }
   return directories;
+}
+
+// A removed file has no path. It was created in the partition of its directory, so its samples are
+// divided among the directories of that partition in which the same client and user change names.
+void attribute_removed_files(Samples& samples, const std::map<ObjectId, std::string>& directories) {
+  using Source = std::tuple<std::string, std::uint32_t, GroupId>;
+  const auto get_source = [](const proto::RequestSample& sample) {
+    return Source(sample.client().SerializeAsString(), sample.uid(),
+                  get_partition(ObjectId{sample.object()}));
+  };
+  std::map<Source, std::vector<std::uint64_t>> changed_directories;
+  const auto changes_name = [](const proto::RequestSample& sample) {
+    return sample.operation() == "create" || sample.operation() == "remove" ||
+           sample.operation() == "rename";
+  };
+  for (const proto::RequestSample& sample : samples) {
+    if (changes_name(sample)) changed_directories[get_source(sample)].push_back(sample.object());
+  }
+  std::map<Source, std::size_t> attributed_counts;
+  for (proto::RequestSample& sample : samples) {
+    if (changes_name(sample) || directories.at(ObjectId{sample.object()}) != kRemovedDirectory)
+      continue;
+    const Source source = get_source(sample);
+    const std::vector<std::uint64_t>& candidates = changed_directories[source];
+    if (!candidates.empty())
+      sample.set_object(candidates[attributed_counts[source]++ % candidates.size()]);
+  }
 }
 
 int print_top(const TopArguments& arguments) {
@@ -166,8 +202,9 @@ int print_top(const TopArguments& arguments) {
     const passwd* user = getpwuid(row["uid"].get<uid_t>());
     row["user"] = user == nullptr ? Json() : Json(escape_name(user->pw_name));
   }
-  const Samples object_samples = select_object_samples(std::move(samples));
+  Samples object_samples = select_object_samples(std::move(samples));
   const auto directories = resolve_directories(arguments, object_samples);
+  attribute_removed_files(object_samples, directories);
   tables["directories"] =
       rank_samples(arguments, object_samples, /*shows_bytes=*/false, [&](const auto& sample) {
         return Json{{"directory", directories.at(ObjectId{sample.object()})}};

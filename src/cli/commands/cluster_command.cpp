@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 
 #include "cli/cluster_directory.h"
+#include "cli/cluster_restore.h"
 #include "cli/commands.h"
 #include "cli/local_cluster.h"
 #include "cli/loopback_ports.h"
@@ -25,6 +26,7 @@ struct ClusterArguments {
   FormatOptions format_options;
   std::optional<std::uint32_t> shard_count;
   std::vector<std::string> addresses;
+  std::vector<std::filesystem::path> backups;
   unsigned timeout_seconds = 60;
 };
 
@@ -86,6 +88,12 @@ int start_cluster(const ClusterArguments& arguments) {
   return kExitSuccess;
 }
 
+int restore_backups(const ClusterArguments& arguments) {
+  restore_cluster({arguments.directory, arguments.backups, parse_servers(arguments.addresses),
+                   arguments.shard_count});
+  return kExitSuccess;
+}
+
 int stop_cluster(const ClusterArguments& arguments) {
   fmt::print("Servers stopped: {}\n", stop_servers(ClusterDirectory(arguments.directory)));
   return kExitSuccess;
@@ -122,6 +130,7 @@ void add_cluster_command(CLI::App& app) {
   set_examples(command, {"tetherfs cluster start /tmp/cluster --servers 5 --cores 2",
                          "tetherfs cluster start /tmp/cluster --servers 9",
                          "tetherfs cluster stop /tmp/cluster",
+                         "tetherfs cluster restore drill backup/server-*/data",
                          "tetherfs cluster format new --address a:7700@rack1 --address "
                          "b:7700@rack2 --address c:7700@rack3"});
 
@@ -138,6 +147,19 @@ void add_cluster_command(CLI::App& app) {
 
   add_subcommand(command, "stop", "Stop the servers of DIR and keep their data", arguments,
                  stop_cluster);
+
+  CLI::App& restore = add_subcommand(
+      command, "restore",
+      "Copy a backup into DIR as a new file system, which can run beside the original", arguments,
+      restore_backups);
+  restore.add_option("BACKUP", arguments->backups, "Copies of data directories and data disks")
+      ->required();
+  add_cores_option(restore, arguments->shard_count);
+  restore
+      .add_option("--address", arguments->addresses,
+                  "Repeat for each server, in the order of their ids (default: loopback ports)")
+      ->allow_extra_args(false)
+      ->type_name("HOST:PORT[@DOMAIN]");
 
   CLI::App& format = add_subcommand(
       command, "format", "Format DIR for servers at the given addresses, and start nothing",

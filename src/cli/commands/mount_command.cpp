@@ -206,7 +206,10 @@ int run_takeover(const MountArguments& arguments) {
         options.metrics_address != predecessor.metrics_address()) {
       validate_metrics_address(options.metrics_address);
     }
-    if (!options.is_foreground) mount::join_mount_unit(predecessor.proc_directory());
+    if (!options.is_foreground) {
+      mount::join_mount_unit(predecessor.proc_directory());
+      mount::enter_mount_scope(mountpoint);
+    }
     if (!mount::stop_predecessor(*handover)) continue;
     handover->connection.write_crash_count(0);
     mount::Mount mount(std::move(*handover), options);
@@ -277,7 +280,10 @@ int run_mount(const MountArguments& arguments) {
   const auto root = read_root(arguments, subdirectory);
   if (!root) return report_unusable_cluster(arguments, root.error());
   // A caller that reads an inherited pipe to its end would otherwise wait for the daemon.
-  if (!options.is_foreground) closefrom(STDERR_FILENO + 1);
+  if (!options.is_foreground) {
+    closefrom(STDERR_FILENO + 1);
+    mount::enter_mount_scope(mountpoint);
+  }
   runtime::FileDescriptor config_lock = lock_config_file(arguments.config_path);
   if (is_done()) return kExitSuccess;
   mount::Mount mount(mountpoint, *root, options);

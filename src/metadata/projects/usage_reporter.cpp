@@ -47,6 +47,15 @@ Task<void> UsageReporter::count_objects() {
   proto::PartitionCommand command;
   command.mutable_count_objects()->set_max_cell_count(term_.shard.options.max_scan_page_cells);
   while (!term_.state.objects.are_all_counted()) {
+    const bool has_advanced = term_.state.header.has_feature(protocol::Feature::kProjects) &&
+                              co_await term_.propose(command);
+    co_await runtime::sleep_for(term_.shard.loop, has_advanced ? kPageInterval : kReportInterval);
+  }
+}
+
+Task<void> UsageReporter::report_periodically() {
+  for (runtime::Duration delay = kConfirmationDelay;;) {
+    co_await runtime::sleep_for(term_.shard.loop, std::exchange(delay, kReportInterval));
     const auto previous_version = session_.quota_version;
     if (!co_await send_report()) session_ = {.id = session_.id + 1};
     if (session_.quota_version != previous_version) delay = kConfirmationDelay;

@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <system_error>
 #include <tuple>
 
@@ -42,6 +43,16 @@ void describe_process(proto::MountDescription& description) {
   description.set_pid_namespace(read_inode_number("/proc/self/ns/pid"));
   description.set_mount_namespace(read_inode_number("/proc/self/ns/mnt"));
   description.set_format_version(kSavedStateVersion);
+}
+
+void protect_from_memory_shortage() {
+  // Above -1000, so that the kernel can still end a daemon that has nearly all memory.
+  constexpr int kOomScoreAdjustment = -900;
+  constexpr const char* kPath = "/proc/self/oom_score_adj";
+  prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0);
+  // A negative value is the choice of an administrator, or of the predecessor.
+  if (int adjustment = 0; std::ifstream(kPath) >> adjustment && adjustment >= 0)
+    std::ofstream(kPath) << kOomScoreAdjustment;
 }
 
 std::optional<int> BackgroundStart::fork_daemon() {

@@ -12,6 +12,11 @@ void log_to_syslog();
 // Sets the fields of `description` that identify the calling process.
 void describe_process(proto::MountDescription& description);
 
+// Keeps a shortage of memory from deadlocking the daemon in the write-back of its own mount, and
+// makes the kernel end the mount's users before the daemon. Call before any thread starts. Each
+// part needs CAP_SYS_RESOURCE, and is skipped without it.
+void protect_from_memory_shortage();
+
 // Unlike daemon(3), this lets the caller's process wait until the daemon serves.
 class BackgroundStart {
  public:

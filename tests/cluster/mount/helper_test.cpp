@@ -1,6 +1,7 @@
 // mount.tetherfs, its options ro and subdir, and the replacement of a disconnected mount.
 
 #include <sys/mount.h>
+#include <sys/prctl.h>
 #include <sys/statvfs.h>
 
 #include <csignal>
@@ -125,6 +126,20 @@ TEST_F(MountHelperTest, EveryMountReportsNoatime) {
   for (const char* options : {"relatime,atime", "remount,strictatime"}) {
     ASSERT_THAT(run_helper(options), has_exit_status(0));
     EXPECT_EQ(get_mount_flags(), ST_NOSUID | ST_NODEV | ST_NOATIME);
+  }
+}
+
+TEST_F(MountHelperTest, DaemonWithCapSysResourceIsProtectedFromAMemoryShortage) {
+  constexpr unsigned long kNoIoFlag = 0x80000;  // PF_MEMALLOC_NOIO.
+  const bool has_capability = prctl(PR_GET_IO_FLUSHER, 0, 0, 0, 0) >= 0;
+  const int own_adjustment = std::stoi(read_text_file("/proc/self/oom_score_adj"));
+  ASSERT_EQ(try_stat(a), 0);
+  const fs::path daemon = fmt::format("/proc/{}", mount_a->get_pid());
+  const std::vector<std::string> fields = absl::StrSplit(read_text_file(daemon / "stat"), ' ');
+  EXPECT_EQ((std::stoul(fields.at(8)) & kNoIoFlag) != 0, has_capability);
+  if (has_capability) {
+    EXPECT_EQ(std::stoi(read_text_file(daemon / "oom_score_adj")),
+              own_adjustment < 0 ? own_adjustment : -900);
   }
 }
 

@@ -1,5 +1,6 @@
 // `tetherfs top`, `tetherfs host list`, and the remedies of `tetherfs status`.
 
+#include <fcntl.h>
 #include <sys/utsname.h>
 
 #include <deque>
@@ -11,6 +12,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
+#include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/support/command_matchers.h"
 #include "tetherfs/blocking_client.h"
@@ -74,6 +76,22 @@ TEST_F(ActivityTest, TopNamesTheProcessUserAndDirectoryBehindALoad) {
   EXPECT_EQ(by_bytes["clients"][0]["mountpoint"], b.string()) << by_bytes;
   EXPECT_EQ(by_bytes["directories"][0]["directory"], "/lab");
   EXPECT_THAT(run_admin_command({"top", "--seconds", "0.5"}).output, HasSubstr("REQUESTS/S"));
+}
+
+TEST_F(ActivityTest, TopAttributesTemporaryFilesToTheirCreationAndDirectory) {
+  std::filesystem::create_directory(a / "scratch");
+  const std::jthread job([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      EXPECT_EQ(try_open(a / "scratch/file", O_WRONLY | O_CREAT | O_EXCL), 0);
+      std::filesystem::remove(a / "scratch/file");
+    }
+  });
+  const Json top = read_json({"top", "--seconds", "2", "--sort", "mutations"});
+  EXPECT_THAT(top["users"][0]["main_operation"].get<std::string>(),
+              testing::Not(HasSubstr("write")))
+      << top;
+  EXPECT_EQ(top["directories"][0]["directory"], "/scratch");
+  for (const Json& row : top["directories"]) EXPECT_NE(row["directory"], "(removed)") << top;
 }
 
 TEST_F(ActivityTest, HostListShowsIdleMountsUntilTheyEnd) {

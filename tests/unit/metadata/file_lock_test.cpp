@@ -191,8 +191,9 @@ TEST_F(FileLockTest, OldestLapsedLeaseEndsAboveTheLimit) {
 }
 
 TEST_F(FileLockTest, ExpiryReleasesAllLocksAtOnceAndErasesThemInBatches) {
-  cluster_map_.set_feature_version(4);  // Needs no conflict.
   const std::uint64_t lease = lock_many_files();
+  run_for(2 * kLockLease);
+  start_waiting(make_range(Range::SHARED));  // Only a conflict ends a lapsed lease.
   ASSERT_TRUE(
       simulation_.run_until([&] { return count_lease_cells() < kLockCount; }, 2 * kLockLease));
   EXPECT_GT(count_lease_cells(), kLockCount - ServiceOptions().max_locks_per_expiry);

@@ -351,7 +351,7 @@ TEST_F(WriterUpgradeTest, MarksOfTheEarlierVersionAreIndexed) {
     if (index % 1000 == 999) ASSERT_TRUE(send_report(proto::BufferReport::LOST));
   }
   EXPECT_EQ(get_store().count_cells(kWriterIndexRow), 0);
-  cluster_map_.set_feature_version(5);
+  cluster_map_.set_feature_version(protocol::kMinFeatureVersion);
   EXPECT_EQ(list_writers().files_size(), 3);
   EXPECT_EQ(send(add_host(make_link(file_, b_, "link"))).error(), Error::kWriteLost);
   ASSERT_TRUE(send(make_acceptance()));
