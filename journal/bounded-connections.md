@@ -22,5 +22,5 @@ The same 10,000 renames now leave 220 connections, as many as before them. If th
 A limit in each client cannot bound the sum, and would slow down a few busy clients. So the server counts the connections that a client declares optional. A flag in its responses saves the handshakes of refusals.
 The limit does not depend on the total count: the first clients would then take everything, or all would close and reopen together.
 
-By these limits, a server of 4 cores among 60, with 4,000 mounts, has at most 4,000 shared and 2,048 optional connections of clients, and about 1,200 of servers.
+`ManyClientsTest` reaches the limits in virtual time. No run with thousands of mounts has checked them. By these limits, a server of 4 cores among 60, with 4,000 mounts, has at most 4,000 shared and 2,048 optional connections of clients, and about 1,200 of servers.
 **The connections for chunks have no hard bound.** Above 512, they close after 3 to 6 s without use, and a writer stays with one chunk group. A mount that reads from all servers every few seconds still keeps them.

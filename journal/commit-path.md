@@ -65,6 +65,29 @@ replication, without their share of the allocator and of protobuf. Copying entri
 parsing batches under 0.7%, so a format without copies was not built. Log records are now encoded without a message object, which was
 not measured by itself.
 
+## Many clients at a moderate rate
+
+[A trace](commit-latency.md) found that a create spent 7 ms inside its server at a quarter of the peak, against 2.5 ms for a bare commit. The rules above had been tuned for one client and for saturation.
+
+| Finding | Change |
+| --- | --- |
+| 50 to 100 mounts looked like fewer than 16 in 100 ms, so the server polled: 19 ms of CPU per file at a low rate | Clients are counted over 1 to 2 s |
+| The interval started at 1,000 mutations/s, where two mutations of different groups share almost nothing. With its sync phases it adds about 2 ms | It needs a utilization of 75%, and four mutations per interval |
+| A commit waited for one follower, and an idle loop hedges only at its next tick | Below that utilization, a server with many clients sends entries to all members |
+| Each connection carried batches in one direction, so TCP acknowledged them separately | Both directions share one |
+
+Per file, with 3 servers of 4 loops and 40 mounts on a machine with a load average of 130, one run of 8 s each. All four changes were measured together, and that machine cannot show latency.
+
+| Load | Peer batches | Their empty acknowledgements | Syncs | Sleeps of threads | Servers' CPU, ms |
+| --- | --- | --- | --- | --- | --- |
+| 300 files/s, before; after | 7.5; 9.2 | 4.4; 3.1 | 2.8; 3.1 | 23; 26 | 2.5; 2.8 |
+| Closed loop, before; after | 5.7; 4.9 | 2.5; 1.4 | 1.3; 1.1 | 10.0; 9.2 | 1.4; 1.2 |
+
+So the third member costs CPU time at a moderate rate. **The target of 0.6 ms per file is missed** with four entries and seven requests per file.
+
+A commit with three members still wakes eleven threads: the leader's loop four times, each follower's loop twice, and three log threads. Two ideas were not built. The end of the leader's own sync could wait for the follower's acknowledgement to wake the loop.
+And until the log recycles its segments, one sync per 512 KiB also extends the file, which a background thread could do.
+
 ## Idle servers
 
 An idle server of 60 had 440 context switches a second: 160 ticks, and about 190 beacons each way. An idle shard now skips two ticks of
