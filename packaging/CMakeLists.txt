@@ -21,6 +21,7 @@ set(document_directory ${CMAKE_INSTALL_DATADIR}/doc/tetherfs)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION ${document_directory} COMPONENT program)
 install(TARGETS tetherfs_preload LIBRARY DESTINATION lib COMPONENT program)
 install(DIRECTORY monitoring DESTINATION share/tetherfs COMPONENT program)
+install(PROGRAMS slurm/prolog-slurmctld DESTINATION share/tetherfs/slurm COMPONENT program)
 install(DIRECTORY ../docs DESTINATION ${document_directory} COMPONENT program)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/TetherFS)

@@ -25,6 +25,7 @@ typedef Mount {
   byte fence; /* As the mount believes. With 0, the file is not open. */
   mtype call = IDLE;
   byte named_fence;
+  byte carried_release; /* The number in a FenceRelease that is queued or in the network, or 0. */
   mtype round = UNSENT;
   bool is_call_awaited; /* By the callback that this mount has received. */
   /* Only the properties read these. */
@@ -76,6 +77,11 @@ DECLARE_PROPERTY(no_deadlock);
 #define CAN_RELEASE(m) true
 #else
 #define CAN_RELEASE(m) (mounts[m].call == IDLE)
+#endif
+#ifdef CARRIED_RELEASE_IGNORES_NUMBER
+#define IS_RELEASED(m) true
+#else
+#define IS_RELEASED(m) (fences[m] <= mounts[m].carried_release)
 #endif
 #define IS_FLUSHED(m) (mounts[m].round == FINISHED || fences[OTHER(m)] == 0)
 #define IS_AWAITING_FENCE(m) (mounts[m].call == TRUNCATING && !IS_FLUSHED(m))
@@ -164,15 +170,30 @@ inline publish_file(m) {
 proctype run_mount(byte m) {
 end:
   do
-  /* WriterFence::acquire, which also replaces a revoked fence. */
+  /* WriterFence::acquire, which also replaces a revoked fence, and one whose release is late. */
   :: d_step {
-       fences[m] == 0 && call_count < MAX_CALLS ->
+       (fences[m] == 0 || mounts[m].fence == 0) && call_count < MAX_CALLS ->
        call_count++;
        last_number++;
        fences[m] = last_number;
        mounts[m].fence = last_number
      }
   :: d_step { mounts[m].fence != 0 && CAN_RELEASE(m) -> erase_fence(m); mounts[m].fence = 0 }
+  /* WriterFence::wait_for_carrier */
+  :: d_step {
+       mounts[m].fence != 0 && CAN_RELEASE(m) && mounts[m].carried_release == 0 ->
+       mounts[m].carried_release = mounts[m].fence;
+       mounts[m].fence = 0
+     }
+  /* apply_fence_releases, at any later time. */
+  :: d_step {
+       mounts[m].carried_release != 0 ->
+       if
+       :: IS_RELEASED(m) -> erase_fence(m)
+       :: else
+       fi;
+       mounts[m].carried_release = 0
+     }
   :: d_step {
        mounts[m].fence != 0 && mounts[m].call == IDLE && call_count < MAX_CALLS ->
        begin_call(m, WRITING);

@@ -135,6 +135,11 @@ class ExtendedClient : public Client {
 
   // Client::get_parent, but also for a directory that was removed.
   virtual Task<Result<ObjectId>> get_last_parent(Context context, ObjectId directory) = 0;
+  // Client::create_file, whose response also fills the cache with `prefetched_entries`. Those must
+  // be valid names in the partition of `entry`, and at most protocol::kMaxPrefetchedEntries.
+  virtual Task<Result<CreateResult>> create_file_entry(
+      Context context, EntryOperand entry, CreateOptions options,
+      std::vector<EntryOperand> prefetched_entries) = 0;
   // Client::unlink. Returns the object whose last name it has removed, or 0 if that is not certain.
   virtual Task<Result<ObjectId>> remove_file_entry(Context context, EntryOperand entry) = 0;
   // Client::remove_directory and Client::rename with a condition.

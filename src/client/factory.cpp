@@ -33,7 +33,12 @@ class ClusterClient final : public ExtendedClient {
   ClusterClient(runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
                 const ClientOptions& options, const ChunkClientDecorator& decorate_chunks)
       : session_(loop, network, config, options, decorate_chunks),
-        locks_(session_, files_, config.lock_scope) {}
+        locks_(session_, files_, config.lock_scope) {
+    session_.get_host_epoch().set_listener([this] {
+      files_.revoke_writers();
+      locks_.expire_all_locks();
+    });
+  }
 
   Task<Result<DirectoryEntry>> lookup_entry(Context context, ObjectId directory,
                                             std::string name) override {
@@ -80,6 +85,14 @@ class ClusterClient final : public ExtendedClient {
   Task<Result<CreateResult>> create_file(Context context, ObjectId directory, std::string name,
                                          CreateOptions options) override {
     return files_.create_file(start_call(context), directory, std::move(name), std::move(options));
+  }
+  Task<Result<CreateResult>> create_file_entry(
+      Context context, EntryOperand entry, CreateOptions options,
+      std::vector<EntryOperand> prefetched_entries) override {
+    Call call = start_call(context);
+    call.prefetched_entries = std::move(prefetched_entries);
+    return files_.create_file(std::move(call), entry.directory, std::move(entry.name),
+                              std::move(options));
   }
   Task<Result<Attributes>> create_directory(Context context, ObjectId directory, std::string name,
                                             DirectoryOptions options) override {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -88,7 +89,15 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
       chunks_(loop, network,
               {.file_system_id = to_underlying(config.file_system), .client = config.description},
               router_),
-      decorated_chunks_(decorate_chunks ? decorate_chunks(chunks_) : nullptr) {}
+      decorated_chunks_(decorate_chunks ? decorate_chunks(chunks_) : nullptr),
+      host_epoch_(config.description ? config.description->host() : std::string(), fence_) {
+  router_.set_map_handler(std::bind_front(&Session::handle_cluster_map, this));
+}
+
+void Session::handle_cluster_map(const rpc::SharedClusterMap& map) {
+  host_epoch_.follow_table(map->host_table());
+  if (map_handler_) map_handler_(map);
+}
 
 std::uint32_t Session::get_effective_uid(const Credentials& credentials) const {
   return credentials.uid == 0 && principal_.squashes_root ? rpc::kNobodyId : credentials.uid;
@@ -123,6 +132,7 @@ Task<Result<void>> Session::load_cluster_map(runtime::MonotonicTime deadline) {
 void Session::adopt_cluster_map(rpc::SharedClusterMap map) {
   if (!has_cluster_map() || map->version() > router_.get_cluster_map()->version()) {
     router_.set_cluster_map(std::move(map));
+    host_epoch_.follow_table(router_.get_cluster_map()->host_table());
   }
 }
 
@@ -183,6 +193,8 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   if (const auto status = co_await start_request(partition, call.deadline); !status) {
     co_return status.error();
   }
+  // The first change after a readmission must not fail because this client's map is old.
+  if (host_epoch_.is_evicted()) std::ignore = co_await router_.refresh_cluster_map(call.deadline);
   MutationWindow::Slot slot(mutation_windows_.try_emplace(partition, loop_).first->second,
                             call.deadline);
   if (slot.is_waiting() && !co_await slot.wait_for_admission()) co_return Error::kUnavailable;
@@ -205,6 +217,7 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   id.set_first_send_time(protocol::encode_time(estimate_server_time()));
   id.set_watermark(reservation.get_watermark());
   protocol::encode(call.credentials, *mutation.mutable_credentials());
+  FenceReleaseQueue::Carrier carrier(fence_releases_, partition, mutation);
   retention.record = operations_.save_mutation(call, partition, session_index, mutation);
   bool may_be_applied = true;
   const absl::Cleanup retain_mutation = [&] {
@@ -213,6 +226,12 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
   proto::Request request;
   request.set_group(to_underlying(partition));
   request.set_accepts_quota_error(true);
+  request.set_host_epoch(host_epoch_.get_epoch(call.sequence));
+  for (const EntryOperand& entry : call.prefetched_entries) {
+    proto::ParentLink& link = *request.add_prefetched_entries();
+    link.set_directory(to_underlying(entry.directory));
+    link.set_name(entry.name);
+  }
   if (needs_short_lifetime(call, mutation))
     request.set_lifetime_milliseconds(kDirectoryRenameLifetimeMilliseconds);
   *request.mutable_mutation() = std::move(mutation);
@@ -222,6 +241,7 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
                                 : leases_.send_mutation(std::move(request), call.deadline));
   may_be_applied = response || response.error() == Error::kOutcomeUnknown;
   if (!response) co_return response.error();
+  carrier.record_success();
   if (response->prefers_inline_writes()) {
     inline_write_partitions_.insert(partition);
   } else {
@@ -254,6 +274,7 @@ Task<void> Session::resend_mutation(OperationLog::InheritedMutation& inherited) 
   request.set_group(to_underlying(inherited.partition));
   request.set_may_be_applied(true);
   request.set_accepts_quota_error(true);
+  request.set_host_epoch(host_epoch_.get_epoch(call.sequence));
   *request.mutable_mutation() = inherited.mutation;
   const auto response = co_await (fence_.has_dependency(call.sequence)
                                       ? send_fenced_mutation(call, std::move(request))
@@ -296,6 +317,7 @@ Task<Result<proto::Response>> Session::cancel_mutation(const proto::Request& ori
   proto::Request request;
   request.set_group(original.group());
   request.set_may_be_applied(true);
+  request.set_host_epoch(original.host_epoch());
   *request.mutable_mutation()->mutable_id() = original.mutation().id();
   *request.mutable_mutation()->mutable_credentials() = original.mutation().credentials();
   request.mutable_mutation()->mutable_cancel();

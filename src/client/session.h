@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "client/cache/cache_view.h"
 #include "client/cache/lease_client.h"
@@ -16,6 +17,8 @@
 #include "client/config.h"
 #include "client/data/transfer_window.h"
 #include "client/extended_client.h"
+#include "client/fence_release_queue.h"
+#include "client/host_epoch.h"
 #include "client/mutation_window.h"
 #include "client/recovery/operation_log.h"
 #include "client/request_sequencer.h"
@@ -41,7 +44,8 @@ struct Call {
   std::uint64_t operation_id = 0;  // As in Context.
   // If not 0, a successful mutation stores the saved writes of its file up to this number.
   std::uint64_t last_write_number = 0;
-  bool includes_trash = false;  // As in proto::Query.
+  bool includes_trash = false;                     // As in proto::Query.
+  std::vector<EntryOperand> prefetched_entries{};  // As in proto::Request.
 };
 
 // Returns a ChunkClient that a session uses instead of its own, which is the argument.
@@ -155,6 +159,8 @@ class Session {
   [[nodiscard]] SizeWatchClient& get_size_watches() { return size_watches_; }
   [[nodiscard]] LockLeases& get_lock_leases() { return lock_leases_; }
   [[nodiscard]] LockFence& get_lock_fence() { return fence_; }
+  [[nodiscard]] FenceReleaseQueue& get_fence_releases() { return fence_releases_; }
+  [[nodiscard]] HostEpoch& get_host_epoch() { return host_epoch_; }
 
   // For Recovery
 
@@ -162,9 +168,7 @@ class Session {
   void set_identity(std::uint64_t client_id, std::uint64_t first_number);
   // Call before the first request. Adds those of `servers` whose ids the config file lacks.
   void add_seed_servers(std::vector<SeedServer> servers);
-  void set_map_handler(rpc::Router::MapHandler handler) {
-    router_.set_map_handler(std::move(handler));
-  }
+  void set_map_handler(rpc::Router::MapHandler handler) { map_handler_ = std::move(handler); }
   [[nodiscard]] OperationLog& get_operations() { return operations_; }
   // Sets the result of `inherited`. Waits without limit.
   Task<void> resend_mutation(OperationLog::InheritedMutation& inherited);
@@ -175,6 +179,7 @@ class Session {
   // Returns the outcome of `original` if it was applied, and otherwise Error::kLockLost.
   Task<Result<proto::Response>> cancel_mutation(const proto::Request& original,
                                                 runtime::MonotonicTime deadline);
+  void handle_cluster_map(const rpc::SharedClusterMap& map);
   [[nodiscard]] bool has_cluster_map() const;
   // Counts a request, and loads the map that it needs.
   Task<Result<void>> start_request(GroupId partition, runtime::MonotonicTime deadline);
@@ -200,6 +205,9 @@ class Session {
   mutable OperationLog operations_{sequencer_};  // start_call saves a sequence number.
   LockLeases lock_leases_{loop_};
   mutable LockFence fence_{lock_leases_};  // start_call allocates a sequence number.
+  HostEpoch host_epoch_;
+  FenceReleaseQueue fence_releases_{loop_};
+  rpc::Router::MapHandler map_handler_;
   std::map<GroupId, MutationWindow> mutation_windows_;
   std::set<GroupId> inline_write_partitions_;
   runtime::Notifier window_opened_{loop_};  // That of `sequencer_`, in any partition.

@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "base/namespace_limits.h"
 #include "control/coding_policy.h"
 #include "control/disk_states.h"
 #include "control/placement/placement.h"
@@ -19,6 +20,7 @@
 #include "protocol/features.h"
 #include "protocol/group_placement.h"
 #include "protocol/history.h"
+#include "protocol/host_table.h"
 #include "runtime/net/tcp_address.h"
 
 namespace tetherfs::control {
@@ -258,6 +260,23 @@ Outcome raise_replica_count(proto::PlacementPolicy& policy, std::uint32_t replic
   return std::nullopt;
 }
 
+Outcome set_host_evicted(proto::ClusterMap& map, const std::string& name, bool is_evicted) {
+  if (name.empty() || name.size() > kMaxNameBytes) {
+    return Refusal{
+        fmt::format("the host name has {} bytes; expected 1 to {}", name.size(), kMaxNameBytes)};
+  }
+  const std::uint64_t epoch = protocol::get_host_epoch(map.host_table(), name);
+  if (protocol::is_evicted_epoch(epoch) == is_evicted) return std::nullopt;
+  if (!protocol::is_feature_active(map, protocol::Feature::kHostEviction))
+    return Refusal{"eviction needs feature version 7; see tetherfs status"};
+  if (epoch == 0 && map.host_table().hosts_size() >= protocol::kMaxHostTableSize) {
+    return Refusal{
+        fmt::format("the maximum of {} host names have been evicted", protocol::kMaxHostTableSize)};
+  }
+  protocol::advance_host_epoch(*map.mutable_host_table(), name, map.version());
+  return std::nullopt;
+}
+
 Outcome start_history(proto::ClusterMap& map, const proto::History& history) {
   if (protocol::descends_from(map.history(), protocol::get_history_id(history)))
     return std::nullopt;
@@ -302,6 +321,10 @@ std::optional<Refusal> apply_membership_change(proto::ClusterMap& map,
       }
       map.mutable_policy()->set_lost_server_seconds(request.lost_server_seconds());
       return std::nullopt;
+    case proto::MembershipRequest::kEvictHost:
+      return set_host_evicted(map, request.evict_host(), /*is_evicted=*/true);
+    case proto::MembershipRequest::kReadmitHost:
+      return set_host_evicted(map, request.readmit_host(), /*is_evicted=*/false);
     case proto::MembershipRequest::kStartHistory:
       return start_history(map, request.start_history());
     case proto::MembershipRequest::kFinishTreeRepair:

@@ -8,6 +8,7 @@
 #include "metadata/identifier_skip.h"
 #include "metadata/projects/retag_steps.h"
 #include "metadata/transaction_applier.h"
+#include "metadata/writers/evicted_hosts.h"
 #include "metadata/writers/report_indexer.h"
 #include "metadata/writers/writer_updates.h"
 #include "protocol/conversions.h"
@@ -117,6 +118,7 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
     transactions.apply_resolution_batch(command.resolution_batch());
   switch (command.kind_case()) {
     case proto::PartitionCommand::kMutate:
+      apply_fence_releases(state, command.mutate().mutation());
       if (command.mutate().has_staging_priority()) {
         applied.outcome = transactions.stage_mutation(command.mutate());
         break;
@@ -179,6 +181,9 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
     case proto::PartitionCommand::kRevokeWriters:
       applied.outcome = apply_revocation(state, command.revoke_writers());
       break;
+    case proto::PartitionCommand::kSetHostTable:
+      apply_host_table(state, command.set_host_table(), index);
+      break;
     case proto::PartitionCommand::kIndexReports:
       apply_index_reports(state, command.index_reports());
       break;
@@ -206,7 +211,6 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       });
       break;
     case proto::PartitionCommand::kEpoch:
-    case proto::PartitionCommand::kSetHostTable:
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;

@@ -24,6 +24,8 @@ class RowPreloader {
   void load_request(const proto::Request& request) {
     // A grant says whether the object has extended attributes, which follow its record.
     if (!request.leases().empty()) record_cell_count_ = 2;
+    for (const proto::ParentLink& entry : request.prefetched_entries())
+      load_entry_and_target(entry.directory(), entry.name());
     if (request.has_query()) return load_query(request.query());
     if (request.has_mutation()) return load_mutation(request.mutation());
     if (request.has_prepare()) return load_step(request.prepare().step());
@@ -136,6 +138,8 @@ class RowPreloader {
 
   void load_mutation(const proto::Mutation& mutation) {
     load_cells({kSessionTable, mutation.id().client()}, kRecordColumn, 0);
+    for (const auto& release : mutation.released_fences())
+      load_object(release.file(), kWriterFencePrefix, kWriterCellCount);
     if (mutation.write().has_writer() || mutation.write().has_fence())
       load_writers(mutation.write().object());
     if (mutation.set_attributes().has_size()) load_writers(mutation.set_attributes().object());

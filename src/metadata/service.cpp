@@ -69,6 +69,7 @@ bool needs_inactive_feature(const proto::Mutation& mutation, const proto::Cluste
   using protocol::Feature;
   const std::pair<bool, Feature> requirements[] = {
       {mutation.remove().has_required_change_time(), Feature::kConditionalRemoval},
+      {!mutation.released_fences().empty(), Feature::kCarriedFenceReleases},
   };
   return std::ranges::any_of(requirements, [&](const auto& requirement) {
     return requirement.first && !protocol::is_feature_active(map, requirement.second);
@@ -241,6 +242,9 @@ class PartitionReplica final : public Partition {
       response.set_session_retention_milliseconds(get_session_retention() /
                                                   std::chrono::milliseconds(1));
     }
+    // A client of release 0.3.0 does not know this error.
+    if (status.has_error(Error::kHostEvicted) && !request.has_host_epoch())
+      status = Error::kNotPermitted;
     if (status.has_error(Error::kQuotaExceeded) && !request.accepts_quota_error()) {
       status = Error::kNoSpace;
     }

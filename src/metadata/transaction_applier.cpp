@@ -11,6 +11,7 @@
 #include "metadata/operations/changed_items.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/small_arena.h"
+#include "metadata/writers/evicted_hosts.h"
 #include "metadata/writers/writer_updates.h"
 #include "protocol/conversions.h"
 
@@ -58,6 +59,7 @@ std::optional<proto::CommitRecord> TransactionApplier::commit_intents(const Exec
 bool TransactionApplier::stage_mutation(const proto::MutateCommand& command) {
   const proto::Mutation& mutation = command.mutation();
   if (state_.sessions.find_reply(mutation.id())) return false;
+  if (!check_host_epoch(state_, mutation, command.plan())) return false;
   Execution execution(state_, mutation.credentials(), command.plan());
   std::ignore = plan_mutation(mutation, execution, point_.time);
   if (!execution.take_prerequisites().allow_staging() || !check_steps_recalled(execution)) {

@@ -62,6 +62,7 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kChangeMembership:
     case Request::kChangeProjects:
     case Request::kScrub:
+    case Request::kApplyHostTable:
     case Request::kDeclareHostDead:
     case Request::kForceRecovery:
     case Request::kAddTrustPolicy:

@@ -8,6 +8,7 @@
 #include "base/namespace_limits.h"
 #include "base/transport_limits.h"
 #include "base/units.h"
+#include "protocol/host_table.h"
 #include "protocol/relay.h"
 #include "protocol/request_cost.h"
 #include "rpc/authorization.h"
@@ -289,6 +290,8 @@ void Session::admit_request(proto::Request& request, std::size_t frame_bytes) {
   }
   if (!sender_) request.clear_forwarding_server();
   if (request.forwarding_server() == 0) request.set_connection_id(accepts_notifications_ ? id_ : 0);
+  if (!sender_ && request.has_mutation())
+    request.set_host_key(client_ ? protocol::compute_host_key(client_->host()) : 0);
   apply_key_restrictions(peer_, request);
   const std::size_t charged_bytes =
       std::max(frame_bytes, is_bulk_request(request) ? kBulkQueryBytes : 0);

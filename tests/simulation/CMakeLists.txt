@@ -62,6 +62,8 @@ else()
                       --coverage-prefix coding.)
   add_simulation_test(writers tetherfs_simulator --workload writers --seeds 100 --require-coverage
                       --coverage-prefix writers. client.writer_ subtree.file_flushed)
+  add_simulation_test(evictions tetherfs_simulator --workload evictions --seeds 60 --require-coverage
+                      --coverage-prefix eviction.)
   add_simulation_test(projects tetherfs_simulator --workload projects --seeds 40 --require-coverage
                       --coverage-prefix projects. trash. orphan.linked)
   add_simulation_test(resizes tetherfs_simulator --workload resizes --seeds 400)
@@ -97,6 +99,11 @@ if(TETHERFS_PLANTED_BUGS)
     add_simulation_test(writers_detect_${bug} tetherfs_simulator --workload writers
                         --planted-bug ${bug} --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.writers_detect_${bug} PROPERTIES LABELS planted)
+  endforeach()
+  foreach(bug commit-ignores-eviction eviction-ignores-staging call-takes-new-host-epoch)
+    add_simulation_test(evictions_detect_${bug} tetherfs_simulator --workload evictions
+                        --planted-bug ${bug} --seeds 400 --expect-violations 3)
+    set_tests_properties(simulation.evictions_detect_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug rename-keeps-project promoted-link-keeps-project owner-change-keeps-charge
               remote-usage-ignored write-ignores-quota trashed-object-is-reachable

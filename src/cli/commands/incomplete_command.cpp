@@ -14,6 +14,7 @@
 #include "base/error_table.h"
 #include "base/escape.h"
 #include "cli/commands.h"
+#include "cli/mounted_writers.h"
 #include "cli/options.h"
 #include "cli/partition_caller.h"
 #include "client/process_credentials.h"
@@ -45,7 +46,7 @@ struct Row {
 
 // A silent registration fails a rename as an abandoned mark does.
 const char* get_state_name(Writer::State state) {
-  return state == Writer::LOST ? "lost" : "abandoned";
+  return state == Writer::LOST ? mount::kLostStateName : mount::kAbandonedStateName;
 }
 
 Task<Result<void>> add_rows(PartitionCaller& caller, proto::ListWritersReply page,
@@ -86,12 +87,43 @@ Task<Result<std::vector<Row>>> list_rows(PartitionCaller& caller) {
       request.mutable_list_writers()->set_first_file(response->list_writers().next_file());
     } while (request.list_writers().first_file() != 0);
   }
-  std::ranges::sort(rows);
-  rows.erase(std::ranges::unique(rows).begin(), rows.end());
   co_return rows;
 }
 
+void print_rows(std::vector<Row> rows, bool is_json) {
+  std::ranges::sort(rows);
+  rows.erase(std::ranges::unique(rows).begin(), rows.end());
+  auto json = nlohmann::ordered_json::array();
+  for (const Row& row : rows) {
+    if (is_json) {
+      json.push_back(
+          {{"path", row.path}, {"state", row.state}, {"host", row.host}, {"host_id", row.host_id}});
+    } else {
+      fmt::print("{}\t{}\t{}\n", row.state, row.host.empty() ? "-" : row.host, row.path);
+    }
+  }
+  if (is_json) fmt::print("{}\n", json.dump(2));
+}
+
+int list_mounted_files(const IncompleteArguments& arguments) {
+  std::vector<Row> rows;
+  const auto add_file = [&rows](const auto& file, const std::vector<MountedWriter>& writers) {
+    for (const MountedWriter& writer : writers) {
+      if (writer.state != mount::kRegisteredStateName)
+        rows.push_back({escape_name(file.native()), writer.state, writer.host, writer.host_id});
+    }
+  };
+  int exit_status = kExitSuccess;
+  for (const std::string& path : arguments.paths) {
+    if (!visit_written_files(path, add_file)) exit_status = kExitFailure;
+  }
+  print_rows(std::move(rows), arguments.is_json);
+  return exit_status;
+}
+
 int list_files(const IncompleteArguments& arguments) {
+  if (!arguments.paths.empty()) return list_mounted_files(arguments);
+  if (arguments.config_path.empty()) throw SetupError("expected --config, or a PATH on a mount");
   PartitionCaller caller(arguments.config_path, arguments.timeout_seconds,
                          protocol::Feature::kRegisteredWriters);
   const auto rows = caller.run_task(list_rows(caller));
@@ -102,16 +134,7 @@ int list_files(const IncompleteArguments& arguments) {
     throw UnavailableError("a partition has no leader, or is still indexing after an upgrade");
   }
   if (!rows) throw std::runtime_error(std::string(get_message(rows.error())));
-  auto json = nlohmann::ordered_json::array();
-  for (const Row& row : *rows) {
-    if (arguments.is_json) {
-      json.push_back(
-          {{"path", row.path}, {"state", row.state}, {"host", row.host}, {"host_id", row.host_id}});
-    } else {
-      fmt::print("{}\t{}\t{}\n", row.state, row.host.empty() ? "-" : row.host, row.path);
-    }
-  }
-  if (arguments.is_json) fmt::print("{}\n", json.dump(2));
+  print_rows(*rows, arguments.is_json);
   return kExitSuccess;
 }
 
@@ -147,15 +170,37 @@ Task<int> accept_files(PartitionCaller& caller, const std::vector<std::string>& 
   co_return exit_status;
 }
 
+// Returns false after it has printed an error.
+bool accept_mounted_file(const std::string& path) {
+  if (setxattr(path.c_str(), mount::kAcceptXattrName, "", /*size=*/0, /*flags=*/0) == 0)
+    return true;
+  const std::string reason = errno == EOPNOTSUPP ? "not on a TetherFS mount; use --config"
+                                                 : std::generic_category().message(errno);
+  print_error(fmt::format("{}: {}", escape_name(path), reason));
+  return false;
+}
+
+// A registered writer may have crashed just now. The acceptance waits for it, or revokes it.
+bool accept_mounted_directory(const std::string& directory) {
+  bool has_accepted_all = true;
+  const bool is_search_complete =
+      visit_written_files(directory, [&](const auto& file, const auto& /*writers*/) {
+        if (accept_mounted_file(file)) {
+          fmt::print("Accepted {}\n", escape_name(file.native()));
+        } else {
+          has_accepted_all = false;
+        }
+      });
+  return is_search_complete && has_accepted_all;
+}
+
 int accept_mounted_paths(const std::vector<std::string>& paths) {
   int exit_status = kExitSuccess;
   for (const std::string& path : paths) {
-    if (setxattr(path.c_str(), mount::kAcceptXattrName, "", /*size=*/0, /*flags=*/0) == 0) continue;
-    const std::string reason = errno == EOPNOTSUPP
-                                   ? "not on a TetherFS mount with feature version 5; use --config"
-                                   : std::generic_category().message(errno);
-    print_error(fmt::format("{}: {}", escape_name(path), reason));
-    exit_status = kExitFailure;
+    std::error_code error;
+    const bool is_directory = std::filesystem::is_directory(path, error);
+    if (!(is_directory ? accept_mounted_directory(path) : accept_mounted_file(path)))
+      exit_status = kExitFailure;
   }
   return exit_status;
 }
@@ -180,13 +225,17 @@ void add_incomplete_command(CLI::App& fs_command) {
       "incomplete", "Find and accept the files that may lack writes, and so cannot be renamed");
   command.require_subcommand(1);
   set_examples(command, {"tetherfs fs incomplete list --config client.toml",
-                         "tetherfs fs incomplete accept /mnt/runs/42/out.tmp",
+                         "tetherfs fs incomplete list /mnt/runs/42",
+                         "tetherfs fs incomplete accept /mnt/runs/42",
                          "tetherfs fs incomplete accept --config client.toml /runs/42/out.tmp"});
 
   CLI::App& list = *command.add_subcommand("list", "Print the state, host and path of each");
   add_config_option(list, arguments->config_path);
   add_json_flag(list, arguments->is_json);
   add_timeout_option(list, arguments->timeout_seconds);
+  list.add_option("PATH", arguments->paths, "Files or directories on a mount. Needs no key")
+      ->excludes(list.get_option("--config")->required(false))
+      ->excludes("--timeout-seconds");
   set_action(list, [arguments] { return list_files(*arguments); });
 
   CLI::App& accept = *command.add_subcommand(
@@ -196,7 +245,8 @@ void add_incomplete_command(CLI::App& fs_command) {
   accept.get_option("--timeout-seconds")->needs(accept.get_option("--config")->required(false));
   accept
       .add_option("PATH", arguments->paths,
-                  "Paths on a mount or, with --config, from the root of the file system")
+                  "Files or directories on a mount or, with --config, files from the root of the "
+                  "file system")
       ->required();
   set_action(accept, [arguments] { return accept_paths(*arguments); });
 }

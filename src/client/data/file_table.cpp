@@ -321,6 +321,14 @@ Task<Result<void>> FileTable::release_fences(const Call& call) const {
   return run_on_fences(&WriterFence::shut_down, call.deadline);
 }
 
+void FileTable::revoke_writers() const {
+  std::map<ObjectId, std::shared_ptr<FileState>> states;
+  for (const auto& [file, state] : states_) states.emplace(file, state.lock());
+  for (const auto& [file, state] : states) {
+    if (state->fence.has_users()) state->writer.handle_fence_revocation(/*is_local=*/true);
+  }
+}
+
 Task<Result<void>> FileTable::detect_revocations(runtime::MonotonicTime deadline) const {
   return run_on_fences(&WriterFence::detect_revocation, deadline);
 }

@@ -140,6 +140,8 @@ class FileTable {
   Task<void> confirm_fence(runtime::MonotonicTime deadline, ObjectId file) const;
   // Implements ExtendedClient::release_fences.
   Task<Result<void>> release_fences(const Call& call) const;
+  // Fails each File that writes, because this host was evicted.
+  void revoke_writers() const;
   // Makes LostWrites know of each fence that was revoked unnoticed. Fails only at the deadline.
   Task<Result<void>> detect_revocations(runtime::MonotonicTime deadline) const;
   // Implements ExtendedClient::wait_for_writers.

@@ -34,7 +34,8 @@ Task<void> FileWriter::handle_failed_write(const Call& call, Descriptor descript
   const bool is_unknown = error == Error::kOutcomeUnknown && call.deadline == runtime::kNoDeadline;
   const bool is_loss = error == Error::kNoSpace || error == Error::kQuotaExceeded ||
                        error == Error::kTooManyWriters || error == Error::kIncompatible ||
-                       (fence_.is_held() && (error == Error::kAccessDenied || is_unknown));
+                       (fence_.is_held() && (error == Error::kAccessDenied ||
+                                             error == Error::kHostEvicted || is_unknown));
   if (is_loss && errors_.get_status(descriptor.error_count_at_open)) record_loss(error, {});
   // Unlike record_loss, this must not revoke the descriptors that were opened since.
   if (error == Error::kWriterRevoked && std::exchange(is_revoked_without_loss_, false))

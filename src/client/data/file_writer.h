@@ -81,7 +81,8 @@ class FileWriter {
   // For the first change of a library File, which must be a user of the fence. No fence has covered
   // this wait, so it revokes the open Files in the same case as commit_unbuffered.
   Task<Result<void>> acquire_fence(const Call& call, runtime::MonotonicTime start_time);
-  void handle_fence_revocation();
+  // With `is_local`, the servers still have the fence, and no failure mark.
+  void handle_fence_revocation(bool is_local = false);
   // Call before bytes enter an external cache.
   Task<Result<void>> prepare_fill(runtime::MonotonicTime deadline);
   // Implements ExtendedFile::record_lost_pages.
@@ -182,6 +183,7 @@ class FileWriter {
   [[nodiscard]] bool has_work() const;
   [[nodiscard]] bool needs_registration() const;
   [[nodiscard]] bool can_release() const;
+  [[nodiscard]] runtime::MonotonicTime get_release_time() const;
   [[nodiscard]] std::optional<Task<void>> select_step();
   Task<void> wait_for_event();
   Task<void> commit_batch();

@@ -17,6 +17,9 @@ using Update = proto::WriterUpdate;
 constexpr std::chrono::seconds kRetryDelay{1};
 // While polls succeed, the expiry of a registration is at least 3 s away.
 constexpr std::chrono::seconds kWriteBackMargin{2};
+constexpr std::size_t kMaxFenceCountWithoutExtension = 100;
+constexpr runtime::Duration kIdleExtensionPerFence = std::chrono::milliseconds(10);
+constexpr runtime::Duration kMaxIdleExtension = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -67,7 +70,15 @@ bool FileWriter::can_release() const {
       (waiter_count_ > 0 || !is_planted(PlantedBug::kReleaseWithCachedPages))) {
     return false;
   }
-  return is_release_requested_ || loop_.get_monotonic_time() >= release_time_;
+  return is_release_requested_ || loop_.get_monotonic_time() >= get_release_time();
+}
+
+// A pass over many outputs takes longer than kIdleTimeout. Each write would then wait for a new
+// registration, which makes the next pass as slow.
+runtime::MonotonicTime FileWriter::get_release_time() const {
+  const auto extra_count = static_cast<std::int64_t>(
+      services_.fence_count - std::min(services_.fence_count, kMaxFenceCountWithoutExtension));
+  return release_time_ + std::min(extra_count * kIdleExtensionPerFence, kMaxIdleExtension);
 }
 
 std::optional<Task<void>> FileWriter::select_step() {
@@ -105,7 +116,7 @@ Task<void> FileWriter::wait_for_event() {
       registration_.is_held() ? registration_.get_expiry_time() : now + kRetryDelay;
   // The client may learn of a forced recovery at any time.
   if (external_caches_.needs_registration()) wake_time = std::min(wake_time, now + kRetryDelay);
-  if (release_time_ > now) wake_time = std::min(wake_time, release_time_);
+  if (get_release_time() > now) wake_time = std::min(wake_time, get_release_time());
   if (update_error_) wake_time = retry_time_;
   wake_timer_.start_at(wake_time, [this] { changed_.notify_all(); });
   co_await changed_.wait();
@@ -238,10 +249,11 @@ Task<void> FileWriter::report_loss() {
 
 Task<Result<void>> FileWriter::send_report() {
   // The next holder of an expired lock may have begun a rerun, which the refusal must not mark.
-  // So may any client while this one's key was refused.
+  // So may any client while this one's key was refused or its host was evicted.
   const bool may_follow_rerun =
       registration_.is_absent() && fence_.get_number() != 0 &&
-      (unreported_loss_ == Error::kLockLost || unreported_loss_ == Error::kIncompatible);
+      (unreported_loss_ == Error::kLockLost || unreported_loss_ == Error::kIncompatible ||
+       unreported_loss_ == Error::kHostEvicted);
   if (may_follow_rerun && !has_unordered_bytes_) {
     registration_.set_truncation_time(get_seen_truncation_time());
   } else if (has_unordered_bytes_ ||
@@ -287,10 +299,10 @@ Timestamp FileWriter::get_seen_truncation_time() const {
 }
 
 // The truncation that has revoked the fence may never be applied, so a failed write is a loss.
-void FileWriter::handle_fence_revocation() {
+void FileWriter::handle_fence_revocation(bool is_local) {
   registration_.set_truncation_time(get_seen_truncation_time());
   is_revoked_without_loss_ = !unreported_loss_;
-  revoke_descriptors(registration_.get_truncation_time());
+  revoke_descriptors(registration_.get_truncation_time(), is_local);
   wake();
 }
 

@@ -23,7 +23,8 @@ constexpr int kMaxConditionalRenameCount = 2;
 
 bool is_refused_as_incomplete(Error error) {
   return error == Error::kWriteLost || error == Error::kFileAbandoned ||
-         error == Error::kWritesPending || error == Error::kWriterRevoked;
+         error == Error::kWritesPending || error == Error::kWriterRevoked ||
+         error == Error::kHostEvicted;
 }
 
 // A predecessor has made the checks, and the names may since have passed to other objects.

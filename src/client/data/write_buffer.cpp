@@ -23,6 +23,9 @@ constexpr std::size_t kMaxBlocksPerFile = 64;
 // An overwrite takes no space in a block, but is saved like any other write.
 constexpr std::size_t kMaxRecordBytesPerBlock = 2 * kMaxChunkBytes;
 constexpr std::chrono::seconds kSealDelay{1};
+// The timers of one client start at most 500 commits a second, unless that delays one by over 30 s.
+constexpr std::chrono::milliseconds kTimedSealInterval{2};
+constexpr std::chrono::seconds kMaxSlotDelay{30};
 
 }  // namespace
 
@@ -117,7 +120,7 @@ std::size_t WriteBuffer::write(const WriteSource& source, std::uint64_t offset,
   }
   if (open_block_.is_empty()) {
     open_source_ = source;
-    seal_timer_.start_after(kSealDelay, [this] { seal(); });
+    seal_timer_.start_after(kSealDelay, [this] { seal_at_next_slot(); });
   }
   data = data.substr(0, open_block_.get_free_bytes());
   const std::size_t old_byte_count = open_block_.get_byte_count();
@@ -138,6 +141,14 @@ std::size_t WriteBuffer::write(const WriteSource& source, std::uint64_t offset,
   }
   if (open_block_.get_free_bytes() == 0 || open_record_bytes_ >= kMaxRecordBytesPerBlock) seal();
   return data.size();
+}
+
+void WriteBuffer::seal_at_next_slot() {
+  const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
+  runtime::MonotonicTime& time = services_.last_timed_seal_time;
+  time = std::clamp<runtime::MonotonicTime>(time + kTimedSealInterval, now, now + kMaxSlotDelay);
+  if (time == now) return seal();
+  seal_timer_.start_at(time, [this] { seal(); });
 }
 
 void WriteBuffer::seal() {

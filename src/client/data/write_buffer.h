@@ -35,9 +35,9 @@ struct WriteSource {
 
 // The uncommitted writes of one client to one file. It is used only on the client's event loop.
 //
-// Writes collect in an open block. It is sealed when it is full, a second after its first write, or
-// on request. Sealed blocks are uploaded in parallel, and the owner commits them in order, so the
-// file always holds a prefix of the blocks.
+// Writes collect in an open block. It is sealed when it is full, on request, or a second after its
+// first write, which is later if the timers of many files expire. Sealed blocks are uploaded in
+// parallel, and the owner commits them in order, so the file always holds a prefix of the blocks.
 class WriteBuffer {
  public:
   struct Piece {
@@ -125,6 +125,7 @@ class WriteBuffer {
   [[nodiscard]] runtime::StateStore::Record save_write(const WriteSource& source,
                                                        std::uint64_t offset, std::string_view data,
                                                        std::string_view baseline) const;
+  void seal_at_next_slot();
   Task<void> upload(SealedBlock& sealed);
   [[nodiscard]] std::size_t count_batch_blocks() const;
   Task<Result<FileChange>> send_batch(std::size_t block_count, WriteTarget target);

@@ -14,6 +14,11 @@ namespace tetherfs::client {
 namespace {
 
 using Fence = proto::WriterFence;
+using ReleaseState = FenceReleaseQueue::Release::State;
+
+// For how long a release waits for a mutation to carry it, and for the reply to that mutation.
+constexpr runtime::Duration kMaxQueueDuration = std::chrono::milliseconds(50);
+constexpr runtime::Duration kMaxCarrierDuration = std::chrono::seconds(1);
 
 // A callback waits for a truncation for this fraction of its age. The leader repeats a slow round
 // about four times.
@@ -47,16 +52,55 @@ Task<void> WriterFence::run() {
     }
     co_await runtime::sleep_for(loop_, {});
     if (is_requested_ || !needs_release()) continue;
-    set_state(State::kUnknown);
-    const auto reply = co_await send_action(Fence::RELEASE);
-    if (!reply.has_error(Error::kOutcomeUnknown)) set_state(State::kAbsent);
-    if (reply.has_error(Error::kWriterRevoked)) {
-      services_.lost_writes.record_revocation(file_, last_reply_.truncation_time,
-                                              /*has_failure_mark=*/true);
-    }
+    co_await release();
   }
-  is_running_ = false;
+  is_running_ = is_release_urgent_ = false;
   changed_.notify_all();
+}
+
+// Only a release of its own reports a revocation, so a fence that may be revoked needs one.
+Task<void> WriterFence::release() {
+  const bool may_be_carried =
+      is_confirmed() && !is_release_urgent_ &&
+      services_.session.is_feature_active(protocol::Feature::kCarriedFenceReleases);
+  const runtime::MonotonicTime expiry_time =
+      services_.poller.get_expiry_time(get_partition(file_), confirmation_);
+  set_state(State::kUnknown);
+  if (may_be_carried) {
+    co_await wait_for_carrier();
+    // The acquisition carries a release that is still queued, and replaces the fence anyway.
+    if (is_requested_) co_return;
+    const bool is_applied =
+        std::exchange(queued_release_, nullptr)->state == ReleaseState::kApplied;
+    if (is_applied && loop_.get_monotonic_time() < expiry_time) co_return set_state(State::kAbsent);
+  }
+  const auto reply = co_await send_action(Fence::RELEASE);
+  if (!reply.has_error(Error::kOutcomeUnknown)) set_state(State::kAbsent);
+  if (reply.has_error(Error::kWriterRevoked)) {
+    services_.lost_writes.record_revocation(file_, last_reply_.truncation_time,
+                                            /*has_failure_mark=*/true);
+  }
+}
+
+Task<void> WriterFence::wait_for_carrier() {
+  const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
+  queued_release_ = services_.session.get_fence_releases().add_release(
+      file_, services_.poller.make_fence(number_));
+  while (!is_requested_ && !is_release_urgent_) {
+    const ReleaseState state = queued_release_->state;
+    const runtime::MonotonicTime deadline =
+        start_time + (state == ReleaseState::kQueued ? kMaxQueueDuration : kMaxCarrierDuration);
+    if (state == ReleaseState::kApplied || state == ReleaseState::kFailed ||
+        loop_.get_monotonic_time() >= deadline) {
+      break;
+    }
+    co_await queued_release_->changed.wait(deadline);
+  }
+}
+
+void WriterFence::hasten_release() {
+  is_release_urgent_ = is_running_;
+  if (queued_release_) queued_release_->changed.notify_all();
 }
 
 void WriterFence::remove_user() {
@@ -77,6 +121,7 @@ Task<Result<void>> WriterFence::acquire(const Call& call) {
   while (is_requested_) {
     if (!co_await changed_.wait(call.deadline)) co_return Error::kUnavailable;
   }
+  if (is_host_evicted_) co_return Error::kHostEvicted;
   co_return {};
 }
 
@@ -105,6 +150,7 @@ bool WriterFence::has_ordinary_changes() const {
 // so takes effect first. An ordinary change has no limit, unless it may wait for the registration
 // that such a truncation carries.
 Task<void> WriterFence::wait_for_changes() {
+  hasten_release();
   const runtime::MonotonicTime callback_time = loop_.get_monotonic_time();
   const std::uint64_t last_index = change_count_;
   while (!running_changes_.empty() && running_changes_.begin()->first <= last_index) {
@@ -131,6 +177,7 @@ Task<Result<void>> WriterFence::detect_revocation(runtime::MonotonicTime deadlin
 }
 
 Task<Result<void>> WriterFence::wait_for_release(runtime::MonotonicTime deadline) {
+  hasten_release();
   while (is_running_) {
     if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
   }
@@ -145,6 +192,7 @@ Task<Result<void>> WriterFence::shut_down(runtime::MonotonicTime deadline) {
 }
 
 void WriterFence::wake() {
+  if (queued_release_) queued_release_->changed.notify_all();
   if (is_restoring_ || is_running_ || (!is_requested_ && !needs_release())) return;
   is_running_ = true;
   start_();
@@ -175,8 +223,12 @@ Task<bool> WriterFence::send_acquisition() {
   number_ = services_.poller.allocate_number();
   set_state(State::kUnknown);
   const auto reply = co_await send_action(Fence::ACQUIRE);
+  const auto release = std::exchange(queued_release_, nullptr);
+  is_host_evicted_ = reply.has_error(Error::kHostEvicted);
   if (reply.has_error(Error::kOutcomeUnknown)) co_return true;
-  set_state(reply ? State::kHeld : State::kAbsent);
+  // After a refusal, the previous fence may still need its release.
+  if (reply || !release || release->state == ReleaseState::kApplied)
+    set_state(reply ? State::kHeld : State::kAbsent);
   // Each later change would repeat a refused request.
   if (!reply) is_enabled_ = false;
   co_return reply.has_value();
@@ -202,8 +254,10 @@ void WriterFence::set_state(State state) {
 void WriterFence::set_polled(bool is_polled) {
   if (std::exchange(is_polled_, is_polled) == is_polled) return;
   if (is_polled) {
+    ++services_.fence_count;
     services_.poller.add_fence(file_);
   } else {
+    --services_.fence_count;
     services_.poller.remove_fence(file_);
   }
 }

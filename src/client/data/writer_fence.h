@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <utility>
 
 #include "client/data/cached_file.h"
@@ -69,7 +70,7 @@ class WriterFence {
   Task<void> run();
 
   // The fence is released after its last user, unless another is added before the event loop
-  // continues.
+  // continues. The release waits up to 50 ms for a mutation that can carry it.
   void add_user() { ++user_count_; }
   void remove_user();
   [[nodiscard]] bool has_users() const { return user_count_ > 0; }
@@ -90,7 +91,7 @@ class WriterFence {
   [[nodiscard]] const FileChange& get_last_reply() const { return last_reply_; }
 
   // Requires a user. Returns once the fence is certain to be valid, or the servers have refused
-  // one. Fails only at the deadline.
+  // one. Fails only at the deadline, and with Error::kHostEvicted.
   Task<Result<void>> acquire(const Call& call);
   // For the fence that the creation of the file has carried.
   void adopt(std::uint64_t number, CallbackPoller::Confirmation confirmation);
@@ -108,7 +109,8 @@ class WriterFence {
   Task<void> wait_for_changes();
   // Sends no request while the fence is certain to be valid. Fails only at the deadline.
   Task<Result<void>> detect_revocation(runtime::MonotonicTime deadline);
-  // Each fails only at the deadline. The second releases the fence whatever users it has.
+  // Each sends a queued release at once, and fails only at the deadline. The second releases the
+  // fence whatever users it has.
   Task<Result<void>> wait_for_release(runtime::MonotonicTime deadline);
   Task<Result<void>> shut_down(runtime::MonotonicTime deadline);
 
@@ -124,6 +126,9 @@ class WriterFence {
   void wake();
   [[nodiscard]] bool is_confirmed() const;
   [[nodiscard]] bool needs_release() const;
+  Task<void> release();
+  Task<void> wait_for_carrier();
+  void hasten_release();
   Task<Result<FileChange>> send_action(proto::WriterFence::Action action);
   // Each returns false if the servers have refused it for good.
   Task<bool> send_acquisition();
@@ -144,10 +149,13 @@ class WriterFence {
   CallbackPoller::Confirmation confirmation_;
   FileChange last_reply_;
   Credentials credentials_;
+  std::shared_ptr<FenceReleaseQueue::Release> queued_release_;
   std::size_t user_count_ = 0;
   bool is_enabled_ = false;
   bool is_requested_ = false;
   bool is_running_ = false;
+  bool is_release_urgent_ = false;
+  bool is_host_evicted_ = false;  // According to the reply to the last acquisition.
   bool is_polled_ = false;
   bool is_restoring_ = false;
   bool is_shut_down_ = false;

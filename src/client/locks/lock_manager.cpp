@@ -120,6 +120,16 @@ Task<Result<std::optional<LockRange>>> LockManager::test_lock(Call call, ObjectI
   co_return co_await find_conflict(call, file, owner, range);
 }
 
+void LockManager::expire_all_locks() {
+  for (auto& [partition, files] : partitions_) {
+    for (auto& [id, file] : files) {
+      if (file.lease == 0 || file.lease == kExpiredLease) continue;
+      set_lease(file, kExpiredLease);
+      file.is_expiry_assumed = true;
+    }
+  }
+}
+
 Task<void> LockManager::announce_unlock(ObjectId file, LockOwner owner) {
   runtime::EventLoop& loop = session_.get_loop();
   proto::Request request;

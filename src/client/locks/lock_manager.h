@@ -40,6 +40,8 @@ class LockManager {
                                                    LockRange range);
   Task<void> announce_unlock(ObjectId file, LockOwner owner);
   Task<Result<void>> release_all_locks(Call call);
+  // For the eviction of this host. The locks count as expired, and are no longer renewed.
+  void expire_all_locks();
 
   // For Recovery. The first restores the locks and renews their leases. The second starts the
   // unlocks that were in progress, and reverts each grant that its caller had not received.

@@ -26,6 +26,7 @@ void Recovery::attach_store(runtime::StateStore& store,
   identity_ = runtime::save_message(store, proto::SAVED_CLIENT, /*key=*/0, identity);
 
   session_.set_identity(identity.client_id(), store.get_first_number());
+  session_.get_host_epoch().restore(identity);
   files_.get_poller().set_identity(identity.writer_session(), store.get_first_number());
   session_.get_operations().attach_store(store, std::move(is_running));
   first_fence_sequence_ = session_.get_lock_fence().allocate_sequence();
@@ -36,6 +37,7 @@ void Recovery::attach_store(runtime::StateStore& store,
     servers.push_back({ServerId{id}, address});
   session_.add_seed_servers(std::move(servers));
   session_.set_map_handler([this, identity](const rpc::SharedClusterMap& map) mutable {
+    session_.get_host_epoch().encode(identity);
     identity.clear_server_addresses();
     for (const proto::ServerInfo& server : map->servers())
       (*identity.mutable_server_addresses())[server.id()] = server.address();
@@ -74,6 +76,7 @@ Task<void> Recovery::recover() {
 
 void Recovery::finish_recovery() {
   for (const auto& state : std::exchange(restored_files_, {})) state->writer.resume();
+  session_.get_host_epoch().repeat_notification(first_fence_sequence_);
   files_.get_poller().resume_callbacks();
   locks_.resume_changes();
   for (const ObjectId object : std::exchange(open_objects_, {})) open_reporter_.release(object);

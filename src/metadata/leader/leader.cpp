@@ -212,6 +212,8 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kListWriters:
       return store_reply(list_writers(term_, writer_monitor_, request.list_writers()),
                          *response.mutable_list_writers());
+    case proto::Request::kApplyHostTable:
+      return host_table_.handle_request(request.apply_host_table());
     case proto::Request::kDeclareHostDead:
       return store_reply(declare_host_dead(term_, writer_monitor_, request.declare_host_dead()),
                          *response.mutable_declare_host_dead());
@@ -238,6 +240,10 @@ Task<Result<void>> Leader::handle_mutation(const proto::Request& request,
   }
   const absl::Cleanup end_mutation = [&] { running_mutations_.erase(key); };
 
+  if (request.host_key() != 0 && !host_table_.is_table_logged()) {
+    if (const auto logged = co_await host_table_.log_table(); !logged) co_return logged;
+    if (!term_.is_active()) co_return Error::kNotLeader;
+  }
   ++term_.shard.counters.mutations;
   term_.idle_clients.erase(mutation.id().client());
   if (mutation.has_set_file_lock() || mutation.write().lease() != 0) {

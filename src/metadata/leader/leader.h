@@ -12,6 +12,7 @@
 #include "metadata/leader/transactions/priority_table.h"
 #include "metadata/projects/usage_reporter.h"
 #include "metadata/scan/scan_sessions.h"
+#include "metadata/writers/host_table_logger.h"
 
 namespace tetherfs::metadata {
 
@@ -73,6 +74,7 @@ class Leader {
   FileLockMonitor file_lock_monitor_;
   WriterMonitor writer_monitor_;
   SubtreeBarriers subtree_barriers_;
+  HostTableLogger host_table_{term_};
   DirectoryPlacement placement_;
   Retagger retagger_;
   TrashCollector trash_collector_{term_};

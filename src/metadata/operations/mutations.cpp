@@ -4,9 +4,11 @@
 #include <utility>
 
 #include "base/error_table.h"
+#include "base/planted_bug.h"
 #include "metadata/operations/changed_items.h"
 #include "metadata/sealing/seal_mutations.h"
 #include "metadata/trash/trash_requests.h"
+#include "metadata/writers/evicted_hosts.h"
 #include "metadata/writers/writer_updates.h"
 #include "protocol/conversions.h"
 
@@ -41,7 +43,15 @@ std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation, Exe
 
 MutationResult run_mutation(const proto::Mutation& mutation, Execution& execution,
                             PartitionState& state, ApplyPoint point) {
-  if (auto result = plan_mutation(mutation, execution, point.time)) {
+  auto result = plan_mutation(mutation, execution, point.time);
+  // The conflict may be with a staged attempt of this mutation.
+  if (result && result->has_error(Error::kConflict)) return Error::kConflict;
+  if (const auto status = check_host_epoch(state, mutation, execution.get_plan());
+      !status &&
+      !(execution.get_plan().has_attempt() && is_planted(PlantedBug::kCommitIgnoresEviction))) {
+    return status.error();
+  }
+  if (result) {
     if (*result && !check_steps_recalled(execution)) return Error::kConflict;
     return std::move(*result);
   }

@@ -11,6 +11,7 @@
 #include "base/request_limits.h"
 #include "base/xattr_names.h"
 #include "metadata/scan/sum_sketch.h"
+#include "protocol/fence_release.h"
 #include "protocol/lease.h"
 #include "protocol/trash.h"
 #include "protocol/usage.h"
@@ -282,6 +283,8 @@ class Validator {
   void check_mutation(const proto::Mutation& mutation) {
     check_credentials(mutation.credentials());
     require(mutation.id().sequence() > 0 && mutation.id().watermark() <= mutation.id().sequence());
+    require(mutation.released_fences_size() <= protocol::kMaxCarriedFenceReleases);
+    for (const auto& release : mutation.released_fences()) check_local(release.file());
     switch (mutation.operation_case()) {
       case proto::Mutation::kCreate:
         return check_create(mutation.create());

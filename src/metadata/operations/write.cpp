@@ -119,16 +119,6 @@ Result<void> write_extents(const proto::WriteRequest& request, const LocalMutati
   return {};
 }
 
-// A removed file stops counting with its last writer, which may have stored bytes from before the
-// removal. If a reader still has it open, the reports of open files charge it again.
-void end_charge_of_orphan(const PartitionState& state, Object& file) {
-  if (file.is_orphan_in_use && !file.is_linkable_orphan() && file.registration_count == 0 &&
-      state.header.has_feature(protocol::Feature::kPromptQuotaRelease) &&
-      state.writers.count_fences(file, /*max_count=*/1) == 0) {
-    file.is_orphan_in_use = false;
-  }
-}
-
 // Returns whether `request` adds nothing but a report, and its session is a writer of the file.
 bool only_ends_registration(const proto::WriteRequest& request, const PartitionState& state) {
   const proto::WriterUpdate& update = request.writer();

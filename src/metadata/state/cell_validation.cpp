@@ -4,6 +4,7 @@
 #include "metadata/state/object.h"
 #include "metadata/state/session_table.h"
 #include "metadata/state/tables.h"
+#include "metadata/writers/evicted_hosts.h"
 #include "metadata/writers/fence_index.h"
 #include "metadata/writers/writer_table.h"
 #include "protocol/extent.h"
@@ -59,6 +60,7 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
     case kQuotaRow.id:
       return column.size() == 2 * sizeof(std::uint64_t) && has_numbers(value, 6);
     case kProjectRootRow.id:
+    case kHostEpochRow.id:
     case kFencedTermRow.id:
       return has_numbers(column, 1) && has_numbers(value, 1);
     case kSerialRangeRow.id:

@@ -233,8 +233,9 @@ CallbackRounds::Round* WriterMonitor::advance_rounds(const Object& file, const B
   const WriterTable& writers = term_.state.writers;
   if (!writers.has_registration_since(file, start.index, barrier.skipped_session())) return nullptr;
   const bool is_reader = barrier.purpose() == Barrier::UNMAPPED_PAGES;
-  if (is_reader && !has_asynchronous_unmap(writers, file, barrier)) return nullptr;
-  const CallbackRounds::Key key{file.id, barrier.purpose() != Barrier::TRUNCATION};
+  const bool includes_pages = is_reader ? has_asynchronous_unmap(writers, file, barrier)
+                                        : barrier.purpose() != Barrier::TRUNCATION;
+  const CallbackRounds::Key key{file.id, includes_pages};
   CallbackRounds::Round& round = rounds_.use_round(key, activity_.get_tick());
   if (round.finished_number >
       (is_planted(PlantedBug::kEarlierCallbackEndsBarrier) ? 0 : start.round_number)) {

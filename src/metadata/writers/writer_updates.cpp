@@ -5,6 +5,7 @@
 
 #include "base/namespace_limits.h"
 #include "base/planted_bug.h"
+#include "base/probe.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/writers/fence_index.h"
 #include "protocol/conversions.h"
@@ -187,6 +188,32 @@ void apply_writer_fence(const LocalMutation& mutation, Object& file, const Fence
     writers.put_fence(file, fence.session(), std::move(record));
   } else if (earlier) {
     writers.erase_fence(file, fence.session());
+  }
+}
+
+// A removed file stops counting with its last writer, which may have stored bytes from before the
+// removal. If a reader still has it open, the reports of open files charge it again.
+bool end_charge_of_orphan(const PartitionState& state, Object& file) {
+  if (!file.is_orphan_in_use || file.is_linkable_orphan() || file.registration_count != 0 ||
+      !state.header.has_feature(protocol::Feature::kPromptQuotaRelease) ||
+      state.writers.count_fences(file, /*max_count=*/1) != 0) {
+    return false;
+  }
+  file.is_orphan_in_use = false;
+  return true;
+}
+
+void apply_fence_releases(PartitionState& state, const proto::Mutation& mutation) {
+  for (const proto::FenceRelease& release : mutation.released_fences()) {
+    auto file = state.objects.find(ObjectId{release.file()});
+    const auto fence = file ? state.writers.find_fence(*file, release.session()) : std::nullopt;
+    if (!fence || fence->registration() > release.number()) continue;
+    hit_probe<"metadata.fence_release_carried">();
+    state.writers.erase_fence(*file, release.session());
+    if (!state.intents.is_locked({file->id, Lock::Scope::kObject, {}}, std::nullopt) &&
+        end_charge_of_orphan(state, *file)) {
+      state.writers.put_file(*file);
+    }
   }
 }
 

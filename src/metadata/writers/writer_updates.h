@@ -19,6 +19,10 @@ Result<void> check_writer_fence(const PartitionState& state, const Object& file,
                                 const proto::WriterFence& fence);
 void apply_writer_fence(const LocalMutation& mutation, Object& file,
                         const proto::WriterFence& fence);
+// Call for the release of a fence. Returns whether it has changed the caller's copy `file`.
+bool end_charge_of_orphan(const PartitionState& state, Object& file);
+// Applies Mutation.released_fences. No intent depends on a fence, so none conflicts with this.
+void apply_fence_releases(PartitionState& state, const proto::Mutation& mutation);
 // Call when `session`, which may be 0, has truncated `file` to zero.
 void record_own_truncation(WriterTable& writers, const Object& file, std::uint64_t session);
 // Returns whether `session` has failed to write `file`, which another has since truncated to zero.

@@ -151,10 +151,11 @@ Task<bool> is_overlay_probe(const Upcall& upcall, const NodeEntry& source,
   co_return directory && (directory->mode & ACCESSPERMS) == 0;
 }
 
-void record_incomplete_operands(const Upcall& upcall) {
+void update_refused_renames(const Upcall& upcall, const NodeEntry& source, Result<void> status) {
   MountState& state = upcall.get_state();
+  if (status) return state.operands.get_refused_renames().remove_source(source);
   for (const ObjectId object : state.client.list_incomplete_operands(upcall.get_header().id)) {
-    state.operands.get_refused_renames().record_refusal(upcall.get_thread(), object,
+    state.operands.get_refused_renames().record_refusal(upcall.get_thread(), object, source,
                                                         state.loop.get_monotonic_time());
   }
 }
@@ -186,7 +187,7 @@ Task<Reply> rename_entry(Upcall upcall, NodeEntry source, NodeEntry target, unsi
   if (!may_replace) target_operand.operand.required_object.reset();
   const auto status =
       co_await rename_and_move_dentries(upcall, source_operand, target_operand, *mode);
-  if (!status) record_incomplete_operands(upcall);
+  update_refused_renames(upcall, source, status);
   if (!status) co_return co_await to_removal_error(upcall, replaced_entry, status.error());
   bind_saved_state(upcall, SystemCall{});
   upcall.get_state().prefetcher.record_rename(

@@ -3,6 +3,7 @@
 
 #include <fstream>
 #include <string>
+#include <vector>
 
 #include "client/cache/cache_view.h"
 #include "mount/kernel_types.h"
@@ -215,16 +216,20 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
   const FileNaming naming = get_naming(upcall, flags);
   const bool is_named = naming == FileNaming::kNamed;
   const runtime::MonotonicTime start_time = co_await state.call_timer.find_start_time(upcall);
-  if (is_named)
-    state.prefetcher.record_creation(context.credentials, upcall.get_thread(), directory,
-                                     name.name);
-  const auto result = co_await upcall.get_client().create_file(
-      context, directory, is_named ? name.name : std::string(),
+  client::EntryOperand operand{directory, is_named ? name.name : std::string()};
+  std::vector<client::EntryOperand> predictions;
+  if (is_named) {
+    predictions = state.prefetcher.record_creation(context.credentials, upcall.get_thread(),
+                                                   directory, name.name);
+  }
+  const auto result = co_await upcall.get_client().create_file_entry(
+      context, std::move(operand),
       {.mode = mode & ALLPERMS,
        .exclusive = (flags & O_EXCL) != 0,
        .prepares_writes = (flags & O_ACCMODE) != O_RDONLY && (flags & O_APPEND) == 0,
        .umask = upcall.get_umask(),
-       .naming = naming});
+       .naming = naming},
+      std::move(predictions));
   if (!result) co_return to_entry_error(result.error());
   Result<Attributes> file = result->attributes;
   if (!result->created) file = co_await open_existing(upcall, directory, *file, flags, start_time);

@@ -4,7 +4,10 @@
 #include <string>
 #include <string_view>
 
+#include <fmt/core.h>
+
 #include "base/acl.h"
+#include "base/escape.h"
 #include "base/xattr_names.h"
 #include "mount/kernel_types.h"
 #include "mount/mountpoint.h"
@@ -48,6 +51,22 @@ Task<Reply> list_xattrs(Upcall upcall, ObjectId object, std::size_t max_bytes) {
   for (const std::string& name : *names) {
     if (!is_acl_name(name) || upcall.get_state().acls.is_enabled())
       reply.data.append(name).push_back('\0');
+  }
+  co_return reply;
+}
+
+Task<Reply> list_writers(Upcall upcall, ObjectId file, std::size_t max_bytes) {
+  using State = client::ListedWriter::State;
+  const auto writers =
+      co_await upcall.get_client().list_writers(upcall.get_context_without_groups(), file);
+  if (!writers) co_return writers.error();
+  XattrReply reply{.max_bytes = max_bytes};
+  for (const client::ListedWriter& writer : *writers) {
+    const char* state = kRegisteredStateName;
+    if (writer.state == State::kAbandoned) state = kAbandonedStateName;
+    if (writer.state == State::kLost) state = kLostStateName;
+    reply.data += fmt::format("{}\n{}\n{}\n", state, escape_name(writer.host_name),
+                              escape_name(writer.host_id));
   }
   co_return reply;
 }
@@ -104,6 +123,8 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
     if (const Upcall upcall(request); std::string_view(name) == kKeyXattrName)
       return upcall.send_reply(
           XattrReply{describe_key_restrictions(upcall.get_client().get_principal()), size});
+    if (std::string_view(name) == kWritersXattrName)
+      return Upcall::serve(request, list_writers, get_object(request, node), size);
     if (refuse_unsupported_name(request, name)) return;
     if (name == kAccessAclName) return serve_access_acl(request, node, size);
     if (name == kDefaultAclName) {

@@ -7,7 +7,10 @@
 
 #include <absl/hash/hash.h>
 
+#include "base/access.h"
 #include "base/ids.h"
+#include "base/namespace_limits.h"
+#include "client/cache/cache_view.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -31,14 +34,27 @@ Task<void> run_lookup(Client& client, Context context, client::EntryOperand entr
 
 }  // namespace
 
-void OperandPrefetcher::record_creation(const Credentials& caller, pid_t thread, ObjectId directory,
-                                        std::string_view name) {
-  if (auto target = renames_.predict_target(directory, name)) {
-    start_lookup(caller, std::move(*target), /*is_predicted=*/true);
-  }
-  if (auto next_name = names_.predict_next_name(thread, directory, name)) {
-    start_lookup(caller, {directory, std::move(*next_name)}, /*is_predicted=*/true);
-  }
+std::vector<client::EntryOperand> OperandPrefetcher::record_creation(const Credentials& caller,
+                                                                     pid_t thread,
+                                                                     ObjectId directory,
+                                                                     std::string_view name) {
+  std::vector<client::EntryOperand> carried_entries;
+  const auto add_prediction = [&](client::EntryOperand entry) {
+    // An invalid name would fail the creation.
+    if (entry.name.size() > kMaxNameBytes || !is_entry_name(entry.name)) return;
+    if (get_partition(entry.directory) != get_partition(directory) ||
+        !client_.is_feature_active(protocol::Feature::kCarriedFenceReleases)) {
+      return start_lookup(caller, std::move(entry), /*is_predicted=*/true);
+    }
+    client::CacheView view(client_.get_cache(), caller);
+    const auto cached = view.find_entry(entry.directory, entry.name);
+    if (!cached || (!cached->value.is_absent() && !view.find_attributes(cached->value.id)))
+      carried_entries.push_back(std::move(entry));
+  };
+  if (auto target = renames_.predict_target(directory, name)) add_prediction(std::move(*target));
+  if (auto next_name = names_.predict_next_name(thread, directory, name))
+    add_prediction({directory, std::move(*next_name)});
+  return carried_entries;
 }
 
 void OperandPrefetcher::record_rename(const Credentials& caller, const client::EntryOperand& source,

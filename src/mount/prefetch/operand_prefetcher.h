@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <string_view>
+#include <vector>
 
 #include "client/extended_client.h"
 #include "mount/prefetch/name_predictor.h"
@@ -16,12 +17,12 @@ namespace tetherfs::mount {
 // the client's cache beforehand. It never affects an answer. See journal/mount-mutations.md.
 class OperandPrefetcher {
  public:
-  explicit OperandPrefetcher(Client& client) : client_(client) {}
+  explicit OperandPrefetcher(client::ExtendedClient& client) : client_(client) {}
 
   // Call before the request that creates a file. Fetches the predicted target of its rename, and
-  // the name that `thread` is predicted to create next.
-  void record_creation(const Credentials& caller, pid_t thread, ObjectId directory,
-                       std::string_view name);
+  // the name that `thread` is predicted to create next. Returns those that the request must carry.
+  std::vector<client::EntryOperand> record_creation(const Credentials& caller, pid_t thread,
+                                                    ObjectId directory, std::string_view name);
   // Call after a rename. Its reply cannot grant a target in another partition, so that is fetched
   // if recent targets were removed or renamed again.
   void record_rename(const Credentials& caller, const client::EntryOperand& source,
@@ -33,7 +34,7 @@ class OperandPrefetcher {
 
   void start_lookup(const Credentials& caller, client::EntryOperand entry, bool is_predicted);
 
-  Client& client_;
+  client::ExtendedClient& client_;
   NamePredictor names_;
   RenamePredictor renames_;
   std::array<std::size_t, kTargetHashCount> target_hashes_{};  // Direct-mapped.

@@ -9,6 +9,7 @@ namespace tetherfs::mount {
 
 bool OperandTracker::record_lookup(pid_t thread, const NodeEntry& entry,
                                    const Result<Attributes>& object, bool is_repeated) {
+  if (object) refused_renames_.record_lookup(object->id, entry.name);
   Thread& state = threads_[thread];
   // Such callers share one state, so another caller's GETATTR may separate two lookups.
   if (thread == kUnknownThread) is_repeated = state.last_entry == entry;

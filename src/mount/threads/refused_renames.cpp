@@ -23,9 +23,10 @@ bool is_same_process(pid_t thread, pid_t other_thread) {
 
 }  // namespace
 
-void RefusedRenames::record_refusal(pid_t thread, ObjectId object, runtime::MonotonicTime now) {
+void RefusedRenames::record_refusal(pid_t thread, ObjectId object, const NodeEntry& source,
+                                    runtime::MonotonicTime now) {
   if (refusals_.size() == kMaxRefusalCount) refusals_.erase(refusals_.begin());
-  refusals_.push_back({thread, object, now + kRefusalDuration});
+  refusals_.push_back({thread, object, source, now + kRefusalDuration});
 }
 
 void RefusedRenames::record_reply(pid_t thread, runtime::MonotonicTime arrival_time,
@@ -38,6 +39,16 @@ void RefusedRenames::record_reply(pid_t thread, runtime::MonotonicTime arrival_t
   }
   std::erase_if(refusals_, [now](const Refusal& refusal) {
     return now - refusal.expiry_time > kRetentionDuration;
+  });
+}
+
+void RefusedRenames::remove_source(const NodeEntry& source) {
+  std::erase_if(refusals_, [&source](const Refusal& refusal) { return refusal.source == source; });
+}
+
+void RefusedRenames::record_lookup(ObjectId object, std::string_view name) {
+  std::erase_if(refusals_, [&](const Refusal& refusal) {
+    return refusal.object == object && refusal.source.name != name;
   });
 }
 

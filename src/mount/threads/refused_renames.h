@@ -2,8 +2,10 @@
 
 #include <sys/types.h>
 
+#include <string_view>
 #include <vector>
 
+#include "mount/node_table.h"
 #include "runtime/event_loop.h"
 #include "tetherfs/types.h"
 
@@ -14,9 +16,14 @@ namespace tetherfs::mount {
 // cannot open the source for reading during the next second.
 class RefusedRenames {
  public:
-  void record_refusal(pid_t thread, ObjectId object, runtime::MonotonicTime now);
+  void record_refusal(pid_t thread, ObjectId object, const NodeEntry& source,
+                      runtime::MonotonicTime now);
   // Call for each upcall. The time for which `thread` waits for the mount does not count.
   void record_reply(pid_t thread, runtime::MonotonicTime arrival_time, runtime::MonotonicTime now);
+  // Call once a rename of `source` has succeeded.
+  void remove_source(const NodeEntry& source);
+  // Call with the result of each LOOKUP. Another name shows that another client has published it.
+  void record_lookup(ObjectId object, std::string_view name);
   // Call once `object` is accepted or opened for writing.
   void remove_object(ObjectId object);
 
@@ -28,6 +35,7 @@ class RefusedRenames {
   struct Refusal {
     pid_t thread = 0;
     ObjectId object{};
+    NodeEntry source;
     runtime::MonotonicTime expiry_time;
   };
 

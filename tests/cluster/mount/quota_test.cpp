@@ -63,7 +63,7 @@ TEST_F(MountQuotaTest, WriteOverTheLimitFailsAfterAServerKillAndIsNotPublished) 
   }
   EXPECT_NE(try_rename(a / "lab/run/output.tmp", a / "lab/output"), 0);
   EXPECT_EQ(try_rename(b / "lab/run/output.tmp", b / "lab/output"), EIO);
-  const std::string content = read_content(b / "lab/run/output.tmp");
+  const std::string content = run_command({"cat", b / "lab/run/output.tmp"}).output;
   EXPECT_TRUE(content.starts_with(stored));
   EXPECT_LE(content.size(), 4 * kMebibyte);
 

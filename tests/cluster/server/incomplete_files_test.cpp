@@ -38,8 +38,10 @@ class IncompleteFilesTest : public MountTest {
     return run_tetherfs(arguments);
   }
 
+  // The mount `b` has the same host name as the crashed one, as after a reboot.
   [[nodiscard]] CommandResult declare_dead(const std::string& host) const {
-    return run_tetherfs({"host", "declare-dead", "--config", cluster->get_admin_config(), host});
+    return run_tetherfs(
+        {"host", "declare-dead", "--config", cluster->get_admin_config(), "--no-eviction", host});
   }
 
   static std::string get_host_name() {
@@ -78,7 +80,7 @@ TEST_F(IncompleteFilesTest, ResumedDownloadIsPublishedAfterOneCommand) {
               has_failure(1, "/absent: "));
   EXPECT_EQ(try_rename(b / "log", b / "log.1"), 0);
 
-  EXPECT_THAT(run_client_command({"host", "declare-dead", get_host_name()}),
+  EXPECT_THAT(run_client_command({"host", "declare-dead", "--no-eviction", get_host_name()}),
               has_failure(1, "needs the admin key"));
   EXPECT_THAT(declare_dead("another-host"), has_output("Removed 0 writers of another-host.\n"));
   EXPECT_EQ(try_rename(b / "download", b / "complete"), EIO);
@@ -87,6 +89,45 @@ TEST_F(IncompleteFilesTest, ResumedDownloadIsPublishedAfterOneCommand) {
   EXPECT_EQ(try_rename(b / "download", b / "complete"), 0);
   EXPECT_EQ(read_content(b / "complete"), "first second");
   EXPECT_THAT(run_client_command({"fs", "incomplete", "list", "--json"}), has_output("[]\n"));
+}
+
+TEST_F(IncompleteFilesTest, MoveThatCopiesAfterARefusedRenamePublishesNothing) {
+  std::filesystem::create_directory(a / "run");
+  crash_writer({"run/out.tmp"});
+  for (const char* source : {"run/out.tmp", "run"}) {
+    EXPECT_THAT(run_command({"python3", "-c", "import shutil, sys; shutil.move(*sys.argv[1:])",
+                             b / source, b / "published"}),
+                has_failure(1, "Input/output error"));
+    EXPECT_EQ(try_stat(b / "published"), ENOENT);
+  }
+  EXPECT_TRUE(wait_until([this] { return read_content(b / "run/out.tmp").starts_with("first"); }));
+}
+
+TEST_F(IncompleteFilesTest, OwnerFindsAndAcceptsTheFilesBelowADirectoryWithoutAKey) {
+  std::filesystem::create_directories(a / "run/logs");
+  write_text_file(a / "run/complete", "data");
+  std::filesystem::create_directory_symlink("..", a / "run/parent");
+  crash_writer({"run/logs/job.log", "unrelated"});
+  EXPECT_EQ(try_rename(b / "run", b / "archived"), EIO);
+  EXPECT_THAT(run_tetherfs({"fs", "incomplete", "list", b / "run"}),
+              has_output(fmt::format("abandoned\t{}\t{}\n", get_host_name(),
+                                     (b / "run/logs/job.log").native())));
+  EXPECT_THAT(run_tetherfs({"fs", "incomplete", "list", "/proc"}),
+              has_failure(1, "not on a TetherFS mount"));
+  EXPECT_THAT(run_tetherfs({"fs", "incomplete", "accept", b / "run"}),
+              has_output(fmt::format("Accepted {}\n", (b / "run/logs/job.log").native())));
+  EXPECT_EQ(try_rename(b / "run", b / "archived"), 0);
+  EXPECT_EQ(try_rename(b / "unrelated", b / "published"), EIO);
+}
+
+TEST_F(IncompleteFilesTest, SourceOpensAfterAnotherErrorOfRename) {
+  write_text_file(a / "source", "data");
+  std::filesystem::create_directories(a / "full/entry");
+  std::filesystem::create_directories(a / "directory/entry");
+  EXPECT_EQ(try_rename(a / "directory", a / "full"), ENOTEMPTY);
+  EXPECT_THAT(list_names(a / "directory"), testing::ElementsAre("entry"));
+  EXPECT_EQ(try_rename(a / "source", b / "target"), EXDEV);
+  EXPECT_EQ(read_content(a / "source"), "data");
 }
 
 TEST_F(IncompleteFilesTest, DeclarationWaitsForTheSilenceOfAHostThatHasJustCrashed) {

@@ -2,11 +2,13 @@
 
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
 #include "runtime/timer.h"
+#include "runtime/when_all.h"
 
 namespace tetherfs::simulation {
 
@@ -19,8 +21,9 @@ constexpr Duration kRetryDelay = 300ms;
 
 }  // namespace
 
-AdminNode::AdminNode(Simulation& simulation, const proto::ClusterMap& cluster_map)
-    : process_(simulation, "admin"),
+AdminNode::AdminNode(Simulation& simulation, const proto::ClusterMap& cluster_map,
+                     const std::string& address)
+    : process_(simulation, address),
       pool_(process_.get_loop(), process_.get_network(),
             {.file_system_id = cluster_map.parameters().file_system_id()}),
       router_(process_.get_loop(), pool_, std::make_shared<proto::ClusterMap>(cluster_map)) {}
@@ -46,6 +49,35 @@ Task<void> AdminNode::run_change(proto::Request request, MapHandler on_accepted)
     }
     co_await runtime::sleep_for(loop, kRetryDelay);
   }
+}
+
+void AdminNode::start_eviction(const std::string& host, std::function<void()> on_return) {
+  proto::MembershipRequest change;
+  change.set_evict_host(host);
+  start_change(change, [this, on_return = std::move(on_return)](const proto::ClusterMap& map) {
+    requests_.spawn(apply_host_table(map, on_return));
+  });
+}
+
+void AdminNode::start_readmission(const std::string& host) {
+  proto::MembershipRequest change;
+  change.set_readmit_host(host);
+  start_change(change, [](const proto::ClusterMap& /*map*/) {});
+}
+
+Task<void> AdminNode::apply_host_table(proto::ClusterMap map, std::function<void()> on_return) {
+  const auto call_partition = [&](std::uint32_t partition) -> Task<void> {
+    proto::Request request;
+    request.set_group(partition);
+    request.mutable_apply_host_table()->set_map_version(map.version());
+    while (!co_await router_.call(request, runtime::kNoDeadline))
+      co_await runtime::sleep_for(process_.get_loop(), kRetryDelay);
+  };
+  std::vector<Task<void>> calls;
+  for (const proto::GroupPlacement& partition : map.partitions())
+    calls.push_back(call_partition(partition.group()));
+  co_await runtime::when_all(process_.get_loop(), std::move(calls));
+  on_return();
 }
 
 Task<void> AdminNode::request_scrub(GroupId group) {

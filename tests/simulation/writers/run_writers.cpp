@@ -6,6 +6,7 @@
 #include "base/content_limits.h"
 #include "base/namespace_limits.h"
 #include "base/probe.h"
+#include "simulation/nodes/admin_node.h"
 #include "simulation/testbed.h"
 #include "simulation/trace.h"
 #include "simulation/writers/writer_workload.h"
@@ -130,7 +131,7 @@ class WriterRun {
   // Returns how long the fault lasts. The longest exceed the silence that revokes a writer.
   Duration inject_fault() {
     const std::string_view kind = random_.choose_value(
-        {"kill", "reboot", "pause", "isolation", "isolation", "full_disks", "server"});
+        {"kill", "reboot", "pause", "isolation", "isolation", "full_disks", "server", "eviction"});
     const auto max_duration = random_.choose_value<Duration>({1s, 18s, 18s});
     const Duration duration = random_.generate_duration({max_duration * 2 / 3, max_duration});
     WriterNode& node = *last_writer_;
@@ -147,6 +148,7 @@ class WriterRun {
       schedule_fault(2s, [this] { set_disks_full(false); });
       return 2s;
     }
+    if (kind == "eviction") evict_host(address, duration);
     if (kind == "kill") node.kill_client();
     if (kind == "reboot") node.reboot();
     if (kind == "pause") {
@@ -164,6 +166,18 @@ class WriterRun {
       servers.push_back(server.get_address());
     simulation_.get_network().partition_hosts({address}, servers);
     schedule_fault(duration, [this] { simulation_.get_network().heal_partitions(); });
+  }
+
+  // The host may be cut off, and may be readmitted before it returns.
+  void evict_host(const std::string& address, Duration duration) {
+    if (random_.generate_bool(0.5)) isolate_host(address, duration);
+    admin_.start_eviction(address, [this, address, duration] {
+      ++pending_readmission_count_;
+      simulation_.schedule_after(random_.generate_duration({0ms, 2 * duration}), [this, address] {
+        --pending_readmission_count_;
+        admin_.start_readmission(address);
+      });
+    });
   }
 
   void schedule_elections(Duration max_delay) {
@@ -228,7 +242,8 @@ class WriterRun {
 
   void wait_for_tasks() {
     const Duration deadline = simulation_.get_time() + kProgressTimeout;
-    while (checker_.has_tasks() || std::ranges::any_of(nodes_, &WriterNode::has_tasks)) {
+    while (checker_.has_tasks() || std::ranges::any_of(nodes_, &WriterNode::has_tasks) ||
+           !admin_.is_idle() || pending_readmission_count_ > 0) {
       workload_.check_results();
       if (simulation_.get_time() > deadline)
         throw SeedFailure(Outcome::kNoProgress, "a call has not returned after the faults");
@@ -249,6 +264,8 @@ class WriterRun {
   WriterNode* last_writer_ = nullptr;
   std::deque<WriterNode> nodes_;
   WriterNode checker_{simulation_, testbed_.configuration, kNodeCount};
+  AdminNode admin_{simulation_, testbed_.configuration.cluster_map, "admin-of-hosts"};
+  int pending_readmission_count_ = 0;
   std::unique_ptr<File> idle_file_;
 };
 

@@ -40,6 +40,7 @@ void WriterNode::start() {
   client::ClientConfig config{
       .file_system = FileSystemId{map.parameters().file_system_id()},
       .host = {.name = name, .id = name, .boot_id = std::to_string(boot_count_)}};
+  config.description.emplace().set_host(name);
   for (const proto::ServerInfo& server : map.servers())
     config.servers.push_back({ServerId{server.id()}, server.address()});
   Random& random = simulation_.get_random();

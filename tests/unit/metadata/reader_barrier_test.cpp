@@ -18,9 +18,17 @@ class ReaderBarrierTest : public WriterTest {
   }
 };
 
-TEST_F(ReaderBarrierTest, WaitsNeitherForANewKernelNorForItsOwnMount) {
-  ASSERT_TRUE(send_update(Update::REGISTER, "", kOtherSession));
-  EXPECT_FALSE(is_waiting(start(make_read_only_open())));
+TEST_F(ReaderBarrierTest, WaitsForTheBufferOfAnotherMount) {
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  const Call& open = start(make_read_only_open());
+  const proto::WriterCallback callback = receive_callback();
+  EXPECT_FALSE(callback.includes_pages());
+  EXPECT_TRUE(is_waiting(open));
+  finish_callback(callback);
+  EXPECT_TRUE(wait_for(open));
+}
+
+TEST_F(ReaderBarrierTest, DoesNotWaitForItsOwnMount) {
   register_old_kernel();
   EXPECT_FALSE(is_waiting(start(make_read_only_open(kSession))));
 }

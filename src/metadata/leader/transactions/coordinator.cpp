@@ -11,6 +11,8 @@
 #include "metadata/apply.h"
 #include "metadata/leader/transactions/known_fields.h"
 #include "metadata/operations/mutations.h"
+#include "metadata/writers/evicted_hosts.h"
+#include "metadata/writers/host_table_logger.h"
 #include "metadata/writers/writer_updates.h"
 #include "rpc/wire_clock.h"
 #include "runtime/run_with_timeout.h"
@@ -51,13 +53,15 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMoni
   command_.mutable_mutate()->unsafe_arena_set_allocated_mutation(borrow_message(mutation_));
   plan_.set_is_out_of_space(term.shard.options.is_out_of_space(term.state.partition));
   plan_.set_writer_barrier_index(barrier_.get_barrier_index());
+  add_host_epoch(term, request, plan_);
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));
 }
 
 // A barrier can revoke a writer, so a caller without permission must not run one. The plan has the
 // refusal, because the mutation must then fail even if the permissions change before it is applied.
 Task<Result<void>> Coordinator::run_if_authorized(Task<Result<void>> barrier) {
-  const Result<void> status = barrier_.authorize_operand();
+  Result<void> status = check_host_epoch(term_.state, mutation_, plan_);
+  if (status) status = barrier_.authorize_operand();
   if (status) co_return co_await std::move(barrier);
   if (status.has_error(Error::kConflict)) co_return Error::kOverloaded;
   plan_.add_flushed_objects()->set_error(encode_status(status));

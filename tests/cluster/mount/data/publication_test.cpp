@@ -56,6 +56,14 @@ TEST_F(MountPublicationTest, LinksDoNotWaitForTheTimerOfAnotherMountsBuffer) {
   EXPECT_LT(std::chrono::steady_clock::now() - start_time, 10s);
 }
 
+TEST_F(MountPublicationTest, ReadOnlyOpenSeesTheReturnedWritesOfAnotherMount) {
+  const FileDescriptor file = open_file(a / "live", O_WRONLY | O_CREAT);
+  for (std::size_t count = 1; count <= 20; ++count) {
+    ASSERT_EQ(try_write(file, "x"), 0);
+    ASSERT_EQ(read_content(b / "live"), std::string(count, 'x'));
+  }
+}
+
 TEST_F(MountPublicationTest, WriteDirectlyAfterARemoteTruncationIsPublished) {
   ASSERT_THAT(run_admin_command(*cluster, {"configure", "--leases", "off"}), has_exit_status(0));
   const auto client = create_client(*cluster);

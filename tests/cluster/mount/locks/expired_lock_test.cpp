@@ -226,7 +226,7 @@ TEST_F(MountExpiredLockTest, StoreUnderAnExpiredLockMarksTheRerunAndDoesNotChang
   kill(mount_a->get_pid(), SIGCONT);
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
-  EXPECT_EQ(read_content(b / "out.tmp"), "two");
+  EXPECT_EQ(run_command({"cat", b / "out.tmp"}).output, "two");
   write_text_file(b / "out.tmp", "two");
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), 0);
 }
@@ -309,7 +309,7 @@ TEST_F(MountExpiredLockTest, LostStoreAfterARemoteTruncationBlocksEveryRename) {
   ASSERT_EQ(get_errno(flock(file.get(), LOCK_UN)), 0);
   EXPECT_EQ(try_rename(a / "out.tmp", a / "out"), EIO);
   EXPECT_EQ(try_rename(b / "out.tmp", b / "out"), EIO);
-  EXPECT_EQ(read_content(b / "out.tmp"), "two");
+  EXPECT_EQ(run_command({"cat", b / "out.tmp"}).output, "two");
 }
 
 class MountUnidentifiedHolderTest : public MountExpiredLockTest {

@@ -13,6 +13,7 @@ class RemoteClient {
     for (std::uint32_t id = 1; id <= SimulatedCluster::kInitialServerCount; ++id) {
       config.servers.push_back({ServerId{id}, SimulatedCluster::get_address(id)});
     }
+    config.description.emplace().set_host("remote");
     client_ = client::create_client(process_.get_loop(), process_.get_network(), config);
   }
 
