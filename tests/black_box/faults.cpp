@@ -223,6 +223,12 @@ void discard_replies(Fault& fault) {
   block_links(fault, {{fault.get_target(), LocalServers::kClients}});
 }
 
+void discard_notifications(Fault& fault) {
+  fault.testbed.servers.begin_notification_loss();
+  sleep_for(fault.duration);
+  fault.testbed.servers.end_notification_loss();
+}
+
 void kill_mount(Fault& fault) {
   LocalMount& mount = fault.testbed.mounts[fault.mount_index];
   const FaultIntervals::Scope outage(fault.testbed.intervals, {.killed_mount = fault.mount_index});
@@ -320,6 +326,7 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     {"block-random-links", Resource::kNone, block_random_links},
     {"delay-inbound", Resource::kServer, delay_inbound_and_isolate},
     {"discard-replies", Resource::kNone, discard_replies},
+    {"discard-notifications", Resource::kNone, discard_notifications},
     {"kill-mount", Resource::kMount, kill_mount},
     {"take-over-mount", Resource::kMount, take_over_mount},
     {"pause-mount", Resource::kMount, pause_mount},

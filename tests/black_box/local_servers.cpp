@@ -137,6 +137,18 @@ void LocalServers::unblock_links(const std::vector<Link>& links) {
   update_filter();
 }
 
+void LocalServers::begin_notification_loss() {
+  const std::scoped_lock lock(links_mutex_);
+  ++notification_loss_count_;
+  update_filter();
+}
+
+void LocalServers::end_notification_loss() {
+  const std::scoped_lock lock(links_mutex_);
+  --notification_loss_count_;
+  update_filter();
+}
+
 void LocalServers::begin_inbound_delay(int receiver) {
   const std::scoped_lock lock(links_mutex_);
   delay_starts_[receiver] = std::chrono::steady_clock::now();
@@ -150,8 +162,10 @@ void LocalServers::end_inbound_delay(int receiver) {
 }
 
 void LocalServers::update_filter() {
-  proxy_.discard_frames([links = blocked_links_](const Frame& frame) {
-    return links.contains({frame.get_sender(), frame.get_receiver()}) ||
+  proxy_.discard_frames([links = blocked_links_,
+                         loses_notifications = notification_loss_count_ > 0](const Frame& frame) {
+    return (loses_notifications && frame.envelope.has_notification()) ||
+           links.contains({frame.get_sender(), frame.get_receiver()}) ||
            links.contains(get_link(frame));
   });
   proxy_.delay_frames([starts = delay_starts_](const Frame& frame) {

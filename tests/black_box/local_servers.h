@@ -57,6 +57,9 @@ class LocalServers {
   // A link discards every frame until each block_links that named it has been undone.
   void block_links(const std::vector<Link>& links);
   void unblock_links(const std::vector<Link>& links);
+  // Clients get no pushed recall, callback or change while there are more calls of the first.
+  void begin_notification_loss();
+  void end_notification_loss();
   // Frames from the servers to `receiver` arrive late, in order. The delay grows to 900 ms at half
   // the rate of time, so that no connection is silent for long.
   void begin_inbound_delay(int receiver);
@@ -73,6 +76,7 @@ class LocalServers {
   std::deque<std::optional<cluster_test::Process>> processes_;  // By server id.
   std::mutex links_mutex_;
   std::multiset<Link> blocked_links_;
+  int notification_loss_count_ = 0;
   std::map<int, std::chrono::steady_clock::time_point> delay_starts_;  // By receiver.
 };
 

@@ -71,6 +71,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"snapshot", promises::kSnapshotListing, make_snapshot_round, 0},
     require_features({"trash", promises::kProjects, make_trash_round, 4, 1s, true, 2}),
     {"truncate", promises::kFileData, make_truncate_round, 4, 3s},
+    {"watch", promises::kFileData, make_watch_round, 0, 2s},
     {"working-directory", promises::kLinearizability, make_working_directory_round, 4, 2s},
 });
 

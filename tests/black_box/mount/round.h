@@ -151,6 +151,7 @@ std::unique_ptr<Round> make_seal_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_snapshot_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_trash_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_truncate_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_watch_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_working_directory_round(const RoundParameters& parameters);
 
 }  // namespace tetherfs::black_box::mount
