@@ -82,6 +82,7 @@ TEST_F(MountKeyScopeTest, MountWithAReadOnlyKeyHasTheSizeAfterEachAppend) {
       EXPECT_EQ(try_write(appender, "x"), 0);
       EXPECT_EQ(get_errno(ioctl(file.get(), FIONREAD, &byte_count)), 0);
       is_current &= byte_count == ++size;
+      EXPECT_EQ(try_stat(reader.get_path() / "f"), 0);  // Keeps the watch active.
     }
     return is_current;
   }));
