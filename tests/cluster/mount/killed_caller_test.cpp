@@ -36,9 +36,10 @@ class MountKilledCallerTest : public ProxiedMountTest {
         blocked_files_.insert(frame.envelope.request().mutation().write().object());
         has_blocked_commit = true;
       }
-      // A writer that still polls would be revoked only after 60 s.
-      return is_blocked ||
-             (is_commit_blocked && frame.envelope.request().has_poll_writer_callbacks());
+      // A writer that is not silent would be revoked only after 60 s.
+      const proto::Request& request = frame.envelope.request();
+      return is_blocked || (is_commit_blocked &&
+                            (request.has_poll_writer_callbacks() || request.has_heartbeat()));
     });
   }
 

@@ -28,6 +28,8 @@ class MountSlowUnlockTest : public ProxiedMountTest {
       }
       if (request.has_renew_lease() && request.renew_lease().client() == blocked_client)
         return true;
+      if (request.has_heartbeat() && request.heartbeat().lock_client() == blocked_client)
+        return true;
       return is_commit_blocked && !request.mutation().write().extents().empty();
     });
   }
