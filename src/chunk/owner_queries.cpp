@@ -16,19 +16,20 @@ constexpr runtime::Duration kAnswerLifetime = std::chrono::seconds(90);
 }  // namespace
 
 Task<Result<proto::GetAttributesReply::Item>> OwnerQueries::fetch_attributes(
-    ObjectId file, const proto::KeyScope& scope, bool may_be_isolated) {
+    ObjectId file, const proto::KeyScope& scope, bool may_be_isolated,
+    const proto::ReadChunkRequest& read) {
   PartitionStatus& partition = partitions_[get_partition(file)];
   if (!partition.has_failed &&
       (!may_be_isolated || loop_.get_monotonic_time() < partition.answer_expiry)) {
-    co_return co_await send_query(file, scope, /*is_probe=*/false);
+    co_return co_await send_query(file, scope, read, /*is_probe=*/false);
   }
   if (!std::exchange(partition.is_probing, true)) probes_.spawn(probe_partition(file));
   co_return Error::kUnavailable;
 }
 
-Task<Result<proto::GetAttributesReply::Item>> OwnerQueries::send_query(ObjectId file,
-                                                                       const proto::KeyScope& scope,
-                                                                       bool is_probe) {
+Task<Result<proto::GetAttributesReply::Item>> OwnerQueries::send_query(
+    ObjectId file, const proto::KeyScope& scope, const proto::ReadChunkRequest& read,
+    bool is_probe) {
   proto::Request request;
   request.set_group(to_underlying(get_partition(file)));
   *request.mutable_query()->mutable_credentials()->mutable_projects() = scope.projects();
@@ -41,9 +42,17 @@ Task<Result<proto::GetAttributesReply::Item>> OwnerQueries::send_query(ObjectId 
   query.set_skips_blocked_objects(is_probe);
   // That writer may be waiting for the upload that this query checks.
   query.set_ignores_exclusive_writer(true);
+  if (read.tree_snapshot() != 0) {
+    request.mutable_query()->set_tree_snapshot(read.tree_snapshot());
+    // Otherwise an earlier permission would also open the bytes that were written later.
+    *query.mutable_required_chunk() = read.chunk();
+    // A snapshot keeps the tags of a removed project, which the partition then refuses.
+    *request.mutable_key_scope() = scope;
+  }
   const Result<proto::Response> response =
       co_await caller_.call(std::move(request), loop_.get_monotonic_time() + kOwnerQueryTimeout);
-  partitions_[get_partition(file)].has_failed = !response && response.error() != Error::kStale;
+  partitions_[get_partition(file)].has_failed =
+      !response && response.error() != Error::kStale && response.error() != Error::kSnapshotDamaged;
   if (!response) co_return response.error();
   const auto& items = response->query().get_attributes().items();
   if (items.size() != 1) co_return Error::kUnavailable;
@@ -52,7 +61,8 @@ Task<Result<proto::GetAttributesReply::Item>> OwnerQueries::send_query(ObjectId 
 }
 
 Task<void> OwnerQueries::probe_partition(ObjectId file) {
-  std::ignore = co_await send_query(file, proto::KeyScope::default_instance(), /*is_probe=*/true);
+  std::ignore = co_await send_query(file, proto::KeyScope::default_instance(),
+                                    proto::ReadChunkRequest::default_instance(), /*is_probe=*/true);
   PartitionStatus& partition = partitions_[get_partition(file)];
   partition.is_probing = false;
   partition.answer_expiry = loop_.get_monotonic_time() + kAnswerLifetime;

@@ -20,10 +20,10 @@ class OwnerQueries {
 
   // Fails at once if the partition did not answer its last query. If `may_be_isolated`, it
   // also fails unless a probe has finished recently. A file outside `scope` gives
-  // Error::kAccessDenied.
-  Task<Result<proto::GetAttributesReply::Item>> fetch_attributes(ObjectId file,
-                                                                 const proto::KeyScope& scope,
-                                                                 bool may_be_isolated);
+  // Error::kAccessDenied. If `read` names a snapshot, the file must reference its chunk there.
+  Task<Result<proto::GetAttributesReply::Item>> fetch_attributes(
+      ObjectId file, const proto::KeyScope& scope, bool may_be_isolated,
+      const proto::ReadChunkRequest& read = proto::ReadChunkRequest::default_instance());
 
  private:
   struct PartitionStatus {
@@ -34,6 +34,7 @@ class OwnerQueries {
 
   Task<Result<proto::GetAttributesReply::Item>> send_query(ObjectId file,
                                                            const proto::KeyScope& scope,
+                                                           const proto::ReadChunkRequest& read,
                                                            bool is_probe);
   Task<void> probe_partition(ObjectId file);
 

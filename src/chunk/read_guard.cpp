@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/acl.h"
+#include "base/planted_bug.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::chunk {
@@ -30,7 +31,7 @@ Task<Result<void>> ReadGuard::authorize_read(const proto::ReadChunkRequest& rang
     expiry_time_ = now + kAuthorizationLifetime;
   }
   const ChunkKey key = get_key(range.chunk());
-  Authorization authorization{key, range.is_root_squashed(),
+  Authorization authorization{key, range.tree_snapshot(), range.is_root_squashed(),
                               std::vector(scope.projects().begin(), scope.projects().end())};
   if (authorizations_.contains(authorization)) co_return {};
   const std::optional<proto::ChunkRecord> record = catalog_.find_chunk(key);
@@ -40,8 +41,12 @@ Task<Result<void>> ReadGuard::authorize_read(const proto::ReadChunkRequest& rang
     co_return is_absent ? Error::kChunkExpired : Error::kOverloaded;
   }
   const auto file = co_await shard_.owner_queries.fetch_attributes(
-      ObjectId{record->owner()}, scope, /*may_be_isolated=*/!replica_.get_leader());
-  if (file.has_error(Error::kStale) || file.has_error(Error::kAccessDenied)) {
+      ObjectId{record->owner()}, scope, /*may_be_isolated=*/!replica_.get_leader(),
+      is_planted(PlantedBug::kReadGuardIgnoresSnapshot)
+          ? proto::ReadChunkRequest::default_instance()
+          : range);
+  if (file.has_error(Error::kStale) || file.has_error(Error::kAccessDenied) ||
+      file.has_error(Error::kSnapshotDamaged)) {
     co_return Error::kChunkExpired;
   }
   if (!file) co_return Error::kOverloaded;

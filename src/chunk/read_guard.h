@@ -13,7 +13,7 @@ namespace tetherfs::chunk {
 
 // Chunk ids can be guessed. This keeps a key from the chunks of files outside its projects and, if
 // it squashes root, of files that only root may read. Its holder can act as any other user, so no
-// other file needs a check.
+// other file needs a check. A read of a snapshot is judged by the file as that snapshot shows it.
 class ReadGuard {
  public:
   // The references must outlive the guard.
@@ -26,8 +26,8 @@ class ReadGuard {
                                     const proto::KeyScope& scope);
 
  private:
-  // The chunk, whether the key squashes root, and its projects.
-  using Authorization = std::tuple<ChunkKey, bool, std::vector<std::uint64_t>>;
+  // The chunk, the snapshot, whether the key squashes root, and its projects.
+  using Authorization = std::tuple<ChunkKey, std::uint64_t, bool, std::vector<std::uint64_t>>;
 
   ShardContext& shard_;
   replication::Replica& replica_;

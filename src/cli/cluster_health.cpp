@@ -15,6 +15,7 @@
 #include "cli/coding_report.h"
 #include "cli/disk_report.h"
 #include "cli/options.h"
+#include "control/file_system_space.h"
 #include "control/placement/replica_planner.h"
 #include "protocol/cluster_map.h"
 #include "protocol/history.h"
@@ -24,6 +25,15 @@
 
 namespace tetherfs::cli {
 namespace {
+
+constexpr double kSnapshotWarningPercent = 90;
+
+bool has_tree_snapshots(const ClusterHealth& health) {
+  return std::ranges::any_of(health.servers, [](const ServerHealth& server) {
+    return std::ranges::any_of(server.status.replicas(),
+                               &proto::ReplicaStatus::tree_snapshot_count);
+  });
+}
 
 using namespace std::chrono_literals;
 
@@ -183,6 +193,13 @@ std::vector<std::string> describe_problems(const ClusterHealth& health) {
   if (health.map->awaits_tree_repair()) {
     problems.emplace_back(
         "a forced recovery has not repaired the tree, so replaced files are kept");
+  }
+  if (const double fill_percent = control::compute_fill_percent(health);
+      fill_percent > kSnapshotWarningPercent && has_tree_snapshots(health)) {
+    problems.push_back(fmt::format(
+        "the file system is {:.0f}% full and has snapshots, which keep removed files and stop the "
+        "purge of the trash; see tetherfs snapshot list",
+        fill_percent));
   }
   for (const ServerHealth& server : health.servers) {
     if (server.status.is_recovering()) {

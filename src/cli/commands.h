@@ -20,6 +20,7 @@ void add_project_command(CLI::App& app);
 void add_quota_command(CLI::App& app);
 void add_usage_command(CLI::App& app);
 void add_trash_command(CLI::App& app);
+void add_snapshot_command(CLI::App& app);
 void add_handle_command(CLI::App& app);
 void add_fs_command(CLI::App& app);
 void add_incomplete_command(CLI::App& fs_command);

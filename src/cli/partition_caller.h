@@ -33,8 +33,13 @@ class PartitionCaller {
   [[nodiscard]] const proto::ClusterMap& get_map() const { return *map_; }
   [[nodiscard]] runtime::EventLoop& get_loop() { return connection_.loop; }
 
+  [[nodiscard]] rpc::Caller& get_router() { return router_; }
+  [[nodiscard]] runtime::MonotonicTime make_deadline() const {
+    return connection_.loop.get_monotonic_time() + timeout_;
+  }
+
   Task<Result<proto::Response>> call(proto::Request request) {
-    const runtime::MonotonicTime deadline = connection_.loop.get_monotonic_time() + timeout_;
+    const runtime::MonotonicTime deadline = make_deadline();
     return request.has_resolve_paths() ? router_.call_any_server(std::move(request), deadline)
                                        : router_.call(std::move(request), deadline);
   }

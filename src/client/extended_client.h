@@ -17,6 +17,7 @@ namespace tetherfs::client {
 
 class MetadataCache;
 class Recovery;
+class TreeSnapshotReader;
 
 // An entry that a mutation removes, replaces or moves.
 struct EntryOperand {
@@ -129,6 +130,7 @@ class ExtendedClient : public Client {
 
   [[nodiscard]] virtual LockFence& get_lock_fence() = 0;
   [[nodiscard]] virtual Recovery& get_recovery() = 0;
+  [[nodiscard]] virtual TreeSnapshotReader& get_snapshot_reader() = 0;
   // Runs while `owner` has locks on `file`, whose unlock it must have requested. Meanwhile each
   // client's test_lock without a timeout waits for that unlock.
   virtual Task<void> announce_unlock(ObjectId file, LockOwner owner) = 0;

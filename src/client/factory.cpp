@@ -22,6 +22,7 @@
 #include "client/operations/xattrs.h"
 #include "client/recovery/recovery.h"
 #include "client/session.h"
+#include "client/snapshots/tree_snapshot_reader.h"
 #include "client/trash/trash_operations.h"
 #include "runtime/when_all.h"
 
@@ -424,6 +425,7 @@ class ClusterClient final : public ExtendedClient {
   [[nodiscard]] const runtime::Principal& get_principal() const override {
     return session_.get_principal();
   }
+  [[nodiscard]] TreeSnapshotReader& get_snapshot_reader() override { return snapshots_; }
   [[nodiscard]] ObjectId get_root() const override { return session_.get_root(); }
 
   [[nodiscard]] Handle get_handle(ObjectId object) const override {
@@ -452,6 +454,7 @@ class ClusterClient final : public ExtendedClient {
   Session session_;
   OpenReporter open_reporter_{session_};
   ContentReader content_{session_};
+  TreeSnapshotReader snapshots_{session_};
   FileTable files_{session_, content_, open_reporter_};
   LockManager locks_;
   Recovery recovery_{session_, open_reporter_, files_, locks_};

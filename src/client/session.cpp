@@ -158,6 +158,15 @@ Task<Result<proto::Response>> Session::send_request(GroupId partition, proto::Re
   co_return co_await router_.call(std::move(request), deadline);
 }
 
+Task<Result<proto::Response>> Session::send_to_control_group(proto::Request request,
+                                                             runtime::MonotonicTime deadline) {
+  if (const auto status = co_await start_request(kRootPartition, deadline); !status) {
+    co_return status.error();
+  }
+  request.set_group(to_underlying(kControlGroup));
+  co_return co_await router_.call(std::move(request), deadline);
+}
+
 Task<Result<proto::Response>> Session::send_to_any_server(proto::Request request,
                                                           runtime::MonotonicTime deadline) {
   if (const auto loaded = co_await load_cluster_map(deadline); !loaded) co_return loaded.error();

@@ -143,6 +143,8 @@ class Session {
   // Each sends its message to the leader of `partition`, and retries until the deadline.
   Task<Result<proto::Response>> send_request(GroupId partition, proto::Request request,
                                              runtime::MonotonicTime deadline);
+  Task<Result<proto::Response>> send_to_control_group(proto::Request request,
+                                                      runtime::MonotonicTime deadline);
   // For a request that every server answers.
   Task<Result<proto::Response>> send_to_any_server(proto::Request request,
                                                    runtime::MonotonicTime deadline);

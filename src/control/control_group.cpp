@@ -9,6 +9,7 @@
 #include "base/error_table.h"
 #include "control/map_validation.h"
 #include "control/projects/project_table.h"
+#include "control/snapshots/snapshot_catalog.h"
 #include "control/trust_policy.h"
 #include "protocol/features.h"
 #include "protocol/history.h"
@@ -23,6 +24,8 @@ constexpr storage::RowKey kMapRow{.table = 1, .id = 0};
 constexpr std::string_view kMapColumn = "map";
 constexpr storage::RowKey kProjectRow{.table = 1, .id = 1};
 constexpr std::string_view kProjectColumn = "projects";
+constexpr storage::RowKey kSnapshotRow{.table = 1, .id = 60};
+constexpr std::string_view kSnapshotColumn = "snapshots";
 
 // The log and the store of a restored backup have maps of the file system that it was made of,
 // until its forced recovery replaces them.
@@ -84,6 +87,8 @@ Task<proto::Response> ControlGroup::handle_request(const proto::Request& request
     response.set_error(encode_status(co_await handle_project_request(request, response)));
     co_return response;
   }
+  if (status && request.has_tree_snapshot())
+    co_return co_await handle_snapshot_request(request.tree_snapshot());
   if (status && request.has_add_trust_policy()) {
     proto::ControlCommand command;
     *command.mutable_add_trust_policy() = request.add_trust_policy();
@@ -105,13 +110,27 @@ Task<proto::Response> ControlGroup::change_membership(const proto::MembershipReq
   co_return response;
 }
 
+Task<proto::Response> ControlGroup::handle_snapshot_request(
+    const proto::TreeSnapshotRequest& request) {
+  Result<proto::TreeSnapshotReply> reply = Error::kNotLeader;
+  if (const std::shared_ptr<SnapshotManager> manager = snapshots_)
+    reply = co_await manager->handle_request(request);
+  proto::Response response;
+  response.set_error(encode_status(reply));
+  if (reply) *response.mutable_tree_snapshot() = std::move(*reply);
+  co_return response;
+}
+
 Task<Result<void>> ControlGroup::handle_project_request(const proto::Request& request,
                                                         proto::Response& response) {
   if (!usage_ || protocol::is_feature_version_pending(get_map())) co_return Error::kNotLeader;
   usage_->set_partition_count(get_map().partitions_size());
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
   if (request.has_report_usage()) {
-    usage_->update_eviction_time(controller_->get_fill_percent(), shard_.loop.get_wall_time(), now);
+    // While a snapshot exists, a purge could empty the trash and free nothing.
+    const double fill_percent =
+        snapshot_catalog_.snapshots().empty() ? controller_->get_fill_percent() : 0;
+    usage_->update_eviction_time(fill_percent, shard_.loop.get_wall_time(), now);
     *response.mutable_report_usage() = usage_->handle_report(request.report_usage(), now);
   } else if (request.has_get_usage()) {
     *response.mutable_usage() = usage_->get_usage(request.get_usage(), now);
@@ -168,12 +187,15 @@ std::vector<std::string> ControlGroup::make_recovery_commands(
 void ControlGroup::on_leadership_gained(Term /*term*/) {
   usage_.emplace(projects_);
   controller_.emplace(shard_, *this);
+  snapshots_ = std::make_shared<SnapshotManager>(shard_, *this, snapshot_catalog_);
+  snapshots_->watch_catalog();
 }
 
 void ControlGroup::on_leadership_lost() {
   usage_.reset();
   controller_->fail_requests();
   controller_.reset();
+  std::exchange(snapshots_, nullptr)->stop();
 }
 
 storage::CellValidator ControlGroup::get_cell_validator() const {
@@ -181,6 +203,8 @@ storage::CellValidator ControlGroup::get_cell_validator() const {
                                                std::string_view value) {
     if (row == kProjectRow)
       return storage::try_parse_record<proto::ProjectTable>(value).has_value();
+    if (row == kSnapshotRow)
+      return storage::try_parse_record<proto::TreeSnapshotCatalog>(value).has_value();
     if (row != kMapRow) return true;
     const auto map = storage::try_parse_record<proto::ClusterMap>(value);
     return map && is_logged_map_valid(*map, parameters);
@@ -191,6 +215,9 @@ void ControlGroup::load() {
   projects_ =
       storage::find_record<proto::ProjectTable>(replica_.get_store(), kProjectRow, kProjectColumn)
           .value_or(proto::ProjectTable());
+  snapshot_catalog_ = storage::find_record<proto::TreeSnapshotCatalog>(
+                          replica_.get_store(), kSnapshotRow, kSnapshotColumn)
+                          .value_or(proto::TreeSnapshotCatalog());
   map_.reset();
   if (const auto stored = replica_.get_store().get(kMapRow, kMapColumn)) {
     check(map_.emplace().ParseFromArray(stored->data(), static_cast<int>(stored->size())),
@@ -211,6 +238,12 @@ std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
     }
     return reply;
   }
+  if (decoded.has_tree_snapshot()) {
+    proto::TreeSnapshotReply reply =
+        apply_snapshot_command(decoded.tree_snapshot(), get_map(), snapshot_catalog_);
+    store_snapshot_catalog();
+    return reply;
+  }
   Result<proto::ClusterMap> next_map = compute_next_map(decoded, map_);
   if (!next_map) return Result<void>(next_map.error());
   if (!is_logged_map_valid(*next_map, seed_map_.parameters())) {
@@ -220,6 +253,10 @@ std::any ControlGroup::apply(LogIndex /*index*/, std::string_view command) {
   }
   map_ = std::move(*next_map);
   if (decoded.has_recovered_map()) recover_projects();
+  if (decoded.has_recovered_map() && !snapshot_catalog_.snapshots().empty()) {
+    forget_pending_snapshots(snapshot_catalog_);
+    store_snapshot_catalog();
+  }
   // The command may have activated the feature.
   if (decoded.has_update_map()) copy_eviction_percent_to_map();
   store_map();
@@ -248,6 +285,11 @@ bool ControlGroup::copy_eviction_percent_to_map() {
 
 void ControlGroup::store_projects() {
   replica_.get_store().put(kProjectRow, kProjectColumn, projects_.SerializeAsString());
+}
+
+void ControlGroup::store_snapshot_catalog() {
+  replica_.get_store().put(kSnapshotRow, kSnapshotColumn, snapshot_catalog_.SerializeAsString());
+  if (snapshots_) snapshots_->watch_catalog();
 }
 
 void ControlGroup::store_map() {

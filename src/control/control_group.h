@@ -3,6 +3,7 @@
 #include <any>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,12 +11,14 @@
 
 #include "control/controller.h"
 #include "control/projects/usage_aggregator.h"
+#include "control/snapshots/snapshot_manager.h"
 #include "protocol/rpc.pb.h"
 #include "replication/replica.h"
 
 namespace tetherfs::control {
 
-// One replica of the control group, which holds the authoritative ClusterMap and the ProjectTable.
+// One replica of the control group, which holds the authoritative ClusterMap, the ProjectTable and
+// the TreeSnapshotCatalog.
 class ControlGroup final : public replication::StateMachine {
  public:
   using MapHandler = std::function<void(const proto::ClusterMap&)>;
@@ -30,6 +33,10 @@ class ControlGroup final : public replication::StateMachine {
         seed_map_(seed_map),
         on_map_changed_(std::move(on_map_changed)) {}
 
+  ~ControlGroup() override {
+    if (snapshots_) snapshots_->stop();
+  }
+
   // Answers a request for the control group behind a read barrier, or returns Error::kNotLeader.
   Task<proto::Response> handle_request(const proto::Request& request);
 
@@ -40,6 +47,8 @@ class ControlGroup final : public replication::StateMachine {
   // Returns the result of applying `command`. For an outdated MapUpdate that is
   // Error::kInterrupted.
   Task<Result<void>> propose_command(proto::ControlCommand command);
+  // The same for a command whose result is a reply.
+  Task<Result<std::any>> propose(proto::ControlCommand command);
 
   void load() override;
   [[nodiscard]] storage::CellValidator get_cell_validator() const override;
@@ -54,12 +63,13 @@ class ControlGroup final : public replication::StateMachine {
   // Requires a read barrier.
   Task<Result<void>> handle_project_request(const proto::Request& request,
                                             proto::Response& response);
-  Task<Result<std::any>> propose(proto::ControlCommand command);
+  Task<proto::Response> handle_snapshot_request(const proto::TreeSnapshotRequest& request);
   // For a recovered map, which may be newer than the ProjectTable.
   void recover_projects();
   // Returns whether the map has changed.
   bool copy_eviction_percent_to_map();
   void store_projects();
+  void store_snapshot_catalog();
   void store_map();
 
   const ShardContext& shard_;
@@ -68,9 +78,11 @@ class ControlGroup final : public replication::StateMachine {
   MapHandler on_map_changed_;
   std::optional<proto::ClusterMap> map_;
   proto::ProjectTable projects_;
+  proto::TreeSnapshotCatalog snapshot_catalog_;
   // These exist while this replica leads.
   std::optional<UsageAggregator> usage_;
   std::optional<Controller> controller_;
+  std::shared_ptr<SnapshotManager> snapshots_;
 };
 
 }  // namespace tetherfs::control

@@ -7,6 +7,7 @@
 #include "control/options.h"
 #include "protocol/membership.pb.h"
 #include "rpc/connections/connection_pool.h"
+#include "rpc/routing/caller.h"
 #include "runtime/future.h"
 #include "runtime/task_scope.h"
 #include "runtime/timer.h"
@@ -19,6 +20,7 @@ class ControlGroup;
 struct ShardContext {
   runtime::EventLoop& loop;
   rpc::ConnectionPool& pool;
+  rpc::Caller& caller;
   ControlOptions options;
 };
 

@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "metadata/identifier_skip.h"
 #include "metadata/projects/retag_steps.h"
+#include "metadata/snapshots/epoch_commands.h"
 #include "metadata/transaction_applier.h"
 #include "metadata/writers/evicted_hosts.h"
 #include "metadata/writers/report_indexer.h"
@@ -39,6 +40,7 @@ class Applier {
     }
     if (!state_.is_initialized()) return initialize(command);
     skip_lost_identifiers(command.recovery_epoch());
+    mark_incomplete_snapshots_damaged(state_);
     revoke_all_writers(state_, point_.index);
     if (!command.defers_lock_erasure()) return state_.file_locks.expire_all();
     state_.header.update([&](proto::PartitionHeader& header) {
@@ -211,10 +213,13 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
       });
       break;
     case proto::PartitionCommand::kEpoch:
+      applied.outcome = apply_epoch_command(state, command.epoch(), index);
+      break;
     case proto::PartitionCommand::KIND_NOT_SET:
       // No leader proposes a command that some server lacks, so every replica ignores this one.
       break;
   }
+  state.epochs.store_changed_records();
   applied.ended_registrations = state.writers.take_ended_registrations();
   return applied;
 }

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/request_limits.h"
+#include "metadata/snapshots/epoch_commands.h"
 #include "metadata/writers/subtree_reads.h"
 #include "protocol/request_cost.h"
 
@@ -43,8 +44,11 @@ class RowPreloader {
   }
 
   void load_command(const proto::PartitionCommand& command) {
+    loads_preserved_cells_ = state_.epochs.get_snapshot_count() != 0;
     if (command.has_mutate()) return load_mutation(command.mutate().mutation());
     if (command.has_prepare()) return load_step(command.prepare().step());
+    if (command.epoch().has_merge_cell_count())
+      is_complete_ &= prefetch_merged_cells(state_, command.epoch().merge_cell_count());
     if (command.has_revoke_writers()) load_writers(command.revoke_writers().file());
     for (const auto& orphan : command.collect_orphans().orphans()) load_object(orphan.object());
     if (const auto& orphans = command.collect_orphans().orphans(); !orphans.empty()) {
@@ -58,6 +62,8 @@ class RowPreloader {
   bool load_cells(storage::RowKey row, std::string_view column, std::size_t cell_count) {
     const bool is_cached = state_.store.prefetch_cells(row, column, cell_count);
     is_complete_ &= is_cached;
+    if (loads_preserved_cells_)
+      is_complete_ &= state_.preserving_store.prefetch_preserved(row, column);
     return is_cached;
   }
 
@@ -184,6 +190,7 @@ class RowPreloader {
 
   const PartitionState& state_;
   bool is_complete_ = true;
+  bool loads_preserved_cells_ = false;
   std::size_t record_cell_count_ = 0;  // The cells to load from an object's record on.
 };
 

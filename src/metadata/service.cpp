@@ -213,8 +213,10 @@ class PartitionReplica final : public Partition {
     if (status && is_refused_xattr_change(request.mutation().set_xattr(), shard_.cluster_map)) {
       status = Error::kUnsupported;
     }
-    for (int round = 0;
-         status && round < kMaxPreloadRounds && !metadata::preload_rows(state_, request); ++round) {
+    // SnapshotService loads the rows of a snapshot.
+    const int round_count = request.query().tree_snapshot() == 0 ? kMaxPreloadRounds : 0;
+    for (int round = 0; status && round < round_count && !metadata::preload_rows(state_, request);
+         ++round) {
       const runtime::MonotonicTime start_time = shard_.loop.get_monotonic_time();
       co_await leader->wait_for_prefetches();
       rpc::report_wait(response, "reads of the store",
@@ -253,6 +255,12 @@ class PartitionReplica final : public Partition {
   }
 
   std::uint64_t get_object_count() const override { return state_.header->object_count(); }
+
+  void fill_snapshot_status(proto::ReplicaStatus& status) const override {
+    if (state_.epochs.get_count() == 0) return;
+    status.set_tree_snapshot_count(state_.epochs.get_snapshot_count());
+    *status.mutable_tree_snapshot_usage() = state_.epochs.sum_usage();
+  }
 
  private:
   Task<Result<void>> handle_scoped_request(Leader& leader, const proto::Request& original,
@@ -382,6 +390,7 @@ class ShardService final : public Service {
     const Counters& counters = shard_.counters;
     return {{"mutations", counters.mutations},
             {"queries", counters.queries},
+            {"snapshot_queries", counters.snapshot_queries},
             {"name_lookups", counters.name_lookups},
             {"handle_lookups", counters.handle_lookups},
             {"parent_link_reads", counters.parent_link_reads},

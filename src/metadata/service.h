@@ -29,6 +29,8 @@ class Partition : public replication::StateMachine {
   [[nodiscard]] virtual std::uint64_t get_object_count() const = 0;
   // True if this replica leads, and ServiceOptions::hot_session_count clients use its cached items.
   [[nodiscard]] virtual bool is_hot() const = 0;
+  // Sets the fields of `status` that describe snapshots of the tree.
+  virtual void fill_snapshot_status(proto::ReplicaStatus& status) const = 0;
 };
 
 struct ServiceOptions {
@@ -55,6 +57,10 @@ struct ServiceOptions {
   std::size_t max_scan_page_cells = 2048;
   // The same for one command that erases the locks of an expired lease.
   std::uint32_t max_locks_per_expiry = 256;
+  // The same for one command that merges the cells of a deleted snapshot.
+  std::uint32_t max_merged_cells = 256;
+  // A leader proposes nothing for at most this long while it awaits the cut of a snapshot.
+  runtime::Duration max_hold_duration = std::chrono::milliseconds(80);
   // The directory moves that a shard coordinates at a time. Others queue by age.
   std::size_t max_directory_moves = 128;
   // The grants of a shard, at about 50 bytes each. The leader with the most loses some first.

@@ -21,6 +21,7 @@ namespace tetherfs::metadata {
 struct Counters {
   std::uint64_t mutations = 0;
   std::uint64_t queries = 0;
+  std::uint64_t snapshot_queries = 0;
   std::uint64_t name_lookups = 0;
   std::uint64_t handle_lookups = 0;
   std::uint64_t parent_link_reads = 0;

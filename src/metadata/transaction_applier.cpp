@@ -11,6 +11,7 @@
 #include "metadata/operations/changed_items.h"
 #include "metadata/operations/mutations.h"
 #include "metadata/small_arena.h"
+#include "metadata/snapshots/epoch_commands.h"
 #include "metadata/writers/evicted_hosts.h"
 #include "metadata/writers/writer_updates.h"
 #include "protocol/conversions.h"
@@ -42,7 +43,7 @@ MutateOutcome TransactionApplier::apply_mutation(const proto::MutateCommand& com
 // Resolves the attempt's intents in this partition and records the decision for the others.
 std::optional<proto::CommitRecord> TransactionApplier::commit_intents(const Execution& execution) {
   proto::CommitRecord record;
-  execution.encode_commit(point_.time, record);
+  execution.encode_commit(point_.time, execution.compute_epoch(state_.header->epoch()), record);
   auto& participants = *record.mutable_participants();
   const auto home = std::ranges::find(participants, to_underlying(state_.partition),
                                       &proto::CommitRecord::Participant::partition);
@@ -71,6 +72,7 @@ bool TransactionApplier::stage_mutation(const proto::MutateCommand& command) {
   auto& record = arena.create_message<proto::IntentRecord>();
   *record.mutable_attempt() = command.plan().attempt();
   *record.mutable_priority() = command.staging_priority();
+  record.set_epoch(state_.header->epoch());
   proto::IntentRecord::Staging& staging = *record.mutable_staging();
   staging.unsafe_arena_set_allocated_command(borrow_message(command));
   staging.set_commit_time(protocol::encode_time(point_.time));
@@ -79,9 +81,11 @@ bool TransactionApplier::stage_mutation(const proto::MutateCommand& command) {
   return true;
 }
 
-void TransactionApplier::record_staged_commit(const proto::StagedCommit& commit, Timestamp time) {
+void TransactionApplier::record_staged_commit(const proto::StagedCommit& commit,
+                                              const proto::Decision& decision) {
+  const ApplyPoint commit_point{point_.index, protocol::decode_time(decision.commit_time())};
   for (const proto::Step& step : commit.steps()) {
-    apply_step(state_, decode(step), {point_.index, time});
+    apply_decided_step(state_, decode(step), commit_point, decision.epoch());
   }
   // The client may have the reply already, and a later request may have passed its watermark.
   if (!state_.sessions.find_reply(commit.request_id())) {
@@ -110,12 +114,14 @@ PrepareOutcome TransactionApplier::prepare_step(const proto::PrepareRequest& req
       request.step().has_create_object() ? reserve_id(step) : check_step(view, step);
   if (result.has_error(Error::kConflict)) return {};
   reply.set_intent_index(point_.index);
+  reply.set_epoch(state_.header->epoch());
   encode(step, result, *reply.mutable_result());
 
   SmallArena arena;
   auto& record = arena.create_message<proto::IntentRecord>();
   *record.mutable_attempt() = request.attempt();
   *record.mutable_priority() = request.priority();
+  record.set_epoch(reply.epoch());
   encode(step, *record.mutable_step());
   record.unsafe_arena_set_allocated_result(borrow_message(reply.result()));
   state_.intents.insert(point_.index, record);
@@ -156,6 +162,8 @@ PreparedSteps TransactionApplier::list_prepared_steps(AttemptId attempt) const {
       prepared.mutable_step()->set_object(to_underlying(make_object_id(state_.partition, 0)));
     }
     prepared.mutable_reply()->set_intent_index(index);
+    if (!is_planted(PlantedBug::kRecoveryIgnoresIntentEpochs))
+      prepared.mutable_reply()->set_epoch(record.epoch());
     *prepared.mutable_reply()->mutable_result() = std::move(*record.mutable_result());
   }
   return prepared_steps;
@@ -195,7 +203,7 @@ void TransactionApplier::resolve_intents(AttemptId attempt, const proto::Decisio
     has_recovered_intent |= intent.index < state_.header->recovery_index();
     if (!intent.step) return;
     if (absl::c_linear_search(indexes, intent.index)) {
-      apply_step(state_, *intent.step, commit_point);
+      apply_decided_step(state_, *intent.step, commit_point, decision.epoch());
       if (keeps_provisional_records) state_.provisional_commits.insert(intent);
       return;
     }
@@ -218,8 +226,7 @@ void TransactionApplier::apply_resolution_batch(
     const proto::ResolveRequest& request = resolution.request();
     if (resolution.has_staged_commit() &&
         state_.intents.find_staging_record(decode(request.attempt())) != nullptr) {
-      record_staged_commit(resolution.staged_commit(),
-                           protocol::decode_time(request.decision().commit_time()));
+      record_staged_commit(resolution.staged_commit(), request.decision());
     }
     resolve_attempt(request);
   }

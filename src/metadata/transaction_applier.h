@@ -29,7 +29,7 @@ class TransactionApplier {
   void resolve_intents(AttemptId attempt, const proto::Decision& decision,
                        bool keeps_provisional_records);
   std::optional<proto::CommitRecord> commit_intents(const Execution& execution);
-  void record_staged_commit(const proto::StagedCommit& commit, Timestamp time);
+  void record_staged_commit(const proto::StagedCommit& commit, const proto::Decision& decision);
 
   PartitionState& state_;
   ApplyPoint point_;

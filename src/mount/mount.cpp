@@ -30,6 +30,7 @@
 #include "mount/operations/operations.h"
 #include "mount/root_binding.h"
 #include "mount/shutdown_wait.h"
+#include "mount/snapshots/snapshot_directory.h"
 #include "mount/takeover/daemon_process.h"
 #include "mount/takeover/reaper_monitor.h"
 #include "mount/upcall.h"
@@ -357,6 +358,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   if (const int count = description.min_cached_lookup_count(); count > 0)
     directory_cache.emplace(state, count, key->get_principal().squashes_root);
   state.saved.attach_store(store);
+  SnapshotDirectory snapshots(state, store, description.init_upcall());
 
   std::optional<MountMetrics> metrics;
   std::optional<DeviceReader> reader;
@@ -396,7 +398,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   const auto start_serving = [&] {
     if (!description.metrics_address().empty())
       tasks.spawn(serve_metrics(state, description.metrics_address(), metrics));
-    reader.emplace(loop, state, start_shutdown);
+    reader.emplace(loop, state, snapshots, start_shutdown);
     start_sync_reader();
     if (shutdown_wait.is_started()) start_shutdown();
   };

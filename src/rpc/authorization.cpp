@@ -48,6 +48,10 @@ Privilege get_required_privilege(const Request& request) {
     case Request::kGetClusterMap:
     case Request::kGetShardStatus:
       return Privilege::kProjectClient;
+    case Request::kTreeSnapshot:
+      if (!request.tree_snapshot().has_list()) return Privilege::kAdmin;
+      return request.tree_snapshot().list().includes_usage() ? Privilege::kSquashedClient
+                                                             : Privilege::kProjectClient;
     case Request::kListWriters:
       return request.list_writers().is_single_file() ? Privilege::kProjectClient
                                                      : Privilege::kClient;

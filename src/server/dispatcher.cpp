@@ -25,7 +25,8 @@ bool is_group_of_right_kind(const proto::Request& request) {
   const GroupId group{request.group()};
   const bool is_for_control = request.has_get_cluster_map() || request.has_add_trust_policy() ||
                               request.has_change_membership() || request.has_change_projects() ||
-                              request.has_get_usage() || request.has_report_usage();
+                              request.has_get_usage() || request.has_report_usage() ||
+                              request.has_tree_snapshot();
   const bool is_for_chunks =
       request.has_delete_chunks() || request.has_lookup_chunks() || request.has_retain_chunk();
   return is_for_control == (group == kControlGroup) && is_for_chunks == is_chunk_group(group);

@@ -120,7 +120,7 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
           .is_recovering = [this] { return shared_.disk_state.is_old(); },
           .is_data_directory_replacement =
               shared.disk_state.get_boot_state().version().epoch() != 0},
-      control_context_{.loop = loop_, .pool = pool_, .options = options.control},
+      control_context_{.loop = loop_, .pool = pool_, .caller = router_, .options = options.control},
       store_(loop_, shared.store_writer, options.store),
       replicas_(loop_, identity.endpoint, identity.shard_count, shared.log, store_, transport_,
                 shared.liveness, shared.commit_policy, shared.snapshot_limiters, shared.disk_state,
@@ -472,6 +472,7 @@ proto::ShardStatus Shard::get_status() const {
     if (const auto partition = partitions_.find(GroupId{replica.group()});
         partition != partitions_.end()) {
       replica.set_object_count(partition->second->get_object_count());
+      partition->second->fill_snapshot_status(replica);
     }
     if (const auto group = chunk_groups_.find(GroupId{replica.group()});
         group != chunk_groups_.end()) {

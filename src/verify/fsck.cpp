@@ -16,9 +16,34 @@
 
 namespace tetherfs::verify {
 
+namespace {
+
+// Directs each query and scan to one snapshot, or with the id 0 to the live tree.
+class SnapshotCaller final : public rpc::Caller {
+ public:
+  SnapshotCaller(rpc::Caller& caller, std::uint64_t id) : caller_(caller), id_(id) {}
+
+  Task<Result<proto::Response>> call(proto::Request request,
+                                     runtime::MonotonicTime deadline) override {
+    if (request.has_query()) request.mutable_query()->set_tree_snapshot(id_);
+    if (request.has_scan()) request.mutable_scan()->set_tree_snapshot(id_);
+    return caller_.call(std::move(request), deadline);
+  }
+
+ private:
+  rpc::Caller& caller_;
+  std::uint64_t id_;
+};
+
+}  // namespace
+
 Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::ClusterMap map,
                           FsckOptions options) {
-  ClusterReader reader(loop, caller, map, options.request_timeout);
+  SnapshotCaller snapshot_caller(caller, options.snapshot ? options.snapshot->id() : 0);
+  while (options.snapshot &&
+         std::cmp_greater(map.partitions_size(), options.snapshot->partition_count()))
+    map.mutable_partitions()->RemoveLast();
+  ClusterReader reader(loop, snapshot_caller, map, options.request_timeout);
   Suspects suspects = co_await find_suspects(reader, options, /*checks_chunks=*/true);
   FsckReport report = std::move(suspects.report);
   co_await check_chunk_groups(reader, map, report);
@@ -26,6 +51,8 @@ Task<FsckReport> run_fsck(runtime::EventLoop& loop, rpc::Caller& caller, proto::
   for (const auto& [sums, confirm_defects] :
        {std::pair(&suspects.record_sums, &confirm_object_defects),
         std::pair(&suspects.project_sums, &confirm_projects)}) {
+    // A retag that was pending at the cut stays pending.
+    if (options.snapshot && sums == &suspects.project_sums) continue;
     while (!reader.has_failed()) {
       std::vector<ObjectId> objects = sums->take_nonzero_objects();
       if (objects.empty()) break;

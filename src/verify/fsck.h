@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -64,6 +65,8 @@ struct FsckOptions {
   // Bounds the suspect objects in memory. Each further such number costs one more scan.
   std::size_t max_suspect_count = 4'000'000;
   std::filesystem::path spill_directory = "/var/tmp";
+  // Checks this snapshot instead of the live tree, without orphans, projects, usage and indexes.
+  std::optional<proto::TreeSnapshot> snapshot{};
 };
 
 struct FsckReport {

@@ -77,8 +77,10 @@ void TestRun::test_target(const Target& target) {
   const auto server_count = static_cast<int>(target.admin.get_status().at("servers").size());
   const std::stop_source stop;
   std::vector<std::jthread> workloads;
-  workloads.reserve(options_.workloads.size());
-  for (const std::string& name : options_.workloads) {
+  std::vector<std::string> names(options_.workloads.begin(), options_.workloads.end());
+  if (options_.has_all_features && options_.promises.empty()) names.emplace_back("snapshots");
+  workloads.reserve(names.size());
+  for (const std::string& name : names) {
     workloads.emplace_back(
         &TestRun::run_workload, this, name,
         WorkloadContext{.client_config = target.client_config,
@@ -120,8 +122,11 @@ void TestRun::test_target(const Target& target) {
 
 void TestRun::run_workload(const std::string& name, const WorkloadContext& context) {
   run_step([&] {
-    WorkloadReport report =
-        name == "library" ? run_library_workload(context) : run_mount_workload(context);
+    const std::map<std::string, WorkloadReport (*)(const WorkloadContext&)> workloads = {
+        {"library", run_library_workload},
+        {"mount", run_mount_workload},
+        {"snapshots", run_snapshot_workload}};
+    WorkloadReport report = workloads.at(name)(context);
     for (Violation& violation : report.violations) add_violation(std::move(violation));
     const std::scoped_lock lock(mutex_);
     for (const auto& [key, count] : report.counts)

@@ -99,5 +99,7 @@ struct WorkloadReport {
 // that every acknowledged change is still present. It returns at once after a violation.
 [[nodiscard]] WorkloadReport run_library_workload(const WorkloadContext& context);
 [[nodiscard]] WorkloadReport run_mount_workload(const WorkloadContext& context);
+// Throws ViolationError instead of reporting a violation.
+[[nodiscard]] WorkloadReport run_snapshot_workload(const WorkloadContext& context);
 
 }  // namespace tetherfs::black_box

@@ -17,7 +17,7 @@ gtest_discover_tests(simulated_runtime_test DISCOVERY_MODE PRE_TEST PROPERTIES L
 add_library(tetherfs_conflict_workload STATIC tree_hints.cpp workload.cpp workload_files.cpp)
 target_link_libraries(tetherfs_conflict_workload PUBLIC tetherfs_server)
 
-file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp nodes/*.cpp mounts/*.cpp projects/*.cpp restores/*.cpp writers/*.cpp)
+file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp nodes/*.cpp mounts/*.cpp projects/*.cpp restores/*.cpp snapshots/*.cpp writers/*.cpp)
 list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload|workload_files)[.]cpp$")
 # The unit tests of src/vfs use the same hosts.
 file(GLOB host_sources mounts/application.cpp mounts/daemon.cpp mounts/host.cpp mounts/model_kernel.cpp)
@@ -66,6 +66,8 @@ else()
                       --coverage-prefix eviction.)
   add_simulation_test(projects tetherfs_simulator --workload projects --seeds 40 --require-coverage
                       --coverage-prefix projects. trash. orphan.linked)
+  add_simulation_test(snapshots tetherfs_simulator --workload snapshots --seeds 40 --require-coverage
+                      --coverage-prefix snapshot.)
   add_simulation_test(resizes tetherfs_simulator --workload resizes --seeds 400)
   add_simulation_test(watches tetherfs_simulator --workload watches --seeds 100 --require-coverage
                       --coverage-prefix session.watch session.idle session.flagged_watches
@@ -120,6 +122,14 @@ if(TETHERFS_PLANTED_BUGS)
               fragment-loss-ignored)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload coding --planted-bug ${bug}
                         --seeds 400 --expect-violations 2)
+    set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
+  endforeach()
+  foreach(bug no-late-steps cut-without-hold merge-overwrites-older-cell merge-drops-marker
+              orphan-check-reads-only-newest garbage-ignores-snapshots fence-ignores-snapshots
+              dropped-cell-always-frees-chunk dropped-cell-never-frees-chunk
+              read-guard-ignores-snapshot)
+    add_simulation_test(detects_${bug} tetherfs_simulator --workload snapshots --planted-bug ${bug}
+                        --seeds 400 --expect-violations 1)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug no-ancestry-check no-history-span no-diverged-rebuild no-serial-range

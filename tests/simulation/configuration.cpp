@@ -212,6 +212,18 @@ Configuration generate_coding_configuration(Random& random) {
   return configuration;
 }
 
+Configuration generate_snapshot_configuration(Random& random) {
+  Configuration configuration = random.generate_bool(0.5) ? generate_coding_configuration(random)
+                                                          : generate_project_configuration(random);
+  configuration.cluster_map.set_feature_version(protocol::kMaxFeatureVersion);
+  if (random.generate_bool(0.6))
+    configuration.cluster_map.mutable_parameters()->set_object_number_bits(
+        kDefaultObjectNumberBits);
+  metadata::ServiceOptions& options = configuration.server.metadata;
+  options.max_merged_cells = vary_option(random, options.max_merged_cells, {2, 7});
+  return configuration;
+}
+
 std::string format_configuration(const Configuration& configuration) {
   const proto::ClusterMap& map = configuration.cluster_map;
   const NetworkOptions& network = configuration.network;

@@ -51,6 +51,8 @@ struct Configuration {
 [[nodiscard]] Configuration generate_coding_configuration(Random& random);
 // Half of the results use ACLs.
 [[nodiscard]] Configuration generate_project_configuration(Random& random);
+// Half of the results use erasure coding, and most have enough object numbers for every workload.
+[[nodiscard]] Configuration generate_snapshot_configuration(Random& random);
 // Returns a code that fits 5 servers.
 [[nodiscard]] proto::ErasureCode generate_code(Random& random);
 

@@ -74,7 +74,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--workload", arguments.workload,
                  "Run only this workload (default: library and mounts)")
       ->check(CLI::IsMember({"coding", "evictions", "library", "mounts", "projects", "resizes",
-                             "restores", "watches", "writers"}));
+                             "restores", "snapshots", "watches", "writers"}));
   app.add_flag("--verbose", arguments.is_verbose, "Print the whole log and history of each seed");
   CLI::Option* coverage = app.add_flag("--require-coverage", arguments.is_coverage_required,
                                        "Fail unless the seeds together hit each probe");
@@ -95,7 +95,11 @@ SeedResult run_workloads(const Arguments& arguments, std::uint64_t seed) {
   if (arguments.workload == "evictions") return writers::run_evictions(seed, arguments.is_verbose);
   if (arguments.workload == "projects") {
     return run_seed(seed, arguments.is_verbose, generate_project_configuration,
-                    /*has_projects=*/true);
+                    AddedWorkloads::kProjects);
+  }
+  if (arguments.workload == "snapshots") {
+    return run_seed(seed, arguments.is_verbose, generate_snapshot_configuration,
+                    AddedWorkloads::kProjectsAndSnapshots);
   }
   if (arguments.workload == "restores") return run_restore_seed(seed, arguments.is_verbose);
   if (arguments.workload == "mounts") return mounts::run_mounts(seed, arguments.is_verbose);

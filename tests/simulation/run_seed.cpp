@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "simulation/liveness_phase.h"
 #include "simulation/projects/project_workload.h"
+#include "simulation/snapshots/snapshot_workload.h"
 #include "simulation/testbed.h"
 #include "simulation/trace.h"
 #include "verify/history_checker.h"
@@ -49,7 +50,8 @@ void record_clock_errors(Testbed& testbed) {
 }
 
 // A fault strikes during a burst of operations. Smaller bursts follow while it lasts.
-void run_round(Testbed& testbed, std::optional<ProjectWorkload>& projects) {
+void run_round(Testbed& testbed, std::optional<ProjectWorkload>& projects,
+               std::optional<SnapshotWorkload>& snapshots) {
   Random& random = testbed.random;
   // A fault that strikes a stalled cluster interrupts nothing, so most rounds let it recover first.
   if (random.generate_bool(0.7)) {
@@ -58,6 +60,7 @@ void run_round(Testbed& testbed, std::optional<ProjectWorkload>& projects) {
   testbed.queue_scenarios(random.generate_between(5, 40));
   testbed.start_applications();
   if (projects) projects->start_change();
+  if (snapshots) snapshots->start_change();
   testbed.membership.capture_images();
   if (random.generate_bool(0.3)) testbed.fsck.start_check();
   for (int fault_count = random.choose_value({0, 1, 1, 1, 2}); fault_count > 0; --fault_count) {
@@ -72,18 +75,23 @@ void run_round(Testbed& testbed, std::optional<ProjectWorkload>& projects) {
     testbed.queue_scenarios(random.generate_between(1, 4));
     if (random.generate_bool(0.3)) testbed.start_applications();
     if (projects && random.generate_bool(0.3)) projects->start_change();
+    if (snapshots && random.generate_bool(0.3)) snapshots->start_change();
   }
   testbed.applications.check_results();
+  if (snapshots) snapshots->check_results();
   testbed.cluster.check_digests();
 }
 
-std::optional<SeedFailure> run_phases(Testbed& testbed, std::optional<ProjectWorkload>& projects) {
+std::optional<SeedFailure> run_phases(Testbed& testbed, std::optional<ProjectWorkload>& projects,
+                                      std::optional<SnapshotWorkload>& snapshots) {
   try {
     prepare_applications(testbed);
     if (projects) projects->prepare_trees();
+    if (snapshots) snapshots->prepare_trees();
     testbed.faults.enable_frame_faults();
-    for (int round = 0; round < kRoundCount; ++round) run_round(testbed, projects);
+    for (int round = 0; round < kRoundCount; ++round) run_round(testbed, projects, snapshots);
     run_liveness_phase(testbed, [&] {
+      if (snapshots) snapshots->check_settled_snapshots();
       if (projects) projects->check_settled_tree();
     });
   } catch (const SeedFailure& failure) {
@@ -137,14 +145,16 @@ void count_operations(const verify::History& history, Counters& counters) {
 }  // namespace
 
 SeedResult run_seed(std::uint64_t seed, bool is_verbose, Configuration (*generate)(Random&),
-                    bool has_projects) {
+                    AddedWorkloads added) {
   Simulation simulation(seed);
   Trace trace(simulation, is_verbose);
   Testbed testbed(simulation, trace.get_recorder(), generate(simulation.get_random()));
   spdlog::info(format_configuration(testbed.configuration));
   std::optional<ProjectWorkload> projects;
-  if (has_projects) projects.emplace(testbed);
-  const std::optional<SeedFailure> run_failure = run_phases(testbed, projects);
+  if (added != AddedWorkloads::kNone) projects.emplace(testbed);
+  std::optional<SnapshotWorkload> snapshots;
+  if (added == AddedWorkloads::kProjectsAndSnapshots) snapshots.emplace(testbed);
+  const std::optional<SeedFailure> run_failure = run_phases(testbed, projects, snapshots);
 
   const verify::History history = testbed.recorder.get_history();
   for (const verify::Operation& operation : history) {

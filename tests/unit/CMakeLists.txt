@@ -37,6 +37,7 @@ target_link_libraries(vfs_test PRIVATE tetherfs_simulated_mount)
 add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                metadata/partition_fixture.cpp metadata/writer_barrier_test.cpp
                metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp
+               metadata/snapshots/cut_test.cpp
                server/simulated_cluster.cpp server/client/page_writer_test.cpp
                server/client/unstored_writes_test.cpp
                server/client/trash_test.cpp metadata/lease_fixture.cpp vfs/cached_read_race_test.cpp
@@ -59,6 +60,13 @@ endfunction()
 
 if(TETHERFS_PLANTED_BUGS)
   add_writer_detection_test(trash-hold-ignored HoldSuspendsExpiryAlsoAcrossAFailover)
+  add_writer_detection_test(hold-admits-proposals HoldDelaysMutationsButNoReadsUntilTheCut/*)
+  add_writer_detection_test(decision-ignores-prepares
+                            RenameWhosePrepareFollowsTheCutIsNotInTheSnapshot/*)
+  add_writer_detection_test(recovery-ignores-intent-epochs
+                            RecoveredRenameWhosePrepareFollowsTheCutIsNotInTheSnapshot/*)
+  add_writer_detection_test(completion-ignores-intents
+                            AcknowledgedRenameIsCompletedInTheSnapshotByALateStep/*)
   add_writer_detection_test(no-local-writer-barrier ReleaseEndsTheWait)
   add_writer_detection_test(no-remote-writer-barrier BarrierOfAnotherPartitionHoldsNoIntent)
   add_writer_detection_test(no-open-barrier OpenCallsBackOnlyIfAnotherSessionIsRegistered)

@@ -1,14 +1,18 @@
 #include <chrono>
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/snapshots/snapshot_report.h"
 #include "client/config.h"
+#include "client/snapshots/snapshot_requests.h"
 #include "protocol/cluster_map.h"
+#include "protocol/tree_snapshots.h"
 #include "rpc/connections/connection_pool.h"
 #include "rpc/routing/router.h"
 #include "runtime/epoll_event_loop.h"
@@ -25,6 +29,7 @@ struct FsckArguments {
   std::filesystem::path config_path;
   bool is_json = false;
   double timeout_seconds = 30;
+  std::optional<std::string> snapshot_name;
 };
 
 struct Conclusion {
@@ -46,11 +51,35 @@ Task<verify::FsckReport> check_all_partitions(runtime::EventLoop& loop, rpc::Rou
   }
 }
 
+// Gives Error::kNotFound unless the snapshot `name` exists from the start of the check to its end.
+Task<Result<verify::FsckReport>> check_snapshot(runtime::EventLoop& loop, rpc::Router& router,
+                                                verify::FsckOptions options, std::string name) {
+  const auto make_deadline = [&] { return loop.get_monotonic_time() + options.request_timeout; };
+  const auto before =
+      co_await client::list_snapshots(router, /*includes_usage=*/false, make_deadline());
+  if (!before) co_return before.error();
+  const proto::TreeSnapshot* snapshot = protocol::find_tree_snapshot(before->catalog(), name);
+  if (snapshot == nullptr) co_return Error::kNotFound;
+  options.snapshot = *snapshot;
+  verify::FsckReport report = co_await check_all_partitions(loop, router, options);
+  if (report.is_consistent()) co_return report;
+  const auto after =
+      co_await client::list_snapshots(router, /*includes_usage=*/true, make_deadline());
+  if (!after) co_return report;
+  snapshot = protocol::find_tree_snapshot(after->catalog(), name);
+  if (snapshot == nullptr || snapshot->id() != options.snapshot->id()) co_return Error::kNotFound;
+  if (snapshot->state() == proto::TreeSnapshot::DAMAGED) co_return Error::kSnapshotDamaged;
+  co_return report;
+}
+
 Task<void> check_and_stop(runtime::EpollEventLoop& loop, rpc::Router& router,
-                          verify::FsckOptions options, Result<verify::FsckReport>& report) {
+                          verify::FsckOptions options, std::optional<std::string> snapshot_name,
+                          Result<verify::FsckReport>& report) {
   const Result<void> status =
       co_await router.refresh_cluster_map(loop.get_monotonic_time() + options.request_timeout);
-  if (status) {
+  if (status && snapshot_name) {
+    report = co_await check_snapshot(loop, router, options, *snapshot_name);
+  } else if (status) {
     report = co_await check_all_partitions(loop, router, options);
   } else {
     report = status.error();
@@ -75,7 +104,8 @@ Result<verify::FsckReport> check_cluster(const FsckArguments& arguments) {
   rpc::Router router(loop, pool, rpc::make_seed_map(config.servers));
   Result<verify::FsckReport> report;
   runtime::TaskScope scope;
-  loop.post([&] { scope.spawn(check_and_stop(loop, router, options, report)); });
+  loop.post(
+      [&] { scope.spawn(check_and_stop(loop, router, options, arguments.snapshot_name, report)); });
   loop.run();
   return report;
 }
@@ -127,6 +157,10 @@ void print_text(const verify::FsckReport& report) {
 
 int print_report(const FsckArguments& arguments) {
   const Result<verify::FsckReport> report = check_cluster(arguments);
+  if (report.has_error(Error::kNotFound))
+    throw std::runtime_error(describe_unknown_snapshot(arguments.snapshot_name.value_or("")));
+  if (report.has_error(Error::kSnapshotDamaged))
+    throw std::runtime_error(std::string(get_message(report.error())));
   if (!report) {
     print_error(fmt::format("cannot get the placement map from the servers in {}: {}",
                             arguments.config_path.string(), get_message(report.error())));
@@ -144,6 +178,8 @@ void add_fsck_command(CLI::App& app) {
       "fsck", "Check the tree online; exit status 0 is consistent, 1 is not, 4 is incomplete");
   add_config_option(command, arguments->config_path);
   add_json_flag(command, arguments->is_json);
+  command.add_option("--snapshot", arguments->snapshot_name, "Check this snapshot instead")
+      ->type_name("NAME");
   add_timeout_option(command, arguments->timeout_seconds);
   set_examples(command, {"tetherfs fsck --config cluster/admin.toml",
                          "tetherfs fsck --config cluster/admin.toml --json | jq .defects"});

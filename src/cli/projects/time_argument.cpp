@@ -11,14 +11,14 @@
 namespace tetherfs::cli {
 namespace {
 
-std::optional<absl::Time> parse_age(std::string text) {
+std::optional<absl::Duration> parse_duration(std::string text) {
   constexpr int kHoursPerDay = 24;
   const bool is_in_days =
       text.ends_with('d') && std::ranges::count_if(text, absl::ascii_isalpha) == 1;
   if (is_in_days) text.back() = 'h';
   absl::Duration age;
   if (!absl::ascii_isalpha(text.back()) || !absl::ParseDuration(text, &age)) return std::nullopt;
-  return absl::Now() - age * (is_in_days ? kHoursPerDay : 1);
+  return age * (is_in_days ? kHoursPerDay : 1);
 }
 
 std::optional<absl::Time> parse_date(std::string text) {
@@ -35,10 +35,17 @@ std::optional<absl::Time> parse_date(std::string text) {
 
 std::optional<Timestamp> parse_time_argument(const std::string& text) {
   if (text.empty() || !absl::ascii_isdigit(text.front())) return std::nullopt;
-  std::optional<absl::Time> time = parse_age(text);
-  if (!time) time = parse_date(text);
+  const std::optional<absl::Duration> age = parse_duration(text);
+  const std::optional<absl::Time> time = age ? absl::Now() - *age : parse_date(text);
   if (!time) return std::nullopt;
   return protocol::decode_time(absl::ToUnixNanos(*time));
+}
+
+std::optional<std::chrono::milliseconds> parse_duration_argument(const std::string& text) {
+  if (text.empty() || !absl::ascii_isdigit(text.front())) return std::nullopt;
+  const std::optional<absl::Duration> duration = parse_duration(text);
+  if (!duration) return std::nullopt;
+  return absl::ToChronoMilliseconds(*duration);
 }
 
 std::string format_time(Timestamp time) {

@@ -33,6 +33,10 @@ CLI::Option* add_time_option(CLI::App& command, const std::string& name, Time& t
   return command.add_option_function<std::string>(name, parse_time, description)->type_name("TIME");
 }
 
+// Accepts a duration such as "90s", "30m", "2h" or "7d".
+[[nodiscard]] std::optional<std::chrono::milliseconds> parse_duration_argument(
+    const std::string& text);
+
 // Returns RFC 3339 in the local time zone.
 [[nodiscard]] std::string format_time(Timestamp time);
 

@@ -90,6 +90,7 @@ void Leader::start() {
   retagger_.watch_queue();
   usage_reporter_.start();
   trash_collector_.start();
+  snapshots_.watch_deleted_epochs();
 }
 
 void Leader::stop() {
@@ -97,6 +98,7 @@ void Leader::stop() {
   file_lock_monitor_.stop();
   writer_monitor_.stop();
   subtree_barriers_.stop();
+  snapshots_.stop();
 }
 
 Task<void> Leader::initialize_partition() {
@@ -118,6 +120,7 @@ void Leader::on_command_applied(const AppliedCommand& applied) {
     writer_monitor_.on_registration_ended(ended);
   participant_.watch_intents();
   retagger_.watch_queue();
+  snapshots_.watch_deleted_epochs();
 }
 
 Task<Result<void>> Leader::handle_request(const proto::Request& request,
@@ -163,6 +166,8 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
       if (request.mutation().has_seal()) return handle_seal(request, response);
       return handle_mutation(request, response);
     case proto::Request::kQuery:
+      if (request.query().tree_snapshot() != 0)
+        return snapshots_.handle_query(request, *response.mutable_query());
       if (!request.query().has_list_trash()) return handle_query(request, response);
       trash_collector_.hold_entries(request.query());
       return serve_trash_listing(term_, request.query(), response);
@@ -217,6 +222,8 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
     case proto::Request::kDeclareHostDead:
       return store_reply(declare_host_dead(term_, writer_monitor_, request.declare_host_dead()),
                          *response.mutable_declare_host_dead());
+    case proto::Request::kEpoch:
+      return snapshots_.handle_epoch_request(request.epoch(), *response.mutable_epoch());
     case proto::Request::kFenceChunks:
       return handle_fence_chunks(request.fence_chunks(), response);
     default:

@@ -12,6 +12,7 @@
 #include "metadata/leader/transactions/priority_table.h"
 #include "metadata/projects/usage_reporter.h"
 #include "metadata/scan/scan_sessions.h"
+#include "metadata/snapshots/snapshot_service.h"
 #include "metadata/writers/host_table_logger.h"
 
 namespace tetherfs::metadata {
@@ -80,6 +81,7 @@ class Leader {
   TrashCollector trash_collector_{term_};
   UsageReporter usage_reporter_;
   ScanSessions scans_{term_};
+  SnapshotService snapshots_{term_};
 };
 
 }  // namespace tetherfs::metadata

@@ -132,7 +132,15 @@ Prerequisites Execution::take_prerequisites() {
   return std::move(prerequisites_);
 }
 
-void Execution::encode_commit(Timestamp time, proto::CommitRecord& record) const {
+std::uint64_t Execution::compute_epoch(std::uint64_t home_epoch) const {
+  if (is_planted(PlantedBug::kDecisionIgnoresPrepares)) return home_epoch;
+  std::uint64_t epoch = home_epoch;
+  for (const auto* prepared : used_intents_) epoch = std::max(epoch, prepared->reply().epoch());
+  return epoch;
+}
+
+void Execution::encode_commit(Timestamp time, std::uint64_t epoch,
+                              proto::CommitRecord& record) const {
   *record.mutable_attempt() = plan_.attempt();
   const auto get_participant = [](const proto::PreparedStep* prepared) {
     return to_underlying(get_partition(ObjectId{prepared->step().object()}));
@@ -146,6 +154,7 @@ void Execution::encode_commit(Timestamp time, proto::CommitRecord& record) const
     auto& participant = *record.add_participants();
     participant.set_partition(partition);
     participant.mutable_decision()->set_commit_time(protocol::encode_time(time));
+    participant.mutable_decision()->set_epoch(epoch);
     for (const auto* prepared : used_intents_) {
       if (get_participant(prepared) != partition) continue;
       participant.mutable_decision()->add_intent_indexes(prepared->reply().intent_index());

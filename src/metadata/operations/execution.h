@@ -79,7 +79,9 @@ class Execution : public View {
     return std::cmp_equal(used_intents_.size(), plan_.prepared_steps_size());
   }
   // Fills the empty `record` with the decision for each partition whose intents the operation used.
-  void encode_commit(Timestamp time, proto::CommitRecord& record) const;
+  void encode_commit(Timestamp time, std::uint64_t epoch, proto::CommitRecord& record) const;
+  // Returns Decision.epoch. `home_epoch` is that of the staging entry or of the commit entry.
+  [[nodiscard]] std::uint64_t compute_epoch(std::uint64_t home_epoch) const;
 
  private:
   // The leader of a file in another partition makes this check when it receives the prepare.

@@ -29,6 +29,7 @@ bool is_operand_truncated(const proto::Mutation& mutation, const PartitionState&
 
 std::optional<MutationResult> plan_mutation(const proto::Mutation& mutation, Execution& execution,
                                             Timestamp time) {
+  if (execution.get_plan().lacks_snapshot_space()) return MutationResult(Error::kNoSpace);
   if (mutation.has_link()) return plan_link(mutation, execution, time);
   if (mutation.has_remove()) return plan_remove(mutation, execution);
   if (mutation.has_rename()) return plan_rename(mutation, execution);

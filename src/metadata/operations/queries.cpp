@@ -21,6 +21,10 @@ Result<void> get_attributes(const proto::GetAttributesRequest& request, View& vi
     if (object && !has_access(view.get_caller(), *object, request.access_mask())) {
       object = Error::kAccessDenied;
     }
+    if (object && request.has_required_chunk() &&
+        view.get_state().chunks.get_referenced_bytes(object->id, request.required_chunk()) == 0) {
+      object = Error::kStale;
+    }
     auto& item = *reply.add_items();
     item.set_error(encode_status(object));
     if (object) protocol::encode(*object, *item.mutable_attributes());

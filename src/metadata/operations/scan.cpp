@@ -192,6 +192,11 @@ void scan_partition(const proto::ScanRequest& request, const PartitionState& sta
   page.set_intent_count(state.intents.get_intent_count());
   if (start.number != kTrashIndexNumber)
     scan_objects(start, state, max_cell_count, page, selected_objects);
+  if (request.tree_snapshot() != 0) {  // It has no indexes and no usage counters.
+    page.clear_writer_mismatches();
+    page.clear_trash_mismatches();
+    return;
+  }
   if (page.next_cursor().empty() && selected_objects == nullptr) {
     const auto next_column = check_trash_index(
         state, start.number == kTrashIndexNumber ? start.name : "", max_cell_count, page);

@@ -35,6 +35,10 @@ class Validator {
   Result<void> validate(const proto::Request& request) {
     if (request.has_mutation()) check_mutation(request.mutation());
     if (request.has_query()) check_query(request.query());
+    if (request.query().tree_snapshot() != 0) {
+      require(request.leases().empty() && !request.is_sealed_read() &&
+              !request.query().has_test_file_lock() && !request.query().has_list_trash());
+    }
     if (request.has_report_open())
       check_batch(request.report_open().objects(), kMaxOpenReportBatch);
     if (request.has_read_links()) check_batch(request.read_links().objects(), kMaxAttributeBatch);
@@ -191,6 +195,7 @@ class Validator {
     require(extent.length() > 0 && slice.chunk().length() <= kMaxChunkBytes &&
             std::uint64_t{slice.offset()} + extent.length() <= slice.chunk().length() &&
             is_chunk_group(GroupId{slice.chunk().id().group()}));
+    require(slice.chunk().tree_snapshot() == 0);
   }
 
   void check_write(const proto::WriteRequest& request) {

@@ -60,7 +60,10 @@ Result<std::optional<proto::Request>> KnownProjects::limit_key_scope(
   const auto& key_projects = request.key_scope().projects();
   if (key_projects.empty()) return Copy();
   if (!projects_) {
-    if (accesses_trash(request) || accesses_orphan(state_, request)) return Error::kOverloaded;
+    if (accesses_trash(request) || request.query().tree_snapshot() != 0 ||
+        accesses_orphan(state_, request)) {
+      return Error::kOverloaded;
+    }
     // Linked objects are retagged, so they stay available while the control group is not.
     return Copy();
   }

@@ -12,6 +12,7 @@
 #include "metadata/operations/queries.h"
 #include "metadata/scan/chunk_lookups.h"
 #include "metadata/scan/snapshot_scan.h"
+#include "metadata/snapshots/snapshot_state.h"
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 #include "storage/snapshot/snapshot_reader.h"
@@ -61,8 +62,15 @@ Task<Result<void>> ScanSessions::handle_scan(const proto::ScanRequest& request,
                                              proto::ScanReply& reply) {
   if (request.scan_id() == 0 || request.has_reduction()) {
     if (const auto status = co_await wait_until_current(); !status) co_return status;
+    std::unique_ptr<SnapshotState> tree_snapshot;
+    if (request.tree_snapshot() != 0) {
+      const auto index = find_readable_snapshot(term_.state, request.tree_snapshot());
+      if (!index) co_return index.error();
+      tree_snapshot = std::make_unique<SnapshotState>(term_.state, *index);
+    }
     if (request.scan_id() == 0 || !open_session(request)) {
-      scan_partition(request, term_.state, term_.shard.options.max_scan_page_cells, reply);
+      scan_partition(request, tree_snapshot ? tree_snapshot->state : term_.state,
+                     term_.shard.options.max_scan_page_cells, reply);
       reply.set_applied_index(term_.get_applied_index());
       co_return {};
     }

@@ -32,6 +32,7 @@ SnapshotScan::SnapshotScan(const proto::ScanRequest& request, const PartitionSta
       applied_index_(applied_index),
       page_cell_count_(page_cell_count),
       cursor_(request.cursor()),
+      tree_snapshot_id_(request.tree_snapshot()),
       selected_objects_(request.reduction().selected_objects().begin(),
                         request.reduction().selected_objects().end()),
       record_sketch_(request.reduction().sketch_width()),
@@ -45,7 +46,11 @@ proto::ScanReply SnapshotScan::read_reply(storage::RowStore& snapshot) {
   proto::ScanReply reply;
   reply.set_applied_index(applied_index_);
   if (!state_) state_.emplace(partition_, snapshot, parameters_, entry_history_).load();
-  reply.set_intent_count(state_->intents.get_intent_count());
+  if (tree_snapshot_id_ == 0) {
+    reply.set_intent_count(state_->intents.get_intent_count());
+  } else if (!tree_snapshot_) {
+    tree_snapshot_.emplace(*state_, state_->epochs.find_snapshot(tree_snapshot_id_).value());
+  }
   if (summarizer_) reply.mutable_summary();
   read_pages(reply);
   if (!cursor_ && summarizer_) {
@@ -58,13 +63,14 @@ proto::ScanReply SnapshotScan::read_reply(storage::RowStore& snapshot) {
 
 void SnapshotScan::read_pages(proto::ScanReply& reply) {
   proto::ScanRequest request;
+  request.set_tree_snapshot(tree_snapshot_id_);
   std::size_t byte_count = 0;
   for (int count = 0; cursor_ && count < kMaxPageCount && byte_count < kMaxReplyBytes; ++count) {
     request.set_cursor(*std::exchange(cursor_, std::nullopt));
     google::protobuf::Arena arena;
     proto::ScanReply& page = *google::protobuf::Arena::CreateMessage<proto::ScanReply>(&arena);
-    scan_partition(request, *state_, page_cell_count_, page,
-                   summarizer_ ? nullptr : &selected_objects_);
+    scan_partition(request, tree_snapshot_ ? tree_snapshot_->state : *state_, page_cell_count_,
+                   page, summarizer_ ? nullptr : &selected_objects_);
     if (!page.next_cursor().empty()) cursor_ = page.next_cursor();
     page.set_applied_index(applied_index_);
     if (summarizer_) summarize_page(page);

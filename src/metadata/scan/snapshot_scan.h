@@ -8,6 +8,7 @@
 
 #include "metadata/scan/partition_summarizer.h"
 #include "metadata/scan/sum_sketch.h"
+#include "metadata/snapshots/snapshot_state.h"
 #include "metadata/state/partition_state.h"
 #include "protocol/scan.pb.h"
 
@@ -37,6 +38,8 @@ class SnapshotScan {
   std::optional<std::string> cursor_;  // Of the next page, if there is one.
   EntryHistory entry_history_{{}};
   std::optional<PartitionState> state_;
+  std::uint64_t tree_snapshot_id_;
+  std::optional<SnapshotState> tree_snapshot_;  // In `state_`, unless that id is 0.
 
   absl::flat_hash_set<std::uint64_t> selected_objects_;
   SumSketch record_sketch_;

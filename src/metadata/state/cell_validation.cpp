@@ -1,6 +1,7 @@
 #include "metadata/state/cell_validation.h"
 
 #include "metadata/state/entries/entry_table.h"
+#include "metadata/state/epochs/epoch_table.h"
 #include "metadata/state/object.h"
 #include "metadata/state/session_table.h"
 #include "metadata/state/tables.h"
@@ -65,6 +66,10 @@ bool is_partition_cell_valid(storage::RowKey row, std::string_view column, std::
       return has_numbers(column, 1) && has_numbers(value, 1);
     case kSerialRangeRow.id:
       return has_numbers(column, 1) && is_record<proto::SerialRangeRecord>(value);
+    case kEpochRow.id: {
+      const auto record = try_parse_record<proto::EpochRecord>(value);
+      return record && column == std::string_view(NumericColumn(record->id()));
+    }
     case kUndoRow.id:
       return is_record<proto::EntryUndoRecord>(value);
     default:
@@ -99,6 +104,14 @@ bool is_object_cell_valid(std::string_view column, std::string_view value) {
   return prefix != kFileLockPrefix || is_record<proto::FileLockRecord>(value);
 }
 
+bool is_epoch_cell_valid(std::string_view column, std::string_view value) {
+  if (column.size() < EpochColumn::kPrefixBytes) return false;
+  const std::string_view object_column = EpochColumn::get_object_column(column);
+  if (EpochColumn::is_marker(column)) return object_column.empty() && value.empty();
+  return column[EpochColumn::kPrefixBytes - 1] == EpochColumn::kCellTag &&
+         (value.empty() || is_object_cell_valid(object_column, value.substr(1)));
+}
+
 }  // namespace
 
 bool is_cell_valid(storage::RowKey row, std::string_view column, std::string_view value) {
@@ -107,6 +120,9 @@ bool is_cell_valid(storage::RowKey row, std::string_view column, std::string_vie
       return is_partition_cell_valid(row, column, value);
     case kObjectTable:
       return is_object_cell_valid(column, value);
+    case kPreservedTable:
+    case kLateStepTable:
+      return is_epoch_cell_valid(column, value);
     case kSessionTable:
       if (column == kRecordColumn) return SessionTable::is_record_valid(value);
       return has_numbers(column, 1) && is_record<proto::ReplyRecord>(value);

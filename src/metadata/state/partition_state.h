@@ -2,6 +2,7 @@
 
 #include "metadata/projects/retag_queue.h"
 #include "metadata/state/entries/entry_table.h"
+#include "metadata/state/epochs/preserving_store.h"
 #include "metadata/state/file_lock_table.h"
 #include "metadata/state/header.h"
 #include "metadata/state/object_table.h"
@@ -25,17 +26,19 @@ struct PartitionState {
                  EntryHistory& entry_history)
       : partition(group),
         parameters(file_system_parameters),
-        store(row_store),
+        epochs(row_store),
+        preserving_store(epochs, partition, parameters.object_number_bits()),
+        store(preserving_store),
         header(store),
         usage(store, header),
         retags(store),
         objects(store, header, usage, partition, parameters.object_number_bits()),
         undo_ring(store, header, entry_history),
         entries(store, objects, entry_history, undo_ring, parameters.name_hash_seed()),
-        chunks(store, objects),
+        chunks(preserving_store, objects),
         window_marks(store),
         extents(store, objects, chunks, window_marks),
-        trims(store, objects, extents),
+        trims(preserving_store, objects, extents),
         trash(store, header, objects, trims),
         xattrs(store, objects),
         file_locks(store, objects),
@@ -51,6 +54,7 @@ struct PartitionState {
   PartitionState& operator=(const PartitionState&) = delete;
 
   void load() {
+    epochs.load();
     header.load();
     objects.forget_free_numbers();
     undo_ring.load();
@@ -66,6 +70,8 @@ struct PartitionState {
 
   const GroupId partition;
   const proto::FileSystemParameters parameters;
+  EpochTable epochs;
+  PreservingStore preserving_store;
   storage::RowStore& store;
   Header header;
   UsageTable usage;

@@ -27,6 +27,9 @@ inline constexpr std::uint8_t kPartitionTable = 1;
 inline constexpr std::uint8_t kObjectTable = 2;   // One row per object number.
 inline constexpr std::uint8_t kSessionTable = 3;  // One row per client.
 inline constexpr std::uint8_t kLeaseTable = 4;    // One row per client that has a lock lease.
+// One row per epoch each. See epochs/epoch_table.h.
+inline constexpr std::uint8_t kPreservedTable = 5;
+inline constexpr std::uint8_t kLateStepTable = 6;
 
 inline constexpr storage::RowKey kHeaderRow{kPartitionTable, 0};
 inline constexpr storage::RowKey kIntentRow{kPartitionTable, 1};   // By log index.
@@ -49,6 +52,7 @@ inline constexpr storage::RowKey kTrashRow{kPartitionTable, 35};  // By project,
 inline constexpr storage::RowKey kTrashPolicyRow{kPartitionTable, 36};  // By project.
 // By log index and object id.
 inline constexpr storage::RowKey kUnverifiedRemovalRow{kPartitionTable, 37};
+inline constexpr storage::RowKey kEpochRow{kPartitionTable, 60};  // By snapshot id.
 
 // Columns of an object's row. The record sorts first.
 inline constexpr std::string_view kRecordColumn;

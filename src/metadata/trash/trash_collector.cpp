@@ -116,7 +116,7 @@ Task<std::optional<Timestamp>> TrashCollector::collect_project(std::uint64_t pro
 Task<bool> TrashCollector::expire_batch(TrashKey first_key) {
   const PartitionState& state = term_.state;
   const auto compute_max_time = [&] {
-    const Timestamp time = std::max(compute_expiry_time(first_key.project), eviction_time_);
+    const Timestamp time = std::max(compute_expiry_time(first_key.project), get_eviction_time());
     const Timestamp unheld_time = compute_unheld_time(first_key.project);
     if (has_waited_for_holds_ && unheld_time < time) hit_probe<"trash.expiry_held">();
     return std::min(time, unheld_time);
@@ -138,7 +138,7 @@ Task<bool> TrashCollector::expire_batch(TrashKey first_key) {
   for (const auto& [key, is_directory] :
        state.trash.list_entries(first_key, compute_max_time(), protocol::kMaxTrashBatch)) {
     const bool has_expired = key.removal_time <= expiry_time && has_ticks_of_retention(key);
-    if (!has_expired && key.removal_time > eviction_time_) break;
+    if (!has_expired && key.removal_time > get_eviction_time()) break;
     expired_count += has_expired ? 1 : 0;
     *command.mutable_expire_trash()->add_keys() = encode(key);
   }

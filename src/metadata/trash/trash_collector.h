@@ -31,13 +31,21 @@ class TrashCollector {
   Task<Result<void>> log_policies(
       const google::protobuf::RepeatedPtrField<proto::TrashPolicy>& policies);
   // As in ReportUsageRequest and ReportUsageReply.
-  [[nodiscard]] std::optional<Timestamp> get_oldest_time() const { return oldest_time_; }
+  [[nodiscard]] std::optional<Timestamp> get_oldest_time() const {
+    return has_snapshots() ? std::nullopt : oldest_time_;
+  }
   void set_eviction_time(Timestamp time) { eviction_time_ = time; }
   [[nodiscard]] RemovalVerifier& get_removal_verifier() { return removal_verifier_; }
 
  private:
   // Maps the first removal time that a hold covers to the end of that hold.
   using Holds = std::map<Timestamp, runtime::MonotonicTime>;
+
+  // A purge for space could then empty the trash and free nothing.
+  [[nodiscard]] bool has_snapshots() const { return term_.state.epochs.get_count() != 0; }
+  [[nodiscard]] Timestamp get_eviction_time() const {
+    return has_snapshots() ? Timestamp() : eviction_time_;
+  }
 
   Task<void> collect_periodically();
   Task<void> count_ticks();

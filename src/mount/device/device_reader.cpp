@@ -12,6 +12,7 @@
 #include "client/recovery/recovery.h"
 #include "mount/operations/syncfs.h"
 #include "mount/root_binding.h"
+#include "mount/snapshots/snapshot_directory.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -46,8 +47,9 @@ void dispatch_as_create(MountState& state) {
 }  // namespace
 
 DeviceReader::DeviceReader(runtime::EpollEventLoop& loop, MountState& state,
-                           runtime::Callback on_unmount)
+                           SnapshotDirectory& snapshots, runtime::Callback on_unmount)
     : state_(state),
+      snapshots_(snapshots),
       on_unmount_(std::move(on_unmount)),
       device_(loop, fuse_session_fd(&state.session), {.is_readable = true},
               [this](runtime::Readiness /*readiness*/) { read_upcalls(); }) {
@@ -139,6 +141,12 @@ void DeviceReader::dispatch_upcall(const fuse_buf& upcall, runtime::MonotonicTim
   }
   if (header.opcode == FUSE_SYNCFS) return state_.upcalls.spawn(serve_syncfs(state_, header));
   state_.current_header = {header.opcode, header.nodeid, header.unique, arrival_time};
+  if (!snapshots_.serve_upcall(upcall, [this](const fuse_buf& live) { dispatch_to_session(live); }))
+    dispatch_to_session(upcall);
+}
+
+void DeviceReader::dispatch_to_session(const fuse_buf& upcall) {
+  const auto& header = *static_cast<const fuse_in_header*>(upcall.mem);
   state_.current_upcall = {static_cast<const char*>(upcall.mem), header.len};
   // libfuse 3.14 lacks TMPFILE, which has the arguments and the reply of CREATE.
   if (header.opcode == FUSE_TMPFILE) {

@@ -7,13 +7,16 @@
 
 namespace tetherfs::mount {
 
+class SnapshotDirectory;
+
 // Reads upcalls from the FUSE device on the event loop that also runs the client, so an upcall
 // needs no hand-over between threads. Calls `on_unmount` once, after the last upcall.
 class DeviceReader {
  public:
   // First serves the upcalls that a predecessor has left unanswered. Destroy the reader after
   // `loop` has finished.
-  DeviceReader(runtime::EpollEventLoop& loop, MountState& state, runtime::Callback on_unmount);
+  DeviceReader(runtime::EpollEventLoop& loop, MountState& state, SnapshotDirectory& snapshots,
+               runtime::Callback on_unmount);
   DeviceReader(const DeviceReader&) = delete;
   DeviceReader& operator=(const DeviceReader&) = delete;
 
@@ -22,8 +25,11 @@ class DeviceReader {
   Task<void> repeat_upcall(std::uint64_t id);
   Task<void> wait_for_inherited_changes();
   void dispatch_upcall(const fuse_buf& upcall, runtime::MonotonicTime arrival_time);
+  // Requires MountState::current_header.
+  void dispatch_to_session(const fuse_buf& upcall);
 
   MountState& state_;
+  SnapshotDirectory& snapshots_;
   runtime::Callback on_unmount_;
   LoadMeter load_;
   runtime::DescriptorWatcher device_;

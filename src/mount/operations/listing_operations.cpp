@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "mount/data/spill_directory.h"
 #include "mount/kernel_types.h"
+#include "mount/operations/directory_entries.h"
 #include "mount/operations/operations.h"
 #include "mount/upcall.h"
 
@@ -60,26 +61,10 @@ Task<Result<Entries>> read_entries(const Upcall& upcall, const ListingRequest& r
   co_return co_await stream.read_entries(request.after_cookie);
 }
 
-// Encodes as many of `entries` as fit in `max_bytes`.
-DataReply encode_entries(const Upcall& upcall, Entries entries, std::size_t max_bytes) {
-  std::string buffer(max_bytes, '\0');
-  std::size_t used_bytes = 0;
-  for (const DirectoryEntry& entry : entries) {
-    const struct stat attributes = to_stat({.id = entry.id, .type = entry.type});
-    const std::size_t entry_bytes =
-        fuse_add_direntry(upcall.get_request(), buffer.data() + used_bytes, max_bytes - used_bytes,
-                          entry.name.c_str(), &attributes, static_cast<off_t>(entry.cookie));
-    if (entry_bytes > max_bytes - used_bytes) break;
-    used_bytes += entry_bytes;
-  }
-  buffer.resize(used_bytes);
-  return {std::move(buffer)};
-}
-
 Task<Reply> read_directory(Upcall upcall, ListingRequest request) {
   const auto entries = co_await read_entries(upcall, request);
   if (!entries) co_return to_entry_error(entries.error());
-  co_return encode_entries(upcall, *entries, request.max_bytes);
+  co_return encode_entries(upcall.get_request(), *entries, request.max_bytes);
 }
 
 void serve_listing(fuse_req_t request, fuse_ino_t node, std::size_t size, off_t offset,

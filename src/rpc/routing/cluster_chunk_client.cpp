@@ -227,6 +227,7 @@ Task<Result<std::string>> ClusterChunkClient::read_with_retries(
   request.set_group(to_underlying(group));
   proto::ReadChunkRequest& read = *request.mutable_read_chunk();
   *read.mutable_chunk() = chunk.id();
+  read.set_tree_snapshot(chunk.tree_snapshot());
   read.set_offset(offset);
   read.set_length(length);
 

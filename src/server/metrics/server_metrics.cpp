@@ -59,6 +59,15 @@ void add_replica_metrics(const proto::ReplicaStatus& replica, std::uint32_t grou
                     is_leader && in_sync_count < group_size, labels);
   metrics.add_gauge("tetherfs_server_objects", "Objects in the partitions that this server leads.",
                     is_leader ? replica.object_count() : 0);
+  const proto::TreeSnapshotUsage& snapshots = replica.tree_snapshot_usage();
+  metrics.add_gauge(
+      "tetherfs_server_snapshots", "Snapshots, if this server leads partition 0.",
+      is_leader && GroupId{replica.group()} == kRootPartition ? replica.tree_snapshot_count() : 0);
+  metrics.add_gauge("tetherfs_server_snapshot_data_bytes",
+                    "File data that only snapshots keep, in the partitions that this server leads.",
+                    is_leader ? snapshots.chunk_bytes() : 0);
+  metrics.add_gauge("tetherfs_server_snapshot_metadata_bytes", "The same for metadata.",
+                    is_leader ? snapshots.metadata_bytes() : 0);
   metrics.add_gauge("tetherfs_server_chunk_bytes", "File data in this server's replicas.",
                     replica.chunk_bytes());
   metrics.add_gauge("tetherfs_server_missing_chunks", "Chunks without an intact file here.",

@@ -40,9 +40,10 @@ proto::ChangeProjectsRequest make_quota_change(protocol::UsageScope scope,
   return change;
 }
 
-ProjectAdmin::ProjectAdmin(Simulation& simulation, const proto::ClusterMap& cluster_map)
+ProjectAdmin::ProjectAdmin(Simulation& simulation, const proto::ClusterMap& cluster_map,
+                           std::string address)
     : simulation_(simulation),
-      process_(simulation, "admin-projects"),
+      process_(simulation, std::move(address)),
       pool_(process_.get_loop(), process_.get_network(),
             {.file_system_id = cluster_map.parameters().file_system_id()}),
       router_(process_.get_loop(), pool_, std::make_shared<proto::ClusterMap>(cluster_map)) {}

@@ -45,7 +45,8 @@ Result<T> expect_result(Simulation& simulation, std::string_view call_name, Task
 // A machine that changes projects and quotas, and reads the usage.
 class ProjectAdmin {
  public:
-  ProjectAdmin(Simulation& simulation, const proto::ClusterMap& cluster_map);
+  ProjectAdmin(Simulation& simulation, const proto::ClusterMap& cluster_map,
+               std::string address = "admin-projects");
   ~ProjectAdmin() { process_.crash(); }
 
   // Repeats `change` in the background until it has a reply.

@@ -59,7 +59,9 @@ TEST(InconsistentMapTest, CommandOfTheControlGroupHasNoEffect) {
   SimulatedCluster cluster;
   simulation::Process process(cluster.get_simulation(), "replica:1");
   rpc::ConnectionPool pool(process.get_loop(), process.get_network(), {});
-  const control::ShardContext shard{.loop = process.get_loop(), .pool = pool};
+  rpc::Router router(process.get_loop(), pool,
+                     std::make_shared<proto::ClusterMap>(cluster.get_map()));
+  const control::ShardContext shard{.loop = process.get_loop(), .pool = pool, .caller = router};
   metadata::FakeReplica replica(process.get_loop(), kControlGroup);
   const proto::ClusterMap seed_map = cluster.get_map();
   int change_count = 0;

@@ -81,6 +81,9 @@ class SimulatedCluster {
   }
   // The values do not follow the files of the server.
   void set_space(std::uint32_t server, std::uint64_t total_bytes, std::uint64_t available_bytes);
+  void set_disk_full(std::uint32_t server, bool is_full) {
+    machines_.at(server).space.set_is_full(is_full);
+  }
   void step_wall_clock(std::uint32_t server, runtime::Duration offset) {
     machines_.at(server).process->get_clock().set_wall_offset(offset);
   }

@@ -11,6 +11,7 @@
 #include "metadata/apply.h"
 #include "metadata/leader/transactions/known_fields.h"
 #include "metadata/operations/mutations.h"
+#include "metadata/snapshots/snapshot_service.h"
 #include "metadata/writers/evicted_hosts.h"
 #include "metadata/writers/host_table_logger.h"
 #include "metadata/writers/writer_updates.h"
@@ -52,6 +53,8 @@ Coordinator::Coordinator(LeaderTerm& term, AttemptRegistry& registry, WriterMoni
       move_slot_(term.shard.move_admission) {
   command_.mutable_mutate()->unsafe_arena_set_allocated_mutation(borrow_message(mutation_));
   plan_.set_is_out_of_space(term.shard.options.is_out_of_space(term.state.partition));
+  if (plan_.is_out_of_space() && term.state.epochs.get_snapshot_count() != 0)
+    plan_.set_lacks_snapshot_space(needs_snapshot_space(mutation_));
   plan_.set_writer_barrier_index(barrier_.get_barrier_index());
   add_host_epoch(term, request, plan_);
   if (directory_partition) plan_.set_directory_partition(to_underlying(*directory_partition));

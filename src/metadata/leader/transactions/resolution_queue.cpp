@@ -3,6 +3,9 @@
 #include <chrono>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+
+#include "base/probe.h"
 #include "base/units.h"
 #include "metadata/small_arena.h"
 
@@ -13,6 +16,12 @@ constexpr std::size_t kMaxQueuedBytes = 16 * kKibibyte;
 constexpr runtime::Duration kMaxForgetDelay = std::chrono::milliseconds(200);
 
 Task<void> ignore_outcome(Task<Result<std::any>> proposal) { std::ignore = co_await proposal; }
+
+Task<void> forward_outcome(Task<Result<std::any>> proposal,
+                           runtime::Promise<Result<std::any>> outcome) {
+  const absl::Cleanup report_cancellation = [&] { outcome.set_value(Error::kInterrupted); };
+  outcome.set_value(co_await proposal);
+}
 
 }  // namespace
 
@@ -82,11 +91,12 @@ void ResolutionQueue::schedule_flush(runtime::Duration max_delay) {
 }
 
 void ResolutionQueue::flush() {
-  if (!batches_.empty() && !is_closed_)
+  if (!batches_.empty() && !is_closed_ && !is_held_)
     flushes_.spawn(ignore_outcome(propose_with_resolutions({})));
 }
 
 Task<Result<std::any>> ResolutionQueue::propose(std::string command) {
+  if (is_held_) return propose_after_hold(std::move(command));
   if (batches_.empty()) return replica_.propose(term_, std::move(command));
   return propose_with_resolutions(std::move(command));
 }
@@ -116,6 +126,30 @@ Task<Result<std::any>> ResolutionQueue::propose_with_first_batch(std::string com
   co_return applied;
 }
 
+Task<Result<std::any>> ResolutionQueue::propose_after_hold(std::string command) {
+  hit_probe<"snapshot.proposal_held">();
+  const runtime::Promise<Result<std::any>> outcome(shard_.loop);
+  held_proposals_.push_back({std::move(command), outcome});
+  co_return co_await outcome.get_future();
+}
+
+// The first proposal carries the resolutions of the whole hold. A message that is delayed between
+// two partitions gives the same order.
+void ResolutionQueue::end_hold() {
+  if (!std::exchange(is_held_, false)) return;
+  for (HeldProposal& held : std::exchange(held_proposals_, {})) {
+    flushes_.spawn(forward_outcome(propose(std::move(held.command)), held.outcome));
+  }
+  flush();
+}
+
+runtime::Future<Result<std::any>> ResolutionQueue::end_hold_with(std::string command) {
+  const runtime::Promise<Result<std::any>> outcome(shard_.loop);
+  flushes_.spawn(forward_outcome(replica_.propose(term_, std::move(command)), outcome));
+  end_hold();
+  return outcome.get_future();
+}
+
 void ResolutionQueue::on_resolved(AttemptId attempt) {
   pending_commits_.erase(attempt);
   if (const auto waiters = waiters_.extract(attempt)) {
@@ -125,6 +159,10 @@ void ResolutionQueue::on_resolved(AttemptId attempt) {
 
 void ResolutionQueue::close() {
   is_closed_ = true;
+  is_held_ = false;
+  for (const HeldProposal& held : std::exchange(held_proposals_, {})) {
+    held.outcome.set_value(Error::kNotLeader);
+  }
   flush_timer_.cancel();
   flushes_.cancel_all();
   for (const auto& [attempt, waiters] : waiters_) {

@@ -3,6 +3,7 @@
 #include <any>
 #include <deque>
 #include <string>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
@@ -35,11 +36,23 @@ class ResolutionQueue {
   // Appends what is queued now.
   void flush();
 
+  // From start_hold to end_hold, nothing is appended. Proposals wait in their order.
+  void start_hold() { is_held_ = true; }
+  void end_hold();
+  // As end_hold, but first appends `command` without any queued resolution.
+  runtime::Future<Result<std::any>> end_hold_with(std::string command);
+
   void on_resolved(AttemptId attempt);
   // Ends the term. The replica is not used afterwards.
   void close();
 
  private:
+  struct HeldProposal {
+    std::string command;
+    runtime::Promise<Result<std::any>> outcome;
+  };
+
+  Task<Result<std::any>> propose_after_hold(std::string command);
   runtime::Future<Result<void>> add_resolution(
       const proto::IntentResolutionBatch::Resolution& resolution);
   void add_to_batch(const proto::PartitionCommand& command, runtime::Duration max_delay);
@@ -58,6 +71,8 @@ class ResolutionQueue {
   absl::btree_map<AttemptId, absl::InlinedVector<runtime::Promise<Result<void>>, 1>> waiters_;
   runtime::Timer flush_timer_;
   runtime::MonotonicTime flush_time_;
+  std::vector<HeldProposal> held_proposals_;
+  bool is_held_ = false;
   bool is_closed_ = false;
   runtime::TaskScope flushes_;
 };

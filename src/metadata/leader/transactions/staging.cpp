@@ -20,7 +20,8 @@ std::optional<proto::ReplyRecord> evaluate_staged_attempt(
     proto::IntentResolutionBatch::Resolution& resolution) {
   const IntentTable& intents = execution.get_state().intents;
   const AttemptId attempt = *get_attempt(execution.get_plan());
-  const Timestamp time = *intents.find_staging_record(attempt)->staged_commit_time;
+  const IntentTable::Intent& staging_record = *intents.find_staging_record(attempt);
+  const Timestamp time = *staging_record.staged_commit_time;
   MutationResult result = *plan_mutation(mutation, execution, time);
   // No lock covers the quotas that a retag checks.
   const auto is_locked = [&](const Step& step) {
@@ -34,11 +35,13 @@ std::optional<proto::ReplyRecord> evaluate_staged_attempt(
 
   encode(attempt, *resolution.mutable_request()->mutable_attempt());
   resolution.mutable_request()->mutable_decision()->set_commit_time(protocol::encode_time(time));
+  const std::uint64_t epoch = execution.compute_epoch(staging_record.epoch);
+  resolution.mutable_request()->mutable_decision()->set_epoch(epoch);
   proto::StagedCommit& commit = *resolution.mutable_staged_commit();
   for (const Step& step : execution.get_local_steps()) {
     if (step.get_if<Step::InspectEntry>() == nullptr) encode(step, *commit.add_steps());
   }
-  execution.encode_commit(time, *commit.mutable_record());
+  execution.encode_commit(time, epoch, *commit.mutable_record());
   *commit.mutable_request_id() = mutation.id();
   proto::ReplyRecord reply;
   *reply.mutable_reply() = std::move(*result);

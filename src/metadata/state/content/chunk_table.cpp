@@ -1,6 +1,7 @@
 #include "metadata/state/content/chunk_table.h"
 
 #include "base/planted_bug.h"
+#include "base/probe.h"
 #include "base/request_limits.h"
 
 namespace tetherfs::metadata {
@@ -38,16 +39,39 @@ std::uint64_t ChunkTable::get_referenced_bytes(ObjectId owner, const proto::Chun
 void ChunkTable::set_referenced_bytes(ObjectId owner, const proto::ChunkId& chunk,
                                       std::uint64_t byte_count) {
   if (byte_count == 0) {
-    store_.erase(objects_.get_row(owner), make_use_column(chunk));
-    proto::OwnedChunk item;
-    item.set_owner(to_underlying(owner));
-    *item.mutable_chunk() = chunk;
-    put_record(store_, kGarbageRow, make_garbage_column(item), item);
+    const std::string column = make_use_column(chunk);
+    store_.erase(objects_.get_row(owner), column);
+    if (!store_.was_preserved(objects_.get_row(owner), column) ||
+        is_planted(PlantedBug::kGarbageIgnoresSnapshots)) {
+      queue_garbage(owner, chunk);
+    }
     return;
   }
   proto::ChunkUseRecord use;
   use.set_referenced_bytes(byte_count);
   put_record(store_, objects_.get_row(owner), make_use_column(chunk), use);
+}
+
+void ChunkTable::queue_garbage(ObjectId owner, const proto::ChunkId& chunk) {
+  proto::OwnedChunk item;
+  item.set_owner(to_underlying(owner));
+  *item.mutable_chunk() = chunk;
+  put_record(store_, kGarbageRow, make_garbage_column(item), item);
+}
+
+bool ChunkTable::is_referenced(ObjectId owner, const proto::ChunkId& chunk) const {
+  if (get_referenced_bytes(owner, chunk) > 0) return true;
+  if (!store_.is_in_any_epoch(objects_.get_row(owner), make_use_column(chunk))) return false;
+  hit_probe<"snapshot.chunk_retained">();
+  return true;
+}
+
+void ChunkTable::release_preserved_reference(ObjectId owner, const proto::ChunkId& chunk) {
+  if (is_planted(PlantedBug::kDroppedCellNeverFreesChunk)) return;
+  if (!is_referenced(owner, chunk) || is_planted(PlantedBug::kDroppedCellAlwaysFreesChunk)) {
+    hit_probe<"snapshot.chunk_released">();
+    queue_garbage(owner, chunk);
+  }
 }
 
 void ChunkTable::add_reference(ObjectId owner, const proto::Extent& extent) {
@@ -79,7 +103,10 @@ proto::FenceChunksReply ChunkTable::fence(const proto::FenceChunksRequest& reque
     if (!is_fenced(item.chunk())) {
       store_.put(kFenceRow, make_column({item.chunk().group()}), encode_chunk_id(item.chunk()));
     }
-    reply.add_is_referenced(get_referenced_bytes(ObjectId{item.owner()}, item.chunk()) > 0);
+    const ObjectId owner{item.owner()};
+    reply.add_is_referenced(is_planted(PlantedBug::kFenceIgnoresSnapshots)
+                                ? get_referenced_bytes(owner, item.chunk()) > 0
+                                : is_referenced(owner, item.chunk()));
   }
   return reply;
 }

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 namespace tetherfs::metadata {
@@ -40,6 +41,8 @@ void TrimQueue::delete_object(ObjectId id, LogIndex index) {
 }
 
 bool TrimQueue::erase_deleted_object(Object& object, LogIndex index) {
+  store_.start_freeing(objects_.get_row(object.id));
+  const absl::Cleanup finish_freeing = [this] { store_.finish_freeing(); };
   if (object.allocated_bytes > 0) extents_.trim(object, index);
   // What remains after the extents is extended attributes, file locks and writers.
   const storage::RowKey row = objects_.get_row(object.id);

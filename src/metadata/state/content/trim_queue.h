@@ -11,7 +11,7 @@ namespace tetherfs::metadata {
 // itself is immediate however large the file is; the rest is erased by later commands.
 class TrimQueue {
  public:
-  TrimQueue(storage::RowStore& store, ObjectTable& objects, ExtentTable& extents)
+  TrimQueue(PreservingStore& store, ObjectTable& objects, ExtentTable& extents)
       : store_(store), objects_(objects), extents_(extents) {}
 
   // Sets the size in the caller's copy of `file`, which the caller then stores. Error::kConflict
@@ -34,7 +34,7 @@ class TrimQueue {
   // Returns true once `object` is erased.
   bool erase_deleted_object(Object& object, LogIndex index);
 
-  storage::RowStore& store_;
+  PreservingStore& store_;
   ObjectTable& objects_;
   ExtentTable& extents_;
 };

@@ -1,5 +1,8 @@
 #include "metadata/state/transactions/intent_table.h"
 
+#include <algorithm>
+#include <limits>
+
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -24,6 +27,7 @@ const IntentTable::Intent& IntentTable::add_to_memory(LogIndex index,
   intent.index = index;
   intent.attempt = attempt;
   intent.priority = decode(record.priority());
+  intent.epoch = record.epoch();
   intent.record = record.SerializeAsString();
   if (record.has_staging()) {
     intent.staged_commit_time = protocol::decode_time(record.staging().commit_time());
@@ -101,6 +105,12 @@ std::vector<AttemptId> IntentTable::list_attempts(LogIndex max_index) const {
     if (indexed.intent.index <= max_index) attempts.push_back(attempt);
   }
   return attempts;
+}
+
+LogIndex IntentTable::find_lowest_index() const {
+  LogIndex index = std::numeric_limits<LogIndex>::max();
+  for (const auto& [attempt, indexed] : intents_) index = std::min(index, indexed.intent.index);
+  return index;
 }
 
 std::optional<AttemptId> IntentTable::find_oldest_attempt(GroupId home) const {

@@ -20,6 +20,7 @@ class IntentTable {
     LogIndex index = 0;
     AttemptId attempt;
     Priority priority;
+    std::uint64_t epoch = 0;   // As in IntentRecord.
     std::optional<Step> step;  // Empty if its check failed, and for a staging record.
     std::optional<Timestamp> staged_commit_time;  // Set for a staging record.
     std::string record;                           // The serialized IntentRecord.
@@ -67,6 +68,8 @@ class IntentTable {
 
   // Returns the attempt of each intent with an index of at most `max_index`.
   [[nodiscard]] std::vector<AttemptId> list_attempts(LogIndex max_index) const;
+  // Returns the highest LogIndex if there is no intent.
+  [[nodiscard]] LogIndex find_lowest_index() const;
   [[nodiscard]] std::optional<AttemptId> find_oldest_attempt(GroupId home) const;
   [[nodiscard]] bool is_empty() const { return intents_.empty(); }
   [[nodiscard]] std::size_t get_intent_count() const { return intents_.size(); }
