@@ -297,7 +297,9 @@ Task<Result<void>> FileWriter::acquire_fence(const Call& call, runtime::Monotoni
   const bool was_held = fence_.is_held();
   const Timestamp change_time = std::max(cache_.get_attributes().change_time, own_truncation_time_);
   if (const auto status = co_await fence_.acquire(call); !status) co_return status;
-  if (!was_held && fence_.is_held() && fence_.get_last_reply().truncation_time > change_time &&
+  // This client may have truncated the file during the wait.
+  if (!was_held && fence_.is_held() &&
+      fence_.get_last_reply().truncation_time > std::max(change_time, own_truncation_time_) &&
       loop_.get_monotonic_time() - start_time >= kMinOutageDuration) {
     revoke_descriptors(change_time, /*is_local=*/true);
   }

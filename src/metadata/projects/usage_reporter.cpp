@@ -14,6 +14,9 @@ namespace {
 constexpr runtime::Duration kReportInterval = std::chrono::seconds(1);
 // Before the report that confirms a new table, for which a command is waiting.
 constexpr runtime::Duration kConfirmationDelay = std::chrono::milliseconds(100);
+// A new control leader has complete totals once every partition has sent its next periodic report.
+// Until then, a partition that kept kReportInterval could miss the usage of another for two more.
+constexpr std::uint64_t kMaxConfirmationCount = 3 * kReportInterval / (2 * kConfirmationDelay);
 constexpr runtime::Duration kPageInterval = std::chrono::milliseconds(1);
 
 // Returns the sum of `counters` within the scope of each quota of `reply`.
@@ -58,7 +61,9 @@ Task<void> UsageReporter::report_periodically() {
     co_await runtime::sleep_for(term_.shard.loop, std::exchange(delay, kReportInterval));
     const auto previous_version = session_.quota_version;
     if (!co_await send_report()) session_ = {.id = session_.id + 1};
-    if (session_.quota_version != previous_version) delay = kConfirmationDelay;
+    const bool awaits_totals =
+        session_.lacks_totals && session_.last_sequence < kMaxConfirmationCount;
+    if (session_.quota_version != previous_version || awaits_totals) delay = kConfirmationDelay;
   }
 }
 
@@ -90,6 +95,7 @@ Task<Result<void>> UsageReporter::send_report() {
                                     ? std::nullopt
                                     : std::optional(list_project_ids(reply)));
   trash_collector_.get_removal_verifier().record_reply(reply.are_projects_current(), send_time);
+  session_.lacks_totals = !reply.has_file_system_usage() && term_.state.header->quota_count() > 0;
   if (reply.has_file_system_usage())
     file_system_usage_ = protocol::decode(reply.file_system_usage());
   if (const auto status = co_await log_quotas(reply); !status) co_return status;

@@ -29,6 +29,7 @@ class UsageReporter {
   struct Session {
     std::uint64_t id = 0;
     std::uint64_t last_sequence = 0;
+    bool lacks_totals = false;  // It has quotas, and the last reply has omitted some partition.
     UsageTable::Counters counters;
     std::optional<LogIndex> scanned_index;  // `counters` has all changes up to this index.
     std::optional<std::uint64_t> quota_version;

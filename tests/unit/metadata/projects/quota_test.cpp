@@ -254,6 +254,27 @@ TEST_F(QuotaTest, NewLeaderNeedsNoControlGroupForAKnownProjectWithoutTrash) {
   aggregator_.emplace(table_);
 }
 
+// The new control leader gets the report of partition 3 300 ms before that of the full partition.
+TEST_F(QuotaTest, PartitionLearnsTheTotalsSoonAfterANewControlLeaderHasThem) {
+  const ObjectId directory = create(make_mkdir(root_, "directory", 3));
+  set_quota(scope_, 4, {});
+  aggregator_.reset();
+  create(make_create(root_, "file", "1234"));
+  int report_count = 0;
+  is_held_ = [&](const proto::Request& request) {
+    if (!request.has_report_usage()) return false;
+    report_count += request.report_usage().partition() == 3 ? 1 : 0;
+    return request.report_usage().partition() != 3;
+  };
+  aggregator_.emplace(table_);
+  ASSERT_TRUE(simulation_.run_until([&] { return report_count > 0; }, 5s));
+  run_for(300ms);
+  is_held_ = [](const proto::Request&) { return false; };
+  replicas_[to_underlying(get_partition(root_))].fail_over();  // Its leader then reports at once.
+  run_for(400ms);
+  EXPECT_TRUE(is_refused(make_create(directory, "other", "5")));
+}
+
 // Partition 3 is in the state of one that was just added.
 TEST_F(QuotaTest, PartitionTakesItsFirstObjectOfAProjectOnlyAfterItsFirstReport) {
   is_held_ = [](const proto::Request& request) {

@@ -672,6 +672,31 @@ TEST_P(FirstLibraryChangeTest, FailsIfAnOutageBlocksItThroughTheRerun) {
   EXPECT_EQ(read_file(), "rerun");
 }
 
+// The delays cover both orders of the two requests after the outage.
+TEST_P(FirstLibraryChangeTest, SurvivesAnOutageBesideATruncationOfItsOwnClient) {
+  const auto truncate_file = [this]() -> Task<void> {
+    EXPECT_TRUE(co_await library_->set_attributes({.timeout = kChangeTimeout}, file_.id,
+                                                  {.size = 0}, Via::kHandle));
+  };
+  for (int round = 0; round < 10; ++round) {
+    open_output();
+    for (const std::uint32_t server : cluster_.list_running_servers()) {
+      simulation_.get_network().block_direction(process_.get_address(),
+                                                SimulatedCluster::get_address(server));
+    }
+    start_task(truncate_file());
+    simulation_.run_for(round * 70ms);
+    start_task(record_status(change_output()));
+    simulation_.run_for(4s);
+    simulation_.get_network().heal_partitions();
+    simulation_.run_for(kChangeTimeout);
+    EXPECT_TRUE(status_) << "in round " << round;
+    output_.reset();
+    simulation_.run_for(5s);
+    file_ = run_task(library_->get_attributes({}, file_.id, Via::kHandle)).value();
+  }
+}
+
 // journal/bugs/first-library-change-deadlocks.md
 TEST_P(KnownIssueFirstLibraryChangeTest, DeadlocksWithATruncationThatBlocksWriteBacks) {
   run_task(open_output_with_fence());
