@@ -17,6 +17,8 @@ If nothing answers, it exits only with an empty, old or copied data directory, s
 `cluster restore` copies a backup under a new file system id, which TLS and the handshake check. The id is only in the identity files and in cluster maps.
 The control group's log keeps maps with the old id, which no server adopts, until the forced recovery replaces them. That avoids rewriting logs and stores offline.
 
+**Check.** The [drill](../../docs/restore-drill.md#on-one-machine) was followed beside a running cluster, and all 784 files had their checksums. No restore has run on several machines.
+
 **Remains.** A copy that runs release 0.3.0 makes no check. Nor is the clone of a whole virtual machine refused while its original is down.
 
 **Tests.** `RestoreDrillTest`.
