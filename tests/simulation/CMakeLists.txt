@@ -84,8 +84,7 @@ if(TETHERFS_PLANTED_BUGS)
               acknowledge-before-sync no-chunk-fence no-lock-fence no-provisional-record
               chunk-acknowledged-before-sync vote-after-data-loss pre-vote-counts-as-vote
               read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait
-              relay-releases-before-clients relay-hit-after-lapse relay-joins-sent-query
-              revalidation-ignores-value sublease-exceeds-lease grants-survive-relay-change
+              relay-releases-before-clients grants-survive-relay-change
               disk-loss-ignored disk-removed-before-empty only-locked-file-fenced unlock-skips-other-files
               lock-expires-without-conflict)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload library --planted-bug ${bug}

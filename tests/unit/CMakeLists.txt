@@ -39,7 +39,7 @@ add_executable(writer_detection_test EXCLUDE_FROM_ALL metadata/planted/main.cpp
                metadata/writer_mark_test.cpp metadata/subtree_barrier_test.cpp
                metadata/snapshots/cut_test.cpp
                server/simulated_cluster.cpp server/client/page_writer_test.cpp
-               server/client/unstored_writes_test.cpp
+               server/client/unstored_writes_test.cpp server/relay/relay_access_test.cpp
                server/client/trash_test.cpp metadata/lease_fixture.cpp vfs/cached_read_race_test.cpp
                vfs/size_lease_race_test.cpp vfs/append_beyond_end_test.cpp)
 reduce_test_compile_time(writer_detection_test)
@@ -59,6 +59,11 @@ function(add_writer_detection_test bug test)
 endfunction()
 
 if(TETHERFS_PLANTED_BUGS)
+  add_writer_detection_test(relay-hit-after-lapse RelayWithoutALeaseHasNoHit)
+  add_writer_detection_test(relay-joins-sent-query CallerGetsNoReplyToAQueryThatWasSentBeforeItArrived)
+  add_writer_detection_test(relay-ignores-credentials ReplyServesOnlyTheSameCredentials)
+  add_writer_detection_test(revalidation-ignores-value RevalidationRecallsAnItemThatHasChangedInTheNewTerm)
+  add_writer_detection_test(sublease-exceeds-lease SubleaseEndsWithTheLeaseOfItsRelay)
   add_writer_detection_test(trash-hold-ignored HoldSuspendsExpiryAlsoAcrossAFailover)
   add_writer_detection_test(hold-admits-proposals HoldDelaysMutationsButNoReadsUntilTheCut/*)
   add_writer_detection_test(decision-ignores-prepares

@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "protocol/lease.h"
 #include "runtime/when_all.h"
+#include "tetherfs/result.h"
 
 namespace tetherfs::server {
 namespace {

@@ -21,7 +21,6 @@ class CongestionTest : public RelayFixture {
     EXPECT_TRUE(run(writer_->create_directory({}, job_, "project", {.partition = 1})));
     for (std::size_t index = 0; index < kClientCount; ++index) add_client();
   }
-  ~CongestionTest() override { clients_.clear(); }
 
   void start_worker_on_each_client(const std::string& directory, runtime::Duration interval) {
     for (RelayClient& client : clients_) {

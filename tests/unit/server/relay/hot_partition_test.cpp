@@ -26,7 +26,6 @@ class HotPartitionTest : public RelayFixture {
     run_for(2s);
     longest_stall_ = {};
   }
-  ~HotPartitionTest() override { clients_.clear(); }
 
   void start_polling(RelayClient& reader) {
     reader.process.get_loop().post([this, &reader] { reader.tasks.spawn(poll_mode(reader)); });

@@ -1,4 +1,4 @@
-// What a relay's cache must keep apart: users, keys, and the states before and after a transaction.
+// What a relay's cache must keep apart: users, keys, and the states before and after a change.
 #include "client/operations/lookups.h"
 #include "rpc/authorization.h"
 #include "simulation/discard_result.h"
@@ -63,6 +63,28 @@ class RelayAccessTest : public RelayFixture {
     const std::uint64_t hit_count = cluster_.get_counter(kRelayServer, "relay_hits");
     EXPECT_TRUE(run(client.lookup(context, private_, "file")));
     return cluster_.get_counter(kRelayServer, "relay_hits") > hit_count;
+  }
+
+  // Its clients can still reach it.
+  void isolate_relay() {
+    std::vector<std::string> others;
+    for (const std::uint32_t server : cluster_.list_running_servers()) {
+      if (server != kRelayServer) others.push_back(SimulatedCluster::get_address(server));
+    }
+    get_network().partition_hosts({SimulatedCluster::get_address(kRelayServer)}, others);
+  }
+
+  Task<void> expect_successful_lookup(Client& client, Context context) {
+    EXPECT_TRUE(co_await client.lookup(context, private_, "file"));
+  }
+
+  void change_file_mode() {
+    EXPECT_TRUE(run(writer_->set_attributes({}, file_, {.mode = 0400}, Via::kHandle)));
+  }
+
+  void expect_new_mode_or_error(Client& client) {
+    const auto file = run(client.lookup({.timeout = 100ms}, private_, "file"));
+    EXPECT_TRUE(file.has_error(Error::kUnavailable) || file.value().mode == 0400);
   }
 
   ObjectId lab_{};
@@ -185,6 +207,56 @@ TEST_F(RelayAccessTest, RenameAcrossPartitionsIsAtomicWhileItsCoordinatorFails) 
   }
   EXPECT_EQ(scope.get_task_count(), 0);
   for (Client* reader : target_readers) EXPECT_TRUE(run(reader->lookup_entry({}, lab_, "moved")));
+}
+
+TEST_F(RelayAccessTest, RelayWithoutALeaseHasNoHit) {
+  Client& first = add_relayed_client();
+  Client& second = add_relayed_client();
+  EXPECT_FALSE(is_lookup_a_hit(first, {}));
+  isolate_relay();
+  change_file_mode();
+  expect_new_mode_or_error(second);
+}
+
+TEST_F(RelayAccessTest, SubleaseEndsWithTheLeaseOfItsRelay) {
+  Client& first = add_relayed_client();
+  Client& second = add_relayed_client();
+  EXPECT_FALSE(is_lookup_a_hit(first, {}));
+  isolate_relay();
+  run_for(150ms);
+  EXPECT_TRUE(is_lookup_a_hit(second, {}));
+  change_file_mode();
+  expect_new_mode_or_error(second);
+}
+
+TEST_F(RelayAccessTest, RevalidationRecallsAnItemThatHasChangedInTheNewTerm) {
+  Client& client = add_relayed_client();
+  EXPECT_FALSE(is_lookup_a_hit(client, {}));
+  isolate_relay();
+  cluster_.stop_server(kRootServer);
+  change_file_mode();
+  get_network().heal_partitions();
+  run_for(2s);
+  ASSERT_GT(cluster_.get_counter(kRelayServer, "relay_revalidated_items"), 0);
+  EXPECT_EQ(run(client.lookup({}, private_, "file")).value().mode, 0400);
+}
+
+TEST_F(RelayAccessTest, CallerGetsNoReplyToAQueryThatWasSentBeforeItArrived) {
+  Client& first = add_relayed_client();
+  Client& second = add_relayed_client();
+  const Context stranger = make_context(kOwner + 1);
+  get_network().block_direction(SimulatedCluster::get_address(kRootServer),
+                                SimulatedCluster::get_address(kRelayServer));
+  runtime::TaskScope scope;
+  scope.spawn(simulation::discard_result(first.lookup(stranger, private_, "file")));
+  run_for(10ms);
+  ASSERT_TRUE(run(writer_->set_attributes({}, private_, {.mode = 0777}, Via::kHandle)));
+  scope.spawn(expect_successful_lookup(second, stranger));
+  run_for(10ms);
+  ASSERT_EQ(scope.get_task_count(), 2);
+  get_network().heal_partitions();
+  run_for(100ms);
+  EXPECT_EQ(scope.get_task_count(), 0);
 }
 
 TEST_F(RelayAccessTest, RestartedRelayResumesNoEarlierGrant) {

@@ -30,7 +30,7 @@ struct RelayClient {
 // Server 1 leads the root's partition.
 class RelayFixture : public testing::Test {
  protected:
-  static constexpr std::uint32_t kServerCount = 6;
+  static constexpr std::uint64_t kServerCount = 6;
   static constexpr std::uint32_t kRootServer = 1;
 
   explicit RelayFixture(const ServerOptions& options = {}, const GroupLayout& layout = {})
