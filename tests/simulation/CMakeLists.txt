@@ -86,7 +86,7 @@ if(TETHERFS_PLANTED_BUGS)
               read-lease-never-expires lease-counted-from-reply no-recall no-lease-wait
               relay-releases-before-clients grants-survive-relay-change
               disk-loss-ignored disk-removed-before-empty only-locked-file-fenced unlock-skips-other-files
-              lock-expires-without-conflict)
+              lock-expires-without-conflict relay-confirms-alone)
     add_simulation_test(detects_${bug} tetherfs_simulator --workload library --planted-bug ${bug}
                         --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.detects_${bug} PROPERTIES LABELS planted)
@@ -151,7 +151,7 @@ if(TETHERFS_PLANTED_BUGS)
     set_tests_properties(simulation.resizes_detect_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug no-reply-discard no-padding-drain no-reader-wait no-detach-before-shrink
-              lock-keeps-pages-of-other-files
+              lock-keeps-pages-of-other-files confirmation-passes-callback
               no-reply-barrier open-keeps-old-size open-keeps-old-pages short-read-is-padded
               direct-write-skips-resize locked-reply-skips-resize kernel-truncation-is-applied
               ambiguous-write-overwrites create-reuses-inode barrier-skips-pages no-page-baselines

@@ -34,7 +34,8 @@ Task<proto::Response> HeartbeatRelay::handle_heartbeat(const proto::Request& req
   ++heartbeat_count_;
   const std::size_t tick_count =
       ticks_.count_ticks(std::chrono::milliseconds(heartbeat.silence_milliseconds()));
-  if (!next_round_) next_round_.reset(new Round{.changed = runtime::Notifier(loop_)});
+  if (!next_round_)
+    next_round_ = std::make_shared<Round>(Round{.changed = runtime::Notifier(loop_)});
   const std::shared_ptr<Round> round = next_round_;
   const SessionReport::Rows rows = round->report.add_heartbeat(request);
   if (!round->report.is_answered(heartbeat)) schedule_round(heartbeat.is_urgent());

@@ -37,7 +37,6 @@ class SessionTest : public testing::Test {
     }
     EXPECT_TRUE(run(client_->get_attributes({}, kRootId, Via::kHandle)));
   }
-  ~SessionTest() override { network_.set_loss_filter(nullptr); }
 
   template <typename T>
   T run(Task<T> task) {
