@@ -11,9 +11,11 @@ GNU `rm -r` has a second problem. It reads 100,000 entries at a time and sorts t
 - A prefetch in a directory of several pages also grants its names.
 - Windows are fixed ranges of cookies, with 256 entries on average. Each is fetched once in any order of visits, as long as the cache holds the range in use.
 
-| Requests per entry, through one mount | 10,000 entries | Larger |
-| --- | --- | --- |
-| `ls -l` | 0.015 | 0.007 at 150,000 |
-| `rm -r`, with the removal itself | 1.012 | 1.012 at 80,000 |
+One mount with the directory cache, on a host with a load of over 150. The runs on a million entries were ended after 50 s, and include the listing.
 
-The host was overloaded, so the times say little. Neither was slower per entry in the larger directory.
+| Entries | `ls -l`: entries/s, requests per entry | `rm -r`, with the removal itself |
+| --- | --- | --- |
+| 10,000 | 5,118, 0.006 | 1,494, 1.005 |
+| 1,000,000 | 4,746, 0.008 | 1,236, 1.013 |
+
+Complete runs took 0.007 requests per entry for `ls -l` of 150,000, and 1.012 for `rm -r` of 80,000.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <chrono>
 #include <ctime>
 #include <memory>
@@ -271,8 +272,10 @@ Task<void> EntryTimeouts::open_handles(std::vector<fuse_ino_t> nodes, pid_t call
     if (!root.is_open()) root = runtime::FileDescriptor(open_through_thread(caller, root_inode));
     const runtime::FileDescriptor directory(openat(root.get(), ".", O_RDONLY | O_CLOEXEC));
     for (const InodeIdentity& inode : inodes) {
-      const runtime::FileDescriptor file(open_by_node_id(directory.get(), inode, O_PATH));
-      if (file.is_open()) opened_nodes->push_back(inode.node);
+      const int result = open_by_node_id(directory.get(), inode, O_PATH);
+      const runtime::FileDescriptor file(result);
+      // After ESTALE the kernel has no connected dentry. A successor may never get its last FORGET.
+      if (result >= 0 || result == -ESTALE) opened_nodes->push_back(inode.node);
     }
     return 0;
   };

@@ -75,7 +75,10 @@ void StartDirectories::finish_walk(pid_t thread) {
     directory = {.is_permanent = directory.is_permanent, .thread = thread};
     saved_directories_.mark_changed(walk->step.directory);
   } else if (walk->lookup_result) {
+    if (walk->lookup_result == 0) return;
     add_permanent_directory(*walk->lookup_result);
+    // From a file system that is mounted on the result, ".." leads there without an upcall.
+    add_permanent_directory(walk->step.directory);
   } else {
     for (const fuse_ino_t node : list_reachable_nodes(*walk)) add_permanent_directory(node);
   }

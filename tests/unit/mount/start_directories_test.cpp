@@ -94,13 +94,13 @@ TEST_F(StartDirectoriesTest, PathOpenRetainsEachDirectoryThatNeedsNoFurtherUpcal
   EXPECT_THAT(list_starts(), ElementsAre(2, 3, 5));
 }
 
-TEST_F(StartDirectoriesTest, PathOpenThatEndsWithALookupRetainsOnlyItsResult) {
-  walk_through(path_open, {1, 2, 3});
+TEST_F(StartDirectoriesTest, PathOpenThatEndsWithALookupRetainsOnlyItsResultAndThatParent) {
+  walk_through(path_open, {1, 2, 4});
   starts->record_lookup(kThread, /*directory=*/0);
   walk_through(path_open, {1, 2, 3});
   starts->record_lookup(kThread, /*directory=*/6);
   starts->finish_walk(kThread);
-  EXPECT_THAT(list_starts(), ElementsAre(6));
+  EXPECT_THAT(list_starts(), ElementsAre(3, 6));
 }
 
 TEST_F(StartDirectoriesTest, PathOpenFromTheResultOfAnEqualCallIsANewWalk) {

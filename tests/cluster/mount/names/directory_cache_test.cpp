@@ -152,6 +152,16 @@ TEST_F(MountDirectoryCacheTest, PathFromADescriptorWaitsForAStoppedDaemon) {
   }
 }
 
+TEST_F(MountDirectoryCacheTest, PathFromAnInnerMountWaitsForAStoppedDaemon) {
+  const fs::path volume = cluster->get_scratch_directory() / "volume";
+  fs::create_directory(volume);
+  fs::create_directory(b / "d1/d2/d3/d4/d5/d6/scratch");
+  const auto inner_mount = create_bind_mount(volume, a / "d1/d2/d3/d4/d5/d6/scratch");
+  const FileDescriptor directory = open_file(a / "d1/d2/d3/d4/d5/d6/scratch", O_RDONLY);
+  cache_directory(kDeepPath, /*expected_count=*/2);
+  expect_walk_to_wait_for_daemon([&] { return read_inode_at(directory.get(), "../d7/d8"); });
+}
+
 TEST_F(MountDirectoryCacheTest, SuccessorCancelsAnInheritedEntry) {
   fs::create_directory(b / "spare");
   const ino_t expected_inode = get_stat(b / "spare").st_ino;
