@@ -128,6 +128,10 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& option, HelperArguments& arguments) {
        arguments.mount.options.lock_scope = parse_lock_scope(option.value);
      }},
+    {"page_cache", "Serve reads and mappings from the page cache. Needs Linux 6.9.",
+     [](const ParsedOption& /*option*/, HelperArguments& arguments) {
+       arguments.mount.options.min_page_cache_file_bytes = mount::kDefaultMinPageCacheFileBytes;
+     }},
     {"timeout_seconds=N", "How long to wait for the cluster before mounting. The default is 60.",
      apply_timeout},
     {"suid, nosuid, dev, nodev, exec, noexec, sync, async",

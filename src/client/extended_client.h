@@ -117,6 +117,11 @@ class ExtendedClient : public Client {
   // without awaiting it. Returns the watched files for which it could not do so by `deadline`.
   virtual Task<std::vector<ObjectId>> confirm_size_watches(runtime::MonotonicTime deadline) = 0;
 
+  // Returns until when no client can change the content version of `file`, and no lock of this
+  // client on it can expire, unless a Task of `end_use` has finished first. That time may have
+  // passed. Fails as a read does after the expiry of such a lock. See GrantPins.
+  virtual Task<Result<runtime::MonotonicTime>> pin_grant(Attributes file,
+                                                         std::function<Task<void>()> end_use) = 0;
   // Each grant of a lock waits for a Task of `listener`, unless that is empty.
   virtual void set_lock_listener(std::function<Task<void>()> listener) = 0;
   // Client::open_file for the mount. Sends no request.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/content_limits.h"
+#include "client/cache/cache_view.h"
 #include "client/data/buffered_file.h"
 #include "client/data/content_reader.h"
 #include "client/data/file_table.h"
@@ -382,6 +383,20 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<std::vector<ObjectId>> confirm_size_watches(runtime::MonotonicTime deadline) override {
     return session_.get_size_watches().confirm_watches(deadline);
+  }
+  Task<Result<runtime::MonotonicTime>> pin_grant(Attributes file,
+                                                 std::function<Task<void>()> end_use) override {
+    LockLeases& locks = session_.get_lock_leases();
+    if (const auto held = co_await locks.confirm_lease(file.id, runtime::kNoDeadline); !held)
+      co_return held.error();
+    const Credentials caller;
+    const auto grant = CacheView(get_cache(), caller).find_attributes(file.id);
+    if (!grant || grant->value.content_version != file.content_version)
+      co_return runtime::MonotonicTime();
+    const runtime::MonotonicTime end_time =
+        session_.get_grant_pins().add_pin(file.id, grant->expiry, std::move(end_use));
+    if (locks.get_lease(file.id) == 0) co_return end_time;
+    co_return std::min(end_time, locks.get_next_expiry_time());
   }
   [[nodiscard]] std::unique_ptr<ExtendedFile> open_descriptor(const Attributes& file,
                                                               DescriptorOptions options) override {

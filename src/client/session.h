@@ -77,6 +77,7 @@ class Session {
 
   [[nodiscard]] Call start_call(Context context) const;
 
+  [[nodiscard]] GrantPins& get_grant_pins() { return leases_.get_grant_pins(); }
   [[nodiscard]] MetadataCache& get_cache() { return leases_.get_cache(); }
   [[nodiscard]] CacheView view_cache(const Call& call) { return {get_cache(), call.credentials}; }
   [[nodiscard]] PrefetchPolicy& get_prefetch_policy() { return prefetch_policy_; }

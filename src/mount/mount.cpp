@@ -28,6 +28,7 @@
 #include "mount/metrics/mount_metrics.h"
 #include "mount/mountpoint.h"
 #include "mount/operations/operations.h"
+#include "mount/pages/page_connection.h"
 #include "mount/root_binding.h"
 #include "mount/shutdown_wait.h"
 #include "mount/snapshots/snapshot_directory.h"
@@ -170,6 +171,26 @@ void prepare_sync(Connection& connection, SyncBarrier& barrier) {
   }
 }
 
+// Returns whether reads can use the page cache, and logs which path they take.
+bool prepare_page_device(Connection& connection) {
+  proto::MountDescription& description = connection.description;
+  if (!description.has_min_page_cache_file_bytes()) {
+    spdlog::info("each read is a request to the daemon, because the mount has no --page-cache");
+    return false;
+  }
+  try {
+    if (!connection.page_device.is_open())
+      connection.page_device = PageDevice::create_device(connection.device.get());
+  } catch (const std::system_error& error) {
+    spdlog::warn("each read is a request to the daemon, despite --page-cache: {}", error.what());
+    return false;
+  }
+  description.set_has_page_device(true);
+  spdlog::info("reads of files from {} bytes on use the page cache",
+               description.min_page_cache_file_bytes());
+  return true;
+}
+
 Task<void> poll_connection(runtime::EventLoop& loop, const Connection& connection,
                            runtime::Callback on_unmount) {
   while (!connection.has_ended()) co_await runtime::sleep_for(loop, kUnmountPollInterval);
@@ -245,6 +266,8 @@ Mount::Mount(const fs::path& path, const Handle& root, const MountOptions& optio
   proto::MountDescription& description = connection_.description;
   encode_options(options, description);
   description.set_mountpoint(path);
+  if (options.min_page_cache_file_bytes)
+    description.set_min_page_cache_file_bytes(*options.min_page_cache_file_bytes);
   description.set_key_restrictions(options.key_restrictions);
   description.set_file_system(to_underlying(root.file_system));
   description.set_root_object(to_underlying(root.id));
@@ -303,7 +326,9 @@ void Mount::process_init_upcall() {
   const fuse_buf init{.size = bytes.size(), .mem = bytes.data()};
   // The handle of an unbound root is equal for all file systems, and opens without an upcall.
   has_direct_mmap_ = negotiate_init_flags(
-      init, /*refuses_handles=*/connection_.description.root_node() == FUSE_ROOT_ID);
+      init, /*refuses_handles=*/connection_.description.root_node() == FUSE_ROOT_ID,
+      /*uses_passthrough=*/connection_.description.has_min_page_cache_file_bytes() &&
+          geteuid() == 0);
   fuse_session_process_buf(session_.get(), &init);
 }
 
@@ -313,6 +338,7 @@ Mount::~Mount() {
   const bool is_topmost = read_device_number(path_) == connection_.description.device_number() &&
                           !connection_.has_ended();
   // An open device would make the unmount wait for upcalls.
+  connection_.page_device.device = {};
   session_.reset();
   connection_.device = {};
   try {
@@ -357,6 +383,9 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   std::optional<DirectoryCache> directory_cache;
   if (const int count = description.min_cached_lookup_count(); count > 0)
     directory_cache.emplace(state, count, key->get_principal().squashes_root);
+  std::optional<PageConnection> pages;
+  if (prepare_page_device(connection_))
+    pages.emplace(loop, state, connection_.page_device, description.min_page_cache_file_bytes());
   state.saved.attach_store(store);
   SnapshotDirectory snapshots(state, store, description.init_upcall());
 
@@ -398,6 +427,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   const auto start_serving = [&] {
     if (!description.metrics_address().empty())
       tasks.spawn(serve_metrics(state, description.metrics_address(), metrics));
+    if (pages) pages->start_serving();
     reader.emplace(loop, state, snapshots, start_shutdown);
     start_sync_reader();
     if (shutdown_wait.is_started()) start_shutdown();

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/units.h"
 #include "client/config.h"
 #include "mount/takeover/handover.h"
 #include "tetherfs/handle.h"
@@ -19,6 +20,9 @@ namespace tetherfs::mount {
 
 class BackgroundStart;
 struct MountState;
+
+// A smaller file costs more upcalls with a page inode than it saves.
+inline constexpr std::uint64_t kDefaultMinPageCacheFileBytes = 64 * kKibibyte;
 
 struct MountOptions {
   // Serves libtetherfs_preload.so, whose renames and unlinks in one directory then run
@@ -38,6 +42,10 @@ struct MountOptions {
   int min_cached_lookup_count = 8;
   // Empty keeps that of a predecessor, and otherwise means client::LockScope::kAllFiles.
   std::optional<client::LockScope> lock_scope{};
+  // If set, the reads and mappings of a file of at least this size use the page cache, which makes
+  // small and repeated reads about as fast as on a local disk. It is off because the limits in
+  // journal/page-connection.md are open. Turn it on for jobs that read large inputs.
+  std::optional<std::uint64_t> min_page_cache_file_bytes{};
   std::string source = "tetherfs";  // The first column of the mount table.
   std::string metrics_address;      // Empty serves no metrics.
   std::string key_restrictions{};   // Those that every daemon of a new mount must have.

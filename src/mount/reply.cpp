@@ -7,11 +7,47 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <utility>
 
 #include "mount/kernel_types.h"
 
 namespace tetherfs::mount {
 namespace {
+
+// The kernel refuses FOPEN_KEEP_CACHE beside FOPEN_PASSTHROUGH. Later headers name the last field
+// backing_id.
+fuse_open_out encode_passthrough(const fuse_file_info& file) {
+  constexpr std::uint32_t kPassthroughFlag = 1 << 7;
+  return {file.fh,
+          kPassthroughFlag | (file.direct_io ? FOPEN_DIRECT_IO : 0U) |
+              (file.noflush ? FOPEN_NOFLUSH : 0U),
+          static_cast<std::uint32_t>(file.lock_owner)};
+}
+
+fuse_entry_out encode_entry(const fuse_entry_param& entry) {
+  const struct stat& values = entry.attr;
+  const auto to_unsigned = [](auto value) { return static_cast<std::uint64_t>(value); };
+  return {.nodeid = entry.ino,
+          .generation = entry.generation,
+          .attr = {.ino = values.st_ino,
+                   .size = to_unsigned(values.st_size),
+                   .blocks = to_unsigned(values.st_blocks),
+                   .atime = to_unsigned(values.st_atim.tv_sec),
+                   .mtime = to_unsigned(values.st_mtim.tv_sec),
+                   .ctime = to_unsigned(values.st_ctim.tv_sec),
+                   .atimensec = static_cast<std::uint32_t>(values.st_atim.tv_nsec),
+                   .mtimensec = static_cast<std::uint32_t>(values.st_mtim.tv_nsec),
+                   .ctimensec = static_cast<std::uint32_t>(values.st_ctim.tv_nsec),
+                   .mode = values.st_mode,
+                   .nlink = static_cast<std::uint32_t>(values.st_nlink),
+                   .uid = values.st_uid,
+                   .gid = values.st_gid,
+                   .blksize = static_cast<std::uint32_t>(values.st_blksize)}};
+}
+
+void send_results(fuse_req_t request, const auto& results) {
+  fuse_reply_buf(request, reinterpret_cast<const char*>(&results), sizeof results);
+}
 
 // Sending fails only if the file system is no longer mounted.
 struct ReplySender {
@@ -34,8 +70,14 @@ struct ReplySender {
     const fuse_entry_param entry{.entry_timeout = reply.timeout_seconds};
     fuse_reply_entry(request, &entry);
   }
-  void operator()(const fuse_file_info& file) const { fuse_reply_open(request, &file); }
+  void operator()(const fuse_file_info& file) const {
+    if (file.lock_owner != 0) return send_results(request, encode_passthrough(file));
+    fuse_reply_open(request, &file);
+  }
   void operator()(const CreateReply& reply) const {
+    if (reply.file.lock_owner != 0)
+      return send_results(request,
+                          std::pair(encode_entry(reply.entry), encode_passthrough(reply.file)));
     fuse_reply_create(request, &reply.entry, &reply.file);
   }
   void operator()(const DataReply& reply) const {

@@ -55,6 +55,10 @@ using Reply = std::variant<EmptyReply, Error, fuse_entry_param, Attributes, fuse
                            struct flock, struct statvfs, InterruptedReply, AbsenceReply,
                            CachedAttributesReply, UnknownIoctlReply>;
 
+// Makes the reply to an OPEN or a CREATE pass through to a backing file. libfuse 3.14 has no field
+// for its id, and sends no `lock_owner`.
+inline void set_backing_id(fuse_file_info& reply, int backing_id) { reply.lock_owner = backing_id; }
+
 [[nodiscard]] inline Reply make_empty_reply(const Result<void>& status) {
   if (!status) return status.error();
   return EmptyReply{};

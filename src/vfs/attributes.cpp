@@ -6,6 +6,7 @@
 #include "vfs/cached_writes.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
+#include "vfs/pages/page_updates.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 #include "vfs/running_programs.h"
@@ -109,6 +110,9 @@ Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer i
   } else if (inode->size.get_sequence() != sequence) {
     co_await prepare_later_writes(services, inode, caller.thread);
   }
+  // A page fault below the size in this reply must succeed.
+  if (inode->page_inode && !inode->page_inode->has_size(file.size))
+    co_await synchronize_pages(services, inode->file);
   // Another client may have replaced the whole content.
   if (inode->has_grown && inode->descriptor_count > 0) co_await evict_after_growth(services, inode);
   if (descriptor != nullptr && !descriptor->uses_direct_io()) {
@@ -117,7 +121,8 @@ Task<Result<Attributes>> serve_get_attributes(Services& services, InodePointer i
     record_reader(services, *descriptor, caller.thread, /*reaches_end=*/true);
   }
   // tar(1) takes a file without blocks for a hole, but a mapping may have stores.
-  if (file.allocated_bytes == 0 && may_be_modified(*inode))
+  if (file.allocated_bytes == 0 &&
+      (may_be_modified(*inode) || (inode->page_inode && inode->page_inode->writer != nullptr)))
     file.allocated_bytes = std::min<std::uint64_t>(file.size, 1);
   prepare_conditional_reply(services, inode, caller, file.size);
   co_return file;

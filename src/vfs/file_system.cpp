@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "base/planted_bug.h"
@@ -13,6 +14,9 @@
 #include "vfs/attributes.h"
 #include "vfs/open_file.h"
 #include "vfs/page_cache.h"
+#include "vfs/pages/page_updates.h"
+#include "vfs/pages/page_users.h"
+#include "vfs/pages/saved_page_inodes.h"
 #include "vfs/reads.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
@@ -33,20 +37,40 @@ bool has_writable_alias(const Services& services, const Inode& inode) {
   });
 }
 
+// Runs as a part of the truncation, because the reply must directly follow serve_truncation.
+Task<Result<Attributes>> apply_to_page_inode(Task<Result<Attributes>> change, PageChange& pages) {
+  const auto file = co_await change;
+  co_await pages.apply_unknown_change();
+  co_return file;
+}
+
 }  // namespace
 
 struct FileSystem::Parts {
+  PageTable page_table;
   Services services;
+  PageFiles pages{services};
+  std::vector<OpenFile*> restored_descriptors{};
   SizePoller size_poller{services};
   absl::flat_hash_map<const OpenFile*, std::unique_ptr<OpenFile>> descriptors{};
 };
 
 FileSystem::FileSystem(runtime::EventLoop& loop, client::ExtendedClient& client, Kernel& kernel)
-    : parts_(new Parts{{loop, client, kernel}}) {
+    : parts_(new Parts{{}, {loop, client, kernel}}) {
+  parts_->services.pages = &parts_->page_table;
   client.set_lock_listener([this] { return revalidate_open_files(parts_->services); });
 }
 
-FileSystem::~FileSystem() { stop(); }
+// A task of the client may keep a page inode, whose Files must not outlive the client.
+FileSystem::~FileSystem() {
+  stop();
+  for (const auto& [node, inode] : parts_->page_table.inodes) {
+    inode->handles.clear();
+    inode->reader.reset();
+  }
+}
+
+PageFiles& FileSystem::get_pages() const { return parts_->pages; }
 
 std::uint64_t FileSystem::look_up(Caller caller, NodeId node, const Attributes& file) {
   const InodePointer inode = parts_->services.inodes.get_or_add_inode(node, file);
@@ -116,8 +140,12 @@ Task<Result<Attributes>> FileSystem::set_attributes(Context context, ThreadId th
   record_lock_holder(*inode);
   record_return(*inode, thread);
   if (changes.size) {
-    co_return co_await serve_truncation(services, inode, std::move(context), thread, descriptor,
-                                        *changes.size, std::move(change));
+    co_await write_back_mapped_pages(services, inode->file);
+    PageChange page_change(services, inode->file);
+    const auto file = co_await serve_truncation(
+        services, inode, std::move(context), thread, descriptor, *changes.size,
+        apply_to_page_inode(std::move(change), page_change));
+    co_return file;
   }
   inode->has_capability_read = false;
   // The write-back of an earlier store through a mapping would replace the time.
@@ -180,8 +208,13 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
     std::ignore = co_await confirm_size_watch(services, inode);
   }
   if ((request.flags & O_ACCMODE) != O_WRONLY) co_await wait_for_reader_watch(services, inode);
-  // The reply to a CREATE must not overtake a resize of a watch.
-  while (inode->is_forgotten && inode->size_mutex.is_locked()) co_await inode->size_mutex.lock();
+  absl::Cleanup undo_attachment = [&] { detach_descriptor(services, *descriptor); };
+  do {
+    // The reply to a CREATE must not overtake a resize of a watch.
+    while (inode->is_forgotten && inode->size_mutex.is_locked()) co_await inode->size_mutex.lock();
+    co_await attach_descriptor(services, *descriptor, file);
+  } while (inode->is_forgotten && inode->size_mutex.is_locked());
+  std::move(undo_attachment).Cancel();
   descriptor->finish_open();
   parts_->size_poller.start_polling();
   OpenFile* const pointer = descriptor.get();
@@ -190,6 +223,8 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
 }
 
 Context FileSystem::get_context(const OpenFile& descriptor) { return descriptor.get_context(); }
+
+bool FileSystem::is_writable(const OpenFile& descriptor) { return descriptor.is_writable(); }
 
 bool FileSystem::uses_direct_io(const OpenFile& descriptor) { return descriptor.uses_direct_io(); }
 
@@ -220,6 +255,7 @@ Task<Result<void>> FileSystem::flush(Context context, ThreadId thread, OpenFile&
   Inode& inode = *descriptor.get_inode();
   record_return(inode, thread);
   if (!descriptor.is_writable()) co_return {};
+  if (inode.page_inode) co_await write_back_mapped_pages(parts_->services, inode.file);
   co_return co_await descriptor.get_file().commit_writes(std::move(context));
 }
 
@@ -230,8 +266,10 @@ Task<Result<void>> FileSystem::sync(Context context, ThreadId thread, OpenFile& 
   record_lock_holder(*inode);
   record_return(*inode, thread);
   record_file_use(*inode);
+  co_await write_back_mapped_pages(services, inode->file);
   const auto status = co_await descriptor.get_file().flush(std::move(context));
-  if (!status || (descriptor.is_writable() && !inode->is_read && !inode->may_have_pages))
+  if (!status ||
+      (descriptor.is_writable() && !inode->is_read && !inode->may_have_pages && !inode->page_inode))
     co_return status;
   const auto file = co_await services.query_attributes(inode->file);
   if (!file) co_return file.error();
@@ -257,7 +295,15 @@ Task<Result<std::optional<std::uint64_t>>> FileSystem::seek(OpenFile& descriptor
   co_return co_await descriptor.get_file().seek(descriptor.get_context(), offset, target);
 }
 
-void FileSystem::release(OpenFile& descriptor) { parts_->descriptors.erase(&descriptor); }
+void FileSystem::release(OpenFile& descriptor, runtime::Callback on_destroyed) {
+  descriptor.mark_released();
+  release_attached_descriptor(
+      parts_->services, descriptor,
+      [this, &descriptor, on_destroyed = std::move(on_destroyed)]() mutable {
+        parts_->descriptors.erase(&descriptor);
+        on_destroyed();
+      });
+}
 
 Task<void> FileSystem::wait_for_resize(NodeId node) {
   const InodePointer inode = parts_->services.inodes.find_inode(node);
@@ -296,6 +342,9 @@ std::string_view FileSystem::take_failure_reason(NodeId node) {
 void FileSystem::record_lost_pages() {
   for (const auto& [pointer, descriptor] : parts_->descriptors) {
     if (may_be_modified(*descriptor->get_inode())) descriptor->get_file().record_lost_pages();
+  }
+  for (const auto& [node, inode] : parts_->page_table.inodes) {
+    if (inode->baselines.get_byte_count() > 0) inode->writer->get_file().record_lost_pages();
   }
 }
 
@@ -340,9 +389,13 @@ OpenFile* FileSystem::restore_descriptor(const proto::SavedDescriptor& saved) {
   OpenFile* const pointer = descriptor.get();
   parts_->descriptors.emplace(pointer, std::move(descriptor));
   parts_->size_poller.start_polling();
+  parts_->restored_descriptors.push_back(pointer);
   return pointer;
 }
 
-void FileSystem::restore_baselines() { vfs::restore_baselines(parts_->services); }
+void FileSystem::restore_baselines() {
+  vfs::restore_baselines(parts_->services);
+  restore_page_inodes(parts_->services, std::exchange(parts_->restored_descriptors, {}));
+}
 
 }  // namespace tetherfs::vfs

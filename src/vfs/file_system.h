@@ -21,6 +21,7 @@ namespace tetherfs::vfs {
 
 // One open file description. FileSystem::open creates it and FileSystem::release destroys it.
 class OpenFile;
+class PageFiles;
 
 // Serves the upcalls for regular files, so that the kernel's sizes and pages never show or store a
 // wrong byte. Names and permissions are the caller's job. See journal/kernel-rules.md.
@@ -39,6 +40,9 @@ class FileSystem {
   FileSystem(const FileSystem&) = delete;
   FileSystem& operator=(const FileSystem&) = delete;
   ~FileSystem();
+
+  // For the upcalls of the page connection, and for the reply to each open.
+  [[nodiscard]] PageFiles& get_pages() const;
 
   // Replies with an entry. Each returns the size that the entry must have.
 
@@ -77,6 +81,7 @@ class FileSystem {
   Task<Result<OpenFile*>> open(NodeId node, Attributes file, OpenRequest request);
   // Returns the credentials of the open, without a timeout.
   [[nodiscard]] static Context get_context(const OpenFile& descriptor);
+  [[nodiscard]] static bool is_writable(const OpenFile& descriptor);
   [[nodiscard]] static bool uses_direct_io(const OpenFile& descriptor);
   // After Error::kWouldBlock the reply must be EINTR, so that the caller repeats the read.
   Task<Result<std::string>> read(OpenFile& descriptor, ReadRequest request);
@@ -94,7 +99,9 @@ class FileSystem {
   // LSEEK, for SEEK_DATA and SEEK_HOLE. Nothing means ENXIO.
   Task<Result<std::optional<std::uint64_t>>> seek(OpenFile& descriptor, std::uint64_t offset,
                                                   SeekTarget target);
-  void release(OpenFile& descriptor);
+  // Destroys `descriptor` and then runs `on_destroyed`. That is postponed while a mapping of a page
+  // inode needs it.
+  void release(OpenFile& descriptor, runtime::Callback on_destroyed);
   // Await this before a RELEASE is answered. Until then the kernel keeps the inode.
   Task<void> wait_for_resize(NodeId node);
 
@@ -136,6 +143,7 @@ class FileSystem {
   static void encode_descriptor(const OpenFile& descriptor, proto::SavedDescriptor& saved);
   void restore_inode(NodeId node, ObjectId file, const proto::SavedInode& saved);
   [[nodiscard]] OpenFile* restore_descriptor(const proto::SavedDescriptor& saved);
+  // Also restores the page inodes. Afterwards, call `release` for each released descriptor.
   void restore_baselines();
 
  private:

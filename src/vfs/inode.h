@@ -50,6 +50,8 @@ struct ProgramCopy {
 };
 using ProgramCopyPointer = std::shared_ptr<const ProgramCopy>;
 
+struct PageInode;
+
 // The daemon's record of one of the kernel's inodes of a regular file. Only this directory uses it.
 // Each group of fields names the file that changes it.
 struct Inode {
@@ -91,6 +93,9 @@ struct Inode {
   std::uint32_t readable_descriptor_count = 0;  // Unless the file was sealed, or is executed.
   runtime::MonotonicTime open_time{};           // Of the latest descriptor.
   bool is_forgotten = false;                    // A CREATE holds the only descriptor.
+
+  // pages/page_users. Null unless its descriptors pass through.
+  std::shared_ptr<PageInode> page_inode;
 
   // running_programs
   std::uint32_t program_descriptor_count = 0;

@@ -8,6 +8,7 @@
 #include "base/planted_bug.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
+#include "vfs/pages/page_updates.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 #include "vfs/running_programs.h"
@@ -45,6 +46,7 @@ Task<void> refresh_after_lock(Services& services, ObjectId id) {
   const auto file = co_await services.query_attributes(id);
   if (!file) co_return;
   co_await synchronize_open_inodes(services, *file);
+  co_await synchronize_pages(services, id);
   for (const InodePointer& inode : services.inodes.list_open_inodes(id))
     co_await prepare_later_writes(services, inode, /*caller=*/0);
 }
@@ -87,13 +89,12 @@ OpenFile::OpenFile(Services& services, InodePointer inode, const Attributes& fil
       reset_page_version(*inode_);
   }
   client::DescriptorOptions options{.is_writable = is_writable_, .credentials = credentials_};
+  options.cache = make_external_cache(services, file.id);
   options.cache.is_writable = can_modify_pages_;
   if (request.restored) options.restored_error_count = request.restored->error_count;
-  options.cache.evict = [&services, id = file.id] { return evict_file(services, id); };
-  options.cache.refresh = [&services, id = file.id] { return refresh_after_lock(services, id); };
-  options.cache.write_back = [&services, id = file.id] { return write_back_file(services, id); };
   options.on_change = [this](std::optional<std::uint64_t> version, const Attributes& changed_file) {
     advance_page_version(*inode_, version, changed_file.content_version);
+    if (inode_->page_inode) record_own_commit(services_, version, changed_file);
   };
   file_ = services.client.open_descriptor(file, std::move(options));
 }
@@ -141,6 +142,14 @@ bool OpenFile::start_write_back(bool is_single_page) {
   single_page_count_ = is_single_page && write_back_count_ == 0 ? single_page_count_ + 1 : 0;
   ++write_back_count_;
   return single_page_count_ > 0 && single_page_count_ % kMaxSinglePageCount == 0;
+}
+
+ExternalCache make_external_cache(Services& services, ObjectId file) {
+  ExternalCache cache;
+  cache.evict = [&services, file] { return evict_file(services, file); };
+  cache.refresh = [&services, file] { return refresh_after_lock(services, file); };
+  cache.write_back = [&services, file] { return write_back_file(services, file); };
+  return cache;
 }
 
 Task<void> synchronize_open_inodes(Services& services, Attributes file) {

@@ -37,6 +37,9 @@ class OpenFile {
   [[nodiscard]] std::uint64_t get_open_sequence() const { return open_sequence_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }
   [[nodiscard]] bool is_for_execution() const { return (open_flags_ & kOpenForExecution) != 0; }
+  [[nodiscard]] bool can_modify_pages() const { return can_modify_pages_; }
+  [[nodiscard]] bool needs_reader_watch() const { return needs_reader_watch_; }
+  void mark_released() { is_released_ = true; }
   [[nodiscard]] bool uses_direct_io() const { return uses_direct_io_; }
 
   // See write_back_file. The Task may outlive this descriptor.
@@ -63,11 +66,16 @@ class OpenFile {
   const bool can_modify_pages_;
   const bool is_sealed_;  // At the open.
   const bool needs_reader_watch_;
+  bool is_released_ = false;
   std::uint64_t open_sequence_ = 0;
   std::uint64_t write_back_count_ = 0;   // Of those in progress.
   std::uint64_t single_page_count_ = 0;  // Of consecutive write-backs, each alone and of one page.
   std::unique_ptr<client::ExtendedFile> file_;
 };
+
+// Returns the functions with which the client writes back, evicts and refreshes the pages of
+// `file`.
+[[nodiscard]] ExternalCache make_external_cache(Services& services, ObjectId file);
 
 // Gives each open inode of `file` its size.
 Task<void> synchronize_open_inodes(Services& services, Attributes file);

@@ -34,11 +34,16 @@ std::vector<std::uint64_t> PageBaselines::list_indexes() const {
 }
 
 bool PageBaselines::has_content(std::uint64_t index, std::string_view data) const {
+  if (!starts_with(index, data)) return false;
+  const std::string_view bytes = pages_.at(index).get_bytes();
+  return bytes.empty() || is_zero(bytes.substr(data.size()));
+}
+
+bool PageBaselines::starts_with(std::uint64_t index, std::string_view data) const {
   const auto page = pages_.find(index);
   if (page == pages_.end()) return false;
   const std::string_view bytes = page->second.get_bytes();
-  if (bytes.empty()) return is_zero(data);
-  return bytes.starts_with(data) && is_zero(bytes.substr(data.size()));
+  return bytes.empty() ? is_zero(data) : bytes.starts_with(data);
 }
 
 void PageBaselines::record_read(std::uint64_t offset, std::size_t length, std::string_view data) {

@@ -28,6 +28,8 @@ class PageBaselines {
   // Returns whether that page has a baseline which is `data`, followed by zeros.
   [[nodiscard]] bool has_content(std::uint64_t index, std::string_view data) const;
 
+  // Returns whether that page has a baseline which begins with `data`.
+  [[nodiscard]] bool starts_with(std::uint64_t index, std::string_view data) const;
   // The kernel fills the pages of `length` bytes from `offset` with `data`, followed by zeros.
   void record_read(std::uint64_t offset, std::size_t length, std::string_view data);
   // Makes `data` the baseline from `offset` on, and returns the previous one. For a page without a

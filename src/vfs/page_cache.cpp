@@ -7,6 +7,7 @@
 #include "base/planted_bug.h"
 #include "base/units.h"
 #include "vfs/padding.h"
+#include "vfs/pages/page_updates.h"
 #include "vfs/revalidation.h"
 #include "vfs/running_programs.h"
 #include "vfs/saved_inodes.h"
@@ -190,6 +191,7 @@ void advance_page_version(Inode& inode, std::optional<std::uint64_t> previous_ve
 
 Task<void> refresh_pages(Services& services, InodePointer inode, std::uint64_t version,
                          Eviction eviction) {
+  if (inode->page_inode) co_await synchronize_pages(services, inode->file);
   // The pages of an overwritten program are filled with its old bytes.
   if (inode->page_version == version ||
       is_overwritten_program(*inode, {.content_version = version})) {
@@ -239,6 +241,7 @@ Task<void> evict_changed_pages(Services& services, InodePointer inode) {
 }
 
 Task<void> evict_file(Services& services, ObjectId file) {
+  co_await evict_mapped_pages(services, file);
   for (const InodePointer& inode : services.inodes.list_open_inodes(file)) {
     if (inode->may_have_pages) co_await evict_all_pages(services, inode);
     co_await wait_for_evicted_pages(services, inode);
@@ -258,12 +261,14 @@ Task<void> evict_range(Services& services, ObjectId file, std::uint64_t offset,
 }
 
 Task<void> write_back_locked_inode(Services& services, InodePointer inode) {
+  co_await write_back_mapped_pages(services, inode->file);
   if (!may_be_modified(*inode)) co_return;
   co_await send_modified_pages(services, inode);
   co_await wait_for_arrived_write_backs(*inode);
 }
 
 Task<void> write_back_file(Services& services, ObjectId file) {
+  if (!is_planted(PlantedBug::kBarrierSkipsPages)) co_await write_back_mapped_pages(services, file);
   for (const InodePointer& inode : services.inodes.list_open_inodes(file)) {
     if (may_be_modified(*inode) && !is_planted(PlantedBug::kBarrierSkipsPages))
       co_await write_back_inode(services, inode);

@@ -11,6 +11,7 @@
 #include "vfs/cached_writes.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
+#include "vfs/pages/page_updates.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 #include "vfs/running_programs.h"
@@ -254,6 +255,7 @@ Task<Result<std::string>> serve_read(Services& services, OpenFile& descriptor,
                                      ReadRequest request) {
   const InodePointer inode = descriptor.get_inode();
   inode->is_read = true;
+  if (inode->page_inode) co_await write_back_mapped_pages(services, inode->file);
   if (request.fills_pages) co_return co_await fill_pages(services, descriptor, request);
   record_return(*inode, request.thread);
   // Such a kernel does not first write back earlier stores to the same bytes.
@@ -270,6 +272,10 @@ Task<Result<std::string>> serve_read(Services& services, OpenFile& descriptor,
     if (inode->may_have_pages) co_await evict_all_pages(services, inode);
   }
   if (data->empty()) co_return data;
+  if (const PageInodePointer& pages = inode->page_inode;
+      pages && (end_offset > pages->size || pages->size_mutex.is_locked())) {
+    co_await synchronize_pages(services, inode->file);
+  }
   // Calls that stop at i_size must not miss bytes that read(2) has returned.
   if (end_offset > inode->size.get_recorded()) {
     std::ignore = co_await synchronize_size(services, inode, end_offset, request.thread);
@@ -277,7 +283,8 @@ Task<Result<std::string>> serve_read(Services& services, OpenFile& descriptor,
     if (inode->has_grown) co_await evict_all_pages(services, inode);
   }
   const auto status = co_await services.kernel.copy_to_mapped_buffer(
-      request.thread, inode->file, request.offset, *data, services.baseline_bytes > 0);
+      request.thread, inode->file, request.offset, *data,
+      services.baseline_bytes + services.pages->baseline_bytes > 0);
   if (status) co_return data;
   inode->failure_reason = "the daemon cannot store the bytes in the caller's shared mapping";
   co_return status.error();

@@ -10,6 +10,7 @@
 #include "runtime/when_all.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
+#include "vfs/pages/page_updates.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 
@@ -20,6 +21,7 @@ namespace {
 constexpr std::chrono::seconds kQueryTimeout{2};
 
 bool has_older_pages(const Inode& inode, const Attributes& file) {
+  if (inode.page_inode && inode.page_inode->version < file.content_version) return true;
   return inode.may_have_pages && inode.page_version < file.content_version;
 }
 
@@ -42,6 +44,7 @@ Task<void> evict_filled_pages(Services& services, InodePointer inode) {
   }
   co_await force_eviction(services, inode, index * page_bytes, /*length=*/0);
   inode->evicted_fill_count = fill_count;
+  co_await evict_filled_mapped_pages(services, inode->file);
 }
 
 Task<void> revalidate_inode(Services& services, InodePointer inode) {

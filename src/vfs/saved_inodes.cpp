@@ -46,6 +46,7 @@ void OpenFile::encode(proto::SavedDescriptor& saved) const {
   proto::SavedDescriptor::File& file = *saved.mutable_file();
   file.set_node(inode_->node);
   file.set_open_flags(open_flags_);
+  file.set_is_released(is_released_);
   file.set_uses_direct_io(uses_direct_io_);
   protocol::encode(credentials_, *file.mutable_credentials());
   file.set_error_count_at_open(file_->get_error_count_at_open());

@@ -17,6 +17,8 @@ namespace tetherfs::vfs {
 
 inline constexpr std::chrono::microseconds kRetryInterval{200};
 
+struct PageTable;
+
 // What the functions of this directory share for one mount. FileSystem owns it.
 struct Services {
   [[nodiscard]] runtime::MonotonicTime get_time() const { return loop.get_monotonic_time(); }
@@ -37,6 +39,7 @@ struct Services {
   runtime::EventLoop& loop;
   client::ExtendedClient& client;
   Kernel& kernel;
+  PageTable* pages = nullptr;  // Not null.
   // As in FileSystem::attach_store.
   runtime::StateStore* store = nullptr;
   std::function<void(NodeId)> commit_inode{};

@@ -11,6 +11,7 @@
 #include "vfs/cached_writes.h"
 #include "vfs/padding.h"
 #include "vfs/page_cache.h"
+#include "vfs/pages/page_updates.h"
 #include "vfs/reply_barrier.h"
 #include "vfs/resize.h"
 #include "vfs/saved_inodes.h"
@@ -178,6 +179,23 @@ Task<Result<void>> change_range(Context context, OpenFile& descriptor, AllocateR
   co_return status;
 }
 
+// Also applies the write to the page inode, through which the other descriptors read.
+Task<Result<void>> write_beside_page_inode(Services& services, Context context,
+                                           OpenFile& descriptor, WriteRequest request,
+                                           WritePosition position) {
+  const ObjectId file = descriptor.get_inode()->file;
+  const std::uint64_t offset = request.offset;
+  std::string data = request.data;
+  co_await write_back_mapped_pages(services, file);
+  PageChange change(services, file);
+  const auto status = co_await write_directly(services, std::move(context), descriptor,
+                                              std::move(request), position);
+  co_await (status && position == WritePosition::kOffset
+                ? change.apply_write(offset, std::move(data))
+                : change.apply_unknown_change());
+  co_return status;
+}
+
 void record_pending_write(Services& services, const OpenFile& descriptor, ThreadId thread,
                           std::uint64_t end_offset) {
   const InodePointer& inode = descriptor.get_inode();
@@ -220,7 +238,8 @@ Task<Result<void>> serve_write(Services& services, Context context, OpenFile& de
     if (may_continue_call) record_pending_write(services, descriptor, thread, offset);
   };
   const WritePosition position = co_await find_write_position(services, descriptor, request);
-  const auto write = request.fills_pages ? write_through_pages : write_directly;
+  auto write = request.fills_pages ? write_through_pages : write_directly;
+  if (inode->page_inode) write = write_beside_page_inode;
   const auto status =
       co_await write(services, std::move(context), descriptor, std::move(request), position);
   if (!status) co_return status;
@@ -240,7 +259,10 @@ Task<Result<void>> serve_allocation(Services& services, Context context, OpenFil
   if ((request.mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return Error::kUnsupported;
   reset_alias_versions(services, *inode);
   absl::Cleanup record_failure = [&] { reset_page_version(*inode); };
+  co_await write_back_mapped_pages(services, inode->file);
+  PageChange change(services, inode->file);
   const auto status = co_await change_range(std::move(context), descriptor, request);
+  co_await change.apply_unknown_change();
   if (!status) co_return status;
   // The kernel would zero parts of pages, which would then differ from their baselines.
   if ((request.mode & kZeroingModes) != 0)

@@ -35,7 +35,8 @@ LocalMount::LocalMount(const Options& options, const cluster_test::TestCluster& 
       log_path_(options.output_directory / fmt::format("mount-{}.log", index)),
       watchdog_timeout_(options.get_timeout() + std::chrono::minutes(1)),
       allows_preload_(options.has_all_features),
-      min_cached_lookup_count_(options.min_cached_lookup_count) {
+      min_cached_lookup_count_(options.min_cached_lookup_count),
+      has_page_cache_(options.has_page_cache) {
   start_daemon();
 }
 
@@ -43,10 +44,13 @@ cluster_test::Arguments LocalMount::make_command(cluster_test::Arguments argumen
   arguments.insert(arguments.begin(), {binary_, "mount", "--foreground", "--timeout-seconds=80",
                                        "--config", client_config_});
   if (allows_preload_) arguments.emplace_back("--allow-preload");
+  if (min_cached_lookup_count_ > 0 || has_page_cache_)
+    arguments.insert(arguments.end(), {"--metrics-address", metrics_port_.get_addresses().front()});
+  if (has_page_cache_)
+    std::ranges::copy(cluster_test::make_page_cache_options(), std::back_inserter(arguments));
   if (min_cached_lookup_count_ > 0) {
     arguments.insert(arguments.end(), {"--cache-directories", "--cache-directories-after",
-                                       std::to_string(min_cached_lookup_count_),
-                                       "--metrics-address", metrics_port_.get_addresses().front()});
+                                       std::to_string(min_cached_lookup_count_)});
   }
   return cluster_test::redirect_output(arguments, log_path_);
 }
@@ -69,12 +73,14 @@ void LocalMount::start_daemon() {
 
 void LocalMount::kill_daemon() {
   earlier_cache_events_ = count_directory_cache_events();
+  earlier_page_counters_ = read_page_counters();
   require_running();
   cluster_test::kill_without_successor(cluster_test::wait_for_daemon(daemons_.back().mountpoint));
 }
 
 void LocalMount::restart_daemon() {
   earlier_cache_events_ = count_directory_cache_events();
+  earlier_page_counters_ = read_page_counters();
   send_signal(SIGKILL);
   Daemon& daemon = daemons_.back();
   daemon.current_pid = cluster_test::wait_for_daemon(daemon.mountpoint, daemon.current_pid);
@@ -82,6 +88,7 @@ void LocalMount::restart_daemon() {
 
 void LocalMount::replace_daemon() {
   earlier_cache_events_ = count_directory_cache_events();
+  earlier_page_counters_ = read_page_counters();
   require_running();
   Daemon& daemon = daemons_.back();
   daemon.replacements.emplace_back(make_command({"--takeover", daemon.mountpoint}));
@@ -111,6 +118,18 @@ std::map<std::string, std::uint64_t> LocalMount::count_directory_cache_events() 
   auto counts = cluster_test::read_directory_cache_events(metrics_port_.get_addresses().front());
   for (const auto& [event, count] : earlier_cache_events_) counts[event] += count;
   return counts;
+}
+
+std::map<std::string, std::uint64_t> LocalMount::read_page_counters() const {
+  constexpr std::string_view kPrefix = "tetherfs_mount_page_cache_";
+  std::map<std::string, std::uint64_t> counters = earlier_page_counters_;
+  if (!has_page_cache_) return counters;
+  for (const auto& [name, value] :
+       cluster_test::read_mount_metrics(metrics_port_.get_addresses().front())) {
+    if (name.starts_with(kPrefix) && name.ends_with("_total"))
+      counters[name.substr(kPrefix.size())] += value;
+  }
+  return counters;
 }
 
 void LocalMount::require_running() const {

@@ -39,6 +39,8 @@ class LocalMount {
   void require_running() const;
   // Returns the sums of all its daemons so far, which are empty without --cache-directories.
   [[nodiscard]] std::map<std::string, std::uint64_t> count_directory_cache_events() const;
+  // Returns the counters of the page cache, summed over all daemons so far. Empty without it.
+  [[nodiscard]] std::map<std::string, std::uint64_t> read_page_counters() const;
 
  private:
   // Destruction kills the process and removes the mountpoint.
@@ -62,8 +64,10 @@ class LocalMount {
   std::chrono::seconds watchdog_timeout_;
   bool allows_preload_;
   int min_cached_lookup_count_;
+  bool has_page_cache_;
   cli::PortReservation metrics_port_{1};
   std::map<std::string, std::uint64_t> earlier_cache_events_;
+  std::map<std::string, std::uint64_t> earlier_page_counters_;
   int generation_ = 0;
   // The last is current. Its predecessor stays mounted for the calls that have just read the link.
   std::list<Daemon> daemons_;

@@ -15,6 +15,7 @@
 
 #include "black_box/fault_scheduler.h"
 #include "black_box/progress_check.h"
+#include "cluster/mount/support/mount_fixture.h"
 
 namespace tetherfs::black_box {
 namespace {
@@ -55,6 +56,14 @@ void TestRun::test_local_cluster() {
       report_.counts["directory_cache.attributes_cached"] == 0) {
     throw std::runtime_error("--cache-directories: no kernel has cached a directory");
   }
+  if (!options_.has_page_cache) return;
+  const std::scoped_lock lock(mutex_);
+  for (const LocalMount& mount : testbed.mounts) {
+    for (const auto& [name, value] : mount.read_page_counters())
+      report_.counts["page_cache." + name] += value;
+  }
+  if (report_.counts["page_cache.opens_total"] == 0 && !cluster_test::find_page_cache_error())
+    report_.violations.push_back({"test-error", "no descriptor has used the page cache"});
 }
 
 void TestRun::test_existing_cluster() {

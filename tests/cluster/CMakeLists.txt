@@ -51,6 +51,15 @@ gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
                      PROPERTIES LABELS cluster TIMEOUT 300 PROCESSORS 2
                      ENVIRONMENT TETHERFS_TEST_CACHE_DIRECTORIES=1)
 
+# The tests in which a reader opens a file first run again with --page-cache for files of any size.
+file(STRINGS page_cache_tests.txt page_cache_tests REGEX "^[^#]")
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page_cache_tests.txt)
+list(JOIN page_cache_tests ":" included_tests)
+gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
+                     TEST_PREFIX page_cache. TEST_FILTER ${included_tests}
+                     PROPERTIES LABELS cluster TIMEOUT 300 PROCESSORS 2
+                     ENVIRONMENT TETHERFS_TEST_PAGE_CACHE=on)
+
 file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cpp)
 foreach(source ${preload_sources})
   cmake_path(GET source STEM name)

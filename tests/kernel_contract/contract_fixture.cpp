@@ -33,7 +33,7 @@ std::string PageReference::take_bytes() {
 void KernelContractTest::SetUp() {
   if (geteuid() != 0) GTEST_SKIP() << "mount(2) requires root";
   if (const auto error = cluster_test::find_fuse_error()) GTEST_SKIP() << *error;
-  daemon.emplace(requests_direct_mmap);
+  daemon.emplace(requests_direct_mmap, connection_type);
   daemon->set_content(std::string(initial_size, 'a'));
   file = open_file(O_RDWR);
 }

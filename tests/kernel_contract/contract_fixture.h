@@ -67,7 +67,8 @@ class KernelContractTest : public testing::Test {
 
   const long page_size = sysconf(_SC_PAGESIZE);
   const long initial_size = page_size + page_size / 2;
-  bool requests_direct_mmap = true;  // Set it before SetUp.
+  bool requests_direct_mmap = true;                         // Set it before SetUp.
+  ConnectionType connection_type = ConnectionType::kMount;  // The same.
   std::optional<ScriptedDaemon> daemon;
   int file = -1;
 

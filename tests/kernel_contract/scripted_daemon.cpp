@@ -1,6 +1,7 @@
 #include "kernel_contract/scripted_daemon.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -18,6 +19,7 @@ constexpr std::uint64_t kFileNode = 2;
 constexpr std::uint32_t kMaxWriteBytes = 128 * 1024;
 // FUSE_DIRECT_IO_ALLOW_MMAP, in flags2. The headers of Debian 12 lack it.
 constexpr std::uint32_t kDirectMmapFlag = 1U << (36 - 32);
+constexpr std::uint32_t kPassthroughFlag = 1U << (37 - 32);  // FUSE_PASSTHROUGH
 
 // A thread that waits for a reply cannot be killed, and keeps the test's /dev/fuse open. $1 is the
 // test process and $2 the mountpoint.
@@ -32,13 +34,16 @@ std::string encode_structures(const Structures&... structures) {
 
 }  // namespace
 
-ScriptedDaemon::ScriptedDaemon(bool requests_direct_mmap)
-    : requests_direct_mmap_(requests_direct_mmap), device_(open("/dev/fuse", O_RDWR | O_CLOEXEC)) {
+ScriptedDaemon::ScriptedDaemon(bool requests_direct_mmap, ConnectionType type)
+    : requests_direct_mmap_(requests_direct_mmap),
+      type_(type),
+      device_(open("/dev/fuse", O_RDWR | O_CLOEXEC)) {
   std::filesystem::create_directory(mountpoint_);
   watchdog_.emplace(cluster_test::Arguments{"sh", "-c", kWatchdogScript, "watchdog",
                                             std::to_string(getpid()), mountpoint_});
   const std::string options =
-      fmt::format("fd={},rootmode=40000,user_id=0,group_id=0,default_permissions", device_.get());
+      fmt::format("fd={},rootmode=40000,user_id=0,group_id=0{}", device_.get(),
+                  type == ConnectionType::kPages ? "" : ",default_permissions");
   if (mount("contract", mountpoint_.c_str(), "fuse", 0, options.c_str()) != 0)
     throw std::system_error(errno, std::generic_category(), "mount");
   receiver_ = std::thread([this] { receive_upcalls(); });
@@ -70,6 +75,24 @@ std::string ScriptedDaemon::get_content() const {
 void ScriptedDaemon::set_open_flags(std::uint32_t flags) {
   const std::scoped_lock lock(mutex_);
   open_flags_ = flags;
+}
+
+void ScriptedDaemon::set_attribute_timeout(std::chrono::seconds timeout) {
+  const std::scoped_lock lock(mutex_);
+  attribute_timeout_ = timeout;
+}
+
+bool ScriptedDaemon::set_backing_file(int file) {
+  const std::array<std::int32_t, 4> map{file};  // struct fuse_backing_map
+  const int backing_id = ioctl(device_.get(), _IOW(FUSE_DEV_IOC_MAGIC, 1, decltype(map)), &map);
+  const std::scoped_lock lock(mutex_);
+  backing_id_ = std::max(backing_id, 0);
+  return backing_id > 0;
+}
+
+void ScriptedDaemon::request_resend() {
+  constexpr int kNotifyResend = 7;
+  write_message(/*unique=*/0, kNotifyResend, "");
 }
 
 void ScriptedDaemon::hold_next_upcall(fuse_opcode opcode) {
@@ -158,7 +181,7 @@ void ScriptedDaemon::receive_upcalls() {
 
 std::optional<std::string> ScriptedDaemon::execute_upcall(const Upcall& upcall) {
   const fuse_entry_out entry{.nodeid = kFileNode, .attr = get_attributes(kFileNode)};
-  const fuse_open_out descriptor{.fh = upcall.header.unique, .open_flags = open_flags_};
+  const fuse_open_out descriptor{upcall.header.unique, open_flags_, backing_id_};
   switch (upcall.header.opcode) {
     case FUSE_INIT:
       return negotiate_features(upcall.get_arguments<fuse_init_in>());
@@ -174,9 +197,11 @@ std::optional<std::string> ScriptedDaemon::execute_upcall(const Upcall& upcall) 
           (changes.valid & FATTR_SIZE) != 0) {
         content_.resize(changes.size);
       }
-      [[fallthrough]];
-    case FUSE_GETATTR:
       return encode_structures(fuse_attr_out{.attr = get_attributes(upcall.header.nodeid)});
+    case FUSE_GETATTR:
+      return encode_structures(
+          fuse_attr_out{.attr_valid = static_cast<std::uint64_t>(attribute_timeout_.count()),
+                        .attr = get_attributes(upcall.header.nodeid)});
     case FUSE_READ: {
       const auto range = upcall.get_arguments<fuse_read_in>();
       return content_.substr(std::min<std::uint64_t>(range.offset, content_.size()), range.size);
@@ -200,18 +225,30 @@ std::optional<std::string> ScriptedDaemon::execute_upcall(const Upcall& upcall) 
 std::string ScriptedDaemon::negotiate_features(const fuse_init_in& offer) {
   constexpr std::uint32_t kFlags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_EXPLICIT_INVAL_DATA |
                                    FUSE_HANDLE_KILLPRIV_V2 | FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
+  constexpr std::uint32_t kPageFlags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_WRITEBACK_CACHE |
+                                       FUSE_AUTO_INVAL_DATA | FUSE_HANDLE_KILLPRIV_V2;
   has_direct_mmap_ = requests_direct_mmap_ && (offer.flags2 & kDirectMmapFlag) != 0;
-  return encode_structures(fuse_init_out{.major = FUSE_KERNEL_VERSION,
-                                         .minor = FUSE_KERNEL_MINOR_VERSION,
-                                         .max_readahead = offer.max_readahead,
-                                         .flags = offer.flags & kFlags,
-                                         .max_write = kMaxWriteBytes,
-                                         .flags2 = has_direct_mmap_ ? kDirectMmapFlag : 0});
+  const std::uint32_t passthrough_flag =
+      type_ == ConnectionType::kPassthroughMount ? offer.flags2 & kPassthroughFlag : 0;
+  std::string results = encode_structures(
+      fuse_init_out{.major = FUSE_KERNEL_VERSION,
+                    .minor = FUSE_KERNEL_MINOR_VERSION,
+                    .max_readahead = offer.max_readahead,
+                    .flags = offer.flags & (type_ == ConnectionType::kPages ? kPageFlags : kFlags),
+                    .max_write = kMaxWriteBytes,
+                    .flags2 = (has_direct_mmap_ ? kDirectMmapFlag : 0) | passthrough_flag});
+  // max_stack_depth follows flags2.
+  const std::string stack_depth = encode_structures(std::uint32_t{passthrough_flag != 0 ? 1U : 0U});
+  return results.replace(offsetof(fuse_init_out, flags2) + sizeof offer.flags2, stack_depth.size(),
+                         stack_depth);
 }
 
 fuse_attr ScriptedDaemon::get_attributes(std::uint64_t node) const {
   if (node != kFileNode) return {.ino = node, .mode = S_IFDIR | 0755, .nlink = 2};
-  return {.ino = node, .size = content_.size(), .mode = S_IFREG | 0644, .nlink = 1};
+  return {.ino = node,
+          .size = content_.size(),
+          .mode = S_IFREG | (type_ == ConnectionType::kPages ? 04644U : 0644U),
+          .nlink = 1};
 }
 
 // Fails only after the connection has ended, which the callers notice.

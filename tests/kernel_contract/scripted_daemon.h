@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 
+#include <chrono>
 #include <condition_variable>
 #include <cstdint>
 #include <cstring>
@@ -32,13 +33,19 @@ struct Upcall {
   std::string payload;
 };
 
+enum class ConnectionType : std::uint8_t {
+  kMount,
+  kPassthroughMount,
+  kPages,  // The options of the page connection. Its file has S_ISUID.
+};
+
 // A FUSE daemon on a thread of the test, with the mount options of TetherFS and none of its rules.
 // It serves one regular file, under every name that does not start with "absent", and lets the test
 // delay or fail single upcalls. Thread-safe.
 class ScriptedDaemon {
  public:
   // Mounts a temporary directory, which requires root. Throws std::system_error on failure.
-  explicit ScriptedDaemon(bool requests_direct_mmap);
+  explicit ScriptedDaemon(bool requests_direct_mmap, ConnectionType type = ConnectionType::kMount);
   ScriptedDaemon(const ScriptedDaemon&) = delete;
   ScriptedDaemon& operator=(const ScriptedDaemon&) = delete;
   ~ScriptedDaemon();
@@ -54,6 +61,14 @@ class ScriptedDaemon {
   [[nodiscard]] std::string get_content() const;
   // Sets the FOPEN flags of later OPEN and CREATE replies. The default is FOPEN_KEEP_CACHE.
   void set_open_flags(std::uint32_t flags);
+
+  // Sets the timeout of later GETATTR replies. The default is 0.
+  void set_attribute_timeout(std::chrono::seconds timeout);
+  // FUSE_DEV_IOC_BACKING_OPEN. Later replies with FOPEN_PASSTHROUGH name `file`. Returns false if
+  // the kernel lacks passthrough.
+  [[nodiscard]] bool set_backing_file(int file);
+  // FUSE_NOTIFY_RESEND.
+  void request_resend();
 
   // Makes the next upcall of the file with `opcode` wait for send_reply or send_error.
   void hold_next_upcall(fuse_opcode opcode);
@@ -81,6 +96,7 @@ class ScriptedDaemon {
   void write_message(std::uint64_t unique, int error, const std::string& payload);
 
   const bool requests_direct_mmap_;
+  const ConnectionType type_;
   const cluster_test::TemporaryDirectory directory_;
   const std::filesystem::path mountpoint_ = directory_.get_path() / "mount";
   runtime::FileDescriptor device_;
@@ -91,6 +107,8 @@ class ScriptedDaemon {
   bool has_direct_mmap_ = false;
   std::string content_;
   std::uint32_t open_flags_ = FOPEN_KEEP_CACHE;
+  std::uint32_t backing_id_ = 0;
+  std::chrono::seconds attribute_timeout_{};
   std::map<std::uint32_t, int> hold_counts_;  // By opcode.
   std::deque<Upcall> held_upcalls_;
   std::vector<Upcall> upcalls_;

@@ -20,7 +20,8 @@ target_link_libraries(tetherfs_conflict_workload PUBLIC tetherfs_server)
 file(GLOB simulator_sources CONFIGURE_DEPENDS *.cpp nodes/*.cpp mounts/*.cpp projects/*.cpp restores/*.cpp snapshots/*.cpp writers/*.cpp)
 list(FILTER simulator_sources EXCLUDE REGEX "/(tree_hints|workload|workload_files)[.]cpp$")
 # The unit tests of src/vfs use the same hosts.
-file(GLOB host_sources mounts/application.cpp mounts/daemon.cpp mounts/host.cpp mounts/model_kernel.cpp)
+file(GLOB host_sources mounts/application.cpp mounts/daemon.cpp mounts/host.cpp mounts/model_kernel.cpp
+     mounts/model_page_kernel.cpp)
 list(REMOVE_ITEM simulator_sources ${host_sources})
 add_library(tetherfs_simulated_mount STATIC ${host_sources})
 target_link_libraries(tetherfs_simulated_mount PUBLIC tetherfs_kernel_model tetherfs_server tetherfs_vfs)
@@ -72,6 +73,8 @@ else()
   add_simulation_test(watches tetherfs_simulator --workload watches --seeds 100 --require-coverage
                       --coverage-prefix session.watch session.idle session.flagged_watches
                       session.lock session.report session.heartbeat session.unconfirmed_watches)
+  add_simulation_test(pages tetherfs_simulator --workload pages --seeds 200 --require-coverage
+                      --coverage-prefix pages.growth pages.lease pages.lowering pages.writ)
   add_simulation_test(missed_probe_fails_the_run ${CMAKE_COMMAND}
                       -DSIMULATOR=$<TARGET_FILE:tetherfs_simulator>
                       -P ${CMAKE_CURRENT_SOURCE_DIR}/expect_missed_probe.cmake)
@@ -149,6 +152,12 @@ if(TETHERFS_PLANTED_BUGS)
     add_simulation_test(resizes_detect_${bug} tetherfs_simulator --workload resizes
                         --planted-bug ${bug} --seeds 4000 --expect-violations 1)
     set_tests_properties(simulation.resizes_detect_${bug} PROPERTIES LABELS planted)
+  endforeach()
+  foreach(bug recall-keeps-page-lease page-lease-outlasts-grant page-growth-skips-replay
+              page-update-keeps-old-pages page-read-is-padded local-write-skips-page-inode)
+    add_simulation_test(pages_detect_${bug} tetherfs_simulator --workload pages
+                        --planted-bug ${bug} --seeds 1000 --expect-violations 1)
+    set_tests_properties(simulation.pages_detect_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug no-reply-discard no-padding-drain no-reader-wait no-detach-before-shrink
               lock-keeps-pages-of-other-files confirmation-passes-callback

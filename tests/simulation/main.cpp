@@ -73,8 +73,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--workload", arguments.workload,
                  "Run only this workload (default: library and mounts)")
-      ->check(CLI::IsMember({"coding", "evictions", "library", "mounts", "projects", "resizes",
-                             "restores", "snapshots", "watches", "writers"}));
+      ->check(CLI::IsMember({"coding", "evictions", "library", "mounts", "pages", "projects",
+                             "resizes", "restores", "snapshots", "watches", "writers"}));
   app.add_flag("--verbose", arguments.is_verbose, "Print the whole log and history of each seed");
   CLI::Option* coverage = app.add_flag("--require-coverage", arguments.is_coverage_required,
                                        "Fail unless the seeds together hit each probe");
@@ -103,6 +103,7 @@ SeedResult run_workloads(const Arguments& arguments, std::uint64_t seed) {
   }
   if (arguments.workload == "restores") return run_restore_seed(seed, arguments.is_verbose);
   if (arguments.workload == "mounts") return mounts::run_mounts(seed, arguments.is_verbose);
+  if (arguments.workload == "pages") return mounts::run_pages(seed, arguments.is_verbose);
   if (arguments.workload == "resizes") return mounts::run_resizes(seed, arguments.is_verbose);
   if (arguments.workload == "watches") return mounts::run_watches(seed, arguments.is_verbose);
   if (arguments.workload == "coding") {

@@ -200,6 +200,11 @@ int run_takeover(const MountArguments& arguments) {
   while (std::optional<mount::Handover> handover = mount::request_handover(mountpoint)) {
     const proto::MountDescription& predecessor = handover->connection.description;
     require_key_restrictions(config, predecessor);
+    if (options.min_page_cache_file_bytes &&
+        (!predecessor.has_min_page_cache_file_bytes() ||
+         options.min_page_cache_file_bytes != predecessor.min_page_cache_file_bytes())) {
+      throw SetupError("--page-cache: only a new mount can turn it on, or change its minimum size");
+    }
     if (options.allows_preload && predecessor.preload_key().empty())
       throw SetupError("--allow-preload: only a new mount can turn it on");
     if (!options.metrics_address.empty() &&
@@ -319,6 +324,19 @@ void add_mount_command(CLI::App& app) {
                    "Run until unmounted, and log to standard error instead of syslog");
   command.add_flag("--buffer-without-sync", arguments->options.buffers_without_sync,
                    "Buffer writes even if sync cannot wait for them on this host");
+  std::optional<std::uint64_t>& min_file_bytes = arguments->options.min_page_cache_file_bytes;
+  CLI::Option* const page_cache = command.add_flag_callback(
+      "--page-cache",
+      [&min_file_bytes] {
+        min_file_bytes = min_file_bytes.value_or(mount::kDefaultMinPageCacheFileBytes);
+      },
+      "Serve reads and mappings from the page cache; needs root and Linux 6.9");
+  command
+      .add_option("--page-cache-min-bytes", min_file_bytes,
+                  fmt::format("The smallest file that uses it; the default is {}",
+                              mount::kDefaultMinPageCacheFileBytes))
+      ->check(CLI::Range(std::int64_t{0}, std::int64_t{INT64_MAX}).description(""))
+      ->needs(page_cache);
   command.add_flag("--allow-preload", arguments->options.allows_preload,
                    "Serve libtetherfs_preload.so, which bypasses read-only bind mounts");
   command.add_flag("--cache-directories", arguments->options.caches_directories,

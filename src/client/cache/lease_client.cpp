@@ -34,6 +34,7 @@ LeaseClient::LeaseClient(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rp
       client_id_(client_id),
       cache_(loop, max_cache_bytes, std::bind_front(&LeaseClient::start_renewal, this)) {
   if (!cache_.is_enabled()) return;
+  cache_.set_pin_observer(pins_);
   pool.add_notification_handler(
       [this](ServerId /*server*/, std::string_view payload) { handle_notification(payload); });
 }
@@ -72,6 +73,7 @@ Task<void> LeaseClient::close_sessions() {
   for (const GroupId partition : cache_.close_sessions()) {
     calls.push_back(router_.call(make_lease_request(partition), deadline));
   }
+  co_await pins_.wait_for_pending_ends();
   co_await runtime::when_all(loop_, std::move(calls));
 }
 
@@ -145,6 +147,7 @@ Task<Result<proto::Response>> LeaseClient::call_and_apply(proto::Request request
     apply_acknowledgement_limit(lease);
     for (const proto::LeaseItem& item : lease.released_items()) report_grant_end(item);
   }
+  if (pins_.has_pending_ends()) co_await pins_.wait_for_pending_ends();
   auto response = co_await router_.call(std::move(request), deadline);
   if (is_planted(PlantedBug::kLeaseCountedFromReply)) send_time = LeaseTime::read_clocks(loop_);
   if (!response) co_return response;

@@ -10,6 +10,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "client/cache/grant_pins.h"
 #include "client/cache/metadata_cache.h"
 #include "rpc/routing/router.h"
 #include "runtime/task_scope.h"
@@ -32,6 +33,8 @@ class LeaseClient {
   LeaseClient& operator=(const LeaseClient&) = delete;
 
   [[nodiscard]] MetadataCache& get_cache() { return cache_; }
+  // Each request with the state of a session must first wait for their pending ends.
+  [[nodiscard]] GrantPins& get_grant_pins() { return pins_; }
   void add_counters(ClientCounters& counters) const;
 
   // Each is Router::call for a request with that body, and asks for grants.
@@ -101,6 +104,7 @@ class LeaseClient {
   runtime::EventLoop& loop_;
   rpc::Router& router_;
   const std::uint64_t client_id_;
+  GrantPins pins_{loop_};
   MetadataCache cache_;
   absl::flat_hash_map<GroupId, Issuer> issuers_;  // By default the leader, with `client_id_`.
   absl::flat_hash_map<GroupId, Notification> notifications_;  // Each has a task that acknowledges.

@@ -277,15 +277,23 @@ CachedObject* MetadataCache::find_object(ObjectId id) {
   return objects_.find_object(id, session != sessions_.end() ? session->second.epoch : 0);
 }
 
+void MetadataCache::report_closed_session() {
+  for (DropObserver* observer : {drop_observer_, pin_observer_}) {
+    if (observer != nullptr) observer->record_closed_session();
+  }
+}
+
 void MetadataCache::close_session(LeaseSession& session) {
-  if (drop_observer_ != nullptr) drop_observer_->record_closed_session();
+  report_closed_session();
   ++session.epoch;
   session.expiry = {};
   session.is_closed = true;
 }
 
 bool MetadataCache::drop_item(protocol::LeaseItem item) {
-  if (drop_observer_ != nullptr) drop_observer_->record_dropped_item(item);
+  for (DropObserver* observer : {drop_observer_, pin_observer_}) {
+    if (observer != nullptr) observer->record_dropped_item(item);
+  }
   CachedObject* object = find_object(item.object);
   if (object == nullptr) return false;
   const bool was_held = object->drop_item(item.part);

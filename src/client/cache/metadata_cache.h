@@ -37,6 +37,8 @@ class MetadataCache {
   void add_counters(ClientCounters& counters) const;
   // `observer` is null, or valid until the next call.
   void set_drop_observer(DropObserver* observer) { drop_observer_ = observer; }
+  // A second observer, which must outlive the use of the cache.
+  void set_pin_observer(DropObserver& observer) { pin_observer_ = &observer; }
 
   // Sessions
 
@@ -103,11 +105,13 @@ class MetadataCache {
   [[nodiscard]] CachedObject* find_object(ObjectId id);  // Also during a lapse of the lease.
   bool drop_item(protocol::LeaseItem item);
   void close_session(LeaseSession& session);
+  void report_closed_session();
   void start_renewal(GroupId partition, LeaseSession& session);
 
   const runtime::EventLoop& loop_;
   const RenewalHandler start_renewal_;
   DropObserver* drop_observer_ = nullptr;
+  DropObserver* pin_observer_ = nullptr;
   bool is_enabled_;
   bool accepts_sealed_grants_ = false;
   LeaseTime sealed_expiry_{};

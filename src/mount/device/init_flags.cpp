@@ -17,9 +17,11 @@ namespace {
 
 // The upper half of the flags is the field flags2.
 constexpr std::uint64_t kDirectMmapFlag = std::uint64_t{1} << 36;
+constexpr std::uint64_t kPassthroughFlag = std::uint64_t{1} << 37;
 constexpr std::uint64_t kNoExportFlag = std::uint64_t{1} << 38;
 // The kernel then sends SYNCFS, if the daemon has CAP_SYS_ADMIN.
 constexpr std::uint64_t kSyncfsFlag = std::uint64_t{1} << 44;
+constexpr std::uint32_t kStackDepth = 1;
 constexpr std::uint32_t kSyncfsMinorVersion = 47;
 
 struct InitUpcall {
@@ -47,6 +49,11 @@ ssize_t write_reply(int device, iovec* parts, int part_count, void* user_data) {
     auto& results = *static_cast<fuse_init_out*>(parts[1].iov_base);
     results.flags |= static_cast<std::uint32_t>(flags);
     results.flags2 |= flags >> 32;
+    // max_stack_depth, which later headers name. The page connection is stacked on nothing.
+    if ((flags & kPassthroughFlag) != 0)
+      std::memcpy(static_cast<char*>(parts[1].iov_base) + offsetof(fuse_init_out, flags2) +
+                      sizeof results.flags2,
+                  &kStackDepth, sizeof kStackDepth);
   }
   const ssize_t result = writev(device, parts, part_count);
   const std::uint64_t id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
@@ -65,13 +72,14 @@ bool attach_device(fuse_session& session, int device) {
   return false;
 }
 
-bool negotiate_init_flags(const fuse_buf& upcall, bool refuses_handles) {
+bool negotiate_init_flags(const fuse_buf& upcall, bool refuses_handles, bool uses_passthrough) {
   InitUpcall init{};
   std::memcpy(&init, upcall.mem, std::min(sizeof init, upcall.size));
   if (init.header.opcode != FUSE_INIT) return false;
   added_init_flags = (std::uint64_t{init.arguments.flags2} << 32 | init.arguments.flags) &
                      (FUSE_HANDLE_KILLPRIV | FUSE_EXPLICIT_INVAL_DATA | FUSE_PARALLEL_DIROPS |
                       FUSE_INIT_EXT | kDirectMmapFlag | (refuses_handles ? kNoExportFlag : 0) |
+                      (uses_passthrough ? kPassthroughFlag : 0) |
                       (init.arguments.minor >= kSyncfsMinorVersion ? kSyncfsFlag : 0));
   return (added_init_flags & kDirectMmapFlag) != 0;
 }

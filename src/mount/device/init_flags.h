@@ -16,8 +16,9 @@ namespace tetherfs::mount {
 // MAP_SHARED on a descriptor with direct I/O. Linux has it from 6.6 on, but libfuse 3.14 does not.
 // The reply also requests FUSE_HANDLE_KILLPRIV and FUSE_PARALLEL_DIROPS, which libfuse 3.14 never
 // sends. With `refuses_handles`, the kernel neither issues nor opens file handles on the mount,
-// from Linux 6.9 on.
-[[nodiscard]] bool negotiate_init_flags(const fuse_buf& upcall, bool refuses_handles);
+// from Linux 6.9 on. `uses_passthrough` takes one of the two levels of stacked file systems.
+[[nodiscard]] bool negotiate_init_flags(const fuse_buf& upcall, bool refuses_handles,
+                                        bool uses_passthrough);
 
 // Each takes the INIT.
 [[nodiscard]] bool has_acl_flag(std::string_view upcall);

@@ -64,17 +64,34 @@ void add_directory_metrics(const DirectoryCacheCounters& counters, metrics::Metr
   }
 }
 
+void add_page_metrics(bool is_enabled, const vfs::PageCounters& pages,
+                      metrics::MetricSet& metrics) {
+  metrics.add_gauge("tetherfs_mount_page_cache_enabled", "1 if reads can use the page cache.",
+                    is_enabled);
+  metrics.add_counter("tetherfs_mount_page_cache_opens_total",
+                      "Descriptors that share the page cache.", pages.open_count);
+  metrics.add_counter("tetherfs_mount_page_cache_leases_total",
+                      "Leases for reads without an upcall.", pages.lease_count);
+  metrics.add_counter("tetherfs_mount_page_cache_read_bytes_total",
+                      "Bytes that were read into the page cache.", pages.read_bytes);
+  metrics.add_counter("tetherfs_mount_page_cache_updates_total",
+                      "Changes of files that were applied to the page cache.", pages.update_count);
+}
+
 }  // namespace
 
 MountMetrics::MountMetrics(MountState& state, const std::string& address)
     : state_(state),
       query_(state.loop,
              [&state] {
-               return Snapshot{state.client.get_counters(), state.client.get_lost_write_count(),
+               return Snapshot{state.client.get_counters(),
+                               state.client.get_lost_write_count(),
                                state.upcalls.get_task_count(),
                                state.directory_cache != nullptr
                                    ? state.directory_cache->get_counters()
-                                   : DirectoryCacheCounters{}};
+                                   : DirectoryCacheCounters{},
+                               state.files.get_pages().is_enabled(),
+                               state.files.get_pages().get_counters()};
              }),
       endpoint_(address, std::bind_front(&MountMetrics::collect_metrics, this)) {
   state_.upcall_recorder = &recorder_;
@@ -96,6 +113,7 @@ void MountMetrics::collect_metrics(metrics::MetricSet& metrics) {
                       "Times that buffered writes were discarded without being stored.",
                       snapshot->lost_write_count);
   add_directory_metrics(snapshot->directories, metrics);
+  add_page_metrics(snapshot->has_page_cache, snapshot->pages, metrics);
   const ClientCounters& client = snapshot->client;
   metrics.add_counter("tetherfs_mount_requests_total", "Requests to metadata partitions.",
                       client.request_count);

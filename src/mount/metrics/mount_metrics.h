@@ -9,6 +9,7 @@
 #include "mount/cache/directory_cache_counters.h"
 #include "mount/metrics/upcall_recorder.h"
 #include "tetherfs/client_counters.h"
+#include "vfs/pages/page_files.h"
 
 namespace tetherfs::mount {
 
@@ -29,6 +30,8 @@ class MountMetrics {
     std::uint64_t lost_write_count = 0;
     std::size_t pending_upcall_count = 0;
     DirectoryCacheCounters directories{};
+    bool has_page_cache = false;
+    vfs::PageCounters pages{};
   };
 
   void collect_metrics(metrics::MetricSet& metrics);

@@ -12,6 +12,7 @@
 #include "mount/threads/current_call.h"
 #include "mount/unchecked_access.h"
 #include "mount/upcall.h"
+#include "vfs/pages/page_files.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -22,11 +23,20 @@ fuse_file_info add_directory_descriptor(const Upcall& upcall, ObjectId directory
   return reply;
 }
 
+// Without direct I/O, the reads of the descriptor then use the page inode.
+void pass_through(const Upcall& upcall, ObjectId file, bool needs_upcalls, fuse_file_info& reply) {
+  const int backing_id = upcall.get_state().files.get_pages().find_backing_id(file);
+  if (backing_id == 0) return;
+  set_backing_id(reply, backing_id);
+  reply.direct_io = needs_upcalls;
+}
+
 fuse_file_info add_file_descriptor(const Upcall& upcall, const Attributes& file,
                                    vfs::OpenFile& descriptor) {
   fuse_file_info reply{};
   reply.keep_cache = true;
   reply.direct_io = vfs::FileSystem::uses_direct_io(descriptor);
+  pass_through(upcall, file.id, vfs::FileSystem::is_writable(descriptor), reply);
   reply.fh = upcall.get_state().descriptors.add(file.id, &descriptor, file.mode);
   upcall.get_state().descriptors.get_opener(reply.fh) = upcall.get_thread();
   return reply;
@@ -127,6 +137,7 @@ Task<Reply> open_own_descriptor(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   fuse_file_info reply{};
   reply.keep_cache = reply.noflush = true;
+  pass_through(upcall, state.nodes.get_object(node), /*needs_upcalls=*/true, reply);
   reply.fh = state.descriptors.add(state.nodes.get_object(node));
   co_return reply;
 }
@@ -258,9 +269,7 @@ Task<Reply> release_descriptor(Upcall upcall, fuse_ino_t node, ObjectId object,
                                std::uint64_t descriptor) {
   MountState& state = upcall.get_state();
   if (!state.descriptors.contains(descriptor)) co_return EmptyReply{};  // A repeated upcall.
-  if (vfs::OpenFile* file = state.descriptors.find_open_file(descriptor))
-    state.files.release(*file);
-  state.descriptors.remove(descriptor);
+  state.saved.release_descriptor(descriptor);
   state.locks.release_descriptor_locks(object, descriptor);
   co_await state.wal_indexes.release_descriptor(object, descriptor);
   co_await state.files.wait_for_resize(node);

@@ -22,9 +22,9 @@ namespace {
 
 using runtime::FileDescriptor;
 
-// Of a Connection. Those of its SyncDevice come last.
+// Of a Connection. Those of its SyncDevice follow, and then those of its PageDevice.
 constexpr std::size_t kMinDescriptorCount = 3;
-constexpr std::size_t kMaxDescriptorCount = 5;
+constexpr std::size_t kMaxDescriptorCount = 7;
 constexpr off_t kReaperOffset = 0;
 constexpr off_t kCrashCountOffset = sizeof(int);
 constexpr std::size_t kMaxDescriptionBytes = 65536;
@@ -130,6 +130,8 @@ bool send_connection(const FileDescriptor& socket, const Connection& connection)
                           connection.control_file.get()};
   if (const SyncDevice& sync_device = connection.sync_device; sync_device.is_open())
     descriptors.insert(descriptors.end(), {sync_device.device.get(), sync_device.mount.get()});
+  if (const PageDevice& page_device = connection.page_device; page_device.is_open())
+    descriptors.insert(descriptors.end(), {page_device.device.get(), page_device.mount.get()});
   return send_message(socket, connection.description.SerializeAsString(), descriptors);
 }
 
@@ -138,11 +140,18 @@ std::optional<Connection> receive_connection(const FileDescriptor& socket) {
   if (descriptors.size() < kMinDescriptorCount) return std::nullopt;
   Connection connection{
       std::move(descriptors[0]), std::move(descriptors[1]), std::move(descriptors[2]), {}};
-  if (descriptors.size() == kMaxDescriptorCount) {
+  if (!connection.description.ParseFromString(bytes)) return std::nullopt;
+  if (connection.description.has_page_device()) {
+    if (descriptors.size() < kMinDescriptorCount + 2) return std::nullopt;
+    connection.page_device.mount = std::move(descriptors.back());
+    descriptors.pop_back();
+    connection.page_device.device = std::move(descriptors.back());
+    descriptors.pop_back();
+  }
+  if (descriptors.size() == kMinDescriptorCount + 2) {
     connection.sync_device.device = std::move(descriptors[3]);
     connection.sync_device.mount = std::move(descriptors[4]);
   }
-  if (!connection.description.ParseFromString(bytes)) return std::nullopt;
   return connection;
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "mount/pages/page_device.h"
 #include "mount/sync/sync_device.h"
 #include "protocol/saved_state.pb.h"
 #include "runtime/file_descriptor.h"
@@ -40,6 +41,7 @@ struct Connection {
   runtime::FileDescriptor control_file;  // Holds the two values above.
   proto::MountDescription description;
   SyncDevice sync_device{};  // May be closed.
+  PageDevice page_device{};  // Open if `description` has it.
 };
 
 // Each returns false, or nothing, if the peer has closed its end.

@@ -179,8 +179,13 @@ class Reaper {
   void abort_connection() const {
     spdlog::error("no daemon takes over {}, so calls on it fail until it is mounted again",
                   description_.mountpoint());
-    const int device = connection_.device.get();
     if (wait_for_daemon_exit(kPollInterval)) return;
+    const PageDevice& pages = connection_.page_device;
+    if (pages.is_open()) {
+      std::ofstream(
+          fmt::format("/sys/fs/fuse/connections/{}/abort", minor(pages.read_device_number())))
+          << 1;
+    }
     // The number of an ended connection may be that of another mount.
     std::ofstream abort_file(
         fmt::format("/sys/fs/fuse/connections/{}/abort", minor(description_.device_number())));
@@ -189,10 +194,10 @@ class Reaper {
 
     std::vector<fuse_in_header> buffer(kUpcallBufferPages * getpagesize() / sizeof(fuse_in_header));
     while (!wait_for_daemon_exit({})) {
-      if (read(device, buffer.data(), buffer.size() * sizeof(fuse_in_header)) > 0) {
-        write_internal_reply(device, buffer.front(), ECONNABORTED);
-      } else if (!wait_for_daemon_exit(kPollInterval)) {
-        request_resend(device);
+      for (const int device : {connection_.device.get(), pages.device.get()}) {
+        while (read(device, buffer.data(), buffer.size() * sizeof(fuse_in_header)) > 0)
+          write_internal_reply(device, buffer.front(), ECONNABORTED);
+        if (!wait_for_daemon_exit(kPollInterval)) request_resend(device);
       }
     }
   }

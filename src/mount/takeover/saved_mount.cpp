@@ -9,6 +9,7 @@
 #include "mount/upcall.h"
 #include "protocol/saved_state.pb.h"
 #include "runtime/timer.h"
+#include "vfs/pages/page_files.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -36,10 +37,15 @@ Task<void> SavedMount::recover() {
   co_await attach_nodes();
   if (state_.directory_cache != nullptr) state_.directory_cache->attach_store(*store_);
   co_await state_.client.get_recovery().recover();
-  attach_descriptors();
+  const std::vector<std::uint64_t> released_descriptors = attach_descriptors();
   state_.files.restore_baselines();
   attach_locks();
   state_.client.get_recovery().finish_recovery();
+  for (const std::uint64_t descriptor : released_descriptors) {
+    const ObjectId file = state_.descriptors.get_object(descriptor);
+    release_descriptor(descriptor);
+    state_.locks.release_descriptor_locks(file, descriptor);
+  }
   state_.call_timer.attach_store(*store_, state_);
   store_->commit();
 }
@@ -119,6 +125,18 @@ void SavedMount::remove_answered_upcalls() {
       [this](std::uint64_t id) { state_.client.get_recovery().finish_operation(id); });
 }
 
+void SavedMount::release_descriptor(std::uint64_t descriptor) {
+  const auto remove_descriptor = [this, descriptor] {
+    state_.descriptors.remove(descriptor);
+    descriptors_.mark_changed(descriptor);
+  };
+  if (vfs::OpenFile* file = state_.descriptors.find_open_file(descriptor))
+    return state_.files.release(*file, remove_descriptor);
+  const ObjectId object = state_.descriptors.get_object(descriptor);
+  remove_descriptor();
+  state_.files.get_pages().record_own_release(object);
+}
+
 // Millions of nodes take longer than the lease of a lock, so the client must run in between.
 Task<void> SavedMount::attach_nodes() {
   const auto encode = [this](fuse_ino_t node, proto::SavedNode& saved) {
@@ -167,7 +185,8 @@ void SavedMount::attach_threads() {
   threads_.attach<proto::SavedThread>(*store_, proto::SAVED_THREAD, encode, restore);
 }
 
-void SavedMount::attach_descriptors() {
+std::vector<std::uint64_t> SavedMount::attach_descriptors() {
+  std::vector<std::uint64_t> released_descriptors;
   DescriptorTable& table = state_.descriptors;
   table.set_last_descriptor(store_->get_first_number());
   const auto encode = [this, &table](std::uint64_t descriptor, proto::SavedDescriptor& saved) {
@@ -180,7 +199,11 @@ void SavedMount::attach_descriptors() {
     return true;
   };
   const auto restore = [&](std::uint64_t descriptor, const proto::SavedDescriptor& saved) {
-    if (upcalls_.contains(saved.upcall())) return descriptors_.mark_changed(descriptor);
+    if (saved.file().is_released()) {
+      released_descriptors.push_back(descriptor);
+    } else if (upcalls_.contains(saved.upcall())) {
+      return descriptors_.mark_changed(descriptor);
+    }
     table.restore(descriptor, ObjectId{saved.object()},
                   saved.has_file() ? state_.files.restore_descriptor(saved) : nullptr,
                   saved.mode());
@@ -195,6 +218,7 @@ void SavedMount::attach_descriptors() {
   };
   listings_.attach<proto::SavedListing>(*store_, proto::SAVED_LISTING, encode_listing,
                                         restore_listing);
+  return released_descriptors;
 }
 
 void SavedMount::attach_locks() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "mount/fuse.h"
 #include "mount/reply.h"
@@ -34,11 +35,14 @@ class SavedMount {
   // Must be the last step before `reply` is sent.
   void prepare_reply(const Upcall& upcall, const Reply& reply);
   void remove_answered_upcalls();
+  // Removes `descriptor` from the DescriptorTable and the FileSystem. See FileSystem::release.
+  void release_descriptor(std::uint64_t descriptor);
 
  private:
   Task<void> attach_nodes();
   void attach_threads();
-  void attach_descriptors();
+  // Returns those that the kernel has released.
+  [[nodiscard]] std::vector<std::uint64_t> attach_descriptors();
   void attach_locks();
   // For an upcall whose arguments start with fuse_file_info::fh.
   [[nodiscard]] std::uint64_t get_descriptor(const Upcall& upcall) const;

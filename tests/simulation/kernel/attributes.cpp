@@ -6,12 +6,13 @@
 namespace tetherfs::simulation::kernel {
 
 Task<void> install_size(Thread& thread, Inode& inode, std::uint64_t size,
-                        std::uint64_t request_version) {
+                        std::uint64_t request_version, Duration timeout) {
   const bool is_superseded =
       request_version != kUnconditionalVersion && inode.attribute_version > request_version;
   if (is_superseded || inode.is_size_unstable) co_return;
   inode.attribute_version = inode.connection.advance_attribute_version();
-  if (size == inode.size) co_return;
+  inode.attribute_expiry_time = thread.get_time() + timeout;
+  if (size == inode.size || inode.connection.is_page_connection()) co_return;
   inode.set_size(size);
   // No lock is held, so the size may change again before the pages are truncated, also for growth.
   co_await thread.allow_preemption(PreemptionPoint::kSizeChanged);
@@ -25,7 +26,7 @@ void record_write(Inode& inode, std::uint64_t end_offset) {
 
 void record_short_read(Inode& inode, std::uint64_t end_offset, std::uint64_t request_version) {
   if (inode.attribute_version > request_version || end_offset >= inode.size ||
-      inode.is_size_unstable) {
+      inode.is_size_unstable || inode.connection.is_page_connection()) {
     return;
   }
   inode.attribute_version = inode.connection.advance_attribute_version();
@@ -38,7 +39,7 @@ Task<Result<std::uint64_t>> get_attributes(Thread& thread, Inode& inode, const F
   if (file != nullptr) request.descriptor = file->descriptor;
   const auto reply = co_await inode.connection.send(thread, std::move(request));
   if (!reply) co_return reply.error();
-  co_await install_size(thread, inode, reply->size, version);
+  co_await install_size(thread, inode, reply->size, version, reply->attribute_timeout);
   co_return reply->size;
 }
 
@@ -67,6 +68,7 @@ Task<Result<void>> send_attributes(Thread& thread, Inode& inode, Request request
   const std::uint64_t old_size = inode.size;
   if (reply) {
     inode.attribute_version = inode.connection.advance_attribute_version();
+    inode.attribute_expiry_time = {};
     inode.set_size(reply->size);
   }
   if (is_truncation) unblock_writes(inode);

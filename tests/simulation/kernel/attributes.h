@@ -11,7 +11,7 @@ inline constexpr std::uint64_t kUnconditionalVersion = 0;
 // fuse_change_attributes. `request_version` is the connection's attribute version before the
 // request. Discards `size` if the inode has changed since, or while its size is unstable.
 Task<void> install_size(Thread& thread, Inode& inode, std::uint64_t size,
-                        std::uint64_t request_version);
+                        std::uint64_t request_version, Duration timeout = {});
 // fuse_write_update_attr. Never lowers the size.
 void record_write(Inode& inode, std::uint64_t end_offset);
 // fuse_short_read.

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -9,6 +11,8 @@
 #include "tetherfs/result.h"
 
 namespace tetherfs::simulation::kernel {
+
+struct Inode;
 
 enum class Opcode : std::uint8_t {
   kLookup,
@@ -59,6 +63,8 @@ struct Reply {
   bool uses_direct_io = false;
   bool keeps_pages = false;
   bool skips_flush = false;
+  int backing_id = 0;  // Not 0 with FOPEN_PASSTHROUGH.
+  Duration attribute_timeout{};
 };
 
 // Runs when the daemon writes the reply.
@@ -84,6 +90,14 @@ class Connection {
   // Discards later requests. Call it before destroying the model.
   void disconnect() { receiver_ = nullptr; }
 
+  // FUSE_WRITEBACK_CACHE and FUSE_AUTO_INVAL_DATA. Each write(2) on it still writes through.
+  void set_page_connection() { is_page_connection_ = true; }
+  [[nodiscard]] bool is_page_connection() const { return is_page_connection_; }
+  // fuse_conn.backing_files_map.
+  [[nodiscard]] std::map<int, std::shared_ptr<Inode>>& get_backing_inodes() {
+    return backing_inodes_;
+  }
+
   // fuse_conn.attr_version.
   [[nodiscard]] std::uint64_t get_attribute_version() const { return attribute_version_; }
   [[nodiscard]] std::uint64_t advance_attribute_version() { return ++attribute_version_; }
@@ -92,6 +106,8 @@ class Connection {
   const KernelOptions& options_;
   std::string host_name_;
   Receiver receiver_;
+  bool is_page_connection_ = false;
+  std::map<int, std::shared_ptr<Inode>> backing_inodes_;
   std::uint64_t attribute_version_ = 1;
   std::uint64_t request_count_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "base/check.h"
 #include "simulation/kernel/eviction.h"
 #include "simulation/kernel/write_back.h"
 
@@ -37,6 +38,21 @@ Task<Result<std::shared_ptr<File>>> open_inode(Thread& thread, Inode& inode, int
 Task<std::shared_ptr<File>> finish_open(Thread& thread, Inode& inode, int flags, Reply reply) {
   auto file = std::make_shared<File>(inode.shared_from_this(),
                                      flags & ~(O_CREAT | O_EXCL | O_TRUNC), reply);
+  // fuse_file_io_open, which would fail with EIO.
+  if (reply.backing_id == 0) {
+    check(inode.backing_inode == nullptr, "all descriptors of an inode pass through, or none");
+    if (!reply.uses_direct_io) ++inode.cached_file_count;
+  } else {
+    const std::shared_ptr<Inode> backing =
+        inode.connection.get_backing_inodes().at(reply.backing_id);
+    check(inode.cached_file_count == 0 &&
+              (inode.backing_inode == nullptr || inode.backing_inode == backing.get()),
+          "all descriptors of an inode pass through to the same backing file");
+    ++inode.passthrough_file_count;
+    inode.backing_inode = backing.get();
+    file->backing_file = *co_await open_inode(thread, *backing, flags);
+    file->backing_file->user_inode = file->inode;
+  }
   if (!reply.keeps_pages) co_await invalidate_pages(thread, inode);
   co_return file;
 }

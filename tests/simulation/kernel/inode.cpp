@@ -47,6 +47,11 @@ File::File(std::shared_ptr<Inode> file_inode, int open_flags, const Reply& reply
 
 // The request keeps a reference to the inode, so FORGET follows its reply.
 File::~File() {
+  if (backing_file) {
+    if (--inode->passthrough_file_count == 0) inode->backing_inode = nullptr;
+  } else if (!uses_direct_io) {
+    --inode->cached_file_count;
+  }
   inode->connection.send_in_background(nullptr, make_request(Opcode::kRelease),
                                        [reference = inode](const Result<Reply>&) {});
 }

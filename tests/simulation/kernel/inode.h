@@ -74,7 +74,11 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::uint64_t size;
   std::uint64_t lookup_count = 0;
   std::uint64_t attribute_version = 0;
-  bool is_size_unstable = false;  // FUSE_I_SIZE_UNSTABLE.
+  bool is_size_unstable = false;                   // FUSE_I_SIZE_UNSTABLE.
+  runtime::MonotonicTime attribute_expiry_time{};  // i_time. Only the page connection sets it.
+  int cached_file_count = 0;                       // iocachectr, if it is positive.
+  int passthrough_file_count = 0;                  // iocachectr, if it is negative.
+  const Inode* backing_inode = nullptr;            // fb.
   InodeLock lock;
   std::map<std::uint64_t, PagePointer> pages;
   std::uint64_t mapping_count = 0;  // Gives each mapping its id.
@@ -97,12 +101,16 @@ struct File : std::enable_shared_from_this<File> {
   ~File();
 
   [[nodiscard]] Request make_request(Opcode opcode) const;
+  // Returns whether read(2) and splice(2) use `backing_file`.
+  [[nodiscard]] bool reads_backing_file() const { return backing_file && !uses_direct_io; }
 
   const std::shared_ptr<Inode> inode;
   const int flags;
   const std::uint64_t descriptor;
   const bool uses_direct_io;
   const bool skips_flush;
+  std::shared_ptr<File> backing_file;         // fuse_file.passthrough.
+  std::shared_ptr<Inode> user_inode;          // backing_file.user_path.
   std::uint64_t seen_write_back_error_count;  // f_wb_err.
 };
 

@@ -81,6 +81,7 @@ Task<Result<PagePointer>> access_page(Thread& thread, const Mapping& mapping, st
 }  // namespace
 
 Task<Result<Mapping>> map_file(Thread& thread, File& file) {
+  if (file.backing_file) co_return co_await map_file(thread, *file.backing_file);
   Inode& inode = *file.inode;
   if (file.uses_direct_io) {
     if (!inode.get_options().has_direct_mmap) co_return Error::kUnsupported;

@@ -8,7 +8,8 @@
 // A model of the Linux FUSE client's inodes and page cache, for regular files.
 // Each function names the kernel function that it models. The mount options are those of TetherFS:
 // no write-back cache, no automatic invalidation, no atomic O_TRUNC, and no timeouts of entries or
-// attributes. tests/kernel_contract confirms the behaviors on the running kernel.
+// attributes. The page connection has the write-back cache, automatic invalidation and attribute
+// timeouts. tests/kernel_contract confirms the behaviors on the running kernel.
 namespace tetherfs::simulation::kernel {
 
 // Where the scheduler may take the processor from a thread.
@@ -35,6 +36,7 @@ struct KernelOptions {
   // a truncation or an fallocate adds to the file.
   bool has_extra_evictions = false;
   bool keeps_failed_writes = false;  // In the page cache, since Linux 7.3.
+  bool has_page_connection = false;  // Linux 6.9, and a daemon with that option.
   // If false, requests name the thread 0, as for a caller in another PID namespace.
   bool identifies_callers = true;
 

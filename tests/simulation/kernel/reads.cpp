@@ -158,11 +158,15 @@ Task<Result<ReadResult>> read_around_pages(Thread& thread, File& file, std::uint
 
 }  // namespace
 
-// fuse_cache_read_iter asks for the size only if the range ends beyond the kernel's.
+// fuse_cache_read_iter asks for the size only if the range ends beyond the kernel's. With
+// automatic invalidation, it does so after the attribute timeout.
 Task<Result<ReadResult>> read_file(Thread& thread, File& file, std::uint64_t offset,
                                    std::uint64_t length) {
   if (file.uses_direct_io) co_return co_await read_directly(thread, file, offset, length);
-  if (offset + length > file.inode->size) {
+  if (file.backing_file) co_return co_await read_file(thread, *file.backing_file, offset, length);
+  if (file.inode->connection.is_page_connection()
+          ? thread.get_time() >= file.inode->attribute_expiry_time
+          : offset + length > file.inode->size) {
     const auto size = co_await get_attributes(thread, *file.inode, &file);
     if (!size) co_return size.error();
   }
@@ -174,7 +178,7 @@ Task<Result<ReadResult>> read_file(Thread& thread, File& file, std::uint64_t off
 
 Task<Result<ReadResult>> splice_file(Thread& thread, File& file, std::uint64_t offset,
                                      std::uint64_t length) {
-  return read_pages(thread, file, offset, length);
+  return read_pages(thread, file.reads_backing_file() ? *file.backing_file : file, offset, length);
 }
 
 Task<void> start_readahead(Thread& thread, File& file, std::uint64_t first_index,

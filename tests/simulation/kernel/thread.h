@@ -40,6 +40,7 @@ class Thread {
   Thread& operator=(const Thread&) = delete;
 
   [[nodiscard]] std::int32_t get_id() const { return id_; }
+  [[nodiscard]] runtime::MonotonicTime get_time() const { return loop_.get_monotonic_time(); }
   [[nodiscard]] bool is_daemon() const { return owner_ == Owner::kDaemon; }
   [[nodiscard]] bool is_identified() const { return is_daemon() || options_.identifies_callers; }
 

@@ -67,7 +67,8 @@ Task<Result<kernel::ReadResult>> Application::splice_file(kernel::File& file, st
 }
 
 Task<void> Application::advise_dont_need(kernel::File& file) {
-  return run_call(kernel::advise_dont_need(thread_, *file.inode, /*offset=*/0, /*length=*/0));
+  return run_call(kernel::advise_dont_need(
+      thread_, *(file.backing_file ? *file.backing_file : file).inode, /*offset=*/0, /*length=*/0));
 }
 
 Task<Result<void>> Application::write_file(kernel::File& file, std::uint64_t offset,

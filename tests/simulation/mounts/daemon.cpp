@@ -41,6 +41,46 @@ Task<void> Daemon::serve_request(Request request, kernel::ReplyHandler on_reply)
   on_reply(std::move(reply));
 }
 
+void Daemon::start_page_request(Request request, kernel::ReplyHandler on_reply) {
+  requests_.spawn(serve_page_request(std::move(request), std::move(on_reply)));
+}
+
+Task<void> Daemon::serve_page_request(Request request, kernel::ReplyHandler on_reply) {
+  on_reply(co_await dispatch_page_request(std::move(request)));
+}
+
+// The daemon's own descriptors have the handle 0.
+Task<Result<kernel::Reply>> Daemon::dispatch_page_request(Request request) {
+  vfs::PageFiles& pages = file_system_.get_pages();
+  const std::uint64_t handle = request.descriptor.value_or(0);
+  Reply reply{.size = request.new_size.value_or(pages.find_inode(request.node)->size),
+              .keeps_pages = true};
+  if (request.opcode == Opcode::kOpen && !request.is_from_daemon) {
+    reply.descriptor = ++descriptor_count_;
+    pages.open_handle(request.node, reply.descriptor, request.flags);
+  } else if (request.opcode == Opcode::kRelease && handle != 0) {
+    co_await pages.release_handle(request.node, handle);
+  } else if (request.opcode == Opcode::kGetAttributes && handle != 0) {
+    const auto expiry_time = co_await pages.renew_lease(request.node);
+    if (!expiry_time) co_return expiry_time.error();
+    reply.attribute_timeout = *expiry_time - loop_.get_monotonic_time();
+  } else if (request.opcode == Opcode::kRead) {
+    auto data = co_await pages.read(request.node, handle,
+                                    {.thread = request.thread,
+                                     .offset = request.offset,
+                                     .length = static_cast<std::uint32_t>(request.length),
+                                     .flags = request.flags,
+                                     .fills_pages = !request.has_lock_owner});
+    if (!data) co_return data.error();
+    reply.data = std::move(*data);
+  } else if (request.opcode == Opcode::kWrite && request.is_write_back) {
+    co_await pages.write_back(request.node, request.offset, request.data);
+  } else if (request.opcode == Opcode::kWrite) {
+    pages.record_own_write(request.node, request.offset, request.data);
+  }
+  co_return reply;
+}
+
 // Leaves only the last component in `request.name`.
 Task<Result<ObjectId>> Daemon::resolve_parent(Request& request) {
   ObjectId parent = directory_;
@@ -196,7 +236,9 @@ Task<Result<kernel::Reply>> Daemon::read_file(Request request) {
 // The lock of a descriptor remains only after an unlock has failed.
 Task<Result<void>> Daemon::release_file(Request request) {
   vfs::OpenFile& descriptor = *descriptors_.extract(*request.descriptor).mapped();
-  file_system_.release(descriptor);
+  file_system_.release(descriptor, [this, file = ObjectId{request.node}] {
+    open_files_.erase(open_files_.find(file));
+  });
   co_await file_system_.wait_for_resize(request.node);
   request.opcode = Opcode::kUnlock;
   co_return co_await execute_command(std::move(request));
@@ -243,6 +285,12 @@ Task<Result<kernel::Reply>> Daemon::add_descriptor(Request request, Attributes f
   const auto descriptor = co_await file_system_.open(request.node, file, open_request);
   if (!descriptor) co_return descriptor.error();
   descriptors_.emplace(++descriptor_count_, *descriptor);
+  open_files_.insert(file.id);
+  if (const int backing_id = file_system_.get_pages().find_backing_id(file.id); backing_id != 0) {
+    co_return Reply{.descriptor = descriptor_count_,
+                    .uses_direct_io = vfs::FileSystem::is_writable(**descriptor),
+                    .backing_id = backing_id};
+  }
   co_return Reply{.descriptor = descriptor_count_,
                   .uses_direct_io = vfs::FileSystem::uses_direct_io(**descriptor),
                   .keeps_pages = true};

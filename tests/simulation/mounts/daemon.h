@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "runtime/task_scope.h"
 #include "simulation/kernel/connection.h"
 #include "vfs/file_system.h"
+#include "vfs/pages/page_files.h"
 
 namespace tetherfs::simulation::mounts {
 
@@ -32,11 +34,20 @@ class Daemon {
   // Call it on the daemon's loop.
   void start_request(kernel::Request request, kernel::ReplyHandler on_reply);
 
+  // For the page connection.
+  void enable_pages(vfs::PageKernel& kernel) {
+    file_system_.get_pages().enable(kernel, /*min_file_bytes=*/0);
+  }
+  void start_page_request(kernel::Request request, kernel::ReplyHandler on_reply);
+  [[nodiscard]] bool has_descriptors(ObjectId file) const { return open_files_.contains(file); }
+
  private:
   using Request = kernel::Request;
   using Reply = kernel::Reply;
 
   Task<void> serve_request(Request request, kernel::ReplyHandler on_reply);
+  Task<void> serve_page_request(Request request, kernel::ReplyHandler on_reply);
+  Task<Result<Reply>> dispatch_page_request(Request request);
   Task<Result<ObjectId>> resolve_parent(Request& request);
   Task<Result<Reply>> dispatch_request(Request request);
   Task<Result<Reply>> lookup_name(Request request, ObjectId parent);
@@ -62,6 +73,7 @@ class Daemon {
   vfs::FileSystem file_system_;
   std::map<vfs::NodeId, std::uint64_t> lookup_counts_;
   std::map<std::uint64_t, vfs::OpenFile*> descriptors_;
+  std::multiset<ObjectId> open_files_;
   std::uint64_t descriptor_count_ = 0;
   runtime::TaskScope requests_;
 };

@@ -6,6 +6,7 @@
 #include "client/factory.h"
 #include "simulation/mounts/daemon.h"
 #include "simulation/mounts/model_kernel.h"
+#include "simulation/mounts/model_page_kernel.h"
 
 namespace tetherfs::simulation::mounts {
 
@@ -35,36 +36,47 @@ struct Host::Mount {
       : daemon_process(host.simulation_, fmt::format("host-{}", host.index_)),
         kernel_process(host.simulation_, fmt::format("kernel-{}", host.index_)),
         connection(host.options_, daemon_process.get_address(),
-                   std::bind_front(&Mount::post_request, this)),
+                   std::bind_front(&Mount::post_request, this, &Daemon::start_request)),
+        page_connection(host.options_, daemon_process.get_address() + " pages",
+                        std::bind_front(&Mount::post_request, this, &Daemon::start_page_request)),
         kernel(kernel_process.get_loop(), daemon_process.get_loop(), host.simulation_.get_random(),
                connection),
+        page_kernel(kernel, connection, page_connection,
+                    [this](ObjectId file) { return daemon.has_descriptors(file); }),
         client(create_client(daemon_process, host.simulation_.get_random(),
                              host.configuration_.cluster_map, host.boot_number_)),
         daemon(daemon_process.get_loop(), *client, kernel, host.directory_,
-               host.min_cached_file_bytes_) {}
+               host.options_.has_page_connection ? UINT64_MAX : host.min_cached_file_bytes_) {
+    page_connection.set_page_connection();
+    if (host.options_.has_page_connection) daemon.enable_pages(page_kernel);
+  }
   Mount(const Mount&) = delete;
   Mount& operator=(const Mount&) = delete;
   ~Mount() {
     daemon_process.crash();
     kernel_process.crash();
     connection.disconnect();
+    page_connection.disconnect();
   }
 
-  void post_request(kernel::Request request, kernel::ReplyHandler on_reply) {
+  void post_request(decltype(&Daemon::start_request) start_request, kernel::Request request,
+                    kernel::ReplyHandler on_reply) {
     unread_requests.emplace_back(std::move(request), std::move(on_reply));
-    daemon_process.get_loop().post([this] {
+    daemon_process.get_loop().post([this, start_request] {
       auto [next_request, next_handler] = std::move(unread_requests.front());
       unread_requests.pop_front();
-      daemon.start_request(std::move(next_request), std::move(next_handler));
+      (daemon.*start_request)(std::move(next_request), std::move(next_handler));
     });
   }
 
   Process daemon_process;
   Process kernel_process;
   kernel::Connection connection;
+  kernel::Connection page_connection;
   // A handler may refer to the connection, which the loop's callbacks outlive.
   std::deque<std::pair<kernel::Request, kernel::ReplyHandler>> unread_requests;
   ModelKernel kernel;
+  ModelPageKernel page_kernel;
   std::unique_ptr<client::ExtendedClient> client;
   Daemon daemon;
   runtime::TaskScope threads;
@@ -104,7 +116,11 @@ void Host::start_thread(const std::function<Task<void>(Application)>& create_tas
 
 bool Host::has_threads() const { return mount_->threads.get_task_count() > 0; }
 
-void Host::start_background_activity() { mount_->kernel.start_background_activity(); }
+void Host::start_background_activity() {
+  mount_->kernel.start_background_activity();
+  if (options_.has_page_connection)
+    mount_->page_kernel.start_background_activity(simulation_.get_random().generate_bool(0.5));
+}
 
 // The combinations of features are those of Linux 6.1, 6.5, 6.12, 6.18 and 7.3.
 kernel::KernelOptions generate_kernel_options(Random& random, std::uint64_t page_size) {
@@ -128,10 +144,11 @@ kernel::KernelOptions generate_kernel_options(Random& random, std::uint64_t page
 std::string format_kernel_options(const kernel::KernelOptions& options) {
   return fmt::format(
       "cachestat={} direct_mmap={} copied_write_back={} extra_evictions={} keeps_failed_writes={} "
-      "identified_callers={} readahead={} max_preemption={} preemption_probabilities={}",
+      "page_connection={} identified_callers={} readahead={} max_preemption={} "
+      "preemption_probabilities={}",
       options.has_cachestat, options.has_direct_mmap, options.copies_pages_for_write_back,
-      options.has_extra_evictions, options.keeps_failed_writes, options.identifies_callers,
-      options.readahead_page_count,
+      options.has_extra_evictions, options.keeps_failed_writes, options.has_page_connection,
+      options.identifies_callers, options.readahead_page_count,
       duration_cast<std::chrono::milliseconds>(options.max_preemption),
       options.preemption_probabilities);
 }

@@ -28,6 +28,10 @@ class ModelKernel final : public vfs::Kernel {
   [[nodiscard]] kernel::Thread& create_thread(kernel::Thread::Owner owner);
   // Starts one of the kernel's own activities: write-back, or the reclaim of pages or inodes.
   void start_background_activity();
+  // Runs `body` on a worker thread of the daemon, which continues if the result is destroyed.
+  runtime::Future<bool> start_worker(std::function<Task<void>(kernel::Thread&)> body) {
+    return start_daemon_thread(std::move(body), Pool::kWorkers);
+  }
 
   [[nodiscard]] vfs::KernelFeatures get_features() const override;
   void discard_replies(vfs::NodeId node) override;

@@ -60,6 +60,14 @@ kernel::KernelOptions generate_resize_options(Random& random, std::uint64_t page
   return options;
 }
 
+template <auto kGenerateOptions>
+kernel::KernelOptions generate_page_options(Random& random, std::uint64_t page_size) {
+  kernel::KernelOptions options = kGenerateOptions(random, page_size);
+  while (!options.has_direct_mmap) options = kGenerateOptions(random, page_size);
+  options.has_page_connection = true;
+  return options;
+}
+
 std::uint64_t count_expired_size_leases() {
   return Probe::get_hit_counts().at("size_lease.expired");
 }
@@ -70,31 +78,12 @@ class MountRun {
 
   void run_rounds() {
     start_hosts(generate_kernel_options);
-    for (int round = 0; round < kRoundCountWithoutFaults; ++round) {
-      start_scenario();
-      finish_scenarios();
-    }
-    environment_.are_faults_active = true;
-    testbed_.faults.enable_frame_faults();
-    for (int round = 0; round < kRoundCountWithFaults; ++round) run_round_with_faults();
-    end_faults();
-    finish_scenarios();
-    wait_for_recovery();
-    environment_.are_faults_active = false;
-    expired_size_lease_count_ = count_expired_size_leases();
-    for (int round = 0; round < kRoundCountAfterFaults; ++round) {
-      start_scenario();
-      finish_scenarios();
-    }
+    run_mixed_scenarios();
   }
 
   void run_resize_rounds() {
     start_hosts(generate_resize_options);
-    for (int round = 0; round < kRoundCountWithoutFaults; ++round) {
-      add_scenario<SharedFileScenario>(fmt::format("shared-{}", round),
-                                       SharedFileScenario::Mix::kResizes);
-      finish_scenarios();
-    }
+    run_resize_scenarios();
   }
 
   void run_watch_rounds() {
@@ -120,9 +109,46 @@ class MountRun {
     finish_scenarios();
   }
 
+  void run_page_rounds() {
+    if (random_.generate_bool(0.3)) {
+      start_hosts(generate_page_options<generate_resize_options>);
+      run_resize_scenarios();
+    } else {
+      start_hosts(generate_page_options<generate_kernel_options>);
+      run_mixed_scenarios();
+    }
+  }
+
   [[nodiscard]] const std::string& get_description() const { return description_; }
 
  private:
+  void run_mixed_scenarios() {
+    for (int round = 0; round < kRoundCountWithoutFaults; ++round) {
+      start_scenario();
+      finish_scenarios();
+    }
+    environment_.are_faults_active = true;
+    testbed_.faults.enable_frame_faults();
+    for (int round = 0; round < kRoundCountWithFaults; ++round) run_round_with_faults();
+    end_faults();
+    finish_scenarios();
+    wait_for_recovery();
+    environment_.are_faults_active = false;
+    expired_size_lease_count_ = count_expired_size_leases();
+    for (int round = 0; round < kRoundCountAfterFaults; ++round) {
+      start_scenario();
+      finish_scenarios();
+    }
+  }
+
+  void run_resize_scenarios() {
+    for (int round = 0; round < kRoundCountWithoutFaults; ++round) {
+      add_scenario<SharedFileScenario>(fmt::format("shared-{}", round),
+                                       SharedFileScenario::Mix::kResizes);
+      finish_scenarios();
+    }
+  }
+
   void start_hosts(decltype(&generate_kernel_options) generate_options) {
     const auto directory = simulation_.run_task(
         testbed_.clients.front().get_unrecorded_session().client.create_directory(
@@ -277,6 +303,10 @@ SeedResult run_workload(std::uint64_t seed, bool is_verbose, void (MountRun::*ru
 
 SeedResult run_mounts(std::uint64_t seed, bool is_verbose) {
   return run_workload(seed, is_verbose, &MountRun::run_rounds);
+}
+
+SeedResult run_pages(std::uint64_t seed, bool is_verbose) {
+  return run_workload(seed, is_verbose, &MountRun::run_page_rounds);
 }
 
 SeedResult run_resizes(std::uint64_t seed, bool is_verbose) {

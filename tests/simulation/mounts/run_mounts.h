@@ -14,5 +14,7 @@ namespace tetherfs::simulation::mounts {
 [[nodiscard]] SeedResult run_resizes(std::uint64_t seed, bool is_verbose);
 // Like run_mounts, but only follows files through idle descriptors, while leaders change.
 [[nodiscard]] SeedResult run_watches(std::uint64_t seed, bool is_verbose);
+// The scenarios of either, on hosts with the page connection.
+[[nodiscard]] SeedResult run_pages(std::uint64_t seed, bool is_verbose);
 
 }  // namespace tetherfs::simulation::mounts

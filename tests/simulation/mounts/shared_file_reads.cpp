@@ -77,13 +77,17 @@ Task<std::optional<std::string>> SharedFileScenario::read_range(Descriptor& desc
   const std::string call = fmt::format("{} of {}+{}", is_splice ? "splice" : "read", range.begin,
                                        range.end - range.begin);
   spdlog::debug("{}: {}", application.format_name(), call);
-  const View view = start_view(descriptor);
+  const bool has_lease = !is_splice && descriptor.file->reads_backing_file();
+  const View view = has_lease ? refresh_view(start_view(descriptor)) : start_view(descriptor);
   const View size_view = is_splice ? view : refresh_view(view);
   const auto read = is_splice ? &Application::splice_file : &Application::read_file;
   const auto result =
       co_await (application.*read)(*descriptor.file, range.begin, range.end - range.begin);
   if (!check_read_status(application,
-                         descriptor.file->uses_direct_io ? "direct_read" : "cached_read", result)) {
+                         has_lease                         ? "leased_read"
+                         : descriptor.file->uses_direct_io ? "direct_read"
+                                                           : "cached_read",
+                         result)) {
     co_return std::nullopt;
   }
   // A splice at i_size sends no upcall, so a writable descriptor does not count as a reader.
@@ -211,7 +215,8 @@ Task<void> SharedFileScenario::run_locked_operations(Descriptor& descriptor) {
 // may raise it too far, which their READs correct.
 void SharedFileScenario::check_kernel_size(const Descriptor& descriptor,
                                            std::string_view call_name) {
-  const std::uint64_t size = descriptor.file->inode->size;
+  const kernel::File& file = *descriptor.file;
+  const std::uint64_t size = (file.backing_file ? *file.backing_file : file).inode->size;
   if (size > history_.get_content().size() && history_.has_concurrent_append(descriptor.view))
     return;
   check_size(descriptor, call_name, descriptor.view, size);

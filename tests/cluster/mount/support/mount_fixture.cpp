@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <iostream>
+#include <sstream>
 #include <stdexcept>
 #include <system_error>
 
@@ -52,6 +55,8 @@ fs::path create_mountpoint(const fs::path& path) {
   return fs::canonical(path);
 }
 
+bool has_page_cache_variable() { return std::getenv("TETHERFS_TEST_PAGE_CACHE") != nullptr; }
+
 Arguments make_mount_command(const TestCluster& cluster, const fs::path& path,
                              const Arguments& options) {
   Arguments arguments = {"mount", "--foreground", "--timeout-seconds", "60", path};
@@ -64,6 +69,8 @@ Arguments make_mount_command(const TestCluster& cluster, const fs::path& path,
                      {"--cache-directories", "--cache-directories-after", lookup_count});
   }
   arguments.insert(arguments.end(), options.begin(), options.end());
+  if (has_page_cache_variable() && std::ranges::count(options, "--page-cache") == 0)
+    std::ranges::copy(make_page_cache_options(), std::back_inserter(arguments));
   return make_tetherfs_command(arguments);
 }
 
@@ -102,6 +109,28 @@ std::optional<std::string> find_fuse_error() {
   }
   umount2(path.c_str(), MNT_DETACH);
   return std::nullopt;
+}
+
+std::optional<std::string> find_page_cache_error() {
+  utsname system{};
+  if (geteuid() != 0 || uname(&system) != 0 || strverscmp(system.release, "6.9") < 0)
+    return "FUSE passthrough needs root and Linux 6.9";
+  return std::nullopt;
+}
+
+Arguments make_page_cache_options() { return {"--page-cache", "--page-cache-min-bytes", "0"}; }
+
+std::map<std::string, std::uint64_t> read_mount_metrics(const std::string& address) {
+  std::istringstream lines(run_command({"curl", "--silent", "--max-time", "5", "--noproxy", "*",
+                                        fmt::format("http://{}/metrics", address)})
+                               .output);
+  std::map<std::string, std::uint64_t> values;
+  for (std::string line; std::getline(lines, line);) {
+    if (const std::size_t end = line.find_first_of(" {"); line[0] != '#' && end < line.size())
+      values[line.substr(0, end)] +=
+          static_cast<std::uint64_t>(std::stod(line.substr(line.rfind(' '))));
+  }
+  return values;
 }
 
 bool is_mounted(const fs::path& path) {
@@ -169,6 +198,10 @@ std::string TestMount::stop_daemon() {
   });
   EXPECT_TRUE(wait_until([this] { return !current_daemon_.is_running(); }));
   if (is_mounted(path_)) run_command({"fusermount3", "-uz", path_});
+  if (const std::size_t position = log.rfind("the page cache has had");
+      has_page_cache_variable() && position != std::string::npos) {
+    std::cout << log.substr(position, log.find('\n', position) - position) << '\n';
+  }
   return log;
 }
 

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -35,6 +36,15 @@ void kill_without_successor(pid_t daemon);
 // default is below that of CTest.
 [[nodiscard]] Process start_watchdog(pid_t daemon, const std::filesystem::path& mountpoint,
                                      std::chrono::seconds timeout = std::chrono::minutes(4));
+
+// Returns why a mount with --page-cache would not use it here, or nothing.
+[[nodiscard]] std::optional<std::string> find_page_cache_error();
+// Makes each file of a mount use the page cache, whatever its size. A TestMount gets these options
+// if the environment variable TETHERFS_TEST_PAGE_CACHE is set, and then prints its counters.
+[[nodiscard]] Arguments make_page_cache_options();
+// Returns the metrics that a daemon serves at `address`, summed over their labels, or none if it is
+// silent.
+[[nodiscard]] std::map<std::string, std::uint64_t> read_mount_metrics(const std::string& address);
 
 // A daemon in a PID namespace of its own gets the thread id 0 for every caller.
 enum class PidNamespace : std::uint8_t { kShared, kOwn };
