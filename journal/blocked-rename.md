@@ -15,8 +15,14 @@ A rename waited 12.4 s for a stopped writer, and so did 40 unrelated jobs on its
 
 The mount answers `ESTALE`. In the first `GETATTR` of the kernel's retry, which holds no lock, it runs the same barrier without a mutation. The second `RENAME` then finds the writer flushed, or timed out.
 
-With a limit of 200 ms, on a host with a load of 130, the longest call of an unrelated job was 0.16 s with 4 jobs and 0.6 to 1.0 s with 40, which saturate the rename mutex by themselves.
-A listing of the target directory took at most 0.22 s. The limit is now 100 ms.
+The longest call of each unrelated job, on a host with a load of over 130, in one run each:
+
+| Jobs | Limit of 200 ms | 100 ms | Without a stopped writer |
+| --- | --- | --- | --- |
+| 4 | 0.14 to 0.35 s, in two runs | 0.05 to 0.07 s | 0.05 to 0.06 s |
+| 40, which saturate the rename mutex by themselves | 0.6 to 2.2 s, in three runs | 0.37 to 0.45 s | 0.41 to 0.54 s |
+
+The host's load varied between the first column and the others, so only the last two compare.
 
 A rename that waits for a partition that is down still holds the locks. Its outcome is unknown, so it cannot be refused.
 
@@ -30,6 +36,6 @@ A rename that waits for a partition that is down still holds the locks. Its outc
 | `OperandTracker` | The directory to remove was replaced | The repetition has an alias, and needs no condition |
 | The directory cache | An operand is ambiguous, or a cached source is outdated | The repetition has looked its operands up |
 | A blocked rename | The barrier has taken 100 ms | It is sent again without that limit, in the same upcall |
-| An `open` | It has found an orphan, or an outage has blocked it | `ThreadTracker` accepts the repetition |
+| An `open` | It has found an orphan | `ThreadTracker` accepts the repetition |
 
 Each refusal of an operand prepares the retry for all the others, so their order does not matter. `is_repeated_call` tells whether the retry is used, also to a successor. `MountBlockedRenameTest` combines them, with and without the cache.
