@@ -1,4 +1,6 @@
 // Heartbeats, pushed callbacks and watches, with the client library and whole simulated servers.
+#include "client/session.h"
+
 #include <deque>
 
 #include <gmock/gmock.h>
@@ -344,6 +346,31 @@ TEST_F(SessionTest, ConfirmationReturnsTheFilesOfAnUnreachablePartition) {
   for (const std::uint32_t server : cluster_.list_running_servers()) cluster_.stop_server(server);
   EXPECT_THAT(run(client_->confirm_size_watches(process_.get_loop().get_monotonic_time() + 2s)),
               UnorderedElementsAre(file));
+}
+
+TEST_F(SessionTest, PauseOfTheClientIsALapseAndAPauseOfTheServersIsNone) {
+  client::Session session(process_.get_loop(), process_.get_network(),
+                          {.servers = {{ServerId{1}, SimulatedCluster::get_address(1)}}}, {});
+  ASSERT_TRUE(run(session.load_cluster_map(runtime::kNoDeadline)));
+  client::HeartbeatClient& heartbeats = session.get_heartbeats();
+  int lapse_count = 0;
+  heartbeats.set_lapse_handler([&](runtime::MonotonicTime /*contact_time*/) { ++lapse_count; });
+  heartbeats.start_permanently();
+  run_for(10s);
+  for (const std::uint32_t server : cluster_.list_running_servers())
+    cluster_.get_process(server).pause();
+  run_for(6s);
+  EXPECT_TRUE(heartbeats.may_have_lapsed());
+  for (const std::uint32_t server : cluster_.list_running_servers())
+    cluster_.get_process(server).resume();
+  EXPECT_TRUE(run(heartbeats.wait_for_contact(runtime::kNoDeadline)));
+  EXPECT_EQ(lapse_count, 0);
+  run_for(5s);
+  process_.pause();
+  run_for(6s);
+  process_.resume();
+  EXPECT_TRUE(run(heartbeats.wait_for_contact(runtime::kNoDeadline)));
+  EXPECT_EQ(lapse_count, 1);
 }
 
 TEST_F(SessionTest, MalformedHeartbeatIsRefused) {
