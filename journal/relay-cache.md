@@ -46,6 +46,13 @@ The measured rows are single runs of a prototype on that machine. Rates varied b
 - **The window's minimum is 128 divided by the servers,** and not 2. Three relays with 2 requests each could not keep a leader busy.
 - **Queries and mutations take turns.** With queries first, lookups of distinct names could starve the mutations. With age alone, a refill would wait behind seconds of mutations.
 
+## Checks
+
+`CongestionTest` runs both loads with 200 simulated clients on 6 servers. In the second of a `mkdir` in the common ancestor, the leader gets at most 30 requests per server, of which 20 are renewals.
+With 3,400 writers in one directory, it gets the two mutations of each file and at most one other request, and stays the leader. No run on many machines had been made when this was written, so the cost of the additional hop is unknown.
+
+The simulator's library workload catches `relay-releases-before-clients` and `grants-survive-relay-change` within 40 seeds. Its few clients rarely share a relay, and it caught none of four other planted bugs in seven minutes each. `RelayAccessTest` catches those, and `relay-ignores-credentials`.
+
 ## Renewals at a low rate
 
 At 0.5 files/s per mount, 7d169ffa sent 12 renewals per file, because it kept each hot lease alive for 4 s. At 2.5 files/s, a create first waited for 2.5 renewals and 1.4 queries in a row.
