@@ -44,6 +44,7 @@ The replay must not leave a modified page, so it takes the kernel's write-throug
 - A mapping gave `SIGBUS` below the size that `fstat` had just returned, in 1 of 400 seeds. A `GETATTR` of the mount now updates the page inode first.
 - The daemon's descriptors of page inodes were in its shared table. A new thread that unshared the table closed its copy, that close waited for an upcall, and the event loop waited for the thread. Each such call now has a thread with a private table.
 - Giving a writer a new inode with `ESTALE` would have avoided the baselines. It was not built: an `open` of `/proc/self/fd/N` cannot be repeated, and two mappings on one host would no longer share their pages.
+- The simulator catches five planted bugs within 13 seeds each, but not a lease that outlasts its grant by 10 s: a running daemon ends the lease with a timer. `ReadWithAStoppedDaemonWaitsInsteadOfReturningOldBytes` catches that. The black-box test catches padded reads. In 50 to 80 s, it found neither that long lease under paused daemons nor an update that keeps old pages, so its runs are no evidence for those two properties.
 
 ## Measurements
 

@@ -118,7 +118,6 @@ enum class PlantedBug : std::uint8_t {
   kBarrierSkipsPages,
   kNoPageBaselines,
   kRecallKeepsPageLease,
-  kPageLeaseOutlastsGrant,
   kPageGrowthSkipsReplay,
   kPageUpdateKeepsOldPages,
   kPageReadIsPadded,

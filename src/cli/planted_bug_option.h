@@ -123,7 +123,6 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"ambiguous-write-overwrites", PlantedBug::kAmbiguousWriteOverwrites},
       {"create-reuses-inode", PlantedBug::kCreateReusesInode},
       {"recall-keeps-page-lease", PlantedBug::kRecallKeepsPageLease},
-      {"page-lease-outlasts-grant", PlantedBug::kPageLeaseOutlastsGrant},
       {"page-growth-skips-replay", PlantedBug::kPageGrowthSkipsReplay},
       {"page-update-keeps-old-pages", PlantedBug::kPageUpdateKeepsOldPages},
       {"page-read-is-padded", PlantedBug::kPageReadIsPadded},

@@ -153,8 +153,8 @@ if(TETHERFS_PLANTED_BUGS)
                         --planted-bug ${bug} --seeds 4000 --expect-violations 1)
     set_tests_properties(simulation.resizes_detect_${bug} PROPERTIES LABELS planted)
   endforeach()
-  foreach(bug recall-keeps-page-lease page-lease-outlasts-grant page-growth-skips-replay
-              page-update-keeps-old-pages page-read-is-padded local-write-skips-page-inode)
+  foreach(bug recall-keeps-page-lease page-growth-skips-replay page-update-keeps-old-pages
+              page-read-is-padded local-write-skips-page-inode)
     add_simulation_test(pages_detect_${bug} tetherfs_simulator --workload pages
                         --planted-bug ${bug} --seeds 1000 --expect-violations 1)
     set_tests_properties(simulation.pages_detect_${bug} PROPERTIES LABELS planted)

@@ -170,8 +170,6 @@ Task<Result<runtime::MonotonicTime>> PageFiles::renew_lease(NodeId node) {
     co_return services_.get_time();
   ++services_.pages->counters.lease_count;
   hit_probe<"pages.lease_granted">();
-  if (is_planted(PlantedBug::kPageLeaseOutlastsGrant))
-    co_return *expiry_time + std::chrono::seconds(10);
   co_return expiry_time;
 }
 
