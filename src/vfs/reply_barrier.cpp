@@ -13,8 +13,9 @@ constexpr std::chrono::milliseconds kRetirementTimeout{100};
 constexpr std::chrono::milliseconds kLoweringTimeout{100};
 // A wait for a page that lasts this long while the inode has no READ is for another file.
 constexpr int kMaxIdlePollCount = 50;
-// A thread of the daemon rarely waits for another file, and the page's holder may be preempted.
-constexpr int kMaxDaemonIdlePollCount = 5000;
+// For a caller that may wait for a page before it sets i_size: a writer, or a thread of the daemon.
+// The page's holder may be preempted before it sends its READ.
+constexpr int kMaxPageWaitPollCount = 5000;
 
 Task<void> run_lock_barrier(Services& services, InodePointer inode, ThreadId caller) {
   const std::uint64_t sequence = inode->size.get_sequence();
@@ -44,9 +45,9 @@ Task<void> watch_caller(Services& services, InodePointer inode, PendingReply rep
   reply.size_lease.reset();  // This copy must not extend the lease.
   const runtime::Duration delay = reply.has_inode_lock() ? kWatchDelay : runtime::Duration();
   co_await runtime::sleep_for(services.loop, delay);
-  const int max_idle_count = reply.type == PendingReply::Type::kGetAttributes
-                                 ? kMaxDaemonIdlePollCount
-                                 : kMaxIdlePollCount;
+  const bool may_wait_for_page =
+      reply.type == PendingReply::Type::kGetAttributes || reply.type == PendingReply::Type::kWrite;
+  const int max_idle_count = may_wait_for_page ? kMaxPageWaitPollCount : kMaxIdlePollCount;
   for (int idle_count = 0; idle_count < max_idle_count;) {
     if (inode->size.find_reply(reply.sequence) == nullptr) co_return;
     if (co_await services.kernel.wait_for_return(reply.thread)) break;
