@@ -35,6 +35,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Handles: persistent identity, and reconnection on the server](handles.md)
 - [Recovery by history ids instead of clocks](histories.md)
 - [The history checker and fsck](history-checker.md)
+- [The eviction of a host](host-eviction.md)
 - [One directory that all clients change](hot-directory.md)
 - [Importing a tree](import.md)
 - [The daemon decides the size of each kernel inode](inode-sizes.md)
@@ -111,6 +112,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Making `sync` and `syncfs` wait](sync.md)
 - [Replacing a mount's daemon](takeover.md)
 - [The schedule of `make test`](test-schedule.md)
+- [Three requests for a published file](three-requests.md)
 - [Transactions across partitions](transactions.md)
 - [The trash](trash.md)
 - [Unnamed files](unnamed-files.md)

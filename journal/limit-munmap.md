@@ -21,7 +21,7 @@ So a `rename`, a `link` and a writable `open` wait for the pages, and after a lo
 Such a mount also marks its registrations, and a read-only `open` on another mount calls them back. That leaves faults, descriptors that were already open,
 and the library's reads.
 
-**Cost.** A read-only `open` of a file with writers sends one more request. If a writer is marked, the `open` waits until all have stored their buffers and
+**Cost.** A read-only `open` of a file with writers sends one more request. It waits until all have stored their buffers. If a writer is marked, it also waits for their
 pages, because an unmapped file looks like any other. A reader must not make a writer lose data, so it revokes nobody. It stops waiting once a writer
 has been silent for 10 s, and later readers do not wait.
 

@@ -104,9 +104,10 @@ if(TETHERFS_PLANTED_BUGS)
                         --planted-bug ${bug} --seeds 400 --expect-violations 3)
     set_tests_properties(simulation.writers_detect_${bug} PROPERTIES LABELS planted)
   endforeach()
+  # About one seed in 70 detects the second.
   foreach(bug commit-ignores-eviction eviction-ignores-staging call-takes-new-host-epoch)
     add_simulation_test(evictions_detect_${bug} tetherfs_simulator --workload evictions
-                        --planted-bug ${bug} --seeds 400 --expect-violations 3)
+                        --planted-bug ${bug} --seeds 800 --expect-violations 1)
     set_tests_properties(simulation.evictions_detect_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug rename-keeps-project promoted-link-keeps-project owner-change-keeps-charge

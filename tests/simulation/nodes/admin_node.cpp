@@ -66,18 +66,19 @@ void AdminNode::start_readmission(const std::string& host) {
 }
 
 Task<void> AdminNode::apply_host_table(proto::ClusterMap map, std::function<void()> on_return) {
-  const auto call_partition = [&](std::uint32_t partition) -> Task<void> {
-    proto::Request request;
-    request.set_group(partition);
-    request.mutable_apply_host_table()->set_map_version(map.version());
-    while (!co_await router_.call(request, runtime::kNoDeadline))
-      co_await runtime::sleep_for(process_.get_loop(), kRetryDelay);
-  };
   std::vector<Task<void>> calls;
   for (const proto::GroupPlacement& partition : map.partitions())
-    calls.push_back(call_partition(partition.group()));
+    calls.push_back(apply_to_partition(partition.group(), map.version()));
   co_await runtime::when_all(process_.get_loop(), std::move(calls));
   on_return();
+}
+
+Task<void> AdminNode::apply_to_partition(std::uint32_t partition, std::uint64_t map_version) {
+  proto::Request request;
+  request.set_group(partition);
+  request.mutable_apply_host_table()->set_map_version(map_version);
+  while (!co_await router_.call(request, runtime::kNoDeadline))
+    co_await runtime::sleep_for(process_.get_loop(), kRetryDelay);
 }
 
 Task<void> AdminNode::request_scrub(GroupId group) {

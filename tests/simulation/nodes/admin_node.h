@@ -30,6 +30,7 @@ class AdminNode {
  private:
   Task<void> run_change(proto::Request request, MapHandler on_accepted);
   Task<void> apply_host_table(proto::ClusterMap map, std::function<void()> on_return);
+  Task<void> apply_to_partition(std::uint32_t partition, std::uint64_t map_version);
   Task<void> request_scrub(GroupId group);
 
   Process process_;

@@ -85,7 +85,13 @@ class EvictionRun {
     simulation_.run_for(random_.generate_duration({0ms, 50ms}));
     const bool is_link_blocked = inject_fault(victim);
     is_eviction_started_ = true;
-    admin_.start_eviction(host, [this, &victim] { start_checks(victim); });
+    admin_.start_eviction(host, [this, &victim, is_link_blocked] {
+      start_checks(victim);
+      if (!is_link_blocked) return;
+      // A delayed prepare then arrives after its check, and before its staging times out.
+      simulation_.schedule_after(random_.generate_duration({1ms, 15ms}),
+                                 [this] { simulation_.get_network().heal_partitions(); });
+    });
     wait_until([this] { return admin_.is_idle() && !checker_.has_tasks(); }, /*step=*/1ms);
     if (is_link_blocked || random_.generate_bool(0.5)) heal_faults();
     simulation_.run_for(random_.choose_value<Duration>({200ms, 2s, 15s}));
