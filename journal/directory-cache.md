@@ -78,3 +78,11 @@ The profile of a publication with the cache is flat: 30% in wake-ups, and no fun
 - **Start directories without an upcall.** `fuse_get_dentry` sends nothing for an inode that the kernel has, and neither does `O_PATH` on a link in `/proc`. Keeping every directory that was ever open as a start directory would close the second case, and lose the attribute timeouts after each `find`.
   Nothing closes the first. This is why the option is off by default.
 - The simulator's kernel model has no directory inodes, so it does not run this code. `RmdirModelTest` models one entry instead, and the black-box scenario `cached-path` runs the real kernel.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| About 380 existing mount tests, with a threshold of one lookup | `RenameAndChmodOfADirectoryCauseNoLockTimeout` cannot run that way: the installer consumes the read of `/proc` that it blocks |
+| Nine tests of the cache and its operands on Debian's Linux 6.1, under emulation | Pass. They count only lookups there |
+| `MountCachedOperandTest` without the rules of `CallerHistory` | The equal renames and the false `ENOTDIR` fail. The other two pass, because the `DentryTable` has the same node unless another thread's lookup intervenes |
