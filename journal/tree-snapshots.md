@@ -61,6 +61,8 @@ invalidation applies. The first design gave `ESTALE` after a takeover. A restore
 | `specs/snapshot_cut.pml` | No violation with two participants and one fault, or one and two. Each weakened variant fails |
 | `specs/preserved_cells.py` | No violation in 333,167 states. All 8 weakened variants fail |
 | `--workload snapshots`, 150 seeds | 4,370 snapshots, 11,912 walks and 4,947 late steps without a wrong snapshot. One seed failed otherwise: a client's own `rename` was refused as revoked after a power loss of all servers. Its cause was not found |
+| The same with the last rule for orphans, 40 seeds | No violation |
+| The black-box test with `--all-features`, three runs | 20 snapshots, 80 checks, no violation. Its check has not been run against a planted bug |
 | 14 planted bugs | The simulator finds 12 within 24 seeds. It missed `hold-admits-proposals` and `recovery-ignores-intent-epochs` in as many. Unit tests that order the messages catch those two |
 
 A check of one snapshot with `fsck` cannot tell a consistent tree from a state that never existed. So the simulator also runs clients with one mutation at a time, and each snapshot must equal one of their states between its request and its reply.
