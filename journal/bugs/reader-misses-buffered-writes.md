@@ -7,3 +7,5 @@
 **Fix.** It calls back every other writer for its buffer. It still revokes nobody, and stops waiting for a writer that has been silent for 10 s. So the first readers after a writer's crash wait that long.
 
 **Tests.** `ReadOnlyOpenSeesTheReturnedWritesOfAnotherMount` and `ReaderBarrierTest`.
+
+**A first fix failed.** Readers shared their rounds of callbacks with truncations. A silent writer kept such a round running, so later readers never called the live writers back. Readers now have rounds of their own, which end without silent sessions.

@@ -71,8 +71,8 @@ class FileTable {
   // caller must call FileWriter::resume for each result.
   [[nodiscard]] std::vector<std::shared_ptr<FileState>> attach_store(runtime::StateStore& store);
 
-  void mark_as_mount() { is_mount_ = true; }
-  [[nodiscard]] bool is_mount() const { return is_mount_ || services_.store != nullptr; }
+  void mark_as_mount() { services_.is_mount = true; }
+  [[nodiscard]] bool is_mount() const { return services_.is_mount || services_.store != nullptr; }
   // Returns whether this is no mount, and has opened a File.
   [[nodiscard]] bool is_library_job() const { return !is_mount() && descriptor_count_ > 0; }
 
@@ -210,7 +210,6 @@ class FileTable {
   absl::flat_hash_map<ObjectId, Timestamp> own_truncation_times_;  // Of the latest to zero.
   absl::flat_hash_map<std::uint64_t, runtime::MonotonicTime> start_times_;  // By operation id.
   absl::flat_hash_map<std::uint64_t, std::vector<ObjectId>> incomplete_operands_;  // Likewise.
-  bool is_mount_ = false;  // It has opened a descriptor.
   std::uint64_t descriptor_count_ = 0;
   std::uint64_t revalidation_count_ = 0;
   CommitHistory history_;

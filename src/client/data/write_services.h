@@ -30,6 +30,7 @@ struct WriteServices {
   // The registrations that have ended without a write, since the last write to any file.
   std::size_t unused_registration_count = 0;
 
+  bool is_mount = false;                          // The client has opened a descriptor.
   std::size_t fence_count = 0;                    // One for each file that is open for writing.
   runtime::MonotonicTime last_timed_seal_time{};  // See WriteBuffer::seal_at_next_slot.
 

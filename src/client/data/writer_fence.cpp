@@ -58,10 +58,11 @@ Task<void> WriterFence::run() {
   changed_.notify_all();
 }
 
-// Only a release of its own reports a revocation, so a fence that may be revoked needs one.
+// Only a release of its own reports a revocation, so a fence that may be revoked needs one. A
+// library process can be killed at any time, and its fence would then delay the next truncation.
 Task<void> WriterFence::release() {
   const bool may_be_carried =
-      is_confirmed() && !is_release_urgent_ &&
+      services_.is_mount && is_confirmed() && !is_release_urgent_ &&
       services_.session.is_feature_active(protocol::Feature::kCarriedFenceReleases);
   const runtime::MonotonicTime expiry_time =
       services_.poller.get_expiry_time(get_partition(file_), confirmation_);

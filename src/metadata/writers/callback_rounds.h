@@ -26,6 +26,7 @@ class CallbackRounds {
     bool includes_pages = false;
     // Set for a round that calls back the holders of fences, other than this truncating session.
     std::optional<std::uint64_t> truncating_session{};
+    bool is_for_readers = false;  // Such a round ends without its silent sessions.
     auto operator<=>(const Key&) const = default;
   };
   // The latest round of a Key.
@@ -54,6 +55,10 @@ class CallbackRounds {
   [[nodiscard]] Round& use_round(Key key, Tick tick);
   // The round of `key` must not be running.
   void start_round(Key key, std::span<const std::uint64_t> sessions, Tick tick);
+  // Counts the callback of `session` in `round` as finished. Only for Key::is_for_readers.
+  void skip_session(const Round& round, std::uint64_t session) {
+    finish_callback({session, round.number});
+  }
   // Call when the registration or the fence of `session` has ended.
   void remove_session(ObjectId file, std::uint64_t session, bool is_fence);
   // Forgets the rounds that were last used before `min_use_tick`, and wakes the waiters of all.

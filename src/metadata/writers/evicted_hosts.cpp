@@ -17,7 +17,8 @@ bool changes_nothing_visible(const proto::Mutation& mutation) {
     return mutation.set_file_lock().range().mode() == proto::FileLockRange::UNLOCKED;
   if (!mutation.has_write()) return mutation.has_cancel();
   const proto::WriteRequest& write = mutation.write();
-  return write.extents().empty() && write.writer().action() != proto::WriterUpdate::REGISTER &&
+  return write.extents().empty() && !write.has_attribute_changes() && !write.has_buffer_report() &&
+         write.writer().action() != proto::WriterUpdate::REGISTER &&
          write.fence().action() != proto::WriterFence::ACQUIRE;
 }
 

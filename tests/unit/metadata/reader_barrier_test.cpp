@@ -43,6 +43,18 @@ TEST_F(ReaderBarrierTest, WaitsForThePagesOfAnOldKernel) {
   EXPECT_TRUE(wait_for(open));
 }
 
+TEST_F(ReaderBarrierTest, CallsALiveWriterBackForEachReaderBesideASilentOne) {
+  ASSERT_TRUE(send_update(Update::REGISTER, "", kOtherSession));
+  ASSERT_TRUE(send(make_read_only_open()));
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  for (int count = 0; count < 2; ++count) {
+    const Call& open = start(make_read_only_open());
+    ASSERT_TRUE(is_waiting(open));
+    finish_callback(receive_callback());
+    EXPECT_TRUE(wait_for(open));
+  }
+}
+
 TEST_F(ReaderBarrierTest, StopsWaitingForASilentWriterAndDoesNotRevokeIt) {
   register_old_kernel();
   EXPECT_TRUE(send(make_read_only_open()));
