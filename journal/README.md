@@ -9,6 +9,8 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Placement, repair and balancing](balancing.md)
 - [A bind mount retains its source](bind-sources.md)
 - [The black-box fault test](black-box-test.md)
+- [A waiting rename releases the kernel's locks](blocked-rename.md)
+- [Bounded connections](bounded-connections.md)
 - [Paths through a directory that keeps changing](busy-ancestors.md)
 - [Cached directory entries](cached-entries.md)
 - [Checkers that could hide a fault](checker-exemptions.md)
@@ -16,14 +18,17 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The client's cache](client-cache.md)
 - [Buffered file I/O in the client and the mount](client-io.md)
 - [The start from idle](cold-start.md)
+- [Where a commit's time goes on virtual machines](commit-latency.md)
 - [The latency and the cost of a commit](commit-path.md)
 - [The commits of everyday tools](commits-of-tools.md)
+- [One release of compatibility](compatibility-window.md)
 - [Contention for one name or one lock](contention.md)
 - [Polling in the mount daemon](daemon-polling.md)
 - [Several data disks per server](data-disks.md)
 - [Detecting deadlocks of file locks](deadlock-detection.md)
 - [The kernel's dentry tree after another client moves a directory](dentry-tree.md)
 - [The writer barrier of a directory](directory-barrier.md)
+- [The kernel caches the directories inside a path](directory-cache.md)
 - [Returning with an empty, old or damaged disk](disk-recovery.md)
 - [Contradictions between documents](document-contradictions.md)
 - [Erasure coding](erasure-coding.md)
@@ -44,6 +49,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [A model of the Linux FUSE client in the simulator](kernel-model.md)
 - [The kernel's page cache: padding, whole-page write-back and shared memory](kernel-page-cache.md)
 - [Rules for the kernel's sizes and pages](kernel-rules.md)
+- [Prefetching in a directory of a million entries](large-directory-prefetch.md)
 - [Large files](large-files.md)
 - [ReadIndex against leader leases](leader-leases.md)
 - [Suspected faults and what became of them](leads.md)
@@ -60,8 +66,10 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Which calls revoke a writer, and why some must](limit-revocation.md)
 - [Two limits of timestamps](limit-timestamps.md)
 - [Listings on the client and the mount](listings.md)
+- [Balancing within seconds](load-balancing.md)
 - [What a lock fences and stores](lock-scope.md)
 - [Which losses a truncation supersedes](loss-after-truncation.md)
+- [The main job after the redesign](main-job-runs.md)
 - [Files of 32 to 128 KiB](medium-files.md)
 - [Membership: how replicas follow the cluster map](membership.md)
 - [Metrics and `top`](metrics.md)
@@ -73,6 +81,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Overload](overload.md)
 - [Packages and the mount helper](packaging.md)
 - [A cache of packed pages that hold their own changes](page-cache.md)
+- [File pages in a second FUSE connection](page-connection.md)
 - [The parallel commit against the commit at the home partition](parallel-commit.md)
 - [Scrubs, partial failures and overload](partial-failures.md)
 - [Partitioning the namespace](partitioning.md)
@@ -85,6 +94,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Reads of new files](read-cache.md)
 - [Cases that can be neither right nor an error](recovery-limits.md)
 - [Registered writers on the servers](registered-writers.md)
+- [Relays that cache](relay-cache.md)
 - [Contradictions between the documents of release 0.2.0](release-contradictions.md)
 - [Ordering directory renames: mark, then validate](rename-ordering.md)
 - [Fewer messages between servers](replication-messages.md)
@@ -98,6 +108,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Sealed trees](sealed-trees.md)
 - [Authentication and encryption](security.md)
 - [Object ids that do not repeat after a loss, without a clock](serial-ranges.md)
+- [One heartbeat per client](sessions.md)
 - [Checking file data and locks in the simulator](simulating-file-data.md)
 - [The deterministic simulator](simulator.md)
 - [What grows with the cluster](sixty-servers.md)
@@ -115,6 +126,8 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Three requests for a published file](three-requests.md)
 - [Transactions across partitions](transactions.md)
 - [The trash](trash.md)
+- [Snapshots of the tree](tree-snapshots.md)
+- [Tools for whole trees](tree-tools.md)
 - [Unnamed files](unnamed-files.md)
 - [Locks and stores that the kernel does not report](unreported-locks.md)
 - [The mount's own cost](upcall-cost.md)

@@ -29,6 +29,9 @@ struct FindArguments {
 int run_find(const FindArguments& arguments) {
   client::EntryFilter filter = arguments.filter;
   if (!arguments.type_letter.empty()) filter.type = kTypesByLetter.at(arguments.type_letter);
+  if (arguments.should_delete && !filter.type && !filter.has_time_condition() &&
+      is_root_path(arguments.path))
+    throw std::runtime_error("--delete in the root needs a condition");
   const bool escapes_paths = !arguments.has_null_terminator && isatty(STDOUT_FILENO) == 1;
   const auto print_path = [&](const client::TreeEntry& entry) {
     const std::string line = (escapes_paths ? escape_name(entry.path) : entry.path) +

@@ -66,8 +66,7 @@ int run_tree_command(const std::filesystem::path& config_path, const std::string
 }
 
 int run_recursive_removal(const std::filesystem::path& config_path, const std::string& path) {
-  if (std::filesystem::path(path).relative_path().empty())
-    throw std::runtime_error("the root cannot be removed");
+  if (is_root_path(path)) throw std::runtime_error("the root cannot be removed");
   return run_tree_command(config_path, path, client::remove_tree);
 }
 

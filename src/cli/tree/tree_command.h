@@ -10,6 +10,10 @@ namespace tetherfs::cli {
 
 using TreeOperation = std::function<Task<Result<void>>(client::TreeWalker&, client::TreeEntry)>;
 
+[[nodiscard]] inline bool is_root_path(const std::filesystem::path& path) {
+  return path.relative_path().empty();
+}
+
 // Runs `operation` on the tree at `path`, with the credentials of this process. Prints its failures
 // and its progress to standard error, and returns the exit status.
 int run_tree_command(const std::filesystem::path& config_path, const std::string& path,

@@ -59,6 +59,8 @@ TEST_F(FsCommandTest, MeasuresSearchesAndRemovesATree) {
   EXPECT_THAT(run_fs({"find", "/a", "--older-than=30", "--delete"}), has_failure(2, "30m"));
   EXPECT_THAT(run_fs({"find", "/a", "--older-than", "", "--delete"}), has_exit_status(2));
   EXPECT_THAT(run_fs({"find", "/a", "--type", "", "--delete"}), has_exit_status(2));
+  EXPECT_THAT(run_fs({"find", "", "--newer-than=1d", "--delete"}), has_exit_status(2));
+  EXPECT_THAT(run_fs({"find", "/", "--delete"}), has_failure(1, "needs a condition"));
   EXPECT_THAT(run_fs({"rm", "--recursive", "//"}), has_failure(1, "the root cannot be removed"));
   EXPECT_THAT(run_fs({"rm", "--recursive", "/a/b/.."}), has_failure(1, "must not contain"));
   EXPECT_THAT(run_fs({"rm", "--recursive", "/absent"}), has_failure(1, "/absent: no such"));

@@ -57,10 +57,10 @@ TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
   EXPECT_THAT(list_requests(kClient, kSquashedClient),
               UnorderedElementsAre("scan", "lookup_chunks", "read_fragment", "list_writers",
                                    "get_activity"));
-  EXPECT_THAT(
-      list_requests(kAdmin, kClient),
-      UnorderedElementsAre("add_trust_policy", "change_membership", "force_recovery", "scrub",
-                           "declare_host_dead", "change_projects", "apply_host_table"));
+  EXPECT_THAT(list_requests(kAdmin, kClient),
+              UnorderedElementsAre("add_trust_policy", "change_membership", "force_recovery",
+                                   "scrub", "declare_host_dead", "change_projects",
+                                   "apply_host_table", "tree_snapshot"));
   EXPECT_THAT(list_requests({.role = Role::kServer}, kAdmin),
               testing::IsSupersetOf({"prepare", "resolve", "inquire", "read_links", "fence_chunks",
                                      "delete_chunks", "store_chunk"}));
