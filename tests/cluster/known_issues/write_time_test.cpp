@@ -27,10 +27,12 @@ TEST_F(MountTest, BufferedInputIsNewerThanAnOutputOfItsOldContent) {
   ASSERT_TRUE(wait_until([&] {
     input = {};
     write_text_file(a / "input", "old");
+    // A later open would wait for the buffered write.
+    const FileDescriptor reader = open_file(b / "input", O_RDONLY);
     input = open_file(a / "input", O_WRONLY);
     EXPECT_EQ(try_write(input, "new"), 0);
-    write_text_file(b / "output", read_content(b / "input"));
-    return read_content(b / "input") == "old";
+    write_text_file(b / "output", read_content(reader));
+    return read_content(reader) == "old";
   }));
   EXPECT_GT(last_write_time(a / "input"), last_write_time(a / "output"));
 }
