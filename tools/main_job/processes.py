@@ -87,7 +87,8 @@ class Processes:
 
     def stop_processes(self) -> None:
         for mount, daemon in self.daemons.items():
-            # The reaper, a child of the daemon, would otherwise start a successor.
+            # The daemon and its reaper, which is its child, would otherwise replace each other.
+            daemon.send_signal(signal.SIGSTOP)
             with suppress(FileNotFoundError, ProcessLookupError):
                 for children in Path(f"/proc/{daemon.pid}/task").glob("*/children"):
                     for pid in children.read_text().split():
