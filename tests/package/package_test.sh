@@ -47,7 +47,7 @@ check_command_documents() {
   while read -r option; do
     grep -q -e "$option" manual.txt
     [[ " $(complete_words "$@" --) " == *" $option "* ]]
-  done < <(sed -n 's/^  \(-.,\)\?\(--[a-z-]*\).*/\2/p' <<< "$help" | grep -vx -e --help)
+  done < <(sed -n 's/^  \(-.,\)\?\(--[a-z0-9-]*\).*/\2/p' <<< "$help" | grep -vx -e --help)
   while read -r subcommand; do
     [[ " $(complete_words "$@" '') " == *" $subcommand "* ]]
     check_command_documents "$@" "$subcommand"
