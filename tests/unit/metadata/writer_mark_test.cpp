@@ -229,6 +229,26 @@ TEST_F(WriterMarkTest, CommitRevealsTheChangesOfOtherClients) {
             protocol::decode(foreign_reply.attributes()).content_version);
 }
 
+TEST_F(WriterMarkTest, CommitAppliesItsAttributeChangesWithItsBytesOrNeither) {
+  const auto send_commit = [this](std::uint32_t mode, const std::string& data) {
+    proto::Request request = make_write(make_update(Update::RELEASE), data);
+    *request.mutable_mutation()->mutable_write()->mutable_attribute_changes() =
+        make_chmod(file_, mode).mutation().set_attributes();
+    return send(request);
+  };
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  EXPECT_EQ(send_commit(0640, "data").value().mutation().attributes().mode(), 0640);
+  EXPECT_TRUE(send_commit(0600, "late").has_error(Error::kWriterRevoked));
+  EXPECT_EQ(get_attributes(file_).value().mode, 0640);
+
+  proto::Request read = make_query(file_);
+  read.mutable_query()->mutable_read()->set_object(to_underlying(file_));
+  read.mutable_query()->mutable_read()->set_length(100);
+  const auto extents = send(read).value().query().read().content().extents();
+  ASSERT_EQ(extents.size(), 1);
+  EXPECT_EQ(extents[0].data(), "data");
+}
+
 TEST_F(WriterMarkTest, ReplyShowsAPublicationSinceTheLastTruncation) {
   EXPECT_FALSE(send(make_truncation(1))->mutation().writer().is_published());
   ASSERT_TRUE(send(make_rename(a_, "source", b_, "published")));
