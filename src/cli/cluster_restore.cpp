@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <string>
 
 #include <fmt/core.h>
@@ -95,17 +96,26 @@ proto::ClusterMap read_restored_map(const ServerFiles& files, const BackupDirect
   return map;
 }
 
-void restore_backup(const ServerFiles& files, const BackupDirectory& backup,
-                    const proto::ClusterMap& map) {
-  const fs::path target = backup.disk_id
-                              ? files.directory / ("disk-" + format_config_id(*backup.disk_id))
-                              : files.get_data_path();
-  auto report_time = std::chrono::steady_clock::now() + kProgressInterval;
-  server::copy_backup(backup, target, map, [&](std::uint64_t copied_bytes) {
+fs::path get_target_path(const ServerFiles& files, const BackupDirectory& backup) {
+  return backup.disk_id ? files.directory / ("disk-" + format_config_id(*backup.disk_id))
+                        : files.get_data_path();
+}
+
+std::function<void(std::uint64_t)> make_progress_reporter(const BackupDirectory& backup,
+                                                          const char* action) {
+  return [path = backup.path.string(), action,
+          report_time = std::chrono::steady_clock::now() +
+                        kProgressInterval](std::uint64_t byte_count) mutable {
     if (std::chrono::steady_clock::now() < report_time) return;
     report_time = std::chrono::steady_clock::now() + kProgressInterval;
-    fmt::print(stderr, "{}: {} MiB are copied\n", backup.path.string(), copied_bytes / kMebibyte);
-  });
+    fmt::print(stderr, "{}: {} MiB are {}\n", path, byte_count / kMebibyte, action);
+  };
+}
+
+void restore_backup(const ServerFiles& files, const BackupDirectory& backup,
+                    const proto::ClusterMap& map) {
+  const fs::path target = get_target_path(files, backup);
+  server::copy_backup(backup, target, map, make_progress_reporter(backup, "copied"));
   if (backup.disk_id &&
       std::ranges::count(server::load_chunk_directories(files.get_config_path()), target) == 0) {
     server::add_configured_chunk_directory(files.get_config_path(), target);
@@ -137,6 +147,13 @@ void restore_cluster(const RestoreRequest& request) {
       !std::ranges::equal(request.servers, maps.front().servers(), {}, get_address, get_address)) {
     throw SetupError(
         fmt::format("--address: {} already has other addresses", request.directory.string()));
+  }
+  // Before any copy, so that a refused command leaves no mixture of two backups.
+  for (std::size_t index = 0; index < backups.size(); ++index) {
+    const BackupDirectory& backup = backups[index];
+    server::verify_existing_copy(backup,
+                                 get_target_path(directory.get_server_files(backup.server), backup),
+                                 maps[index], make_progress_reporter(backup, "compared"));
   }
   for (std::size_t index = 0; index < backups.size(); ++index)
     restore_backup(directory.get_server_files(backups[index].server), backups[index], maps[index]);

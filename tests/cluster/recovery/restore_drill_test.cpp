@@ -126,6 +126,30 @@ TEST_F(RestoreDrillTest, BackupServesBesideItsClusterUnderAnotherIdentity) {
   cluster_.wait_until_replicated();
 }
 
+TEST_F(RestoreDrillTest, AnotherBackupIsRefusedBeforeAnythingIsCopied) {
+  ASSERT_NO_FATAL_FAILURE(create_backup());
+  cluster_.start();
+  get_value(create_client(cluster_)->create_file(kRootId, "later"));
+  cluster_.wait_until_replicated();
+  cluster_.stop();
+  // The first command has the newest cluster map.
+  ASSERT_THAT(run_restore(drill_, {cluster_.get_data_path(1), get_backup_data(2)}),
+              has_exit_status(0));
+  const auto is_refused = has_failure(1, "already holds a restore that differs from");
+  EXPECT_THAT(run_restore(drill_, {get_backup_data(3), get_backup_data(1)}), is_refused);
+  EXPECT_FALSE(fs::exists(drill_ / "server-3/data/identity"));
+
+  const fs::path file = get_backup_data(3) / "file";
+  write_text_file(file, "old");
+  ASSERT_THAT(run_restore(drill_, {get_backup_data(3)}), has_exit_status(0));
+  write_text_file(file, "new");
+  EXPECT_THAT(run_restore(drill_, {get_backup_data(3)}), is_refused);
+  fs::remove(file);
+  EXPECT_THAT(run_restore(drill_, {get_backup_data(3)}), is_refused);
+  write_text_file(file, "old");
+  EXPECT_THAT(run_restore(drill_, {get_backup_data(3)}), has_exit_status(0));
+}
+
 TEST_F(RestoreDrillTest, EachMachineRestoresItsOwnBackupAndWrongInputIsRefused) {
   EXPECT_THAT(run_restore(drill_, {cluster_.get_data_path(1)}),
               has_failure(1, "a server is using"));
