@@ -1,6 +1,9 @@
 #include "client/tree/tree_search.h"
 
+#include <map>
 #include <utility>
+
+#include "runtime/fifo_mutex.h"
 
 namespace tetherfs::client {
 namespace {
@@ -39,6 +42,20 @@ struct Removal {
 
   // Sets `is_removed` on success.
   Task<Result<void>> remove_entry(bool& is_removed, TreeEntry entry) {
+    if (!filter.has_time_condition() || entry.is_directory() || entry.attributes.link_count <= 1)
+      co_return co_await remove_with_retries(is_removed, std::move(entry));
+    // Each unlink advances the change time, which fails a concurrent conditional unlink of the
+    // file.
+    const ObjectId file = entry.attributes.id;
+    const auto mutex = file_mutexes.try_emplace(file, walker.get_loop()).first;
+    auto guard = co_await mutex->second.lock();
+    const auto status = co_await remove_with_retries(is_removed, std::move(entry));
+    guard.reset();
+    if (!mutex->second.is_locked()) file_mutexes.erase(mutex);
+    co_return status;
+  }
+
+  Task<Result<void>> remove_with_retries(bool& is_removed, TreeEntry entry) {
     Result<void> status = Error::kWouldBlock;
     for (int attempt = 0; status.has_error(Error::kWouldBlock); ++attempt) {
       if (attempt == kMaxRemovalAttempts) {
@@ -81,6 +98,7 @@ struct Removal {
   EntryFilter filter;
   EntryListener on_removal;
   bool keeps_directories = false;  // A directory that keeps an entry is no failure.
+  std::map<ObjectId, runtime::FifoMutex> file_mutexes{};  // Of hard-linked files in removal.
 };
 
 }  // namespace

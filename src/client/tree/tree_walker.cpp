@@ -22,7 +22,8 @@ std::string join_path(const std::string& directory, const std::string& name) {
 
 TreeWalker::TreeWalker(runtime::EventLoop& loop, ExtendedClient& client, Context context,
                        FailureListener on_failure)
-    : client_(client),
+    : loop_(loop),
+      client_(client),
       context_(std::move(context)),
       on_failure_(std::move(on_failure)),
       budgets_(loop, kMaxCostPerPartition),
@@ -62,10 +63,10 @@ Task<Result<void>> TreeWalker::visit_entries(const TreeEntry& directory, Purpose
     const auto page = co_await fetch_page(directory, cookie);
     if (page.has_error(Error::kStale)) break;
     if (!page) co_return handle_error(directory, page.error());
-    if (page->empty()) break;
-    is_last = page->size() < kPageEntries;
-    cookie = page->back().entry.cookie;
-    counters_.listed_count += page->size();
+    if (page->entries.empty()) break;
+    is_last = page->entries.size() < kPageEntries;
+    cookie = page->entries.back().entry.cookie;
+    counters_.listed_count += page->entries.size();
     if (purpose == Purpose::kRemoval) {
       const auto path = co_await resolve_path(directory.attributes.id);
       if (path.has_error(Error::kStale)) break;
@@ -75,9 +76,11 @@ Task<Result<void>> TreeWalker::visit_entries(const TreeEntry& directory, Purpose
         break;
       }
     }
-    const auto status = co_await workers_.run_jobs(page->size(), [&](std::size_t index) {
-      const auto& [entry, attributes] = (*page)[index];
-      return visitor({directory.attributes.id, join_path(directory.path, entry.name), attributes});
+    const auto status = co_await workers_.run_jobs(page->entries.size(), [&](std::size_t index) {
+      const auto& [entry, attributes] = page->entries[index];
+      TreeEntry child{directory.attributes.id, join_path(directory.path, entry.name), attributes};
+      return page->has_attributes ? visitor(std::move(child))
+                                  : lookup_and_visit_entry(std::move(child), visitor);
     });
     if (!status) co_return status;
   }
@@ -114,13 +117,30 @@ void TreeWalker::report_failure(const TreeEntry& entry, std::string_view cause) 
   on_failure_(entry.path, cause);
 }
 
-Task<Result<std::vector<EntryWithAttributes>>> TreeWalker::fetch_page(const TreeEntry& directory,
-                                                                      std::uint64_t after_cookie) {
+Task<Result<TreeWalker::Page>> TreeWalker::fetch_page(const TreeEntry& directory,
+                                                      std::uint64_t after_cookie) {
   const Attributes& attributes = directory.attributes;
   const auto reservation = co_await budgets_.reserve_cost(
       get_partition(attributes.id),
       kQueryCost + std::min<std::uint64_t>(attributes.size, kPageEntries));
-  co_return co_await client_.lookup_entries(context_, attributes.id, after_cookie, kPageEntries);
+  auto entries =
+      co_await client_.lookup_entries(context_, attributes.id, after_cookie, kPageEntries);
+  if (entries) co_return Page{std::move(*entries)};
+  if (!entries.has_error(Error::kAccessDenied)) co_return entries.error();
+  // One entry of another project fails lookup_entries for the whole page.
+  auto listing =
+      co_await client_.read_directory(context_, attributes.id, after_cookie, kPageEntries);
+  if (!listing) co_return listing.error();
+  Page page{.entries = {}, .has_attributes = false};
+  for (DirectoryEntry& entry : listing->entries) page.entries.push_back({std::move(entry), {}});
+  co_return page;
+}
+
+Task<Result<void>> TreeWalker::lookup_and_visit_entry(TreeEntry entry, const Visitor& visitor) {
+  const auto status = co_await refresh_entry(entry);
+  if (status.has_error(Error::kNotFound) || status.has_error(Error::kStale)) co_return {};
+  if (!status) co_return handle_error(entry, status.error());
+  co_return co_await visitor(std::move(entry));
 }
 
 Task<Result<std::string>> TreeWalker::resolve_path(ObjectId object) {

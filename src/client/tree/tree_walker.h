@@ -49,6 +49,7 @@ class TreeWalker {
   TreeWalker(runtime::EventLoop& loop, ExtendedClient& client, Context context,
              FailureListener on_failure);
 
+  [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] const TreeCounters& get_counters() const { return counters_; }
   [[nodiscard]] bool supports_conditional_removal() const;
 
@@ -67,10 +68,16 @@ class TreeWalker {
   void report_failure(const TreeEntry& entry, std::string_view cause);
 
  private:
-  Task<Result<std::vector<EntryWithAttributes>>> fetch_page(const TreeEntry& directory,
-                                                            std::uint64_t after_cookie);
+  struct Page {
+    std::vector<EntryWithAttributes> entries;
+    bool has_attributes = true;  // False if the caller may not read those of some entry.
+  };
+
+  Task<Result<Page>> fetch_page(const TreeEntry& directory, std::uint64_t after_cookie);
+  Task<Result<void>> lookup_and_visit_entry(TreeEntry entry, const Visitor& visitor);
   Task<Result<std::string>> resolve_path(ObjectId object);
 
+  runtime::EventLoop& loop_;
   ExtendedClient& client_;
   const Context context_;
   const FailureListener on_failure_;

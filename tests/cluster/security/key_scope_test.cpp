@@ -144,6 +144,14 @@ class KeyScopeTest : public testing::Test {
   int key_count_ = 0;
 };
 
+TEST_F(KeyScopeTest, TreeWalkSkipsOnlyTheEntriesOfOtherProjects) {
+  const CommandResult result =
+      run_tetherfs({"fs", "find", "/", "--config", write_config({"--project", "lab"})});
+  EXPECT_EQ(result.output, "/own\n");
+  EXPECT_THAT(result, has_failure(1, "/nested: permission denied"));
+  EXPECT_THAT(result, has_failure(1, "/linked: permission denied"));
+}
+
 TEST_F(KeyScopeTest, EveryRequestForAnObjectOutsideTheProjectIsRefused) {
   const auto scoped = connect_with_key({"--project", "lab"});
   const auto unrestricted = connect_with_key({});

@@ -135,6 +135,17 @@ TEST_F(TreeWalkTest, DeletionByAgeRemovesAllNamesAndEmptiedDirectories) {
   EXPECT_THAT(failures_, IsEmpty());
 }
 
+TEST_F(TreeWalkTest, DeletionByAgeRemovesEveryNameOfAFileWithManyHardLinks) {
+  const ObjectId file = create_old_file(deep_, "file");
+  for (int index = 0; index < 100; ++index) {
+    const ObjectId directory = index % 2 == 0 ? deep_ : inner_;
+    ASSERT_TRUE(run(client_->create_link({}, file, directory, std::to_string(index))));
+  }
+  remove_old_entries_around(0, [] {});
+  EXPECT_THAT(find_paths("/top", {.type = ObjectType::kFile}), IsEmpty());
+  EXPECT_THAT(failures_, IsEmpty());
+}
+
 TEST_F(TreeWalkTest, EntryThatChangesAfterItWasListedStays) {
   const ObjectId local_file = create_old_file(deep_, "written");
   const ObjectId remote_file = create_old_file(top_, "written-elsewhere");
