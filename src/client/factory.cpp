@@ -12,6 +12,7 @@
 #include "client/data/publication.h"
 #include "client/data/truncation_guard.h"
 #include "client/data/writer_requests.h"
+#include "client/eviction_guard.h"
 #include "client/locks/lock_manager.h"
 #include "client/open_reporter.h"
 #include "client/operations/handle_batches.h"
@@ -36,7 +37,8 @@ class ClusterClient final : public ExtendedClient {
                 const ClientOptions& options, const ChunkClientDecorator& decorate_chunks)
       : session_(loop, network, config, options, decorate_chunks),
         locks_(session_, files_, config.lock_scope) {
-    session_.get_host_epoch().set_listener([this] {
+    session_.get_host_epoch().set_listener([this, &loop] {
+      eviction_guard_.record_eviction(loop.get_monotonic_time());
       files_.revoke_writers();
       locks_.expire_all_locks();
     });
@@ -345,7 +347,9 @@ class ClusterClient final : public ExtendedClient {
   void set_start_time(std::uint64_t operation_id,
                       std::optional<runtime::MonotonicTime> time) override {
     files_.set_start_time(operation_id, time);
+    eviction_guard_.set_start_time(operation_id, time);
   }
+  [[nodiscard]] EvictionGuard& get_eviction_guard() { return eviction_guard_; }
   [[nodiscard]] std::vector<ObjectId> list_incomplete_operands(
       std::uint64_t operation_id) const override {
     return files_.list_incomplete_operands(operation_id);
@@ -448,7 +452,12 @@ class ClusterClient final : public ExtendedClient {
   }
 
  private:
-  Call start_call(Context& context) const { return session_.start_call(std::move(context)); }
+  Call start_call(Context& context) const {
+    constexpr std::uint64_t kFirstSequence = 1;  // HostEpoch refuses it after any eviction.
+    Call call = session_.start_call(std::move(context));
+    if (eviction_guard_.may_precede_eviction(call.operation_id)) call.sequence = kFirstSequence;
+    return call;
+  }
 
   Task<void> release_library_fences() {
     std::ignore = co_await release_fences({.timeout = kFenceReleaseTimeout});
@@ -466,6 +475,7 @@ class ClusterClient final : public ExtendedClient {
     co_return attributes;
   }
 
+  EvictionGuard eviction_guard_;
   Session session_;
   OpenReporter open_reporter_{session_};
   ContentReader content_{session_};
@@ -476,6 +486,10 @@ class ClusterClient final : public ExtendedClient {
 };
 
 }  // namespace
+
+EvictionGuard& get_eviction_guard(ExtendedClient& client) {
+  return dynamic_cast<ClusterClient&>(client).get_eviction_guard();
+}
 
 std::unique_ptr<ExtendedClient> create_client(runtime::EventLoop& loop, runtime::Network& network,
                                               const ClientConfig& config,

@@ -13,6 +13,7 @@
 #include "base/access.h"
 #include "base/namespace_limits.h"
 #include "client/cache/cache_view.h"
+#include "client/eviction_guard.h"
 #include "mount/cache/directory_cache.h"
 #include "mount/implied_groups.h"
 #include "mount/kernel_types.h"
@@ -99,6 +100,12 @@ void save_unrepeatable_result(const Upcall& upcall, const Reply& reply) {
   }
 }
 
+// Returns whether `opcode` is a change by name for which CallTimer may find no start time.
+bool is_untimed_change(std::uint32_t opcode) {
+  return opcode == FUSE_MKDIR || opcode == FUSE_MKNOD || opcode == FUSE_SYMLINK ||
+         opcode == FUSE_RMDIR;
+}
+
 Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result) {
   MountState& state = upcall.get_state();
   NodeTable& nodes = state.nodes;
@@ -108,10 +115,18 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
     co_await discard_state_of_earlier_call(upcall);
   }
   const std::uint64_t id = upcall.get_header().id;
-  if (CallTimer::needs_start_time(upcall))
+  const runtime::MonotonicTime arrival_time = upcall.get_header().arrival_time;
+  if (CallTimer::needs_start_time(upcall)) {
     state.client.set_start_time(id, co_await state.call_timer.find_start_time(upcall, &operand));
+  } else if (is_untimed_change(upcall.get_header().opcode)) {
+    state.client.set_start_time(id, arrival_time);
+  }
   const absl::Cleanup clear_start_time = [&] { state.client.set_start_time(id, std::nullopt); };
   Reply reply = co_await handler;
+  if (upcall.get_header().opcode != FUSE_SETLKW) {
+    client::get_eviction_guard(state.client)
+        .record_upcall(arrival_time, state.loop.get_monotonic_time());
+  }
   save_unrepeatable_result(upcall, reply);
   state.operands.get_refused_renames().record_reply(
       upcall.get_thread(), upcall.get_header().arrival_time, state.loop.get_monotonic_time());

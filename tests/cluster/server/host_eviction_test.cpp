@@ -1,13 +1,20 @@
 // `host evict`, `host readmit` and the Slurm hook. Both mounts are on the evicted host.
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
+#include <functional>
+#include <future>
+#include <map>
+#include <memory>
 
 #include <gmock/gmock.h>
 
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/proxied_mount_fixture.h"
 #include "cluster/support/build_paths.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
@@ -90,6 +97,74 @@ esac
   EXPECT_THAT(run_hook("0", "node3"), has_output(""));
   EXPECT_THAT(run_hook("1", "node3"), has_output("node1\nnode2\n"));
   EXPECT_THAT(run_hook("0", "node2"), has_output("node1\n"));
+}
+
+class EvictedCallTest : public ProxiedMountTest, public testing::WithParamInterface<PidNamespace> {
+ protected:
+  EvictedCallTest() { pid_namespace = GetParam(); }
+
+  void run_host_command(const std::string& command) const {
+    std::array<char, 256> host{};
+    gethostname(host.data(), host.size() - 1);
+    ASSERT_THAT(
+        run_tetherfs({"host", command, host.data(), "--config", cluster->get_admin_config()}),
+        has_exit_status(0));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Callers, EvictedCallTest,
+                         testing::Values(PidNamespace::kShared, PidNamespace::kOwn));
+
+TEST_P(EvictedCallTest, CallThatBlocksBeforeTheEvictionFailsAfterTheReadmission) {
+  mount_a.emplace(*cluster, "job", Arguments{"--config", proxy->add_client_host()}, pid_namespace);
+  a = mount_a->get_path();
+  using Call = std::function<int(const fs::path&)>;
+  const std::map<std::string, Call> calls = {
+      {"open", [](const fs::path& path) { return try_open(path, O_WRONLY | O_CREAT | O_TRUNC); }},
+      {"create", [](const fs::path& path) { return try_open(path.native() + "2", O_CREAT); }},
+      {"unlink", [](const fs::path& path) { return get_errno(unlink(path.c_str())); }},
+      {"rename", [](const fs::path& path) { return try_rename(path, path.native() + "2"); }},
+      {"chmod", [](const fs::path& path) { return get_errno(chmod(path.c_str(), 0400)); }},
+      {"link",
+       [](const fs::path& path) {
+         return get_errno(link(path.c_str(), (path.native() + "2").c_str()));
+       }},
+      {"mkdir",
+       [](const fs::path& path) { return get_errno(mkdir((path.native() + "2").c_str(), 0700)); }}};
+  for (const auto& [name, call] : calls) {
+    fs::create_directory(b / name);
+    write_text_file(b / name / "out", "first");
+  }
+  // The calls stay blocked until the mount has learned of the eviction and the readmission.
+  const auto is_blocked = std::make_shared<std::atomic<bool>>(false);
+  const auto has_map_request = std::make_shared<std::atomic<bool>>(false);
+  const auto is_readmitted = std::make_shared<std::atomic<bool>>(false);
+  proxy->discard_frames([=](const ClusterProxy::Frame& frame) {
+    if (!frame.host_index) return false;
+    const proto::Request& request = frame.envelope.request();
+    if (request.has_get_cluster_map()) {
+      if (!*is_readmitted) return true;
+      *has_map_request = true;
+    }
+    if (request.has_query()) *is_blocked = true;
+    return request.has_query();
+  });
+  std::map<std::string, std::future<int>> errors;
+  for (const auto& [name, call] : calls)
+    errors[name] = std::async(std::launch::async, call, a / name / "out");
+  EXPECT_TRUE(wait_until([&] { return is_blocked->load(); }));
+  EXPECT_EQ(errors["open"].wait_for(std::chrono::seconds(2)), std::future_status::timeout);
+  run_host_command("evict");
+  run_host_command("readmit");
+  *is_readmitted = true;
+  EXPECT_TRUE(wait_until([&] { return has_map_request->load(); }));
+  proxy->heal();
+
+  for (auto& [name, error] : errors) {
+    EXPECT_EQ(error.get(), EIO) << name;
+    EXPECT_EQ(read_content(b / name / "out"), "first") << name;
+    EXPECT_EQ(try_stat(b / name / "out2"), ENOENT) << name;
+  }
+  EXPECT_TRUE(wait_until([&] { return try_open(a / "new", O_WRONLY | O_CREAT) == 0; }));
 }
 
 }  // namespace
