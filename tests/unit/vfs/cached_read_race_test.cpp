@@ -14,6 +14,8 @@ constexpr std::uint64_t kAppendedSize = 20;
 
 class CachedReadRaceTest : public ModelMountTest {
  protected:
+  using ModelMountTest::ModelMountTest;
+
   // A cached read below i_size sends no upcall. So once a remote append has returned, no reply may
   // lower i_size below it. The daemon pauses at each instant of the lowering, in steps of 20 us.
   void expect_lowering_keeps_append(bool is_truncation_local) {
@@ -73,6 +75,16 @@ TEST_F(CachedReadRaceTest, StatAfterARemoteTruncationHidesNoReturnedAppend) {
 }
 
 TEST_F(CachedReadRaceTest, LocalTruncationHidesNoReturnedAppend) {
+  expect_lowering_keeps_append(/*is_truncation_local=*/true);
+}
+
+// No pushed size can hide a missing size lease.
+class UnwatchedReadRaceTest : public CachedReadRaceTest {
+ protected:
+  UnwatchedReadRaceTest() : CachedReadRaceTest(make_options_without_size_watches()) {}
+};
+
+TEST_F(UnwatchedReadRaceTest, LocalTruncationHidesNoReturnedAppend) {
   expect_lowering_keeps_append(/*is_truncation_local=*/true);
 }
 
