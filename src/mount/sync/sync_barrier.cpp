@@ -18,6 +18,7 @@
 #include "runtime/timer.h"
 #include "runtime/when_all.h"
 #include "vfs/open_file.h"
+#include "vfs/pages/page_inode.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -40,7 +41,10 @@ absl::flat_hash_map<ObjectId, const vfs::OpenFile*> list_modified_files(
     const DescriptorTable& descriptors) {
   absl::flat_hash_map<ObjectId, const vfs::OpenFile*> files;
   for (const auto& [number, file] : descriptors.get_writable_files()) {
-    if (vfs::may_be_modified(*file->get_inode())) files.emplace(file->get_inode()->file, file);
+    const vfs::Inode& inode = *file->get_inode();
+    if (vfs::may_be_modified(inode) ||
+        (inode.page_inode && inode.page_inode->baselines.get_byte_count() > 0))
+      files.emplace(inode.file, file);
   }
   return files;
 }

@@ -200,8 +200,11 @@ Task<void> PageFiles::write_back(NodeId node, std::uint64_t offset, std::string_
   };
   const auto permit = co_await inode->write_back_limiter.acquire_permit(data.size());
   std::string baseline = inode->baselines.exchange(offset, data);
-  co_await writer->get_file().write_back(writer->get_context(), offset, std::move(baseline),
-                                         std::string(data));
+  // The daemon's own update of the last page modifies no byte, so its rejection would be no loss.
+  if (!writer->get_file().is_revoked() || baseline != data) {
+    co_await writer->get_file().write_back(writer->get_context(), offset, std::move(baseline),
+                                           std::string(data));
+  }
   save_page_baselines(services_, *inode, offset, data.size());
   // sendfile(2) from a writable descriptor fills the pages of the mount's own inode.
   for (const InodePointer& visible : services_.inodes.list_opened_inodes(inode->file))

@@ -75,10 +75,17 @@ Task<void> try_start_use(Services& services, OpenFile& descriptor, Attributes fi
   start_use(services, inode, file);
 }
 
+// A write-back does not identify the mapping that has modified its page. A revoked writer therefore
+// keeps that role while it may have a mapping, so that the client rejects those write-backs.
+bool can_replace_writer(const PageInode& inode, const OpenFile& descriptor) {
+  return descriptor.can_modify_pages() &&
+         (inode.writer == nullptr || !inode.writer->get_file().is_revoked());
+}
+
 void update_writer(Services& services, PageInode& inode) {
   inode.writer = nullptr;
   for (const PageInode::Descriptor& descriptor : inode.descriptors) {
-    if (descriptor.file->can_modify_pages()) inode.writer = descriptor.file;
+    if (can_replace_writer(inode, *descriptor.file)) inode.writer = descriptor.file;
   }
   if (inode.writer != nullptr) return;
   inode.has_all_baselines = false;
@@ -182,7 +189,7 @@ void start_use(Services& services, const PageInodePointer& inode, const Attribut
 void add_descriptor(const PageInodePointer& inode, OpenFile& descriptor) {
   inode->descriptors.push_back({.file = &descriptor});
   descriptor.get_inode()->page_inode = inode;
-  if (descriptor.can_modify_pages()) inode->writer = &descriptor;
+  if (can_replace_writer(*inode, descriptor)) inode->writer = &descriptor;
   if (descriptor.needs_reader_watch()) inode->credentials = descriptor.get_context().credentials;
 }
 

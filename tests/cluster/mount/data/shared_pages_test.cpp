@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <future>
 #include <thread>
@@ -18,6 +19,7 @@
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
+#include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
 #include "cluster/support/random_bytes.h"
 
@@ -213,6 +215,42 @@ TEST_F(MountSharedPagesTest, RemoteRenameStoresTheModifiedPages) {
   mount_b->kill_daemon();
   EXPECT_TRUE(
       compare_bytes(read_content(a / "published"), content.replace(kPageBytes, 5, "store")));
+}
+
+TEST_F(MountSharedPagesTest, SyncfsStoresTheModifiedPages) {
+  // The mapping's own descriptor is closed before the store.
+  const SharedMapping mapping(open_file(b / "file", O_RDWR), kFileBytes);
+  const FileDescriptor remote = open_file(a / "file", O_RDONLY);
+  mapping.store("store", kPageBytes);
+  ASSERT_EQ(get_errno(syncfs(reader.get())), 0);
+  mount_b->kill_daemon();
+  EXPECT_TRUE(compare_bytes(read_content(remote), content.replace(kPageBytes, 5, "store")));
+}
+
+TEST_F(MountSharedPagesTest, RevokedMappingDoesNotWriteThroughALaterDescriptor) {
+  std::array<char, 256> host{};
+  ASSERT_EQ(get_errno(gethostname(host.data(), host.size() - 1)), 0);
+  const auto run_host_command = [&](const std::string& command) {
+    return run_tetherfs({"host", command, host.data(), "--config", cluster->get_admin_config()});
+  };
+  FileDescriptor revoked_file = open_file(b / "file", O_RDWR);
+  {
+    const SharedMapping mapping(revoked_file, kFileBytes);
+    ASSERT_THAT(run_host_command("evict"), has_exit_status(0));
+    ASSERT_TRUE(wait_until([&] { return get_errno(fsync(revoked_file.get())) == EIO; }));
+    revoked_file = {};
+    ASSERT_THAT(run_host_command("readmit"), has_exit_status(0));
+    // The eviction has also revoked the session of the mount `a`, which is on the same host.
+    mount_a.reset();
+    a = mount_a.emplace(*cluster, "rerun").get_path();
+    content = make_random_bytes(kFileBytes, /*seed=*/2);
+    write_text_file(a / "file", content);
+
+    const FileDescriptor later_file = open_file(b / "file", O_RDWR);
+    mapping.store("stale", kPageBytes);
+    EXPECT_EQ(mapping.sync(), EIO);
+  }
+  EXPECT_TRUE(compare_bytes(read_content(a / "file"), content));
 }
 
 TEST_F(MountSharedPagesTest, DescriptorsAndMappingsSurviveTakeovers) {
