@@ -131,8 +131,7 @@ void add_cluster_command(CLI::App& app) {
                          "tetherfs cluster start /tmp/cluster --servers 9",
                          "tetherfs cluster stop /tmp/cluster",
                          "tetherfs cluster restore drill backup/server-*/data",
-                         "tetherfs cluster format new --address a:7700@rack1 --address "
-                         "b:7700@rack2 --address c:7700@rack3"});
+                         "tetherfs cluster format new --address={a:7700@r1,b:7700@r2,c:7700@r3}"});
 
   CLI::App& start = add_subcommand(command, "start",
                                    "Format DIR on first use, start each server that is not "

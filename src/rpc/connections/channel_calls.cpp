@@ -178,8 +178,10 @@ void Channel::unregister_call(PendingCall& call) {
 }
 
 void Channel::record_unanswered_call(const PendingCall& call) {
+  constexpr runtime::Duration kMargin = ServerClock::kMaxRoundingError;
   pool_.mutation_expiry_time_ =
-      std::max(pool_.mutation_expiry_time_, call.expiry_time + ServerClock::kMaxRoundingError);
+      std::max(pool_.mutation_expiry_time_,
+               std::min(call.expiry_time, runtime::kNoDeadline - kMargin) + kMargin);
 }
 
 void Channel::fail_call(PendingCall& call) {

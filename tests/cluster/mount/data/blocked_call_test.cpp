@@ -47,7 +47,11 @@ class BlockedCallTest : public ProxiedMountTest {
       const bool is_discarded =
           frame.host_index && (!only_fences || request.mutation().write().fence().action() ==
                                                    proto::WriterFence::ACQUIRE);
-      if (is_discarded && (request.has_query() || request.has_mutation())) is_blocked_ = true;
+      // The call may instead wait for another kind of request, or for an earlier one. Its client
+      // then pings the silent server.
+      if (is_discarded &&
+          (request.has_query() || request.has_mutation() || frame.envelope.has_ping()))
+        is_blocked_ = true;
       return is_discarded;
     });
     return wait_until_blocked(std::move(call));

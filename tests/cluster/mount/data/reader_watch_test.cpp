@@ -107,6 +107,7 @@ TEST_F(MountReaderWatchTest, IdleWatchCatchesUpAndAnUpcallActivatesIt) {
 // With so many open files, the lock relies on their watches.
 TEST_F(MountReaderWatchTest, LockRefreshesTheFileOfAnIdleWatch) {
   std::vector<FileDescriptor> files;
+  files.reserve(40);
   for (int index = 0; index < 40; ++index)
     files.push_back(open_file(b / std::to_string(index), O_CREAT | O_RDONLY));
   const FileDescriptor appender = open_file(a / "0", O_WRONLY | O_APPEND);

@@ -674,9 +674,9 @@ TEST_P(FirstLibraryChangeTest, FailsIfAnOutageBlocksItThroughTheRerun) {
 
 // The delays cover both orders of the two requests after the outage.
 TEST_P(FirstLibraryChangeTest, SurvivesAnOutageBesideATruncationOfItsOwnClient) {
-  const auto truncate_file = [this]() -> Task<void> {
-    EXPECT_TRUE(co_await library_->set_attributes({.timeout = kChangeTimeout}, file_.id,
-                                                  {.size = 0}, Via::kHandle));
+  const auto truncate_file = [](Client& client, ObjectId file) -> Task<void> {
+    EXPECT_TRUE(co_await client.set_attributes({.timeout = kChangeTimeout}, file, {.size = 0},
+                                               Via::kHandle));
   };
   for (int round = 0; round < 10; ++round) {
     open_output();
@@ -684,7 +684,7 @@ TEST_P(FirstLibraryChangeTest, SurvivesAnOutageBesideATruncationOfItsOwnClient) 
       simulation_.get_network().block_direction(process_.get_address(),
                                                 SimulatedCluster::get_address(server));
     }
-    start_task(truncate_file());
+    start_task(truncate_file(*library_, file_.id));
     simulation_.run_for(round * 70ms);
     start_task(record_status(change_output()));
     simulation_.run_for(4s);
