@@ -11,6 +11,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The black-box fault test](black-box-test.md)
 - [A waiting rename releases the kernel's locks](blocked-rename.md)
 - [Bounded connections](bounded-connections.md)
+- [Build time with ccache](build-cache.md)
 - [Paths through a directory that keeps changing](busy-ancestors.md)
 - [Cached directory entries](cached-entries.md)
 - [Checkers that could hide a fault](checker-exemptions.md)

@@ -27,3 +27,19 @@ It now withholds a `READ` from the daemon, opens the file after a remote write, 
 
 Independent testers (models) judged these weaker than before. The simulator's mount checker excuses `kWriterRevoked` from a slow call beside any truncation in its scenario, even of another file or to a nonzero size.
 `MountRevokedKeyWriteTest` no longer runs in another PID namespace, where its `write` cannot be killed. `RestartedReplicaKeepsTheFilesThatItsStateDoesNotListYet` reads with a server's key, because a client's is now refused there.
+
+## Release 0.4.0
+
+A model that wrote none of the changes compared the tests of 7d169ffa with those of c1bfb6bc, by reading. It judged these weaker.
+
+| Test | Change |
+| --- | --- |
+| `LivenessTest.IdleShardsShareOneBeaconPerPairOfServers` | Starts its servers 7 ms apart. With simultaneous starts, 4 of 40 seeds fail. The product is unchanged |
+| `rolling_upgrade.py` | No pair of distinct old mounts crosses the upgrade. It is stricter elsewhere |
+| `LockManagerTest.WriteBackThatIsRefusedAfterTheExpiryBlocksPublication` | The mock server now supplies the refusal |
+| Three tests of size watches | They send an upcall between appends, or check fewer, because an idle watch may now lag |
+| The planted bugs `page-lease-outlasts-grant`, and `page-update-keeps-old-pages` in the black-box test | Removed, because their checkers missed them |
+| Four planted bugs of the relays | The simulator missed them. Unit tests detect them |
+| `evictions_detect_*` | Require 1 violation in 800 seeds |
+
+Not reviewed: `BufferedInputIsNewerThanAnOutputOfItsOldContent` opens its reader before the write, and `BlockedCallTest` also takes a ping as the sign of a blocked call.
