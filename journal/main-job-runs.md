@@ -60,3 +60,17 @@ The publication takes 2.2 times the limit up to 90% of the workers, and 3.4 time
 | One directory takes 2,000 files/s, and 4,000 with 800 mounts | Each file costs 12 requests there, and fence releases travel alone |
 
 Not run: a drain, a cold start, 50,000 open files on a mount, `mix`, larger files, snapshots, and more than 4,000 mounts.
+
+## One machine
+
+`scripts/bench_mounts.sh` ran with default options on a quiet machine of 32 cores, three times per commit, alternately. With three local servers, the redesign gains little.
+
+| Case | 7d169ffa | c1e1ea4e |
+| --- | --- | --- |
+| `publish:1`, files/s | 170; 205; 196 | 217; 207; 196 |
+| `publish:64`, files/s | 1,436; 1,522; 1,455 | 1,549; 1,504; 1,486 |
+| `mix:64`, operations/s | 9,305; 10,977; 10,266 | 10,275; 10,552; 10,127 |
+| `sparse`, µs per operation: the daemons | 1,395; 1,425; 1,404 | 1,237; 1,230; 1,298 |
+| The same: the servers | 522; 506; 500 | **629; 614; 582** |
+
+The servers cost a fifth more under the sparse load. The cause is not traced.
