@@ -40,6 +40,8 @@ class Stage:
     opens_same_files: bool = False
     large_mounts: int = 0  # This many mounts of each host hold `large_open_files` instead.
     large_open_files: int = 50_000
+    server_command: str = ""  # For `sh`, beside the publication, on each server.
+    client_command: str = ""  # The same on each client host.
 
     def count_projects(self, mount_count: int) -> int:
         return max(1, math.ceil(mount_count * self.workers / self.project_size))

@@ -16,7 +16,8 @@ FAILURE_DOMAIN_COUNT = 5
 
 
 def copy_program(source: Path, target: Path, library_directory: Path) -> None:
-    subprocess.run(["install", "-D", "--strip", source, target], check=True)
+    target.parent.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["strip", "--strip-debug", "-o", target, source], check=True)
     libraries = re.findall(r"=> (/\S+)", subprocess.check_output(["ldd", source], text=True))
     for library in map(Path, libraries):
         if not re.match(r"lib(c|m|pthread|dl|rt)\.so", library.name):

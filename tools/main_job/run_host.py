@@ -173,6 +173,37 @@ class Host:
                 return
             (self.mounts[0] / stage.name / f"extra-{index}").mkdir()
 
+    def run_stage_command(self, stage: Stage, start_time: float) -> None:
+        command = stage.server_command if self.is_server else stage.client_command
+        if not command:
+            return
+        variables = {
+            "STAGE": stage.name,
+            "START_TIME": int(start_time),
+            "ROLE_INDEX": self.index - (0 if self.is_server else self.server_count),
+            "BUNDLE": self.processes.bundle,
+            "TETHERFS": self.processes.binary,
+            "MOUNTS": " ".join(map(str, self.mounts)),
+        }
+        sleep_until(start_time)
+        with (self.output_directory / f"{stage.name}.out").open("w") as output:
+            subprocess.run(
+                ["sh", "-c", command],
+                cwd=self.output_directory,
+                env=self.processes.environment | {k: str(v) for k, v in variables.items()},
+                stdout=output,
+                stderr=self.processes.log,
+                timeout=stage.seconds + stage.timeout_seconds,
+                check=True,
+            )
+
+    def publish_beside_command(self, stage: Stage, victim: int, start_time: float) -> Report:
+        command = self.executor.submit(self.run_stage_command, stage, start_time)
+        report = self.publish_files(stage, victim, start_time)
+        if error := command.exception():
+            report.setdefault("errors", []).append(str(error))
+        return report
+
     def publish_files(self, stage: Stage, victim: int, start_time: float) -> Report:
         if self.is_server:
             return self.inject_fault(stage, start_time) if victim == self.index + 1 else {}
@@ -208,7 +239,7 @@ class Host:
         victim = self.find_victim(stage)
         time.sleep(stage.idle_seconds)
         report = self.run_phase(
-            stage, "publish", lambda start: self.publish_files(stage, victim, start)
+            stage, "publish", lambda start: self.publish_beside_command(stage, victim, start)
         )
         counts = self.gather_file_counts(stage, report)
         self.published_files[stage.name] = PublishedFiles(stage.name, project_count, counts)

@@ -163,7 +163,7 @@ def print_phase(reports: dict[str, Report], is_verbose: bool) -> None:
         report.get("open_count", 0) + sum(n for _, n in report.get("file_counts_by_second", []))
         for report in client_list
     )
-    if errors := [error for report in client_list for error in report["errors"]]:
+    if errors := [error for report in reports.values() for error in report.get("errors", [])]:
         print(f"  {len(errors)} ERRORS:", *errors[:3], sep="\n    ")
     if first["phase"] == "open":
         print(f"  {file_count} open files")
