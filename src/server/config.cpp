@@ -25,6 +25,7 @@ constexpr std::size_t kSegmentsPerLogBudget = 8;
 constexpr std::uint32_t kMaxSpreadDepth = 1000;
 constexpr int kMaxBatchingMicroseconds = 5000;
 constexpr int kMaxDuplicateDelayMilliseconds = 1000;
+constexpr int kMaxVersionSyncMilliseconds = 1000;
 constexpr std::chrono::seconds kMaxScrubPeriod = std::chrono::years(10);
 
 spdlog::level::level_enum get_log_level(const ConfigTable& table) {
@@ -146,6 +147,7 @@ ConfigTable load_table(const std::filesystem::path& path) {
                                   "commit_protocol",
                                   "batching_microseconds",
                                   "commit_interval_microseconds",
+                                  "version_sync_milliseconds",
                                   "metrics_address",
                                   "test_duplicate_delay_ms",
                                   kChunkDirectoriesKey,
@@ -197,6 +199,8 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
   commit_interval = std::chrono::microseconds(
       table.get_integer<std::int64_t>("commit_interval_microseconds", 0, kMaxBatchingMicroseconds,
                                       commit_interval / std::chrono::microseconds(1)));
+  config.version_sync_interval = std::chrono::milliseconds(
+      table.get_integer<int>("version_sync_milliseconds", 0, kMaxVersionSyncMilliseconds, 0));
   config.options.replication.sends_effects = get_sends_effects(table);
   std::uint32_t& busy_percent = config.options.offload_busy_percent;
   busy_percent = table.get_integer<std::uint32_t>("offload_busy_percent", 0, 100, busy_percent);

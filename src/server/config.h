@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -30,6 +31,10 @@ struct ServerConfig {
   std::uint32_t shard_count = 1;
   spdlog::level::level_enum log_level = spdlog::level::info;
   std::size_t memory_budget_bytes = 0;
+  // If positive, commits do not wait for the sync of the version record, which saves one sync of
+  // the config's disk per commit. It is zero because a power loss then hides a rollback of the last
+  // interval. Set it if that disk is slow. See journal/bugs/commit-waits-for-system-disk.md.
+  std::chrono::milliseconds version_sync_interval{0};
   ServerOptions options;
   storage::RocksDbOptions rocksdb;
 };

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <chrono>
 #include <condition_variable>
 #include <string>
 #include <string_view>
@@ -36,7 +35,6 @@ enum Field : std::uint8_t {
   kFieldCount,
 };
 constexpr std::size_t kFieldBytes = sizeof(std::uint64_t);
-constexpr std::chrono::milliseconds kSyncInterval{100};
 
 std::string encode_record(std::uint64_t file_system_id, std::uint64_t server_id,
                           const proto::DiskVersion& version) {
@@ -62,8 +60,9 @@ VersionRecord::VersionRecord(const ServerConfig& config, std::function<int(int)>
       file_system_id_(to_underlying(config.file_system)),
       server_id_(to_underlying(config.server)),
       needs_sync_(get_device(path_.parent_path()) != get_device(config.data_directory)),
+      sync_interval_(config.version_sync_interval),
       sync_file_(std::move(sync_file)) {
-  if (needs_sync_)
+  if (needs_sync_ && sync_interval_.count() > 0)
     sync_thread_ = std::jthread(std::bind_front(&VersionRecord::sync_periodically, this));
 }
 
@@ -108,7 +107,7 @@ void VersionRecord::start_recording(const proto::DiskVersion& version) {
     version_.set_log_position(position);
   }
   record_position(version.log_position());
-  if (needs_sync_) sync_file_(file_.get());
+  if (sync_thread_.joinable()) sync_file_(file_.get());
 }
 
 void VersionRecord::record_position(std::uint64_t position) {
@@ -117,7 +116,11 @@ void VersionRecord::record_position(std::uint64_t position) {
   if (!file_.is_open()) return;
   const std::string content = encode_record(file_system_id_, server_id_, version_);
   std::ignore = ::pwrite(file_.get(), content.data(), content.size(), 0);
-  has_unsynced_write_ = true;
+  if (sync_thread_.joinable()) {
+    has_unsynced_write_ = true;
+  } else if (needs_sync_) {
+    sync_file_(file_.get());
+  }
 }
 
 void VersionRecord::sync_periodically(const std::stop_token& stop) {
@@ -125,7 +128,7 @@ void VersionRecord::sync_periodically(const std::stop_token& stop) {
   std::condition_variable_any stop_requested;
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
-    stop_requested.wait_for(lock, stop, kSyncInterval, [] { return false; });
+    stop_requested.wait_for(lock, stop, sync_interval_, [] { return false; });
     if (!std::exchange(has_unsynced_write_, false)) continue;
     lock.unlock();
     sync_file_(file_.get());

@@ -4,6 +4,7 @@
 
 #include <unistd.h>
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -21,8 +22,8 @@ namespace tetherfs::server {
 // Thread-safe. It ignores errors in writing, so that a fault of the config's disk stops no server.
 // A record that is absent or behind is no evidence.
 //
-// A position is written before it is acknowledged, so it survives the end of the process. Another
-// thread syncs it, so a power loss can discard the positions of the last 100 ms and of one sync.
+// A position is durable before it is acknowledged. With ServerConfig::version_sync_interval, it is
+// only written by then, so a power loss can discard the positions of one interval and one sync.
 class VersionRecord {
  public:
   // `sync_file` makes the data of a descriptor durable.
@@ -34,7 +35,7 @@ class VersionRecord {
   // Call before the server votes or acknowledges. Until the first call, record_position does not
   // change the file. May block for a sync.
   void start_recording(const proto::DiskVersion& version);
-  // Call after `position` is durable and before that is acknowledged. Waits for no sync.
+  // Call after `position` is durable and before that is acknowledged. May block for a sync.
   void record_position(std::uint64_t position);
 
  private:
@@ -45,7 +46,7 @@ class VersionRecord {
   std::uint64_t server_id_;
   // A rollback includes a record on the file system of the data directory, so that needs no sync.
   bool needs_sync_;
-
+  std::chrono::milliseconds sync_interval_;
   std::function<int(int)> sync_file_;
 
   std::mutex mutex_;              // Guards the next three members.
