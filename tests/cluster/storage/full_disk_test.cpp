@@ -690,10 +690,17 @@ TEST_F(FewInodesTest, WritesFailAndTheInodesReturnAfterDeletion) {
   }
   EXPECT_EQ(error, ENOSPC);
   EXPECT_GT(file_count, 50);
+  // A compaction frees inodes, so the disk stays full only while the writes continue.
+  nlohmann::json status;
+  int probe_count = 0;
   EXPECT_TRUE(wait_until([&] {
-    return get_status(*cluster)["problems"].dump().find("no inodes") != std::string::npos;
-  }));
-  EXPECT_NE(get_status(*cluster)["state"], "healthy");
+    EXPECT_THAT(
+        try_write_file(a / fmt::format("probe-{}", ++probe_count), make_content(0, kFileBytes)),
+        testing::AnyOf(0, ENOSPC));
+    status = get_status(*cluster);
+    return status["problems"].dump().find("no inodes") != std::string::npos;
+  })) << status;
+  EXPECT_NE(status["state"], "healthy") << status["problems"];
 
   for (int server = 1; server <= 3; ++server) cluster->kill_server(server);
   cluster->start();
