@@ -144,7 +144,7 @@ using KnownIssueIdentifierSkipTest = IdentifierSkipTest;
 TEST_F(KnownIssueIdentifierSkipTest, SerialRepeatsIfTheMemoryAndEveryClockAreRestored) {
   const std::uint64_t lost_serial = create_lost_file();
   EXPECT_EQ(create_file(), lost_serial)
-      << "the known issue is gone: replace this test and its README entry";
+      << "the known issue is gone: replace this test and its documentation";
 }
 
 }  // namespace

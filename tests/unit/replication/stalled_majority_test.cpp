@@ -46,7 +46,7 @@ INSTANTIATE_TEST_SUITE_P(Followers, StalledMajorityTest,
 
 using KnownIssueStalledMajorityTest = ClusterTest;
 
-// An expected failure: it asserts the wrong result, which README.md lists.
+// An expected failure: it asserts the wrong result, which docs/known-issues.md lists.
 TEST_F(KnownIssueStalledMajorityTest, SecondStallDuringAnElectionLeavesNoLeader) {
   start_cluster();
   const auto get_term = [&] { return cluster->get_replica(kServer2).get_status().term(); };
@@ -57,7 +57,8 @@ TEST_F(KnownIssueStalledMajorityTest, SecondStallDuringAnElectionLeavesNoLeader)
   ASSERT_GT(get_term(), initial_term);
   cluster->get_log_executor(kServer3).set_paused(true);
   run_for(10s);
-  EXPECT_FALSE(cluster->find_leader()) << "fixed: replace this test and update README.md";
+  EXPECT_FALSE(cluster->find_leader())
+      << "fixed: replace this test and update docs/known-issues.md";
 
   cluster->get_log_executor(kServer3).set_paused(false);
   EXPECT_TRUE(cluster->commit_commands(10));

@@ -54,7 +54,7 @@ TEST_F(BlockedBulkQueryTest, ListingsOfDistinctDirectoriesUseAtMostTwiceTheByteL
   EXPECT_THAT(results, testing::ElementsAre(answers_with(Error::kOverloaded)));
 }
 
-// Ends by expecting the wrong result of a known issue in README.md.
+// Ends by expecting the wrong result of a known issue in docs/known-issues.md.
 using KnownIssueBlockedBulkQueryTest = BlockedBulkQueryTest;
 
 TEST_F(KnownIssueBlockedBulkQueryTest, ListingsOfManyDirectoriesExcludeAnAvailableOne) {

@@ -1,4 +1,4 @@
-// An expected failure, for a known issue in README.md.
+// An expected failure, for a known issue in docs/known-issues.md.
 #include <gtest/gtest.h>
 
 #include "unit/server/simulated_cluster.h"
@@ -31,7 +31,7 @@ TEST(KnownIssueLeaseTest, PauseThatIsHiddenFromBothClocksGivesAStaleRead) {
   }
   ASSERT_TRUE(simulation.run_task(writer->unlink({}, kRootId, "file")));
 
-  EXPECT_TRUE(find_file()) << "the known issue is gone: replace this test and its README entry";
+  EXPECT_TRUE(find_file()) << "the known issue is gone: replace this test and its documentation";
 }
 
 }  // namespace

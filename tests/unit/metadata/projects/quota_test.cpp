@@ -240,7 +240,7 @@ using KnownIssueTruncationQuotaTest = TruncationQuotaTest;
 
 TEST_F(KnownIssueTruncationQuotaTest, MoveIsRefusedUntilTheExtentsAreErased) {
   EXPECT_TRUE(is_refused(make_rename(outside_, "file", root_, "file")))
-      << "the known issue is gone: replace this test and its README entry";
+      << "the known issue is gone: replace this test and its documentation";
   run_for(5s);
   EXPECT_TRUE(send(make_rename(outside_, "file", root_, "file")));
 }

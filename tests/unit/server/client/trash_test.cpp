@@ -836,7 +836,7 @@ TEST(KnownIssueForgottenLinkTest, RemovalMissesTheTrashOfAProjectThatTheDirector
   EXPECT_LT(ForgottenLinkScenario::count_kept_removals(/*leaves_project=*/true,
                                                        /*returns_to_project=*/false),
             ForgottenLinkScenario::kPhaseCount)
-      << "the known issue is gone: replace this test and its README entry";
+      << "the known issue is gone: replace this test and its documentation";
 }
 
 TEST_F(MovedTreeTrashTest, EntryLeavesTheTrashOfTheFormerProject) {

@@ -606,7 +606,7 @@ TEST(LockOutageTest, WriterThatWaitsForALockInAnotherPartitionIsNotRevoked) {
   EXPECT_TRUE(simulation.run_task(file->flush({.timeout = 1min})));
 }
 
-// Each of these ends by expecting the wrong result of a known issue in README.md.
+// Each of these ends by expecting the wrong result of a known issue in docs/known-issues.md.
 using KnownIssueUnstoredWritesTest = UnstoredWritesTest;
 
 TEST_F(UnstoredWritesTest, AnotherClientCannotPublishADirectoryWithALostWrite) {

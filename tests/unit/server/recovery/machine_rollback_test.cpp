@@ -1,4 +1,4 @@
-// An expected failure, for a known issue in README.md.
+// An expected failure, for a known issue in docs/known-issues.md.
 #include <chrono>
 
 #include <gtest/gtest.h>
@@ -25,7 +25,7 @@ TEST(KnownIssueRollbackTest, MachineThatNoRunningPeerHasSeenLosesAChange) {
   const auto client = cluster.create_client();
   EXPECT_TRUE(simulation.run_task(client->lookup({.timeout = 30s}, kRootId, "file"))
                   .has_error(Error::kNotFound))
-      << "the known issue is gone: replace this test and its README entry";
+      << "the known issue is gone: replace this test and its documentation";
 }
 
 }  // namespace
