@@ -7,6 +7,7 @@ One machine has no round trips and no 800 mounts, so it cannot answer these.
 1. At a fifth of the full size, how far do the relay cache, the heartbeats, the three requests per file and the directory cache move the ratios to the bare commit?
 2. At full size, is the collapse gone, and can 4,000 mounts hold their files open?
 3. A daemon costs 1.0 ms per file on one machine, and 2.6 ms on these hosts. Where do the daemons and the servers spend their CPU time there? Three servers and five client hosts have the same load per host.
+4. Do fewer loops per server, or no batching delays, lower the cost of a file? Six servers show that.
 
 All machines were virtual, with 4 cores. **Each cell is one run.** No call failed, and every published file was verified. `results/` has the summaries.
 
