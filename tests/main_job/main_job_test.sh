@@ -37,6 +37,7 @@ expect_line 'fixed: verify' '^  40 files,'
 expect_line 'kill: open' '^  66 open files'
 expect_line 'kill: publish' '^  kill of host-'
 expect_line 'bare: publish' '^  28 files,'
+[[ $(<"$directory/output/host-4/fixed.out") == 'fixed 1' ]]
 
 # The verification must detect one changed byte.
 coproc load { exec "$1/tetherfs_publish_load"; }

@@ -127,7 +127,8 @@ def print_usage(
         print_counters(f"{prefix}, cores", select_counters(mean_cores, prefix), 1 / len(reports))
     steal = {host: rates.get("cpu/steal", 0) for host, rates in cores.items()}
     print_counters("most stolen cores", dict(sorted(steal.items(), key=lambda p: -p[1])), 1, 4)
-    unit, scale = ("file", 1 / file_count) if file_count else ("second", 1 / busy_seconds)
+    seconds = totals["time"] / len(reports)
+    unit, scale = ("file", 1 / file_count) if file_count else ("second", 1 / seconds)
     print_counters(f"CPU ms per {unit}", select_counters(totals, "process"), 1000 * scale)
     print_counters(f"TCP per {unit}", select_counters(totals, "tcp"), scale)
     requests = select_counters(totals, "request_duration_seconds_count")
