@@ -1,20 +1,19 @@
 # Cached files stay readable after `project remove`
 
-**Status.** Not fixed.
+**Status.** Fixed, except on the mount of a sealed tree, whose grants are never recalled.
 
 **Symptom.** 20 s after `project remove`, a mount with that project's key still read a file that it had cached. Uncached files and writes gave `EACCES`.
 
-**Cause.** Neither the removal nor a retag recalls a grant, and the renewal of a lease checks no project.
+**Cause.** Neither the removal nor a retag recalled a grant, and the renewal of a lease checks no project.
 In release 0.3.0, a client with a lapsed lease sent its query, which the leader refused. It now waits for a renewal, and then uses its cache.
 
-| Reader | Release 0.3.0 | Now |
+| Reader | Release 0.3.0 | With shared renewals |
 | --- | --- | --- |
 | Every 2 s | `EACCES` | Succeeds |
 | Every 20 ms | Succeeded in 3 of 4 samples, also after 8 s | Succeeds |
 
-A remote write to the file ends the access, and so does turning leases off and on.
-
-**Options.** None is implemented.
+**Fix.** The last of these options. A grant also names its object's project, so that a relay's revalidation detects a retag by a new leader.
+The relay's replies to keys with projects no longer expire. The tests are `KeyOfARemovedProjectLosesItsCachedObjects` and `RevalidationRecallsAnObjectThatHasLeftAProjectInTheNewTerm`.
 
 | Option | Drawback |
 | --- | --- |

@@ -5,7 +5,7 @@
 
 #include "metadata/operations/view.h"
 
-// The steps for which Step::is_retag holds. They change no attribute, so they recall nothing.
+// The steps for which Step::is_retag holds. They change no attribute.
 namespace tetherfs::metadata {
 
 // The project of each root.

@@ -108,20 +108,20 @@ bool is_reply_covered(const proto::Query& query, const proto::Response& response
   }
 }
 
-SharedReply QueryCache::find_reply(std::string_view key, runtime::MonotonicTime now) {
+SharedReply QueryCache::find_reply(std::string_view key) {
   const auto position = index_.find(key);
-  if (position == index_.end() || now >= position->second->expiry) return nullptr;
+  if (position == index_.end()) return nullptr;
   entries_.splice(entries_.begin(), entries_, position->second);
   return entries_.front().reply;
 }
 
-void QueryCache::store_reply(std::string key, SharedReply reply, runtime::MonotonicTime expiry) {
+void QueryCache::store_reply(std::string key, SharedReply reply) {
   if (const auto position = index_.find(key); position != index_.end()) {
     erase_entry(position->second);
   }
   const std::size_t byte_count = kOverheadBytesPerEntry + key.size() +
                                  kMemoryPerSerializedByte * reply->response.ByteSizeLong();
-  entries_.push_front({std::move(key), std::move(reply), expiry, byte_count});
+  entries_.push_front({std::move(key), std::move(reply), byte_count});
   index_.emplace(entries_.front().key, entries_.begin());
   byte_count_ += byte_count;
   while (byte_count_ > kMaxBytes) erase_entry(std::prev(entries_.end()));

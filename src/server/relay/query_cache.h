@@ -8,7 +8,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/units.h"
-#include "runtime/event_loop.h"
 #include "server/relay/leader_reply.h"
 
 namespace tetherfs::server {
@@ -30,15 +29,14 @@ class QueryCache {
  public:
   static constexpr std::size_t kMaxBytes = 16 * kMebibyte;
 
-  // Returns null if there is none, or if its expiry has passed.
-  [[nodiscard]] SharedReply find_reply(std::string_view key, runtime::MonotonicTime now);
-  void store_reply(std::string key, SharedReply reply, runtime::MonotonicTime expiry);
+  // Returns null if there is none.
+  [[nodiscard]] SharedReply find_reply(std::string_view key);
+  void store_reply(std::string key, SharedReply reply);
 
  private:
   struct Entry {
     std::string key;
     SharedReply reply;
-    runtime::MonotonicTime expiry;
     std::size_t byte_count = 0;
   };
   using Entries = std::list<Entry>;

@@ -6,15 +6,12 @@
 
 #include "base/planted_bug.h"
 #include "base/probe.h"
-#include "replication/leadership/lease_timing.h"
 
 namespace tetherfs::server {
 namespace {
 
 // Bounds the queries for an item that keeps changing, whatever the number of clients.
 constexpr runtime::Duration kUncoveredQueryInterval = std::chrono::milliseconds(20);
-// An object can leave a key's scope without a recall.
-constexpr runtime::Duration kScopedReplyLifetime = replication::kMaxLeaseDuration;
 
 void answer_callers(const std::vector<runtime::Promise<SharedReply>>& callers,
                     const SharedReply& reply) {
@@ -43,7 +40,7 @@ Task<SharedReply> QueryCombiner::answer_query(const proto::Request& request) {
 }
 
 SharedReply QueryCombiner::find_current_reply(const std::string& key) {
-  SharedReply reply = context_.cache.find_reply(key, context_.get_time());
+  SharedReply reply = context_.cache.find_reply(key);
   if (!reply || (session_.get_terms().remaining_time == runtime::Duration::zero() &&
                  !is_planted(PlantedBug::kRelayHitAfterLapse))) {
     return nullptr;
@@ -100,9 +97,7 @@ Task<bool> QueryCombiner::send_query(const std::string& key, Batch& next_batch) 
   const auto cached_reply = std::make_shared<LeaderReply>(*reply);
   cached_reply->response.clear_wait_report();
   cached_reply->response.clear_prefers_relay();
-  context_.cache.store_reply(
-      key, cached_reply,
-      batch.request.has_key_scope() ? send_time + kScopedReplyLifetime : runtime::kNoDeadline);
+  context_.cache.store_reply(key, cached_reply);
   co_return false;
 }
 

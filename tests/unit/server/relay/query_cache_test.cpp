@@ -80,12 +80,12 @@ TEST(QueryCacheTest, EvictsTheLeastRecentlyUsedReply) {
   QueryCache cache;
   const auto reply = std::make_shared<LeaderReply>();
   reply->response.set_wait_report(std::string(QueryCache::kMaxBytes / 10, 'x'));
-  cache.store_reply("used", reply, runtime::kNoDeadline);
-  cache.store_reply("unused", reply, runtime::kNoDeadline);
-  EXPECT_NE(cache.find_reply("used", {}), nullptr);
-  cache.store_reply("new", reply, runtime::kNoDeadline);
-  EXPECT_EQ(cache.find_reply("unused", {}), nullptr);
-  EXPECT_NE(cache.find_reply("used", {}), nullptr);
+  cache.store_reply("used", reply);
+  cache.store_reply("unused", reply);
+  EXPECT_NE(cache.find_reply("used"), nullptr);
+  cache.store_reply("new", reply);
+  EXPECT_EQ(cache.find_reply("unused"), nullptr);
+  EXPECT_NE(cache.find_reply("used"), nullptr);
 }
 
 }  // namespace

@@ -166,6 +166,39 @@ TEST_F(RelayAccessTest, ObjectThatHasLeftAProjectIsNotServedToItsKey) {
   EXPECT_TRUE(run(second.lookup({}, private_, "file")).has_error(Error::kAccessDenied));
 }
 
+TEST_F(RelayAccessTest, KeyOfARemovedProjectLosesItsCachedObjects) {
+  const ObjectId remote = create_directory(lab_, "remote", 1);
+  const std::uint64_t project = create_project(lab_, "lab");
+  const runtime::Principal lab_key{.projects = {project}, .root = lab_};
+  Client& relayed = add_relayed_client(lab_key);
+  Client& direct = *add_client({}, lab_key).client;
+  for (Client* client : {&relayed, &direct}) {
+    for (const ObjectId object : {remote, file_})
+      ASSERT_TRUE(run(client->get_attributes({}, object, Via::kHandle)));
+  }
+  proto::Request request;
+  request.mutable_change_projects()->set_remove_project(project);
+  ASSERT_TRUE(cluster_.call_leader(kControlGroup, request));
+  run_for(3s);
+  for (Client* client : {&relayed, &direct}) {
+    for (const ObjectId object : {remote, file_}) {
+      EXPECT_TRUE(
+          run(client->get_attributes({}, object, Via::kHandle)).has_error(Error::kAccessDenied));
+    }
+  }
+}
+
+TEST_F(RelayAccessTest, RevalidationRecallsAnObjectThatHasLeftAProjectInTheNewTerm) {
+  const runtime::Principal lab_key{.projects = {create_project(lab_, "lab")}, .root = lab_};
+  Client& client = add_relayed_client(lab_key);
+  ASSERT_TRUE(run(client.get_attributes({}, file_, Via::kHandle)));
+  isolate_relay();
+  cluster_.stop_server(kRootServer);
+  create_project(private_, "private");
+  get_network().heal_partitions();
+  EXPECT_TRUE(run(client.get_attributes({}, file_, Via::kHandle)).has_error(Error::kAccessDenied));
+}
+
 TEST_F(RelayAccessTest, OwnMutationsWaitForNoRecall) {
   Client& client = add_relayed_client();
   run_for(1s);
