@@ -9,3 +9,6 @@
 **Tests.** `ReadOnlyOpenSeesTheReturnedWritesOfAnotherMount` and `ReaderBarrierTest`.
 
 **A first fix failed.** Readers shared their rounds of callbacks with truncations. A silent writer kept such a round running, so later readers never called the live writers back. Readers now have rounds of their own, which end without silent sessions.
+
+**So did the second.** A writer that sends heartbeats but stores nothing for 60 s also kept the readers' round running. Ending its callback would have made each reader wait another 60 s.
+That round now keeps running as the record of the stall, and later readers use a further round without its sessions. Test: `CallsALiveWriterBackForEachReaderBesideAStalledOne`.

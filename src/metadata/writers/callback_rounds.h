@@ -27,6 +27,8 @@ class CallbackRounds {
     // Set for a round that calls back the holders of fences, other than this truncating session.
     std::optional<std::uint64_t> truncating_session{};
     bool is_for_readers = false;  // Such a round ends without its silent sessions.
+    // Only for readers. The round omits the sessions that have stalled those with a lower count.
+    int stalled_round_count = 0;
     auto operator<=>(const Key&) const = default;
   };
   // The latest round of a Key.

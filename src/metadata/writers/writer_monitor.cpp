@@ -235,35 +235,37 @@ CallbackRounds::Round* WriterMonitor::advance_rounds(const Object& file, const B
   const bool is_reader = barrier.purpose() == Barrier::UNMAPPED_PAGES;
   const bool includes_pages = is_reader ? has_asynchronous_unmap(writers, file, barrier)
                                         : barrier.purpose() != Barrier::TRUNCATION;
-  const CallbackRounds::Key key{
-      .file = file.id, .includes_pages = includes_pages, .is_for_readers = is_reader};
-  CallbackRounds::Round& round = rounds_.use_round(key, activity_.get_tick());
+  // A round that a silent or stalled writer kept running would hide the later writes of the others.
+  absl::btree_set<std::uint64_t> stalled_sessions;
   const auto is_skipped = [&](std::uint64_t session) {
-    return is_reader && activity_.is_silent(session);
+    return is_reader && (activity_.is_silent(session) || stalled_sessions.contains(session));
   };
-  // A round that a silent writer kept running would hide the later writes of the others.
-  if (is_reader) {
-    for (const auto sessions = round.remaining_sessions; const std::uint64_t session : sessions) {
-      if (is_skipped(session)) rounds_.skip_session(round, session);
+  for (CallbackRounds::Key key{
+           .file = file.id, .includes_pages = includes_pages, .is_for_readers = is_reader};
+       ; ++key.stalled_round_count) {
+    CallbackRounds::Round& round = rounds_.use_round(key, activity_.get_tick());
+    if (is_reader) {
+      for (const auto sessions = round.remaining_sessions; const std::uint64_t session : sessions) {
+        if (is_skipped(session)) rounds_.skip_session(round, session);
+      }
     }
-  }
-  if (round.finished_number >
-      (is_planted(PlantedBug::kEarlierCallbackEndsBarrier) ? 0 : start.round_number)) {
-    return nullptr;
-  }
-  if (!round.is_running()) {
-    std::vector<std::uint64_t> sessions = list_sessions(writers, file);
-    std::erase_if(sessions, is_skipped);
-    rounds_.start_round(key, sessions, activity_.get_tick());
-    term_.shard.counters.writer_callbacks += sessions.size();
-  }
-  if (is_reader) {
+    if (round.finished_number >
+        (is_planted(PlantedBug::kEarlierCallbackEndsBarrier) ? 0 : start.round_number)) {
+      return nullptr;
+    }
+    if (!round.is_running()) {
+      std::vector<std::uint64_t> sessions = list_sessions(writers, file);
+      std::erase_if(sessions, is_skipped);
+      rounds_.start_round(key, sessions, activity_.get_tick());
+      term_.shard.counters.writer_callbacks += sessions.size();
+    }
     const auto is_stalled = [&](std::uint64_t session) {
       return activity_.is_stalled(session, round.start_tick);
     };
-    return std::ranges::all_of(round.remaining_sessions, is_stalled) ? nullptr : &round;
+    if (!is_reader || !std::ranges::all_of(round.remaining_sessions, is_stalled)) return &round;
+    if (round.number > start.round_number) return nullptr;
+    stalled_sessions.insert(round.remaining_sessions.begin(), round.remaining_sessions.end());
   }
-  return &round;
 }
 
 CallbackRounds::Round* WriterMonitor::advance_fence_round(const Object& file,

@@ -55,6 +55,23 @@ TEST_F(ReaderBarrierTest, CallsALiveWriterBackForEachReaderBesideASilentOne) {
   }
 }
 
+TEST_F(ReaderBarrierTest, CallsALiveWriterBackForEachReaderBesideAStalledOne) {
+  ASSERT_TRUE(send_update(Update::REGISTER, "", kOtherSession));
+  for (int second = 0; second < 65; ++second) {
+    start(make_poll(kOtherSession));
+    start(make_read_only_open());
+    run_for(std::chrono::seconds(1));
+  }
+  ASSERT_FALSE(is_waiting(start(make_read_only_open())));
+  ASSERT_TRUE(send_update(Update::REGISTER));
+  for (int count = 0; count < 2; ++count) {
+    const Call& open = start(make_read_only_open());
+    ASSERT_TRUE(is_waiting(open));
+    finish_callback(receive_callback());
+    EXPECT_FALSE(is_waiting(open));
+  }
+}
+
 TEST_F(ReaderBarrierTest, StopsWaitingForASilentWriterAndDoesNotRevokeIt) {
   register_old_kernel();
   EXPECT_TRUE(send(make_read_only_open()));
