@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -23,7 +24,20 @@ class FenceReleaseQueue {
 
     proto::FenceRelease message;
     Notifier changed;  // Notified for kApplied and kFailed.
+    runtime::MonotonicTime queue_time;
     State state = State::kQueued;
+  };
+
+  // Exists while a request is in progress.
+  class Activity {
+   public:
+    explicit Activity(FenceReleaseQueue& queue) : queue_(queue) { ++queue_.activity_count_; }
+    Activity(const Activity&) = delete;
+    Activity& operator=(const Activity&) = delete;
+    ~Activity();
+
+   private:
+    FenceReleaseQueue& queue_;
   };
 
   // Exists while a mutation is in progress. Without record_success, its releases have failed.
@@ -40,6 +54,7 @@ class FenceReleaseQueue {
    private:
     void finish_releases(Release::State state);
 
+    const Activity activity_;
     std::vector<std::shared_ptr<Release>> releases_;
   };
 
@@ -47,9 +62,14 @@ class FenceReleaseQueue {
 
   [[nodiscard]] std::shared_ptr<Release> add_release(ObjectId file,
                                                      const proto::WriterFence& fence);
+  // Returns until when to wait for `release` before it is sent alone. Call again at that time.
+  [[nodiscard]] runtime::MonotonicTime get_deadline(const Release& release) const;
 
  private:
   runtime::EventLoop& loop_;
+  std::size_t activity_count_ = 0;
+  runtime::MonotonicTime activity_end_time_ = runtime::MonotonicTime::min();
+  runtime::MonotonicTime rename_time_ = runtime::MonotonicTime::min();
   std::map<GroupId, std::deque<std::weak_ptr<Release>>> queues_;
 };
 

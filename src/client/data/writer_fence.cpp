@@ -16,10 +16,6 @@ namespace {
 using Fence = proto::WriterFence;
 using ReleaseState = FenceReleaseQueue::Release::State;
 
-// For how long a release waits for a mutation to carry it, and for the reply to that mutation.
-constexpr runtime::Duration kMaxQueueDuration = std::chrono::milliseconds(50);
-constexpr runtime::Duration kMaxCarrierDuration = std::chrono::seconds(1);
-
 // A callback waits for a truncation for this fraction of its age. The leader repeats a slow round
 // about four times.
 constexpr int kTruncationWaitDivisor = 8;
@@ -84,13 +80,11 @@ Task<void> WriterFence::release() {
 }
 
 Task<void> WriterFence::wait_for_carrier() {
-  const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
-  queued_release_ = services_.session.get_fence_releases().add_release(
-      file_, services_.poller.make_fence(number_));
+  FenceReleaseQueue& queue = services_.session.get_fence_releases();
+  queued_release_ = queue.add_release(file_, services_.poller.make_fence(number_));
   while (!is_requested_ && !is_release_urgent_) {
     const ReleaseState state = queued_release_->state;
-    const runtime::MonotonicTime deadline =
-        start_time + (state == ReleaseState::kQueued ? kMaxQueueDuration : kMaxCarrierDuration);
+    const runtime::MonotonicTime deadline = queue.get_deadline(*queued_release_);
     if (state == ReleaseState::kApplied || state == ReleaseState::kFailed ||
         loop_.get_monotonic_time() >= deadline) {
       break;

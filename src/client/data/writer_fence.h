@@ -70,7 +70,7 @@ class WriterFence {
   Task<void> run();
 
   // The fence is released after its last user, unless another is added before the event loop
-  // continues. A mount's release waits up to 50 ms for a mutation that can carry it.
+  // continues. A mount's release waits in the FenceReleaseQueue for a mutation to carry it.
   void add_user() { ++user_count_; }
   void remove_user();
   [[nodiscard]] bool has_users() const { return user_count_ > 0; }

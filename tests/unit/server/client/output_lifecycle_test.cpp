@@ -91,6 +91,40 @@ TEST_F(OutputLifecycleTest, RenameCarriesTheReleaseOfTheFence) {
   EXPECT_EQ(count_mutations() - start_count, 3);
 }
 
+TEST_F(OutputLifecycleTest, RenameCarriesTheReleaseAfterSlowLookups) {
+  write_output("first");
+  ASSERT_TRUE(rename_output("first"));
+  simulation_.get_network().set_options({.latency = {40ms, 40ms}});
+  const std::uint64_t start_count = count_mutations();
+  write_output("out");
+  for (int index = 0; index < 5; ++index)
+    EXPECT_FALSE(run_task(mount_->lookup(context_, kRootId, std::to_string(index))));
+  ASSERT_TRUE(rename_output("out"));
+  simulation_.run_for(5s);
+  EXPECT_FALSE(has_fence());
+  EXPECT_EQ(count_mutations() - start_count, 3);
+}
+
+TEST_F(OutputLifecycleTest, BusyMountDelaysAReleaseByAtMostThreeSecondsAndNoTruncation) {
+  auto keep_busy = [this, index = 0](runtime::Duration duration) mutable {
+    for (const auto end_time = simulation_.get_time() + duration; simulation_.get_time() < end_time;
+         simulation_.run_for(10ms)) {
+      EXPECT_FALSE(run_task(mount_->lookup(context_, kRootId, std::to_string(++index))));
+    }
+  };
+  write_output("first");
+  ASSERT_TRUE(rename_output("first"));
+  write_output("kept");
+  keep_busy(3100ms);
+  EXPECT_FALSE(has_fence());
+  write_output("truncated");
+  keep_busy(500ms);
+  ASSERT_TRUE(has_fence());
+  const runtime::Duration start_time = simulation_.get_time();
+  EXPECT_TRUE(run_task(other_->set_attributes({}, file_.id, {.size = 0}, Via::kHandle)));
+  EXPECT_LT(simulation_.get_time() - start_time, 45ms);
+}
+
 TEST_F(OutputLifecycleTest, FenceIsReleasedWithoutACarrierAndAfterAFailedOne) {
   write_output("alone");
   simulation_.run_for(200ms);
