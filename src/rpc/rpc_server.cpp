@@ -71,9 +71,9 @@ std::vector<SharedClientDescription> RpcServer::list_clients() const {
 }
 
 bool RpcServer::has_many_connections() const {
-  return optional_session_count_ >=
-         std::max(options_.max_optional_connections / identity_.shard_count,
-                  kMinOptionalConnectionsPerShard);
+  if (optional_session_count_ < kMinOptionalConnectionsPerShard) return false;
+  return optional_session_count_ >= options_.max_optional_connections / identity_.shard_count ||
+         sessions_.size() >= options_.max_connections_with_optional / identity_.shard_count;
 }
 
 bool RpcServer::charge_time_slice(std::uint64_t session_id, runtime::Duration duration) {

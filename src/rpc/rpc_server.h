@@ -76,6 +76,8 @@ struct RpcServerOptions {
   // Of all clients, divided among the shards of the server. A shard that has its share refuses
   // further ones, and sets Response.has_many_connections.
   std::size_t max_optional_connections = 2048;
+  // That limit falls so that all inbound connections stay within this, divided in the same way.
+  std::size_t max_connections_with_optional = 5120;
   // Every connection of a client counts towards that limit, though only optional ones are refused.
   bool counts_all_connections = false;
   // After this much time on frames of clients, each has to wait until the loop has polled.

@@ -88,6 +88,14 @@ TEST_F(ManyClientsTest, ServerBoundsOptionalConnectionsAndIdleOnesCloseSoon) {
   EXPECT_EQ(count_connections(), kClientCount);
 }
 
+TEST_F(ManyClientsTest, SharedConnectionsLowerTheLimitOfOptionalOnes) {
+  constexpr std::size_t kLimit = 400;
+  start_server(1, {.shard_count = kShardCount, .rpc = {.max_connections_with_optional = kLimit}});
+  create_clients(kClientPoolOptions);
+  call_from_each(pools_, 50, kShardCount);
+  EXPECT_THAT(count_connections(), testing::AllOf(testing::Gt(kClientCount), testing::Le(kLimit)));
+}
+
 TEST_F(ManyClientsTest, IdleTransferConnectionsCloseSoonOnlyAboveTheLimit) {
   start_server(1, {.rpc = {.max_optional_connections = 50, .counts_all_connections = true}});
   create_clients({.idle_timeout = kIdleTimeout});
