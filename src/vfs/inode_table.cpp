@@ -10,6 +10,7 @@ InodePointer InodeTable::find_inode(NodeId node) const {
 InodePointer InodeTable::get_or_add_inode(NodeId node, const Attributes& file) {
   InodePointer& inode = inodes_[node];
   if (!inode) inode = std::make_shared<Inode>(loop_, node, file, kernel_.get_features().page_bytes);
+  mark_as_touched(*inode);
   return inode;
 }
 
@@ -26,8 +27,9 @@ void InodeTable::update_open_state(const InodePointer& inode) {
   if (inode->descriptor_count > 0) {
     open_inodes_.emplace(inode->node, inode);
     opened_inodes_.emplace(std::pair(inode->file, inode->node), inode);
-    return;
+    return mark_as_touched(*inode);
   }
+  touched_nodes_.erase(inode->node);
   open_inodes_.erase(inode->node);
   if (inode->is_forgotten) remove_inode(inode->node);
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "vfs/inode.h"
@@ -27,6 +28,14 @@ class InodeTable {
   [[nodiscard]] const absl::btree_map<NodeId, InodePointer>& get_open_inodes() const {
     return open_inodes_;
   }
+  // Makes the next take_touched_nodes return `inode`, if it is open. get_or_add_inode and
+  // update_open_state do so too.
+  void mark_as_touched(const Inode& inode) {
+    if (inode.descriptor_count > 0) touched_nodes_.insert(inode.node);
+  }
+  [[nodiscard]] absl::btree_set<NodeId> take_touched_nodes() {
+    return std::exchange(touched_nodes_, {});
+  }
   // Returns the inodes of `file` that have ever had a descriptor. Only those can have pages.
   [[nodiscard]] std::vector<InodePointer> list_opened_inodes(ObjectId file) const;
   // Returns those that have one now.
@@ -38,6 +47,7 @@ class InodeTable {
   absl::flat_hash_map<NodeId, InodePointer> inodes_;
   absl::btree_map<NodeId, InodePointer> open_inodes_;
   absl::btree_map<std::pair<ObjectId, NodeId>, InodePointer> opened_inodes_;
+  absl::btree_set<NodeId> touched_nodes_;
 };
 
 }  // namespace tetherfs::vfs

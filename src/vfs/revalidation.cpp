@@ -44,6 +44,7 @@ Task<void> evict_filled_pages(Services& services, InodePointer inode) {
   }
   co_await force_eviction(services, inode, index * page_bytes, /*length=*/0);
   inode->evicted_fill_count = fill_count;
+  services.inodes.mark_as_touched(*inode);
   co_await evict_filled_mapped_pages(services, inode->file);
 }
 
@@ -108,6 +109,7 @@ void record_file_change(Services& services, Inode& inode) {
   if (inode.descriptor_count == 0) return;
   ++inode.change_count;
   services.lock_candidates.insert(inode.node);
+  services.inodes.mark_as_touched(inode);
 }
 
 void record_unapplied_change(Services& services, Inode& inode) {

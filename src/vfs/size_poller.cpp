@@ -20,6 +20,9 @@ constexpr std::size_t kIdleRoundCount = 10;
 // With many open files, that interval grows so that the mean per round stays at this count.
 constexpr std::size_t kMaxIdleFilesPerRound = 500;
 constexpr std::chrono::milliseconds kOrphanQueryInterval{100};
+// Outlasts the registration of a watch, and the application of a change.
+constexpr std::chrono::seconds kCandidateDuration{10};
+constexpr std::size_t kSweptFilesPerRound = 1000;
 
 // The caller of a pending reply may have restored an old size.
 bool is_current(const Inode& inode, const Attributes& file) {
@@ -63,8 +66,22 @@ Task<void> SizePoller::poll_sizes() {
     if (orphan_poll.get_task_count() == 0)
       orphan_poll.spawn(poll_orphans(std::move(orphans), refreshes));
   }
+  candidates_.clear();
   idle_nodes_.clear();
   is_polling_ = false;
+}
+
+void SizePoller::add_candidates() {
+  const runtime::MonotonicTime now = services_.get_time();
+  for (const NodeId node : services_.inodes.take_touched_nodes())
+    candidates_[node] = now + kCandidateDuration;
+  const auto& open_inodes = services_.inodes.get_open_inodes();
+  auto entry = open_inodes.upper_bound(last_swept_node_);
+  for (std::size_t count = std::min(open_inodes.size(), kSweptFilesPerRound); count > 0; --count) {
+    if (entry == open_inodes.end()) entry = open_inodes.begin();
+    last_swept_node_ = (entry++)->first;
+    candidates_.try_emplace(last_swept_node_, now);
+  }
 }
 
 // Resets `round` when the idle files are included.
@@ -72,11 +89,17 @@ std::vector<InodePointer> SizePoller::list_polled_inodes(std::uint64_t& round) {
   std::vector<InodePointer> inodes;
   const bool has_heartbeats = services_.client.is_feature_active(protocol::Feature::kHeartbeats);
   const runtime::MonotonicTime max_open_time = services_.get_time() - kPollInterval;
-  for (const auto& [node, inode] : services_.inodes.get_open_inodes()) {
-    if (inode->open_time >= max_open_time || inode->unsealed_descriptor_count == 0) continue;
+  add_candidates();
+  absl::erase_if(candidates_, [&, now = services_.get_time()](const auto& candidate) {
+    const InodePointer inode = services_.inodes.find_inode(candidate.first);
+    if (!inode || inode->unsealed_descriptor_count == 0) return true;
+    if (inode->open_time >= max_open_time) return false;
     if (inode->readable_descriptor_count == 0) start_idle_watch(services_, inode);
-    if (!has_heartbeats || !is_watch_sufficient(*inode)) inodes.push_back(inode);
-  }
+    if (has_heartbeats && is_watch_sufficient(*inode))
+      return inode->writable_descriptor_count == 0 && candidate.second <= now;
+    inodes.push_back(inode);
+    return false;
+  });
   if (round >= std::max(kIdleRoundCount, inodes.size() / kMaxIdleFilesPerRound)) {
     idle_nodes_.clear();
     round = 0;
