@@ -110,6 +110,10 @@ class ExtendedClient : public Client {
   // Makes the next truncation of `file` acquire the result atomically. The client does not learn
   // its duration, so SizeLease::is_valid is false.
   [[nodiscard]] virtual SizeLeasePointer prepare_truncation_lease(ObjectId file) = 0;
+  // Fetches the uncached entries of `path`, which is relative to `directory`, and the attributes of
+  // their objects. That normally takes one request per partition, which also renews its lease.
+  // Returns whether an entry was uncached.
+  virtual Task<bool> prefetch_path(Context context, ObjectId directory, std::string path) = 0;
   // `refresh` is not called after the result is destroyed.
   [[nodiscard]] virtual std::unique_ptr<SizeWatch> watch_size(ObjectId file,
                                                               SizeWatch::Refresh refresh) = 0;

@@ -381,6 +381,9 @@ class ClusterClient final : public ExtendedClient {
   [[nodiscard]] SizeLeasePointer prepare_truncation_lease(ObjectId file) override {
     return session_.get_size_leases().prepare_truncation_lease(file);
   }
+  Task<bool> prefetch_path(Context context, ObjectId directory, std::string path) override {
+    return client::prefetch_path(session_, start_call(context), directory, std::move(path));
+  }
   [[nodiscard]] std::unique_ptr<SizeWatch> watch_size(ObjectId file,
                                                       SizeWatch::Refresh refresh) override {
     return session_.get_size_watches().add_watch(file, std::move(refresh));

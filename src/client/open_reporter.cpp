@@ -13,6 +13,8 @@ namespace {
 
 constexpr runtime::Duration kMinInterval = std::chrono::milliseconds(10);
 constexpr std::chrono::seconds kMinHeartbeatGracePeriod{60};
+// Of a watch's confirmation that replaces a report. It adds to the time between two reports.
+constexpr std::chrono::seconds kMaxConfirmationAge{5};
 
 }  // namespace
 
@@ -70,6 +72,11 @@ Task<void> OpenReporter::report_while_retained() {
 }
 
 void OpenReporter::update_sets(runtime::MonotonicTime max_start_time) {
+  absl::flat_hash_set<ObjectId> named_files;
+  if (session_.get_orphan_grace_period() >= kMinHeartbeatGracePeriod) {
+    named_files = session_.get_size_watches().list_named_files(
+        session_.get_loop().get_monotonic_time() - kMaxConfirmationAge);
+  }
   std::map<GroupId, OpenSet> sets;
   for (auto retention = retentions_.begin(); retention != retentions_.end();) {
     const GroupId partition = get_partition(retention->first);
@@ -77,6 +84,7 @@ void OpenReporter::update_sets(runtime::MonotonicTime max_start_time) {
     std::vector<std::uint64_t> objects;
     for (; retention != retentions_.end() && get_partition(retention->first) == partition;
          ++retention) {
+      if (named_files.contains(retention->first)) continue;
       const std::uint64_t object = to_underlying(retention->first);
       // An orphan that was released and retained again must not be removed.
       if (retention->second.start_time <= max_start_time || set.has_object(object)) {

@@ -18,6 +18,9 @@ namespace tetherfs::client {
 // every object is still reported within half of the grace period. A round normally sends one
 // heartbeat for the partitions without a change, and one request to each server with the changes
 // since the last round.
+//
+// It omits each file whose size watch has just confirmed that it has a name. An orphan is kept for
+// as long from the loss of its name as from a report, so that confirmation is as good as one.
 class OpenReporter {
  public:
   // Retains an object during its lifetime.

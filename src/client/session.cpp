@@ -189,8 +189,11 @@ Task<Result<proto::QueryReply>> Session::send_query(const Call& call, GroupId pa
   proto::Request request;
   request.set_group(to_underlying(partition));
   *request.mutable_query() = std::move(query);
+  const FenceReleaseQueue::Activity activity(fence_releases_);
+  const auto prestart = size_watches_.request_prestart(request);
   auto response = co_await leases_.send_query(std::move(request), call.deadline);
   if (!response) co_return response.error();
+  if (prestart) size_watches_.record_prestart(*prestart, *response);
   co_return std::move(*response->mutable_query());
 }
 

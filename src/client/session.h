@@ -46,6 +46,7 @@ struct Call {
   std::uint64_t last_write_number = 0;
   bool includes_trash = false;                     // As in proto::Query.
   std::vector<EntryOperand> prefetched_entries{};  // As in proto::Request.
+  bool prefetches_directories = false;             // As in proto::LookupRequest.
 };
 
 // Returns a ChunkClient that a session uses instead of its own, which is the argument.
@@ -78,6 +79,7 @@ class Session {
   [[nodiscard]] Call start_call(Context context) const;
 
   [[nodiscard]] GrantPins& get_grant_pins() { return leases_.get_grant_pins(); }
+  [[nodiscard]] bool is_hot(GroupId partition) const { return router_.is_group_hot(partition); }
   [[nodiscard]] MetadataCache& get_cache() { return leases_.get_cache(); }
   [[nodiscard]] CacheView view_cache(const Call& call) { return {get_cache(), call.credentials}; }
   [[nodiscard]] PrefetchPolicy& get_prefetch_policy() { return prefetch_policy_; }

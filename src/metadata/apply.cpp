@@ -221,6 +221,7 @@ AppliedCommand apply_command(PartitionState& state, LogIndex index,
   }
   state.epochs.store_changed_records();
   applied.ended_registrations = state.writers.take_ended_registrations();
+  applied.new_orphans = state.orphans.take_new_orphans();
   return applied;
 }
 

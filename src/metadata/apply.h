@@ -28,6 +28,7 @@ struct AppliedCommand {
   absl::InlinedVector<AttemptId, 4> resolved_attempts;  // By a ResolveRequest.
   std::vector<ObjectId> unlocked_files;                 // Their advisory locks have changed.
   std::vector<WriterTable::EndedRegistration> ended_registrations;
+  std::vector<ObjectId> new_orphans;
 };
 
 // The deterministic transition function of a partition.

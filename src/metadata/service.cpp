@@ -291,6 +291,11 @@ class PartitionReplica final : public Partition {
   void record_content_change(LogIndex index, const proto::PartitionCommand& command,
                              const AppliedCommand& applied) {
     if (command.has_recover()) recent_changes_.reset(index);
+    for (const ObjectId orphan : applied.new_orphans) {
+      const RecentChanges::Change change{index, orphan, shard_.loop.get_monotonic_time()};
+      recent_changes_.add_change(change);
+      if (leader_) leader_->get_size_watches().record_orphan(change);
+    }
     const auto* outcome = std::any_cast<MutateOutcome>(&applied.outcome);
     if (outcome == nullptr || !outcome->reply) return;
     const proto::Attributes& file = outcome->reply->reply().attributes();

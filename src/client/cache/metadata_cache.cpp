@@ -80,6 +80,23 @@ bool MetadataCache::is_suspended(ObjectId object, std::string_view name) {
          directory->entries.contains(protocol::compute_cookie(name, name_hash_seed_));
 }
 
+std::optional<EntryTarget> MetadataCache::find_held_entry(ObjectId directory,
+                                                          std::string_view name) {
+  const CachedObject* cached = find_object(directory);
+  if (cached == nullptr || !cached->directory) return std::nullopt;
+  const std::uint64_t cookie = protocol::compute_cookie(name, name_hash_seed_);
+  const auto& entries = cached->directory->entries;
+  if (const auto entry = entries.find(cookie); entry != entries.end())
+    return EntryTarget{entry->second.value.id, entry->second.value.type, cookie};
+  const CachedListing* listing = cached->directory->find_granted_listing();
+  return listing != nullptr ? std::optional(listing->find_entry(cookie, name)) : std::nullopt;
+}
+
+bool MetadataCache::holds_attributes(ObjectId object) {
+  const CachedObject* cached = find_object(object);
+  return cached != nullptr && cached->attributes;
+}
+
 std::vector<GroupId> MetadataCache::list_related_partitions(GroupId partition) const {
   const runtime::MonotonicTime min_use_time =
       sessions_.at(partition).expiry.monotonic - kRelatedUseInterval;

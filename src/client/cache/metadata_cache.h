@@ -46,6 +46,10 @@ class MetadataCache {
   // Returns whether the entry `name` of `object` is held under a lapsed lease. An empty name
   // stands for the attributes, and ".." for the parent. It counts as a use.
   [[nodiscard]] bool is_suspended(ObjectId object, std::string_view name);
+  // Both ignore leases and permissions, so their results are only hints.
+  [[nodiscard]] std::optional<EntryTarget> find_held_entry(ObjectId directory,
+                                                           std::string_view name);
+  [[nodiscard]] bool holds_attributes(ObjectId object);
   // Returns the other partitions that were in use during the last lease of `partition`, and whose
   // leases end soon or have lapsed. The most recently used is first.
   [[nodiscard]] std::vector<GroupId> list_related_partitions(GroupId partition) const;

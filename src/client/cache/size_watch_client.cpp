@@ -18,8 +18,6 @@ constexpr std::chrono::milliseconds kRetryDelay{100};
 constexpr std::chrono::milliseconds kEndTimeout{500};
 // A refresh may wait for a change of its own mount, which may wait for another mount's refresh.
 constexpr std::chrono::milliseconds kRefreshTimeout{500};
-// For how long a grant stands in for a watch. Its lease must then have kRenewalMargin left.
-constexpr std::chrono::milliseconds kMaxDeferral{20};
 // Each poll repeats the updates that no reply has confirmed, so one with more does not wait.
 constexpr std::size_t kMaxWaitingUpdateCount = 16;
 
@@ -30,14 +28,19 @@ class SizeWatchClient::Watch final : public SizeWatch {
   Watch(SizeWatchClient& owner, EntryPointer entry) : owner_(owner), entry_(std::move(entry)) {}
   Watch(const Watch&) = delete;
   Watch& operator=(const Watch&) = delete;
-  ~Watch() override { owner_.remove_entry(*entry_); }
+  ~Watch() override {
+    if (owner_.session_.get_loop().get_monotonic_time() < deferral_end_time_)
+      owner_.long_watch_count_ = 0;
+    owner_.remove_entry(*entry_);
+  }
 
   void start(Options options) override {
     entry_->applied_version = options.content_version;
     entry_->detects_gaps = options.detects_gaps;
     entry_->is_idle = options.is_idle;
     if (!options.is_idle) record_use();
-    if (!options.may_use_grant || !try_defer()) owner_.register_entry(entry_);
+    if (!options.may_use_grant || !try_start_with_grant()) owner_.register_entry(entry_);
+    owner_.end_prestarted_watch(entry_->file.id);
   }
 
   bool record_use() override {
@@ -69,23 +72,28 @@ class SizeWatchClient::Watch final : public SizeWatch {
     while (!entry->is_started && co_await partition.changed.wait(deadline)) continue;
   }
 
-  bool try_defer() {
+  bool try_start_with_grant() {
     const ObjectId file = entry_->file.id;
     const Credentials caller;
     const auto grant = CacheView(owner_.leases_.get_cache(), caller).find_attributes(file);
     if (!grant || grant->value.content_version != entry_->applied_version) return false;
     const runtime::MonotonicTime now = owner_.session_.get_loop().get_monotonic_time();
+    deferral_end_time_ = now + kMaxDeferral;
+    if (owner_.adopt_prestarted_watch(partition_, entry_)) return true;
     if (grant->expiry - kRenewalMargin <= now) return false;
     entry_->is_started = true;
     owner_.deferred_entries_.emplace(std::pair(file, entry_->id), entry_);
-    deferral_timer_.start_at(std::min(now + kMaxDeferral, grant->expiry - kRenewalMargin),
-                             [this] { owner_.register_entry(entry_); });
+    deferral_timer_.start_at(std::min(deferral_end_time_, grant->expiry - kRenewalMargin), [this] {
+      ++owner_.long_watch_count_;
+      owner_.register_entry(entry_);
+    });
     return true;
   }
 
   SizeWatchClient& owner_;
   const EntryPointer entry_;
   Partition& partition_ = owner_.get_partition_state(entry_->file.id);
+  runtime::MonotonicTime deferral_end_time_ = runtime::MonotonicTime::min();
   runtime::Timer deferral_timer_{owner_.session_.get_loop()};
 };
 
@@ -105,6 +113,7 @@ std::unique_ptr<SizeWatch> SizeWatchClient::add_watch(ObjectId file, SizeWatch::
 }
 
 Task<void> SizeWatchClient::wait_for_ended_watches() {
+  while (!prestarted_watches_.empty()) end_prestarted_watch(prestarted_watches_.begin()->first);
   const runtime::MonotonicTime deadline = session_.get_loop().get_monotonic_time() + kEndTimeout;
   for (auto& [id, partition] : partitions_) {
     while (partition.entries.empty() && !partition.pending_updates.empty()) {
@@ -113,8 +122,7 @@ Task<void> SizeWatchClient::wait_for_ended_watches() {
   }
 }
 
-auto SizeWatchClient::get_partition_state(ObjectId file) -> Partition& {
-  const GroupId id = get_partition(file);
+auto SizeWatchClient::get_partition_state(GroupId id) -> Partition& {
   return partitions_.try_emplace(id, Partition{id, Notifier(session_.get_loop())}).first->second;
 }
 
@@ -174,6 +182,11 @@ void SizeWatchClient::remove_entry(Entry& entry) {
   if (partition.entries.erase(entry.id) > 0 && !is_inherited) schedule_update(partition, entry.id);
 }
 
+void SizeWatchClient::end_unknown_watch(Partition& partition, std::uint64_t id) {
+  ++partition.invalidation_count;
+  schedule_update(partition, id);
+}
+
 void SizeWatchClient::set_state(Partition& partition, Entry& entry, State state) {
   if (entry.state == State::kInherited) partition.inherited_ids.erase({entry.file.id, entry.id});
   if (entry.state == State::kRefused) partition.refused_ids.erase(entry.id);
@@ -194,13 +207,14 @@ Task<void> SizeWatchClient::poll_partition(Partition& partition) {
   while (needs_poll(partition)) {
     const proto::Request request = make_poll(partition);
     const proto::WatchSizesRequest& poll = request.watch_sizes();
+    const runtime::MonotonicTime send_time = session_.get_loop().get_monotonic_time();
     std::optional<Result<proto::Response>> response;
     runtime::TaskScope call;
     call.spawn(send_poll(partition, request, response));
     while (!response && !(poll.waits() && partition.update_sequence > poll.sequence()))
       co_await partition.changed.wait();
     if (!response) continue;
-    if (*response) apply_reply(partition, poll, (*response)->watch_sizes());
+    if (*response) apply_reply(partition, poll, (*response)->watch_sizes(), send_time);
     if (poll.sequence() >= partition.recall_sequence) leases_.resume_acknowledgements(partition.id);
     if (*response) continue;
     // The leader ends them by itself.
@@ -252,7 +266,8 @@ Task<void> SizeWatchClient::send_poll(Partition& partition, proto::Request reque
 }
 
 void SizeWatchClient::apply_reply(Partition& partition, const proto::WatchSizesRequest& poll,
-                                  const proto::WatchSizesReply& reply) {
+                                  const proto::WatchSizesReply& reply,
+                                  runtime::MonotonicTime send_time) {
   if (reply.term() != partition.term || reply.epoch() != partition.epoch ||
       partition.recovery_version != session_.get_recovery_version()) {
     change_epoch(partition, reply.term(), reply.epoch(), poll.sequence());
@@ -261,8 +276,11 @@ void SizeWatchClient::apply_reply(Partition& partition, const proto::WatchSizesR
   for (const proto::SizeChange& change : reply.changes()) receive_change(partition, change);
   record_registrations(partition, poll, reply);
   if (poll.uses_heartbeats() && reply.applied_index() != 0) {
-    apply_confirmation(partition, {poll.sequence(), poll.announcement_cursor() != 0,
+    apply_confirmation(partition, {poll.sequence(), send_time, poll.announcement_cursor() != 0,
                                    reply.applied_index(), reply.announcement()});
+  } else {
+    // The reply may omit that the file of a new watch is an orphan.
+    partition.confirmation_time = runtime::MonotonicTime::min();
   }
   for (const std::uint64_t id : partition.gap_detector_ids) {
     const EntryPointer& entry = partition.entries.at(id);
@@ -303,8 +321,9 @@ void SizeWatchClient::record_registrations(Partition& partition,
 
 void SizeWatchClient::receive_change(Partition& partition, const proto::SizeChange& change) {
   const auto position = partition.entries.find(change.watch());
-  if (position == partition.entries.end()) return schedule_update(partition, change.watch());
+  if (position == partition.entries.end()) return end_unknown_watch(partition, change.watch());
   const EntryPointer& entry = position->second;
+  entry->is_orphan |= change.is_orphan();
   // Both a notification and a poll may deliver a change.
   if (change.content_version() == entry->file.content_version) {
     if (entry->change_count == 0 && !entry->is_idle) schedule_update(partition, entry->id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/ids.h"
 #include "client/notifier.h"
@@ -30,8 +32,19 @@ class Session;
 //
 // A new leader has no watch. Each is then *inherited*, and is registered again only when the leader
 // announces a change of its file, or at its next use. specs/watches.pml is the model.
+//
+// While watches outlast their deferral, each lookup also *prestarts* a watch of the file that it
+// finds. The next watch of that file adopts it, and so needs no poll.
 class SizeWatchClient {
  public:
+  // Identifies the Request.start_watch of one call.
+  struct PrestartTicket {
+    GroupId partition;
+    std::uint64_t token;
+    std::uint64_t invalidation_count;  // That of the partition.
+    runtime::MonotonicTime send_time;
+  };
+
   SizeWatchClient(Session& session, LeaseClient& leases, HeartbeatClient& heartbeats);
   SizeWatchClient(const SizeWatchClient&) = delete;
   SizeWatchClient& operator=(const SizeWatchClient&) = delete;
@@ -43,20 +56,31 @@ class SizeWatchClient {
   // Returns once each partition without a watch knows that, or after a short timeout.
   Task<void> wait_for_ended_watches();
 
+  // Sets request.start_watch if `request` is a lookup that a watch will probably follow.
+  [[nodiscard]] std::optional<PrestartTicket> request_prestart(proto::Request& request);
+  void record_prestart(const PrestartTicket& ticket, const proto::Response& response);
+  // Returns the files for which a watch shows that they had a name at `min_time` or later.
+  [[nodiscard]] absl::flat_hash_set<ObjectId> list_named_files(
+      runtime::MonotonicTime min_time) const;
+
  private:
+  // For how long a grant stands in for a watch. Its lease must then have kRenewalMargin left.
+  static constexpr std::chrono::milliseconds kMaxDeferral{20};
+
   class Watch;
   enum class State : std::uint8_t { kUnregistered, kRegistered, kInherited, kRefused };
   struct Entry {
     [[nodiscard]] bool has_gap() const { return detects_gaps && refreshed_gap_count != gap_count; }
 
-    const std::uint64_t id;
-    Attributes file;  // As in SizeWatch::Refresh.
+    std::uint64_t id;  // Only an adoption changes it.
+    Attributes file;   // As in SizeWatch::Refresh.
     SizeWatch::Refresh refresh;
     State state = State::kUnregistered;
     bool is_started = false;  // As in SizeWatch::wait_for_start.
     bool detects_gaps = false;
     bool is_idle = false;
-    bool was_used = true;  // Since the last change.
+    bool is_orphan = false;  // The file has had no name at some time.
+    bool was_used = true;    // Since the last change.
     runtime::MonotonicTime use_time = runtime::MonotonicTime::min();
     // Set once the leader has the watch as active. It starts with the refresh of this version.
     std::optional<std::uint64_t> start_version{};
@@ -93,19 +117,35 @@ class SizeWatchClient {
     LogIndex cursor = 0;
     // The sequence of the last poll or heartbeat that has advanced `cursor`.
     std::uint64_t confirmed_sequence = 0;
+    runtime::MonotonicTime confirmation_time = runtime::MonotonicTime::min();  // Its send time.
+    std::size_t announced_count = 0;  // Of the files that this term has announced.
+    // Of the events after which no earlier prestarted watch may be adopted.
+    std::uint64_t invalidation_count = 0;
     runtime::MonotonicTime contact_time{};
     runtime::MonotonicTime use_time = runtime::MonotonicTime::min();  // Of any entry.
   };
   // What a poll or a heartbeat has shown, if it has left no change pending.
   struct Confirmation {
     std::uint64_t sequence;
+    runtime::MonotonicTime send_time;
     bool has_requested_announcement;
     LogIndex applied_index;
     const proto::ChangeAnnouncement& announcement;
   };
+  struct PrestartedWatch {
+    PrestartedWatch(runtime::EventLoop& loop, const PrestartTicket& request_ticket)
+        : ticket(request_ticket), expiry_timer(loop) {}
+
+    PrestartTicket ticket;
+    proto::StartWatchReply reply;
+    std::uint64_t content_version = 0;
+    std::uint64_t recovery_version = 0;
+    runtime::Timer expiry_timer;
+  };
 
   // size_watch_client.cpp
-  Partition& get_partition_state(ObjectId file);
+  Partition& get_partition_state(GroupId id);
+  Partition& get_partition_state(ObjectId file) { return get_partition_state(get_partition(file)); }
   void start_polling(Partition& partition);
   void schedule_update(Partition& partition, std::uint64_t id);
   // Returns the sequence of the next poll, which the leader then answers at once.
@@ -114,6 +154,8 @@ class SizeWatchClient {
   bool register_deferred_entries(ObjectId file);
   void activate_entry(Partition& partition, Entry& entry);
   void remove_entry(Entry& entry);
+  // For a change of a watch that is prestarted, has ended, or is that of an unanswered lookup.
+  void end_unknown_watch(Partition& partition, std::uint64_t id);
   static void set_state(Partition& partition, Entry& entry, State state);
 
   Task<void> poll_partition(Partition& partition);
@@ -122,7 +164,7 @@ class SizeWatchClient {
   Task<void> send_poll(Partition& partition, proto::Request request,
                        std::optional<Result<proto::Response>>& response);
   void apply_reply(Partition& partition, const proto::WatchSizesRequest& poll,
-                   const proto::WatchSizesReply& reply);
+                   const proto::WatchSizesReply& reply, runtime::MonotonicTime send_time);
   void record_registrations(Partition& partition, const proto::WatchSizesRequest& poll,
                             const proto::WatchSizesReply& reply);
   void receive_change(Partition& partition, const proto::SizeChange& change);
@@ -142,6 +184,11 @@ class SizeWatchClient {
   [[nodiscard]] bool is_unreachable(const Partition& partition) const;
   [[nodiscard]] bool is_recent_use(runtime::MonotonicTime use_time) const;
 
+  // size_watch_prestarts.cpp
+  // Returns whether `entry` is now registered. Requires a grant on its version.
+  bool adopt_prestarted_watch(Partition& partition, const EntryPointer& entry);
+  void end_prestarted_watch(ObjectId file);
+
   Session& session_;
   LeaseClient& leases_;
   HeartbeatClient& heartbeats_;
@@ -150,6 +197,9 @@ class SizeWatchClient {
   std::map<GroupId, Partition> partitions_;
   // The watches for which a grant stands in, by file and id.
   std::map<std::pair<ObjectId, std::uint64_t>, EntryPointer> deferred_entries_;
+  std::map<ObjectId, PrestartedWatch> prestarted_watches_;
+  // The watches that have outlasted kMaxDeferral since the last brief or unadopted one.
+  std::uint64_t long_watch_count_ = 0;
   runtime::TaskScope scope_;
 };
 

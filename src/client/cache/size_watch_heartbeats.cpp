@@ -16,6 +16,8 @@ constexpr std::chrono::seconds kRecentUseDuration{10};
 constexpr int kMaxGapsPerHeartbeat = 8;
 // Even behind a relay that reaches no leader, a partition is polled more often.
 constexpr std::chrono::seconds kMaxContactInterval{5};
+// After this many announced files, a registration of the inherited watches is cheaper than more.
+constexpr std::size_t kMaxAnnouncedCount = 65536;
 
 }  // namespace
 
@@ -63,7 +65,8 @@ void SizeWatchClient::apply_heartbeat(const HeartbeatClient::Exchange& exchange,
       hit_probe<"session.flagged_watches_polled">();
       request_answer(partition);
     } else {
-      apply_confirmation(partition, {sequence, exchange.request.announcement_cursors(index) != 0,
+      apply_confirmation(partition, {sequence, exchange.send_time,
+                                     exchange.request.announcement_cursors(index) != 0,
                                      reply.applied_indexes(index), announcement});
     }
   }
@@ -78,9 +81,13 @@ void SizeWatchClient::handle_notification(const proto::SessionNotification& noti
   Partition& partition = position->second;
   const proto::WatchSizesReply& watches = notification.watches();
   if (watches.changes().empty()) {
+    ++partition.invalidation_count;
     if (is_recent_use(partition.use_time) || !partition.gap_detector_ids.empty())
       request_answer(partition);
   } else if (watches.term() != partition.term || watches.epoch() != partition.epoch) {
+    for (const proto::SizeChange& change : watches.changes()) {
+      if (!partition.entries.contains(change.watch())) end_unknown_watch(partition, change.watch());
+    }
     request_answer(partition);
   } else {
     for (const proto::SizeChange& change : watches.changes()) {
@@ -106,6 +113,7 @@ void SizeWatchClient::change_epoch(Partition& partition, Term term, std::uint64_
   partition.term = term;
   partition.epoch = epoch;
   partition.change_number = 0;
+  partition.announced_count = 0;
   for (const auto& [id, entry] : partition.entries) {
     if (entry->state == State::kInherited && partition.cursor != 0) continue;
     if (can_inherit && entry->state == State::kRegistered && !entry->detects_gaps &&
@@ -129,8 +137,10 @@ void SizeWatchClient::apply_confirmation(Partition& partition, const Confirmatio
     set_state(partition, *partition.entries.at(id), State::kUnregistered);
     schedule_update(partition, id);
   };
-  while (confirmation.announcement.is_incomplete() && !inherited_ids.empty())
-    register_again(inherited_ids.begin()->second);
+  partition.announced_count += confirmation.announcement.files_size();
+  if (confirmation.announcement.is_incomplete() || partition.announced_count > kMaxAnnouncedCount) {
+    while (!inherited_ids.empty()) register_again(inherited_ids.begin()->second);
+  }
   for (const std::uint64_t file : confirmation.announcement.files()) {
     while (true) {
       const auto entry = inherited_ids.lower_bound({ObjectId{file}, 0});
@@ -141,7 +151,23 @@ void SizeWatchClient::apply_confirmation(Partition& partition, const Confirmatio
   }
   partition.cursor = std::max(partition.cursor, confirmation.applied_index);
   partition.confirmed_sequence = std::max(partition.confirmed_sequence, confirmation.sequence);
+  partition.confirmation_time = std::max(partition.confirmation_time, confirmation.send_time);
   partition.changed.notify_all();
+}
+
+absl::flat_hash_set<ObjectId> SizeWatchClient::list_named_files(
+    runtime::MonotonicTime min_time) const {
+  absl::flat_hash_set<ObjectId> files;
+  for (const auto& [partition_id, partition] : partitions_) {
+    if (partition.confirmation_time < min_time) continue;
+    for (const auto& [id, entry] : partition.entries) {
+      if ((entry->state == State::kRegistered || entry->state == State::kInherited) &&
+          !entry->is_orphan) {
+        files.insert(entry->file.id);
+      }
+    }
+  }
+  return files;
 }
 
 bool SizeWatchClient::is_recent_use(runtime::MonotonicTime use_time) const {

@@ -70,6 +70,7 @@ Task<Result<proto::LookupReply>> send_lookup(Session& session, const Call& call,
     ++name_count;
   }
   request.set_detail(detail);
+  request.set_prefetches_directories(call.prefetches_directories);
   MetadataCache& cache = session.get_cache();
   request.set_reports_absence(cache.is_enabled());
   if (cache.is_enabled() && detail == proto::LookupRequest::ATTRIBUTES) {
@@ -354,6 +355,30 @@ Task<Result<ObjectId>> lookup_directory(Session& session, Call call, std::string
   if (!object) co_return to_path_error(object.error());
   if (object->type != ObjectType::kDirectory) co_return Error::kNotDirectory;
   co_return object->id;
+}
+
+Task<bool> prefetch_path(Session& session, Call call, ObjectId directory, std::string path) {
+  MetadataCache& cache = session.get_cache();
+  const Components components = split_path(path);
+  PathWalk walk{{directory, ObjectType::kDirectory}, components};
+  bool has_missed = false;
+  while (!walk.remaining.empty() && walk.check_target() && is_entry_name(walk.remaining.front())) {
+    if (const auto target = cache.find_held_entry(walk.target.id, walk.remaining.front())) {
+      walk = {*target, walk.remaining.subspan(1)};
+      continue;
+    }
+    // A relay shares a reply only among equal queries.
+    const bool is_hot = session.is_hot(get_partition(walk.target.id));
+    const Names names = is_hot ? walk.remaining.first(1) : walk.remaining;
+    // The response may recall attributes that are held under a lapsed lease.
+    call.prefetches_directories = !is_hot || !cache.holds_attributes(walk.target.id);
+    const auto reply = co_await send_lookup(session, call, walk.target.id, names,
+                                            proto::LookupRequest::ATTRIBUTES);
+    has_missed = true;
+    if (!reply) break;
+    walk = {decode_target(reply->entry()), walk.remaining.subspan(reply->ancestors_size() + 1)};
+  }
+  co_return has_missed;
 }
 
 Task<Result<proto::ReadReply>> lookup_content(Session& session, const Call& call,

@@ -12,6 +12,8 @@ Task<Result<DirectoryEntry>> lookup_entry(Session& session, Call call, ObjectId 
 Task<Result<Attributes>> lookup(Session& session, Call call, ObjectId directory, std::string name);
 Task<Result<Attributes>> lookup_path(Session& session, Call call, std::string path);
 Task<Result<ObjectId>> lookup_directory(Session& session, Call call, std::string path);
+// Implements ExtendedClient::prefetch_path.
+Task<bool> prefetch_path(Session& session, Call call, ObjectId directory, std::string path);
 
 // Returns a file's attributes and the first page of its extents.
 Task<Result<proto::ReadReply>> lookup_content(Session& session, const Call& call,

@@ -156,6 +156,7 @@ Task<Result<void>> Leader::handle_with_lease(const proto::LeaseRequest& lease,
   }
   // Grants cover the values in a query's reply, so nothing may suspend between its read and this.
   if (status) term_.leases.add_update(lease, request, arrival_time, response);
+  if (status && request.has_start_watch()) term_.size_watches.start_watch(request, response);
   co_return status;
 }
 

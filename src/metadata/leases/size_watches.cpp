@@ -16,6 +16,8 @@ namespace {
 constexpr std::chrono::seconds kPollTimeout{1};
 // A RequestId.client is the id of its client plus a small session index.
 constexpr std::uint64_t kMaxSessionIndex = std::uint64_t{1} << 32;
+// Set in each id that the leader chooses. Clients count theirs from 1.
+constexpr std::uint64_t kLeaderWatchIdFlag = std::uint64_t{1} << 63;
 
 // Returns 0 unless `mutation` may change the size of a file.
 std::uint64_t get_resized_file(const proto::Mutation& mutation) {
@@ -72,21 +74,45 @@ auto SizeWatches::record_poll(const proto::Request& request) -> Watcher* {
       known != watchers_.end() && !known->second.uses_heartbeats && poll.uses_heartbeats()) {
     erase_watcher(poll.client());
   }
-  const auto [entry, is_new] =
-      watchers_.try_emplace(poll.client(), Watcher{runtime::Notifier(loop_), poll.client()});
-  Watcher& watcher = entry->second;
+  Watcher& watcher = get_or_add_watcher(poll.client(), poll.first_client());
   if (poll.sequence() < watcher.sequence) return nullptr;
-  if (is_new) {
-    watcher.epoch = ++last_number_;
-    watcher.first_client = poll.first_client();
-    replace_predecessor(poll);
-  }
   watcher.sequence = poll.sequence();
   watcher.uses_heartbeats = poll.uses_heartbeats();
   watcher.address = rpc::get_client_address(request);
   watcher.expiry_time =
       loop_.get_monotonic_time() + (poll.uses_heartbeats() ? kSilenceTimeout : kTimeout);
   return &watcher;
+}
+
+void SizeWatches::start_watch(const proto::Request& request, proto::Response& response) {
+  const proto::StartWatchRequest& start = request.start_watch();
+  const proto::Attributes& found = response.query().lookup().attributes();
+  if (is_stopped_ || found.type() != to_underlying(ObjectType::kFile)) return;
+  const auto file = state_.objects.find(ObjectId{found.id()});
+  if (!file || file->is_sealed || file->is_orphan() ||
+      file->content_version != protocol::decode(found).content_version) {
+    return;
+  }
+  erase_expired_watchers();
+  if (const auto known = watchers_.find(start.client());
+      known != watchers_.end() && !known->second.uses_heartbeats) {
+    return;
+  }
+  Watcher& watcher = get_or_add_watcher(start.client(), start.first_client());
+  watcher.uses_heartbeats = true;
+  watcher.address = rpc::get_client_address(request);
+  watcher.expiry_time = loop_.get_monotonic_time() + kSilenceTimeout;
+  proto::SizeWatchUpdate update;
+  update.set_id(loop_.generate_random() | kLeaderWatchIdFlag);
+  update.set_file(found.id());
+  update.set_content_version(file->content_version);
+  if (!apply_update(watcher, request, update)) return;
+  proto::StartWatchReply& reply = *response.mutable_start_watch();
+  reply.set_token(start.token());
+  reply.set_watch(update.id());
+  reply.set_term(term_);
+  reply.set_epoch(watcher.epoch);
+  reply.set_applied_index(replica_.get_applied_index());
 }
 
 void SizeWatches::record_heartbeat(std::uint64_t client, rpc::ClientAddress address) {
@@ -152,6 +178,16 @@ void SizeWatches::record_change(RecentChanges::Change change, std::uint64_t requ
   }
 }
 
+// An unarmed watch already has a change that no reply has listed.
+void SizeWatches::record_orphan(RecentChanges::Change change) {
+  announcer_.record_change(change);
+  for (auto key = armed_watches_.lower_bound({change.file});
+       key != armed_watches_.end() && key->file == change.file; ++key) {
+    Watcher& watcher = watchers_.at(key->client);
+    if (watcher.uses_heartbeats) queue_change(watcher, key->id);
+  }
+}
+
 Task<void> SizeWatches::notify_watchers(const proto::Request& request,
                                         const proto::MutationReply& reply) {
   const ObjectId file{get_resized_file(request.mutation())};
@@ -197,10 +233,14 @@ auto SizeWatches::report_change(ObjectId file, std::uint64_t version, std::uint6
   return keys;
 }
 
-void SizeWatches::replace_predecessor(const proto::WatchSizesRequest& poll) {
-  if (const auto entry = clients_.find(poll.first_client()); entry != clients_.end())
-    erase_watcher(entry->second);
-  clients_.emplace(poll.first_client(), poll.client());
+auto SizeWatches::get_or_add_watcher(std::uint64_t client, std::uint64_t first_client) -> Watcher& {
+  if (const auto known = watchers_.find(client); known != watchers_.end()) return known->second;
+  if (const auto predecessor = clients_.find(first_client); predecessor != clients_.end())
+    erase_watcher(predecessor->second);
+  clients_.emplace(first_client, client);
+  return watchers_
+      .emplace(client, Watcher{runtime::Notifier(loop_), client, ++last_number_, first_client})
+      .first->second;
 }
 
 void SizeWatches::stop() {
@@ -225,8 +265,10 @@ bool SizeWatches::apply_update(Watcher& watcher, const proto::Request& request,
     armed_watches_.insert({watch.file, watcher.client, update.id()});
     if (!watcher.changes.contains(watch.change_number)) return true;
     // A notification has delivered the change.
-    if (const auto file = state_.objects.find(watch.file); file && file->content_version == version)
+    if (const auto file = state_.objects.find(watch.file);
+        file && file->content_version == version && !file->is_orphan()) {
       watcher.changes.erase(watch.change_number);
+    }
     return true;
   }
   if (watch_count_ == shard_.options.max_size_watch_count) return false;
@@ -239,8 +281,11 @@ bool SizeWatches::apply_update(Watcher& watcher, const proto::Request& request,
       .is_idle = is_idle};
   ++watch_count_;
   armed_watches_.insert({file->id, watcher.client, update.id()});
-  if (version != file->content_version)
+  if (version != file->content_version) {
     require_acknowledgement(watcher, update.id(), file->content_version);
+  } else if (file->is_orphan() && watcher.uses_heartbeats) {
+    queue_change(watcher, update.id());
+  }
   return true;
 }
 
@@ -266,6 +311,7 @@ void SizeWatches::encode_change(const Watcher& watcher, std::uint64_t id,
   const auto file = state_.objects.find(watch.file);
   change.set_watch(id);
   change.set_size(file ? file->size : 0);
+  change.set_is_orphan(!file || file->is_orphan());
   change.set_content_version(file ? file->content_version
                                   : std::max(watch.required_version, watch.acknowledged_version));
 }

@@ -37,6 +37,8 @@ class SizeWatches {
   // Fails with Error::kOverloaded if a later poll has overtaken `request`, which must outlive the
   // Task.
   Task<Result<proto::WatchSizesReply>> handle_poll(const proto::Request& request);
+  // Implements Request.start_watch. Nothing may suspend between the read of the lookup and this.
+  void start_watch(const proto::Request& request, proto::Response& response);
   void record_heartbeat(std::uint64_t client, rpc::ClientAddress address);
   // Sets the fields of `reply` for watches and announcements.
   void add_statuses(const proto::ConfirmSessionsRequest& request,
@@ -45,6 +47,8 @@ class SizeWatches {
   [[nodiscard]] ChangeAnnouncer& get_announcer() { return announcer_; }
   // Call while the mutation of `request_client`, a RequestId.client, is applied.
   void record_change(RecentChanges::Change change, std::uint64_t request_client);
+  // Call while the command that removes the file's last name is applied. Nothing waits for it.
+  void record_orphan(RecentChanges::Change change);
   // Call after the mutation of `request` has been applied. The arguments must outlive the Task. A
   // retry continues the wait of its earlier attempt, so attempts that are too short still finish.
   Task<void> notify_watchers(const proto::Request& request, const proto::MutationReply& reply);
@@ -87,8 +91,8 @@ class SizeWatches {
 
   // Returns null if a later poll has overtaken that of `request`.
   Watcher* record_poll(const proto::Request& request);
-  // Ends the watches of the predecessor of a mount's daemon.
-  void replace_predecessor(const proto::WatchSizesRequest& poll);
+  // A new watcher ends the watches of the predecessor of a mount's daemon.
+  Watcher& get_or_add_watcher(std::uint64_t client, std::uint64_t first_client);
   // Returns the active watches of other clients that have not acknowledged `version` of `file`.
   std::vector<WatchKey> report_change(ObjectId file, std::uint64_t version,
                                       std::uint64_t first_client);

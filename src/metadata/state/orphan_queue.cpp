@@ -42,6 +42,11 @@ void OrphanQueue::Item::encode_replacement(proto::Replacement& record) const {
 }
 
 void OrphanQueue::push(const Item& item) {
+  if (!item.has_other_links) new_orphans_.push_back(item.object);
+  put_item(item);
+}
+
+void OrphanQueue::put_item(const Item& item) {
   const NumericColumn column(item.index, to_underlying(item.object));
   if (item.replacement == ObjectId{}) return store_.put(kOrphanRow, column, {});
   proto::Replacement record;
@@ -132,7 +137,7 @@ void OrphanQueue::collect(const proto::CollectOrphansCommand& command, const Int
       }
       hit_probe<"orphan.retained_by_report">();
       item.index = index;
-      push(item);
+      put_item(item);
       if (orphan.has_is_in_use()) set_in_use(item.object, orphan.is_in_use());
     } else {
       writers_.remove_from_index(item.object);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "metadata/state/content/trim_queue.h"
@@ -31,6 +32,8 @@ class OrphanQueue {
       : store_(store), header_(header), objects_(objects), trims_(trims), writers_(writers) {}
 
   void push(const Item& item);
+  // Returns the objects that have lost their last name since the previous call.
+  [[nodiscard]] std::vector<ObjectId> take_new_orphans() { return std::exchange(new_orphans_, {}); }
 
   // Gives the linkable orphan `file` its first link, and removes its item. The caller stores
   // `file`.
@@ -53,6 +56,7 @@ class OrphanQueue {
 
  private:
   [[nodiscard]] std::optional<Item> find_item(ObjectId object, LogIndex min_index) const;
+  void put_item(const Item& item);
   void erase_item(const Item& item);
   void set_in_use(ObjectId id, bool is_in_use);
 
@@ -61,6 +65,7 @@ class OrphanQueue {
   ObjectTable& objects_;
   TrimQueue& trims_;
   WriterTable& writers_;
+  std::vector<ObjectId> new_orphans_;
 };
 
 }  // namespace tetherfs::metadata

@@ -195,6 +195,12 @@ std::optional<std::uintptr_t> SystemCall::find_flagged_link_source() const {
   return number == SYS_linkat && !is_link_of_name() ? std::optional(arguments[1]) : std::nullopt;
 }
 
+std::optional<std::uintptr_t> SystemCall::find_query_path() const {
+  if (stat_path_address != 0) return stat_path_address;
+  if (!number || !find_open_flags(*number, arguments) || is_creating_open) return std::nullopt;
+  return arguments[number == SYS_openat ? 1 : 0];
+}
+
 bool SystemCall::may_open_path() const {
   if (!number || number == SYS_openat2 || number == SYS_open_tree) return true;
   return (find_open_flags(*number, arguments).value_or(0) & O_PATH) != 0;

@@ -140,6 +140,12 @@ Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& en
       co_return *busy_directory;
     }
   }
+  if (PathPrefetcher& paths = state.prefetcher.get_path_prefetcher();
+      paths.needs_prefetch(context.credentials, directory, entry.name)) {
+    client::EntryOperand operand{directory, entry.name};
+    co_await paths.prefetch_path(state.loop, state.syscall_threads, upcall.get_thread(),
+                                 context.credentials, std::move(operand));
+  }
   const auto object = co_await state.client.lookup(context, directory, entry.name);
   if (!object.has_error(Error::kAccessDenied)) co_return object;
   // The directory may just have got another group of the caller.

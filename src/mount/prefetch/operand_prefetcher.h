@@ -7,6 +7,7 @@
 
 #include "client/extended_client.h"
 #include "mount/prefetch/name_predictor.h"
+#include "mount/prefetch/path_prefetcher.h"
 #include "mount/prefetch/rename_predictor.h"
 #include "runtime/task_scope.h"
 
@@ -29,12 +30,15 @@ class OperandPrefetcher {
                      const client::EntryOperand& target);
   void record_removal(const client::EntryOperand& entry);
 
+  [[nodiscard]] PathPrefetcher& get_path_prefetcher() { return paths_; }
+
  private:
   static constexpr std::size_t kTargetHashCount = 1024;
 
   void start_lookup(const Credentials& caller, client::EntryOperand entry, bool is_predicted);
 
   client::ExtendedClient& client_;
+  PathPrefetcher paths_{client_};
   NamePredictor names_;
   RenamePredictor renames_;
   std::array<std::size_t, kTargetHashCount> target_hashes_{};  // Direct-mapped.

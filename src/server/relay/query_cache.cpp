@@ -68,6 +68,7 @@ std::string make_query_key(proto::Request request) {
   request.clear_age_milliseconds();
   request.clear_follows_response();
   request.clear_leases();
+  request.clear_start_watch();
   if (is_planted(PlantedBug::kRelayIgnoresCredentials)) {
     request.mutable_query()->clear_credentials();
     request.clear_key_scope();

@@ -20,6 +20,9 @@ using runtime::LeaseTime;
 using runtime::MonotonicTime;
 
 constexpr Duration kRenewalInterval = std::chrono::milliseconds(50);
+// Limits the renewals of a partition that the relay's clients use rarely.
+constexpr int kRenewalsPerUse = 2;
+constexpr int kMaxRenewalBudget = 100;
 // While the relay has no lease, as during an election.
 constexpr Duration kRetryInterval = std::chrono::milliseconds(10);
 // A client would renew a shorter sublease almost at once.
@@ -57,6 +60,7 @@ SubleaseTerms RelaySession::get_terms() const {
 
 void RelaySession::record_use() {
   use_time_ = context_.get_time();
+  renewal_budget_ = std::min(renewal_budget_ + kRenewalsPerUse, kMaxRenewalBudget);
   if (renewal_task_.get_task_count() == 0) renewal_task_.spawn(renew_while_used());
 }
 
@@ -179,7 +183,7 @@ void RelaySession::install_grants(proto::LeaseUpdate& update, bool are_current,
 
 Task<void> RelaySession::renew_while_used() {
   renewal_start_time_ = context_.get_time();
-  while (context_.get_time() < use_time_ + get_idle_timeout(context_)) {
+  while (renewal_budget_ > 0 && context_.get_time() < use_time_ + get_idle_timeout(context_)) {
     const MonotonicTime start_time = context_.get_time();
     const std::uint64_t session_count = session_count_;
     co_await renew_lease();
@@ -187,6 +191,7 @@ Task<void> RelaySession::renew_while_used() {
     const bool has_lease = get_terms().remaining_time > Duration::zero();
     if (has_lease) lease_renewed_.notify_all();
     const bool is_sufficient = get_terms().remaining_time >= kMinSubleaseDuration;
+    if (is_sufficient) --renewal_budget_;
     co_await renewal_due_.wait(std::max(
         context_.get_time(), start_time + (is_sufficient ? kRenewalInterval : kRetryInterval)));
   }

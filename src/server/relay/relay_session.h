@@ -25,7 +25,7 @@ class RelaySession {
   [[nodiscard]] RelayWindow& get_window() { return window_; }
   [[nodiscard]] SubleaseTerms get_terms() const;
 
-  // Keeps the lease renewed for another 5 s.
+  // Keeps the lease renewed for two more intervals, and at most 5 s.
   void record_use();
   // Returns when enough of the lease remains for a sublease, or after at most one lease duration.
   // Returns whether any remains.
@@ -70,6 +70,7 @@ class RelaySession {
   bool is_revalidating_ = false;
   bool uses_relays_ = true;
   bool has_missed_notification_ = false;
+  int renewal_budget_ = 0;
   runtime::MonotonicTime use_time_ = runtime::MonotonicTime::min();
   runtime::MonotonicTime contact_time_ = runtime::MonotonicTime::min();
   runtime::MonotonicTime renewal_start_time_;  // Of the current renew_while_used task.

@@ -96,6 +96,26 @@ TEST_P(MountRequestCountTest, FirstReadAndReadAfterTheLeasesHaveLapsed) {
   expect_requests(0.1, read_file);
 }
 
+// A lease may lapse within any one call, so it suffices that one of them needs few queries.
+TEST_P(MountRequestCountTest, FirstOpenBelowUncachedDirectories) {
+  if (geteuid() != 0) GTEST_SKIP() << "the daemon may need root to inspect system calls";
+  constexpr int kUncachedDepth = 8;
+  EXPECT_TRUE(wait_until([this, attempt = 0]() mutable {
+    const std::string name = fmt::format("tree-{}", ++attempt);
+    fs::path path = directory;
+    ObjectId parent = ancestors.back();
+    const std::uint32_t partition = to_underlying(get_partition(parent));
+    for (int depth = 0; depth < kUncachedDepth; ++depth) {
+      parent = get_value(writer->create_directory(parent, name, {.partition = partition})).id;
+      path /= name;
+    }
+    get_value(writer->create_file(parent, "file", {.content = "data"}));
+    const std::uint64_t query_count = read_counters().at("queries");
+    EXPECT_EQ(read_content(path / "file"), "data");
+    return read_counters().at("queries") - query_count <= kUncachedDepth / 2;
+  }));
+}
+
 // Makes the calls of a Python import of 20 packages with 200 modules.
 TEST_P(MountRequestCountTest, WarmImportBeforeAndAfterTheLeasesHaveLapsed) {
   constexpr int kPackageCount = 20;
