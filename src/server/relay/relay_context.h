@@ -26,6 +26,7 @@ struct RelayContext {
   std::function<Task<proto::Response>(const proto::Request&)> call_leader;
   QueryCache cache{};
   RelayCounters counters{};
+  int renewing_session_count = 0;
 };
 
 }  // namespace tetherfs::server

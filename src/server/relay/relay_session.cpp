@@ -4,6 +4,8 @@
 #include <chrono>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/error_table.h"
 #include "base/probe.h"
 #include "protocol/cluster_map.h"
@@ -20,7 +22,9 @@ using runtime::LeaseTime;
 using runtime::MonotonicTime;
 
 constexpr Duration kRenewalInterval = std::chrono::milliseconds(50);
-// Limits the renewals of a partition that the relay's clients use rarely.
+// If a shard renews more sessions than this, each has a budget. Otherwise a relay whose clients
+// visit every partition now and then would send 20 renewals a second to each.
+constexpr int kMaxUnlimitedSessionCount = 2;
 constexpr int kRenewalsPerUse = 2;
 constexpr int kMaxRenewalBudget = 100;
 // While the relay has no lease, as during an election.
@@ -183,7 +187,10 @@ void RelaySession::install_grants(proto::LeaseUpdate& update, bool are_current,
 
 Task<void> RelaySession::renew_while_used() {
   renewal_start_time_ = context_.get_time();
-  while (renewal_budget_ > 0 && context_.get_time() < use_time_ + get_idle_timeout(context_)) {
+  ++context_.renewing_session_count;
+  const absl::Cleanup end_renewals = [this] { --context_.renewing_session_count; };
+  while (context_.get_time() < use_time_ + get_idle_timeout(context_) &&
+         (renewal_budget_ > 0 || context_.renewing_session_count <= kMaxUnlimitedSessionCount)) {
     const MonotonicTime start_time = context_.get_time();
     const std::uint64_t session_count = session_count_;
     co_await renew_lease();
@@ -191,7 +198,7 @@ Task<void> RelaySession::renew_while_used() {
     const bool has_lease = get_terms().remaining_time > Duration::zero();
     if (has_lease) lease_renewed_.notify_all();
     const bool is_sufficient = get_terms().remaining_time >= kMinSubleaseDuration;
-    if (is_sufficient) --renewal_budget_;
+    if (is_sufficient && renewal_budget_ > 0) --renewal_budget_;
     co_await renewal_due_.wait(std::max(
         context_.get_time(), start_time + (is_sufficient ? kRenewalInterval : kRetryInterval)));
   }

@@ -25,7 +25,7 @@ class RelaySession {
   [[nodiscard]] RelayWindow& get_window() { return window_; }
   [[nodiscard]] SubleaseTerms get_terms() const;
 
-  // Keeps the lease renewed for two more intervals, and at most 5 s.
+  // Keeps the lease renewed for another 5 s, or for two more intervals if many others are.
   void record_use();
   // Returns when enough of the lease remains for a sublease, or after at most one lease duration.
   // Returns whether any remains.

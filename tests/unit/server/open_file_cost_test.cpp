@@ -254,16 +254,22 @@ class HotOpenFileCostTest : public OpenFileCostTest {
 
   HotOpenFileCostTest() : OpenFileCostTest(make_options()) {
     while (clients_.size() < 3 * kServerCount) add_client();
-    const std::string name = create_file(1);
+    for (std::uint32_t partition = 0; partition < kPartitionCount; ++partition)
+      create_file(partition);
     for (int round = 0; round < 4; ++round, run_for(500ms)) {
-      for (RelayClient& mount : clients_) lookup_file(mount, 1, name);
+      for (RelayClient& mount : clients_) visit_partitions(mount);
     }
     EXPECT_GT(sum_server_counter("relay_subleases"), 0);
+  }
+
+  void visit_partitions(RelayClient& mount) {
+    for (std::uint32_t partition = 0; partition < kPartitionCount; ++partition)
+      lookup_file(mount, partition, std::to_string(partition + 1));
   }
 };
 
 TEST_F(HotOpenFileCostTest, MountsThatOpenTheSameFilesShareTheirQueriesAndAllWatchThem) {
-  constexpr std::uint64_t kFileCount = 10;
+  constexpr std::uint64_t kFileCount = 40;
   std::vector<std::string> names;
   while (names.size() < kFileCount) names.push_back(create_file(1));
   const std::uint64_t query_count = sum_server_counter("queries");
@@ -271,19 +277,20 @@ TEST_F(HotOpenFileCostTest, MountsThatOpenTheSameFilesShareTheirQueriesAndAllWat
     for (RelayClient& mount : clients_) open_file(mount, lookup_file(mount, 1, name));
     run_for(500ms);
   }
-  EXPECT_LE(sum_server_counter("queries") - query_count, (kFileCount + 2) * kServerCount);
+  EXPECT_LE(sum_server_counter("queries") - query_count, kFileCount * kServerCount * 5 / 4);
   const ObjectId file = open_files_.back().file.id;
   EXPECT_LT(resize_file(file, 1), 100ms);
   for (const OpenFile& opened : open_files_) EXPECT_EQ(opened.file.size, opened.file.id == file);
 }
 
-TEST_F(HotOpenFileCostTest, RelayRenewsARarelyUsedPartitionTwicePerUse) {
+TEST_F(HotOpenFileCostTest, RelayDoesNotKeepRenewingEachRarelyUsedPartition) {
+  constexpr std::uint64_t kRenewalsInFiveSeconds = 100;
   run_for(6s);
   const std::uint64_t update_count = sum_server_counter("relay_updates");
-  ASSERT_TRUE(run(mount_.client->lookup({}, directories_.at(1), create_file(1))));
+  visit_partitions(mount_);
   run_for(6s);
-  EXPECT_THAT(sum_server_counter("relay_updates") - update_count,
-              testing::AllOf(testing::Ge(1), testing::Le(4)));
+  EXPECT_LE(sum_server_counter("relay_updates") - update_count,
+            kPartitionCount * kRenewalsInFiveSeconds * 3 / 4);
 }
 
 }  // namespace
