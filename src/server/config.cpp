@@ -200,7 +200,8 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
       table.get_integer<std::int64_t>("commit_interval_microseconds", 0, kMaxBatchingMicroseconds,
                                       commit_interval / std::chrono::microseconds(1)));
   config.version_sync_interval = std::chrono::milliseconds(
-      table.get_integer<int>("version_sync_milliseconds", 0, kMaxVersionSyncMilliseconds, 0));
+      table.get_integer<std::int64_t>("version_sync_milliseconds", 0, kMaxVersionSyncMilliseconds,
+                                      config.version_sync_interval.count()));
   config.options.replication.sends_effects = get_sends_effects(table);
   std::uint32_t& busy_percent = config.options.offload_busy_percent;
   busy_percent = table.get_integer<std::uint32_t>("offload_busy_percent", 0, 100, busy_percent);

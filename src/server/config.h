@@ -31,10 +31,9 @@ struct ServerConfig {
   std::uint32_t shard_count = 1;
   spdlog::level::level_enum log_level = spdlog::level::info;
   std::size_t memory_budget_bytes = 0;
-  // If positive, commits do not wait for the sync of the version record, which saves one sync of
-  // the config's disk per commit. It is zero because a power loss then hides a rollback of the last
-  // interval. Set it if that disk is slow. See journal/bugs/commit-waits-for-system-disk.md.
-  std::chrono::milliseconds version_sync_interval{0};
+  // Zero makes each commit wait for the sync of the version record, so that a power loss cannot
+  // hide a rollback of the last interval. See journal/bugs/commit-waits-for-system-disk.md.
+  std::chrono::milliseconds version_sync_interval{100};
   ServerOptions options;
   storage::RocksDbOptions rocksdb;
 };

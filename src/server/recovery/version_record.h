@@ -22,8 +22,8 @@ namespace tetherfs::server {
 // Thread-safe. It ignores errors in writing, so that a fault of the config's disk stops no server.
 // A record that is absent or behind is no evidence.
 //
-// A position is durable before it is acknowledged. With ServerConfig::version_sync_interval, it is
-// only written by then, so a power loss can discard the positions of one interval and one sync.
+// A position is written before it is acknowledged, so it survives the end of the process. A power
+// loss can discard those of ServerConfig::version_sync_interval and of one sync, unless that is 0.
 class VersionRecord {
  public:
   // `sync_file` makes the data of a descriptor durable.

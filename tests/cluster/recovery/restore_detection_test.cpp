@@ -1,5 +1,6 @@
 // A server notices each restore of its files without any peer, and nothing else counts as one.
 #include <chrono>
+#include <cstdint>
 #include <filesystem>
 #include <regex>
 #include <string>
@@ -89,8 +90,6 @@ INSTANTIATE_TEST_SUITE_P(
                     ShellCase{"LateRename",
                               "for log in $2/wal-0*; do mv $log $2/new; mv $2/new $log; done"}));
 
-// The snapshot is from the last moments of server 2, and server 3 has seen nothing later. The
-// disk of the config loses power.
 // Server 2 cannot finish its recovery without server 4, but acknowledges for partition 0.
 TEST(BlockLevelRollbackTest, DiskIsOldOnceItsReplacementHasAcknowledged) {
   RestorableCluster cluster(5, {"--partitions", "5"});
@@ -115,7 +114,15 @@ TEST(BlockLevelRollbackTest, DiskIsOldOnceItsReplacementHasAcknowledged) {
   EXPECT_THAT(cluster.read_log(2), HasSubstr("the version record has seen"));
 }
 
-TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
+enum class Outage : std::uint8_t {
+  kKill,
+  kPowerLossAfterPeriodicSync,
+  kPowerLossWithoutSyncInterval
+};
+
+// The snapshot is from the last moments of server 2, and server 3 has seen nothing later. A power
+// loss affects the disk of the config.
+void expect_detected_rollback(Outage outage) {
   if (!prepare_loop_disks()) GTEST_SKIP() << "this process cannot mount a loop device";
   const TemporaryDirectory scratch;
   LoopDisk disk(scratch.get_path() / "disk", 1024);
@@ -132,6 +139,8 @@ TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
               has_exit_status(0));
   std::filesystem::remove_all(server_path);
   std::filesystem::create_directory_symlink(config_disk.get_path(), server_path);
+  if (outage == Outage::kPowerLossWithoutSyncInterval)
+    set_config_value(cluster, 2, "version_sync_milliseconds", "0");
   cluster.start();
   cluster.wait_until_settled();
 
@@ -147,9 +156,16 @@ TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
   config_disk.set_frozen(false);
   cluster.resume_server(2);
   get_value(client->create_file(kRootId, "after"));
+  if (outage == Outage::kPowerLossAfterPeriodicSync) {
+    const auto is_record_on_disk = [&] {
+      const std::string record = read_text_file(server_path / "server.version");
+      return read_text_file(config_disk.get_image_path()).find(record) != std::string::npos;
+    };
+    ASSERT_TRUE(wait_until(is_record_on_disk, 25s));  // The kernel writes it back after 30 s.
+  }
   for (const int server : {2, 1}) cluster.kill_server(server);
 
-  config_disk.fail();
+  if (outage != Outage::kKill) config_disk.fail();
   for (const std::filesystem::path& path : {disk.get_path(), config_disk.get_path()})
     ASSERT_TRUE(wait_until([&] { return run_command({"umount", path}).exit_status == 0; }));
   config_disk.mount();
@@ -159,6 +175,18 @@ TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
   ASSERT_THAT(cluster.read_log(2), HasSubstr("the version record has seen"));
   cluster.start();
   EXPECT_EQ(describe_result(create_client(cluster)->lookup(kRootId, "after")), "success");
+}
+
+TEST(BlockLevelRollbackTest, ServerThatNoRunningPeerHasSeenLosesNothing) {
+  expect_detected_rollback(Outage::kPowerLossWithoutSyncInterval);
+}
+
+TEST(BlockLevelRollbackTest, KillHidesNoRollbackByDefault) {
+  expect_detected_rollback(Outage::kKill);
+}
+
+TEST(BlockLevelRollbackTest, PowerLossAfterThePeriodicSyncHidesNoRollbackByDefault) {
+  expect_detected_rollback(Outage::kPowerLossAfterPeriodicSync);
 }
 
 // Other servers would store fragments in the mount point, and the disk would then hide them.

@@ -20,7 +20,8 @@ class VersionRecordTest : public testing::Test {
   ServerConfig config_{.path = scratch_.get_path() / "server.toml", .data_directory = "/proc"};
 };
 
-TEST_F(VersionRecordTest, PositionIsSyncedBeforeItIsAcknowledgedByDefault) {
+TEST_F(VersionRecordTest, PositionIsSyncedBeforeItIsAcknowledgedWithoutAnInterval) {
+  config_.version_sync_interval = {};
   std::uint64_t synced_position = 0;
   VersionRecord record(config_, [&](int /*descriptor*/) {
     synced_position = record.read_version().value_or(proto::DiskVersion()).log_position();
@@ -32,7 +33,6 @@ TEST_F(VersionRecordTest, PositionIsSyncedBeforeItIsAcknowledgedByDefault) {
 }
 
 TEST_F(VersionRecordTest, PositionIsWrittenDuringABlockedSyncAndSyncedAfterIt) {
-  config_.version_sync_interval = std::chrono::milliseconds(100);
   constexpr std::chrono::minutes kTimeout{1};
   const std::thread::id test_thread = std::this_thread::get_id();
   int foreground_sync_count = 0;
