@@ -63,7 +63,9 @@ check: test-packages
 	build/release/tetherfs_simulator --seeds 200
 
 test: test-packages
-	@MAKEFLAGS= $(MAKE) --no-print-directory --file scripts/test_schedule.mk
+	@rm -f build/*/results*.xml build/*.failed.log
+	@MAKEFLAGS= $(MAKE) --no-print-directory --file scripts/test_schedule.mk || \
+	  { scripts/summarize_failures.py build; exit 1; }
 	scripts/check_planted_bugs.sh build/release/tetherfs build/planted/tetherfs
 
 $(PRESET_BUILDS): build-%: test-packages
@@ -77,7 +79,8 @@ $(PRESET_TESTS): test-%: build-%
 
 test-sanitized-mounts: build-release build-asan
 	TETHERFS_TEST_BINARY=$(CURDIR)/build/asan/tetherfs ctest --test-dir build/release -j $(JOBS) \
-	  -R '$(SANITIZED_MOUNT_TESTS)' --no-tests=error --output-on-failure
+	  -R '$(SANITIZED_MOUNT_TESTS)' --no-tests=error --output-on-failure \
+	  --output-junit $(CURDIR)/build/asan/results-mounts.xml
 
 test-demos: demo
 	scripts/demo.sh build/release/tetherfs --library

@@ -36,5 +36,6 @@ $(FOREGROUND_STEPS):
 
 $(BACKGROUND_STEPS):
 	@mkdir -p build
-	@chrt --idle 0 $(RUN_STEP) >build/$@.log 2>&1 || { cat build/$@.log; exit 1; }; \
+	@chrt --idle 0 $(RUN_STEP) >build/$@.log 2>&1 || \
+	  { tee build/$@.failed.log <build/$@.log; exit 1; }; \
 	  echo "$@ passed in $$SECONDS s"
