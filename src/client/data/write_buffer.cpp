@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/content_limits.h"
+#include "base/failpoint.h"
 #include "base/logger.h"
 #include "base/units.h"
 #include "client/data/change_merger.h"
@@ -144,6 +145,7 @@ std::size_t WriteBuffer::write(const WriteSource& source, std::uint64_t offset,
 }
 
 void WriteBuffer::seal_at_next_slot() {
+  if (is_failpoint_active("no-timed-seal")) return;
   const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
   runtime::MonotonicTime& time = services_.last_timed_seal_time;
   time = std::clamp<runtime::MonotonicTime>(time + kTimedSealInterval, now, now + kMaxSlotDelay);

@@ -136,9 +136,9 @@ class ReleasedDataTest : public testing::TestWithParam<const char*> {
   const fs::path archive_ = fs::path(kFixturesDirectory) / GetParam();
 
  private:
-  // The servers' loopback addresses are part of their data, so this serializes concurrent runs.
-  const runtime::FileDescriptor lock_ =
-      runtime::open_path("/tmp/tetherfs-released-data.lock", O_RDONLY | O_CREAT);
+  // The servers' loopback addresses are part of their data, so this serializes the tests that
+  // share a network namespace.
+  const runtime::FileDescriptor lock_ = runtime::open_path("/proc/thread-self/ns/net", O_RDONLY);
 };
 
 // No control leader can raise the feature version before the recovery.

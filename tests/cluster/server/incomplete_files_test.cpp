@@ -10,6 +10,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/mount/support/failpoints.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/server/membership_fixture.h"
@@ -24,6 +25,7 @@ class IncompleteFilesTest : public MountTest {
  protected:
   // Stores "first" in each file, buffers a further write, and kills the daemon of `a`.
   void crash_writer(const std::vector<std::string>& names) {
+    remount_a_with_preload(select_failpoint(kNoTimedSeal));
     std::vector<FileDescriptor> files;
     for (const std::string& name : names) {
       write_text_file(a / name, "first");

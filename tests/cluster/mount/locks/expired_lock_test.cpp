@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "cluster/mount/support/expired_lock_fixture.h"
+#include "cluster/mount/support/failpoints.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/shared_mapping.h"
 #include "cluster/support/run_as.h"
@@ -51,6 +52,7 @@ TEST_F(MountExpiredLockTest, FenceEndsWithTheClose) {
 }
 
 TEST_F(MountExpiredLockTest, OutageWithoutAConflictFailsNothing) {
+  remount_a_with_preload(select_failpoint(kNoTimedSeal));
   const FileDescriptor data = open_file(a / "data", O_WRONLY | O_CREAT);
   const FileDescriptor lock = open_file(a / "lock", O_RDONLY | O_CREAT);
   ASSERT_EQ(get_errno(flock(lock.get(), LOCK_EX)), 0);
@@ -114,6 +116,7 @@ TEST_F(MountExpiredLockTest, AnotherMountDoesNotPublishAFileWithALostWrite) {
 }
 
 TEST_F(MountExpiredLockTest, ReadThatWaitsForAFencedCommitDoesNotDeadlock) {
+  remount_a_with_preload(select_failpoint(kNoTimedSeal));
   const FileDescriptor reader = open_file(a / "data", O_RDWR | O_CREAT);
   const FileDescriptor writer = open_file(a / "data", O_WRONLY);
   ASSERT_EQ(get_errno(flock(reader.get(), LOCK_EX)), 0);
@@ -138,6 +141,7 @@ TEST_F(MountExpiredLockTest, ReadAheadThatFillsTheKernelsQueueDoesNotDeadlock) {
   constexpr off_t kQueueLength = 65535;  // Further background requests block.
   constexpr off_t kRequestCount = 80000;
   constexpr off_t kStride = 8192;
+  remount_a_with_preload(select_failpoint(kNoTimedSeal));
   const FileDescriptor holder = open_file(a / "data", O_RDWR | O_CREAT);
   ASSERT_EQ(get_errno(ftruncate(holder.get(), kRequestCount * kStride)), 0);
   ASSERT_EQ(get_errno(flock(holder.get(), LOCK_EX)), 0);

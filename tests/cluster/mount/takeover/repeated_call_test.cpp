@@ -14,6 +14,7 @@
 
 #include "client/config.h"
 #include "cluster/mount/support/daemon_pause.h"
+#include "cluster/mount/support/failpoints.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_name_fixture.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
@@ -114,6 +115,7 @@ TEST_F(TakeoverRepeatedCallTest, LargeHolePunchAppliesOnce) {
 }
 
 TEST_F(TakeoverRepeatedCallTest, FsyncReportsALostWrite) {
+  remount_a_with_preload("stop_before_reply:" + select_failpoint(kNoTimedSeal));
   {
     write_text_file(a / "f", "old");
     const SharedMapping mapping(open_file(a / "f", O_RDWR), 3);
