@@ -197,7 +197,8 @@ std::optional<std::uintptr_t> SystemCall::find_flagged_link_source() const {
 
 std::optional<std::uintptr_t> SystemCall::find_query_path() const {
   if (stat_path_address != 0) return stat_path_address;
-  if (!number || !find_open_flags(*number, arguments) || is_creating_open) return std::nullopt;
+  const auto flags = number ? find_open_flags(*number, arguments) : std::nullopt;
+  if (!flags || (*flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY) return std::nullopt;
   return arguments[number == SYS_openat ? 1 : 0];
 }
 

@@ -23,7 +23,7 @@ struct SystemCall {
   [[nodiscard]] bool is_link_of_name() const;
   // Returns the address of the source's path, for a linkat(2) with flags.
   [[nodiscard]] std::optional<std::uintptr_t> find_flagged_link_source() const;
-  // Returns the address of the path of a stat(2), or of an open(2) without O_CREAT.
+  // Returns the address of the path of a stat(2), or of an open(2) that changes nothing.
   [[nodiscard]] std::optional<std::uintptr_t> find_query_path() const;
   // False only for a known call that returns no O_PATH descriptor.
   [[nodiscard]] bool may_open_path() const;
