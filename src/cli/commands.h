@@ -21,6 +21,8 @@ void add_quota_command(CLI::App& app);
 void add_usage_command(CLI::App& app);
 void add_trash_command(CLI::App& app);
 void add_snapshot_command(CLI::App& app);
+void add_diff_command(CLI::App& snapshot_command);
+void add_backup_command(CLI::App& app);
 void add_handle_command(CLI::App& app);
 void add_fs_command(CLI::App& app);
 void add_incomplete_command(CLI::App& fs_command);

@@ -39,6 +39,7 @@ void add_commands(CLI::App& app) {
   add_usage_command(app);
   add_trash_command(app);
   add_snapshot_command(app);
+  add_backup_command(app);
   add_key_command(app);
   add_handle_command(app);
   add_fs_command(app);

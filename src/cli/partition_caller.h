@@ -33,6 +33,8 @@ class PartitionCaller {
   [[nodiscard]] const proto::ClusterMap& get_map() const { return *map_; }
   [[nodiscard]] runtime::EventLoop& get_loop() { return connection_.loop; }
 
+  [[nodiscard]] const client::ClientConfig& get_config() const { return config_; }
+  [[nodiscard]] runtime::Network& get_network() { return connection_.network; }
   [[nodiscard]] rpc::Caller& get_router() { return router_; }
   [[nodiscard]] runtime::MonotonicTime make_deadline() const {
     return connection_.loop.get_monotonic_time() + timeout_;

@@ -15,6 +15,8 @@ namespace tetherfs::mount {
 
 // A getxattr(2) of this name on a mount returns describe_key_restrictions of its key.
 inline constexpr const char* kKeyXattrName = "system.tetherfs.key";
+// This one returns format_config_id of its FileSystemId.
+inline constexpr const char* kFileSystemXattrName = "system.tetherfs.file_system";
 
 struct ExistingMount {
   std::string source;  // See MountOptions.

@@ -12,6 +12,8 @@ namespace tetherfs::protocol {
 
 inline constexpr std::size_t kMaxTreeSnapshotCount = 64;
 inline constexpr std::size_t kMaxTreeSnapshotNameBytes = 128;
+// The objects of a ReadSnapshotObjectsRequest, and the numbers in a page of changed objects.
+inline constexpr std::size_t kMaxSnapshotObjectBatch = 128;
 inline constexpr std::uint32_t kTreeSnapshotSlotCount = 256;
 inline constexpr std::chrono::milliseconds kMinTreeSnapshotInterval = std::chrono::seconds(1);
 inline constexpr std::chrono::milliseconds kMaxTreeSnapshotInterval = std::chrono::days(3650);

@@ -58,6 +58,9 @@ Privilege get_required_privilege(const Request& request) {
     // For fsck. They ignore permissions, but show nothing that root could not list.
     case Request::kScan:
     case Request::kLookupChunks:
+    // The same for a diff of snapshots.
+    case Request::kListChangedObjects:
+    case Request::kReadSnapshotObjects:
     // It returns the bytes of any file.
     case Request::kReadFragment:
     // It shows the activity of all users.

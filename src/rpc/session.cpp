@@ -63,7 +63,8 @@ bool is_heartbeat(const proto::Request& request) {
 }
 
 bool is_bulk_request(const proto::Request& request) {
-  return request.has_scan() || protocol::is_bulk_query(request.query());
+  return request.has_scan() || request.has_list_changed_objects() ||
+         request.has_read_snapshot_objects() || protocol::is_bulk_query(request.query());
 }
 
 // Returns the object of a bulk request: the first one of a batch, and 0 for a scan.

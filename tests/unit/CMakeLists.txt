@@ -29,6 +29,7 @@ target_link_libraries(chunk_test PRIVATE tetherfs_server)
 target_link_libraries(metadata_test PRIVATE tetherfs_control tetherfs_verify)
 # Membership changes are tested with the client library, which must follow them.
 target_link_libraries(server_test PRIVATE tetherfs_client tetherfs_verify)
+target_sources(server_test PRIVATE ../simulation/snapshots/diff_check.cpp)
 # The mount's rules are tested on the simulator's model of the kernel, with whole servers.
 target_sources(vfs_test PRIVATE server/simulated_cluster.cpp)
 target_link_libraries(vfs_test PRIVATE tetherfs_simulated_mount)

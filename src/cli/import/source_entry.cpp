@@ -17,25 +17,18 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
-#include "base/acl.h"
 #include "base/escape.h"
-#include "base/namespace_limits.h"
+#include "base/xattr_names.h"
+#include "cli/system_call.h"
 
 namespace tetherfs::cli {
 namespace {
 
 constexpr const char* kChangeMessage = "the source changed while it was read";
 
-template <typename T>
-T check_system_call(const char* action, T result) {
-  if (result >= 0) return result;
-  const int error_number = errno;
-  throw std::system_error(error_number, std::generic_category(), fmt::format("cannot {}", action));
-}
-
-struct stat read_status(int descriptor) {
+struct stat read_status(int descriptor, const char* role) {
   struct stat status{};
-  check_system_call("read the attributes of the source", fstat(descriptor, &status));
+  check_system_call("read the attributes of", fstat(descriptor, &status), role);
   return status;
 }
 
@@ -49,10 +42,10 @@ Timestamp to_timestamp(const timespec& time) {
   return Timestamp(seconds + std::chrono::nanoseconds(time.tv_nsec));
 }
 
-SourceInode identify_inode(int descriptor, const struct stat& status) {
+SourceInode identify_inode(int descriptor, const struct stat& status, const char* role) {
   struct statx extended_status{};
-  check_system_call("read the birth time of the source",
-                    statx(descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &extended_status));
+  check_system_call("read the birth time of",
+                    statx(descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &extended_status), role);
   if ((extended_status.stx_mask & STATX_BTIME) == 0) extended_status.stx_btime = {};
   return {.device = status.st_dev,
           .number = ObjectId{status.st_ino},
@@ -63,11 +56,12 @@ SourceInode identify_inode(int descriptor, const struct stat& status) {
 }  // namespace
 
 // O_PATH first, because opening a device or a FIFO has effects.
-SourceEntry::SourceEntry(int parent, const std::string& name)
-    : descriptor_(check_system_call(
-          "open the source", openat(parent, name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC))) {
-  const struct stat status = read_status(descriptor_.get());
-  inode_ = identify_inode(descriptor_.get(), status);
+SourceEntry::SourceEntry(int parent, const std::string& name, const char* role)
+    : role_(role),
+      descriptor_(check_system_call(
+          "open", openat(parent, name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC), role)) {
+  const struct stat status = read_status(descriptor_.get(), role_);
+  inode_ = identify_inode(descriptor_.get(), status, role_);
   attributes_ = {.id = ObjectId{status.st_ino},
                  .type = static_cast<ObjectType>((status.st_mode & S_IFMT) >> 12),
                  .mode = status.st_mode & ALLPERMS,
@@ -84,7 +78,7 @@ SourceEntry::SourceEntry(int parent, const std::string& name)
   int readable = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOATIME);
   // Only the owner and root may use O_NOATIME.
   if (readable < 0 && errno == EPERM) readable = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  descriptor_ = runtime::FileDescriptor(check_system_call("open the source", readable));
+  descriptor_ = runtime::FileDescriptor(check_system_call("open", readable, role_));
 }
 
 std::string SourceEntry::get_path() const {
@@ -93,27 +87,33 @@ std::string SourceEntry::get_path() const {
 
 std::map<std::string, std::string> SourceEntry::read_xattrs(
     const std::vector<std::string>& ignored_names) const {
-  constexpr const char* kAction = "read the extended attributes of the source";
+  return read_xattrs([&](const std::string& name) {
+    if (std::ranges::count(ignored_names, name) > 0) return false;
+    if (is_supported_xattr_name(name)) return true;
+    throw std::runtime_error(
+        fmt::format("cannot keep the extended attribute {0}, which is outside the user and trusted "
+                    "namespaces; --ignore-xattr {0} drops it",
+                    escape_name(name)));
+  });
+}
+
+std::map<std::string, std::string> SourceEntry::read_xattrs(
+    absl::FunctionRef<bool(const std::string& name)> is_included) const {
+  constexpr const char* kAction = "read the extended attributes of";
   const std::string path = get_path();
   const ssize_t list_bytes = listxattr(path.c_str(), nullptr, 0);
   if (list_bytes == 0 || (list_bytes < 0 && errno == ENOTSUP)) return {};
   std::string buffer(std::max(XATTR_LIST_MAX, XATTR_SIZE_MAX), '\0');
   const std::vector<std::string> names = absl::StrSplit(
-      buffer.substr(
-          0, check_system_call(kAction, listxattr(path.c_str(), buffer.data(), buffer.size()))),
+      buffer.substr(0, check_system_call(
+                           kAction, listxattr(path.c_str(), buffer.data(), buffer.size()), role_)),
       absl::ByChar('\0'), absl::SkipEmpty());
   std::map<std::string, std::string> xattrs;
   for (const std::string& name : names) {
-    if (std::ranges::count(ignored_names, name) > 0) continue;
-    if (!name.starts_with(kXattrNamespace) && !is_acl_name(name)) {
-      throw std::runtime_error(
-          fmt::format("cannot keep the extended attribute {0}, which is outside the user "
-                      "namespace; --ignore-xattr {0} drops it",
-                      escape_name(name)));
-    }
+    if (!is_included(name)) continue;
     xattrs[name] = buffer.substr(
-        0, check_system_call(kAction,
-                             getxattr(path.c_str(), name.c_str(), buffer.data(), buffer.size())));
+        0, check_system_call(
+               kAction, getxattr(path.c_str(), name.c_str(), buffer.data(), buffer.size()), role_));
   }
   return xattrs;
 }
@@ -126,13 +126,14 @@ std::string SourceEntry::read_link_target() const {
 }
 
 std::vector<ByteRange> SourceEntry::list_data_ranges() const {
-  constexpr const char* kAction = "find the holes of the source";
+  constexpr const char* kAction = "find the holes of";
   std::vector<ByteRange> ranges;
   for (off_t end = 0; std::cmp_less(end, attributes_.size);) {
     const off_t begin = lseek(descriptor_.get(), end, SEEK_DATA);
     if (begin < 0 && errno == ENXIO) break;
-    end = check_system_call(kAction,
-                            lseek(descriptor_.get(), check_system_call(kAction, begin), SEEK_HOLE));
+    end = check_system_call(
+        kAction, lseek(descriptor_.get(), check_system_call(kAction, begin, role_), SEEK_HOLE),
+        role_);
     if (end <= begin || std::cmp_greater(end, attributes_.size)) {
       throw std::runtime_error(kChangeMessage);
     }
@@ -144,9 +145,11 @@ std::vector<ByteRange> SourceEntry::list_data_ranges() const {
 std::string SourceEntry::read_range(ByteRange range) const {
   std::string data(range.end - range.begin, '\0');
   for (std::size_t offset = 0; offset < data.size();) {
-    const ssize_t length = check_system_call(
-        "read the source", pread(descriptor_.get(), &data[offset], data.size() - offset,
-                                 static_cast<off_t>(range.begin + offset)));
+    const ssize_t length =
+        check_system_call("read",
+                          pread(descriptor_.get(), &data[offset], data.size() - offset,
+                                static_cast<off_t>(range.begin + offset)),
+                          role_);
     if (length == 0) throw std::runtime_error(kChangeMessage);
     offset += length;
   }
@@ -154,7 +157,7 @@ std::string SourceEntry::read_range(ByteRange range) const {
 }
 
 void SourceEntry::validate_unchanged() const {
-  const struct stat status = read_status(descriptor_.get());
+  const struct stat status = read_status(descriptor_.get(), role_);
   // The files of /proc have bytes beyond their size.
   char byte = 0;
   if (std::cmp_not_equal(status.st_size, attributes_.size) ||

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "runtime/file_descriptor.h"
 #include "tetherfs/types.h"
 
@@ -35,8 +37,8 @@ struct SourceInode {
 // lead outside the tree. The methods are thread-safe, and throw std::runtime_error.
 class SourceEntry {
  public:
-  // Opens `name` in the directory with the descriptor `parent`.
-  SourceEntry(int parent, const std::string& name);
+  // Opens `name` in the directory with the descriptor `parent`. Error messages call it `role`.
+  SourceEntry(int parent, const std::string& name, const char* role = "the source");
 
   // As of the construction. The id is the inode number.
   [[nodiscard]] const Attributes& get_attributes() const { return attributes_; }
@@ -49,6 +51,8 @@ class SourceEntry {
   // Throws for a name that TetherFS cannot store, unless it is in `ignored_names`.
   [[nodiscard]] std::map<std::string, std::string> read_xattrs(
       const std::vector<std::string>& ignored_names) const;
+  [[nodiscard]] std::map<std::string, std::string> read_xattrs(
+      absl::FunctionRef<bool(const std::string& name)> is_included) const;
   [[nodiscard]] std::string read_link_target() const;
   // Returns the ranges that are not holes, in ascending order.
   [[nodiscard]] std::vector<ByteRange> list_data_ranges() const;
@@ -57,6 +61,7 @@ class SourceEntry {
   void validate_unchanged() const;
 
  private:
+  const char* role_;
   runtime::FileDescriptor descriptor_;
   Attributes attributes_;
   SourceInode inode_;

@@ -13,6 +13,7 @@
 #include "cli/partition_caller.h"
 #include "cli/projects/time_argument.h"
 #include "cli/snapshots/snapshot_report.h"
+#include "cli/snapshots/snapshot_session.h"
 #include "client/snapshots/snapshot_requests.h"
 #include "protocol/tree_snapshots.h"
 
@@ -38,18 +39,7 @@ template <typename StartTask>
 TreeSnapshotReply run_request(const SnapshotArguments& arguments, StartTask start_task) {
   PartitionCaller caller(arguments.config_path, arguments.timeout_seconds,
                          protocol::Feature::kTreeSnapshots);
-  Result<TreeSnapshotReply> reply = caller.run_task(start_task(caller));
-  if (reply.has_error(Error::kNotPermitted))
-    throw SetupError("this command needs the admin key; use admin.toml");
-  if (reply.has_error(Error::kUnavailable)) {
-    throw UnavailableError(
-        "the control group has not answered in time; see tetherfs status and tetherfs snapshot "
-        "list");
-  }
-  if (!reply) throw std::runtime_error(std::string(get_message(reply.error())));
-  if (reply->is_refusal_transient()) throw UnavailableError(reply->refusal());
-  if (!reply->refusal().empty()) throw std::runtime_error(reply->refusal());
-  return std::move(*reply);
+  return require_snapshot_reply(caller.run_task(start_task(caller)));
 }
 
 // A key that is limited to projects gets only the names.
@@ -171,7 +161,7 @@ void add_snapshot_command(CLI::App& app) {
 
   CLI::App& remove = add_subcommand(command, "delete", "Delete a snapshot", *arguments);
   remove.add_option("NAME", arguments->name, "A name from snapshot list")->required();
-  remove.add_flag("--force", arguments->is_forced, "Also delete an unlisted snapshot");
+  remove.add_flag("--force", arguments->is_forced, "Also delete a pinned or unlisted snapshot");
   set_action(remove, [arguments] { return delete_snapshot(*arguments); });
 
   CLI::App& list =
@@ -179,6 +169,8 @@ void add_snapshot_command(CLI::App& app) {
                      *arguments, /*needs_admin_key=*/false);
   list.add_flag("--json", arguments->is_json, "Print the snapshots as a JSON array");
   set_action(list, [arguments] { return list_snapshots(*arguments); });
+
+  add_diff_command(command);
 
   CLI::App& schedule = add_subcommand(
       command, "schedule", "Take snapshots NAME-1, NAME-2, ... from now on, and delete the oldest",

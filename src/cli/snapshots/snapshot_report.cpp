@@ -57,7 +57,10 @@ void print_snapshots(const proto::TreeSnapshotCatalog& catalog, bool has_usage) 
   };
   print_row("NAME", "CREATED", "STATE", "FILE DATA", "METADATA");
   for (const TreeSnapshot& snapshot : list_existing_snapshots(catalog)) {
-    print_row(snapshot.name(), format_creation_time(snapshot), format_state(snapshot),
+    print_row(snapshot.name(), format_creation_time(snapshot),
+              snapshot.state() == TreeSnapshot::READY && snapshot.pin_time() != 0
+                  ? "pinned"
+                  : format_state(snapshot),
               format_usage(snapshot.usage().chunk_bytes()),
               format_usage(snapshot.usage().metadata_bytes()));
   }
@@ -73,6 +76,7 @@ void print_snapshots_as_json(const proto::TreeSnapshotCatalog& catalog, bool has
       item["max_hold_microseconds"] = snapshot.max_hold_microseconds();
     }
     if (!snapshot.schedule().empty()) item["schedule"] = snapshot.schedule();
+    if (snapshot.pin_time() != 0) item["pinned"] = true;
     if (has_usage) {
       item["data_bytes"] = snapshot.usage().chunk_bytes();
       item["metadata_bytes"] = snapshot.usage().metadata_bytes();

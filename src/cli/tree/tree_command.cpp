@@ -1,9 +1,5 @@
 #include "cli/tree/tree_command.h"
 
-#include <unistd.h>
-
-#include <chrono>
-#include <cstdio>
 #include <stdexcept>
 
 #include <fmt/core.h>
@@ -11,6 +7,7 @@
 #include "base/escape.h"
 #include "cli/admin_connection.h"
 #include "cli/options.h"
+#include "cli/progress.h"
 #include "client/factory.h"
 #include "client/process_credentials.h"
 #include "client/tree/tree_search.h"
@@ -18,21 +15,13 @@
 namespace tetherfs::cli {
 namespace {
 
-Task<void> print_progress(runtime::EventLoop& loop, const client::TreeCounters& counters) {
-  const std::chrono::seconds interval(isatty(STDERR_FILENO) == 1 ? 2 : 10);
-  for (auto duration = interval;; duration += interval) {
-    co_await runtime::sleep_for(loop, interval);
-    const std::string line =
-        fmt::format("{} entries listed, {} removed, {} failed in {} s\n", counters.listed_count,
-                    counters.removed_count, counters.failed_count, duration.count());
-    std::fputs(line.c_str(), stderr);
-  }
-}
-
 Task<Result<void>> run_operation(runtime::EventLoop& loop, client::TreeWalker& walker,
                                  const std::string& path, const TreeOperation& operation) {
   runtime::TaskScope progress;
-  progress.spawn(print_progress(loop, walker.get_counters()));
+  progress.spawn(print_progress(loop, [&counters = walker.get_counters()] {
+    return fmt::format("{} entries listed, {} removed, {} failed", counters.listed_count,
+                       counters.removed_count, counters.failed_count);
+  }));
   auto top = co_await walker.lookup_top(path);
   if (!top) co_return top.error();
   co_return co_await operation(walker, std::move(*top));
@@ -44,13 +33,17 @@ void print_failure(const std::string& path, std::string_view cause) {
 
 }  // namespace
 
-int run_tree_command(const std::filesystem::path& config_path, const std::string& path,
-                     const TreeOperation& operation) {
+void validate_tree_path(const std::string& path) {
   for (const std::filesystem::path& name : std::filesystem::path(path)) {
     if (name == "." || name == "..")
       throw std::runtime_error(
           fmt::format(R"({}: PATH must not contain "." or "..")", escape_name(path)));
   }
+}
+
+int run_tree_command(const std::filesystem::path& config_path, const std::string& path,
+                     const TreeOperation& operation) {
+  validate_tree_path(path);
   const client::ClientConfig config = client::load_client_config(config_path);
   AdminConnection connection(config);
   const auto client =

@@ -14,6 +14,9 @@ using TreeOperation = std::function<Task<Result<void>>(client::TreeWalker&, clie
   return path.relative_path().empty();
 }
 
+// Throws if `path` has the component "." or "..".
+void validate_tree_path(const std::string& path);
+
 // Runs `operation` on the tree at `path`, with the credentials of this process. Prints its failures
 // and its progress to standard error, and returns the exit status.
 int run_tree_command(const std::filesystem::path& config_path, const std::string& path,

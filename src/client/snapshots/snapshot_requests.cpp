@@ -30,10 +30,12 @@ Task<Result<proto::TreeSnapshotReply>> send_snapshot_request(rpc::Caller& caller
 
 Task<Result<proto::TreeSnapshotReply>> create_snapshot(
     runtime::EventLoop& loop, rpc::Caller& caller, std::string name,
-    runtime::MonotonicTime deadline, std::function<void(const std::string&)> on_retry) {
+    runtime::MonotonicTime deadline, std::function<void(const std::string&)> on_retry,
+    bool is_pinned) {
   proto::TreeSnapshotRequest request;
   request.mutable_create()->set_name(std::move(name));
   request.mutable_create()->set_request_id(loop.generate_random() | 1);
+  request.mutable_create()->set_is_pinned(is_pinned);
   rpc::Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
   while (true) {
     auto reply = co_await send_snapshot_request(caller, request, deadline);

@@ -186,6 +186,24 @@ Task<Result<std::optional<std::uint64_t>>> TreeSnapshotReader::seek(Context cont
   }
 }
 
+Task<Result<TreeSnapshotReader::DataRanges>> TreeSnapshotReader::list_data_ranges(
+    Context context, SnapshotObject file) {
+  DataRanges ranges;
+  for (std::uint64_t offset = 0;;) {
+    const auto page =
+        co_await read_page(start_call(context), file, offset, kMaxFileBytes, Via::kHandle);
+    if (!page) co_return page.error();
+    const std::uint64_t size = page->attributes().size();
+    for (const proto::Extent& extent : protocol::clip_page(page->content(), offset, size)) {
+      if (ranges.empty() || ranges.back().second != extent.offset())
+        ranges.emplace_back(extent.offset(), 0);
+      ranges.back().second = protocol::get_end_offset(extent);
+    }
+    offset = page->content().end_offset();
+    if (offset >= size) co_return ranges;
+  }
+}
+
 Task<Result<std::string>> TreeSnapshotReader::read_symlink(Context context,
                                                            SnapshotObject symlink) {
   proto::Query query;
@@ -215,6 +233,27 @@ Task<Result<std::vector<std::string>>> TreeSnapshotReader::list_xattrs(Context c
   if (!reply) co_return reply.error();
   const auto& names = reply->get_xattr().names();
   co_return std::vector<std::string>(names.begin(), names.end());
+}
+
+Task<Result<proto::ListChangedObjectsReply>> TreeSnapshotReader::list_changed_objects(
+    Context context, GroupId partition, proto::ListChangedObjectsRequest listing) {
+  proto::Request request;
+  *request.mutable_list_changed_objects() = std::move(listing);
+  auto response = co_await session_.send_request(partition, std::move(request),
+                                                 start_call(std::move(context)).deadline);
+  if (!response) co_return response.error();
+  co_return std::move(*response->mutable_list_changed_objects());
+}
+
+Task<Result<proto::ReadSnapshotObjectsReply>> TreeSnapshotReader::read_objects(
+    Context context, proto::ReadSnapshotObjectsRequest batch) {
+  const GroupId partition = get_partition(ObjectId{batch.objects(0)});
+  proto::Request request;
+  *request.mutable_read_snapshot_objects() = std::move(batch);
+  auto response = co_await session_.send_request(partition, std::move(request),
+                                                 start_call(std::move(context)).deadline);
+  if (!response) co_return response.error();
+  co_return std::move(*response->mutable_read_snapshot_objects());
 }
 
 }  // namespace tetherfs::client

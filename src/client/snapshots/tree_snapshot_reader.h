@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "client/data/chunk_cache.h"
@@ -27,6 +28,8 @@ struct SnapshotObject {
 // Error::kSnapshotDamaged if the object's partition has lost the snapshot.
 class TreeSnapshotReader {
  public:
+  using DataRanges = std::vector<std::pair<std::uint64_t, std::uint64_t>>;
+
   explicit TreeSnapshotReader(Session& session)
       : session_(session), chunks_(session.get_loop(), session.get_chunk_client()) {}
 
@@ -47,9 +50,18 @@ class TreeSnapshotReader {
   // As File::seek.
   Task<Result<std::optional<std::uint64_t>>> seek(Context context, SnapshotObject file,
                                                   std::uint64_t offset, SeekTarget target);
+  // Returns the start and end offsets of the ranges that are not holes, in ascending order.
+  Task<Result<DataRanges>> list_data_ranges(Context context, SnapshotObject file);
   Task<Result<std::string>> read_symlink(Context context, SnapshotObject symlink);
   Task<Result<std::string>> get_xattr(Context context, SnapshotObject object, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(Context context, SnapshotObject object);
+
+  // These need a key without limits. A deleted snapshot also gives Error::kSnapshotDamaged.
+  Task<Result<proto::ListChangedObjectsReply>> list_changed_objects(
+      Context context, GroupId partition, proto::ListChangedObjectsRequest listing);
+  // `batch` has at least one object, and all are in one partition.
+  Task<Result<proto::ReadSnapshotObjectsReply>> read_objects(
+      Context context, proto::ReadSnapshotObjectsRequest batch);
 
  private:
   [[nodiscard]] Call start_call(Context context) const;

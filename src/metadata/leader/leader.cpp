@@ -225,6 +225,9 @@ Task<Result<void>> Leader::dispatch_request(const proto::Request& request,
                          *response.mutable_declare_host_dead());
     case proto::Request::kEpoch:
       return snapshots_.handle_epoch_request(request.epoch(), *response.mutable_epoch());
+    case proto::Request::kListChangedObjects:
+    case proto::Request::kReadSnapshotObjects:
+      return snapshots_.handle_comparison(request, response);
     case proto::Request::kFenceChunks:
       return handle_fence_chunks(request.fence_chunks(), response);
     default:

@@ -14,6 +14,7 @@
 #include "protocol/fence_release.h"
 #include "protocol/lease.h"
 #include "protocol/trash.h"
+#include "protocol/tree_snapshots.h"
 #include "protocol/usage.h"
 
 namespace tetherfs::metadata {
@@ -42,6 +43,8 @@ class Validator {
     if (request.has_report_open())
       check_batch(request.report_open().objects(), kMaxOpenReportBatch);
     if (request.has_read_links()) check_batch(request.read_links().objects(), kMaxAttributeBatch);
+    if (request.has_read_snapshot_objects())
+      check_batch(request.read_snapshot_objects().objects(), protocol::kMaxSnapshotObjectBatch);
     if (request.has_read_subtree()) check_subtree_read(request.read_subtree());
     if (request.has_scan()) check_scan(request.scan());
     if (request.has_get_project()) check_local(request.get_project().object());

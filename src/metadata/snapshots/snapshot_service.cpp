@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "metadata/operations/queries.h"
 #include "metadata/row_preloader.h"
+#include "metadata/snapshots/changed_objects.h"
 #include "metadata/snapshots/snapshot_state.h"
 #include "protocol/request_cost.h"
 
@@ -27,6 +28,28 @@ void set_snapshot_of_chunks(std::uint64_t id, proto::QueryReply& reply) {
   for (proto::Extent& extent : *page->mutable_extents()) {
     if (extent.has_slice()) extent.mutable_slice()->mutable_chunk()->set_tree_snapshot(id);
   }
+}
+
+// Returns false if it has queued reads, as the functions of changed_objects.h do.
+Result<bool> try_comparison(const PartitionState& state, const proto::Request& request,
+                            bool may_prefetch, proto::Response& response) {
+  if (request.has_read_snapshot_objects()) {
+    const auto index = find_readable_snapshot(state, request.read_snapshot_objects().snapshot());
+    if (!index) return index.error();
+    return read_snapshot_objects(state, *index, request.read_snapshot_objects(), may_prefetch,
+                                 *response.mutable_read_snapshot_objects());
+  }
+  const proto::ListChangedObjectsRequest& listing = request.list_changed_objects();
+  std::optional<std::size_t> old_index;
+  if (listing.old_snapshot() != 0) {
+    const auto index = find_readable_snapshot(state, listing.old_snapshot());
+    if (!index) return index.error();
+    old_index = *index;
+  }
+  const auto new_index = find_readable_snapshot(state, listing.new_snapshot());
+  if (!new_index) return new_index.error();
+  return list_changed_objects(state, old_index, *new_index, listing.first_number(), may_prefetch,
+                              *response.mutable_list_changed_objects());
 }
 
 }  // namespace
@@ -137,6 +160,21 @@ Task<Result<void>> SnapshotService::handle_query(const proto::Request& request,
     const Result<void> status = run_query(query, view, reply);
     set_snapshot_of_chunks(query.tree_snapshot(), reply);
     co_return status;
+  }
+  co_return Error::kNotLeader;
+}
+
+Task<Result<void>> SnapshotService::handle_comparison(const proto::Request& request,
+                                                      proto::Response& response) {
+  ++term_.shard.counters.snapshot_queries;
+  if (const auto current = co_await term_.wait_to_read(ReadClass::kBulk); !current)
+    co_return current;
+  for (int round = 0; term_.is_active(); ++round) {
+    const Result<bool> is_answered =
+        try_comparison(term_.state, request, round < kMaxPreloadRounds, response);
+    if (!is_answered) co_return is_answered.error();
+    if (*is_answered) co_return {};
+    co_await term_.wait_for_prefetches();
   }
   co_return Error::kNotLeader;
 }

@@ -23,6 +23,8 @@ class SnapshotService {
                                           proto::EpochReply& reply);
   // For a request with Query.tree_snapshot.
   Task<Result<void>> handle_query(const proto::Request& request, proto::QueryReply& reply);
+  // For a request with list_changed_objects or read_snapshot_objects.
+  Task<Result<void>> handle_comparison(const proto::Request& request, proto::Response& response);
 
  private:
   Result<void> start_hold(std::uint64_t id);

@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include "base/acl.h"
+#include "base/config_file.h"
 #include "base/escape.h"
 #include "base/xattr_names.h"
 #include "mount/kernel_types.h"
@@ -123,6 +124,10 @@ void add_xattr_operations(fuse_lowlevel_ops& operations) {
     if (const Upcall upcall(request); std::string_view(name) == kKeyXattrName)
       return upcall.send_reply(
           XattrReply{describe_key_restrictions(upcall.get_client().get_principal()), size});
+    if (const Upcall upcall(request); std::string_view(name) == kFileSystemXattrName) {
+      const FileSystemId id = upcall.get_client().get_handle(kRootId).file_system;
+      return upcall.send_reply(XattrReply{format_config_id(to_underlying(id)), size});
+    }
     if (std::string_view(name) == kWritersXattrName)
       return Upcall::serve(request, list_writers, get_object(request, node), size);
     if (refuse_unsupported_name(request, name)) return;

@@ -43,7 +43,9 @@ std::string_view describe_attempt(const Result<proto::Response>& result) {
 }
 
 bool is_small_request(const proto::Request& request) {
-  return !request.has_scan() && !(request.has_query() && protocol::is_bulk_query(request.query()));
+  return !request.has_scan() && !request.has_list_changed_objects() &&
+         !request.has_read_snapshot_objects() &&
+         !(request.has_query() && protocol::is_bulk_query(request.query()));
 }
 
 // If so, a refusal for the session horizon shows that no earlier attempt of the call was executed.

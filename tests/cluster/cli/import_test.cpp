@@ -522,16 +522,17 @@ TEST_F(ImportTest, CompareContentFindsAChangeThatKeptTheSizeAndTime) {
 TEST_F(ImportTest, FailsOnWhatItCannotKeepAndImportsTheRest) {
   for (const char* name : {"good", "future", "labelled"}) write_text_file(source / name, name);
   set_times(source / "future", {}, {10'000'000'000, 0});
-  set_xattr(source / "labelled", "trusted.label", "x");
+  set_xattr(source / "labelled", "security.label", "x");
   const CommandResult result = run_import();
-  EXPECT_THAT(result, has_failure(1, "labelled: cannot keep the extended attribute trusted.label"));
+  EXPECT_THAT(result,
+              has_failure(1, "labelled: cannot keep the extended attribute security.label"));
   if (read_status(source / "future").st_mtim.tv_sec == 10'000'000'000) {
     EXPECT_THAT(result, has_failure(1, "future: cannot keep the timestamp 10000000000"));
   }
   EXPECT_EQ(read_text_file(target / "good"), "good");
   EXPECT_FALSE(fs::exists(target / "labelled"));
   fs::remove(source / "future");
-  EXPECT_THAT(run_import({"--ignore-xattr", "trusted.label"}), has_summary("1 entries created"));
+  EXPECT_THAT(run_import({"--ignore-xattr", "security.label"}), has_summary("1 entries created"));
 }
 
 TEST_F(ImportTest, UnprivilegedUserKeepsForeignFilesOnlyWithIgnoreOwners) {

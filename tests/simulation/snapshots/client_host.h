@@ -26,6 +26,7 @@ class ClientHost {
   ~ClientHost() { process_.crash(); }
 
   [[nodiscard]] client::ExtendedClient& get_client() { return *client_; }
+  [[nodiscard]] runtime::EventLoop& get_loop() { return process_.get_loop(); }
 
  private:
   Process process_;

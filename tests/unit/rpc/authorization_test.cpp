@@ -54,9 +54,10 @@ TEST(AuthorizationTest, EachRoleAddsExactlyItsRequests) {
                                    "get_shard_status", "update_lease", "report_open_batch",
                                    "poll_writer_callbacks", "flush_writers", "update_size_lease",
                                    "watch_sizes", "heartbeat", "get_project", "get_usage"));
-  EXPECT_THAT(list_requests(kClient, kSquashedClient),
-              UnorderedElementsAre("scan", "lookup_chunks", "read_fragment", "list_writers",
-                                   "get_activity"));
+  EXPECT_THAT(
+      list_requests(kClient, kSquashedClient),
+      UnorderedElementsAre("scan", "lookup_chunks", "read_fragment", "list_writers", "get_activity",
+                           "list_changed_objects", "read_snapshot_objects"));
   EXPECT_THAT(list_requests(kAdmin, kClient),
               UnorderedElementsAre("add_trust_policy", "change_membership", "force_recovery",
                                    "scrub", "declare_host_dead", "change_projects",
