@@ -45,6 +45,17 @@ TreeSnapshotSchedule* find_schedule(TreeSnapshotCatalog& catalog, const std::str
   return schedule == schedules.end() ? nullptr : &*schedule;
 }
 
+// Returns N if `snapshot_name` is `schedule_name`, a hyphen and N. Otherwise returns 0.
+std::uint64_t parse_scheduled_number(std::string_view snapshot_name,
+                                     const std::string& schedule_name) {
+  const std::string prefix = schedule_name + "-";
+  std::uint32_t number = 0;
+  const bool has_number =
+      snapshot_name.starts_with(prefix) &&
+      absl::SimpleAtoi(std::string(snapshot_name.substr(prefix.size())), &number);
+  return has_number ? number : 0;
+}
+
 TreeSnapshotReply check_name(std::string_view name, std::size_t max_bytes) {
   if (name.empty() || name.size() > max_bytes) {
     return make_refusal(
@@ -81,6 +92,7 @@ TreeSnapshotReply begin_attempt(const TreeSnapshot& request, const proto::Cluste
   TreeSnapshot& snapshot = *catalog.add_snapshots() = request;
   snapshot.set_state(TreeSnapshot::PENDING);
   snapshot.set_slot(catalog.last_slot());
+  if (find_schedule(catalog, snapshot.schedule()) == nullptr) snapshot.clear_schedule();
   return {};
 }
 
@@ -88,10 +100,8 @@ void advance_schedule(const TreeSnapshot& created, TreeSnapshotCatalog& catalog)
   TreeSnapshotSchedule* schedule = find_schedule(catalog, created.schedule());
   if (schedule == nullptr) return;
   schedule->set_remaining_milliseconds(schedule->interval_milliseconds());
-  if (std::uint64_t number = 0;
-      absl::SimpleAtoi(created.name().substr(created.name().rfind('-') + 1), &number)) {
-    schedule->set_last_number(number);
-  }
+  schedule->set_last_number(
+      std::max(schedule->last_number(), parse_scheduled_number(created.name(), schedule->name())));
   std::uint32_t kept_count = 0;
   for (TreeSnapshot& snapshot : std::views::reverse(*catalog.mutable_snapshots())) {
     if (snapshot.schedule() != schedule->name() || snapshot.state() != TreeSnapshot::READY ||
@@ -175,12 +185,22 @@ TreeSnapshotReply set_schedule(const TreeSnapshotSchedule& request, TreeSnapshot
   if (request.interval_milliseconds() == 0) {
     erase_items(*catalog.mutable_schedules(),
                 [&](const auto& schedule) { return schedule.name() == request.name(); });
+    // A later schedule of that name must not delete them.
+    for (TreeSnapshot& snapshot : *catalog.mutable_snapshots()) {
+      if (snapshot.schedule() == request.name()) snapshot.clear_schedule();
+    }
     return {};
   }
   TreeSnapshotReply reply = check_schedule(request, catalog);
   if (!reply.refusal().empty()) return reply;
   TreeSnapshotSchedule* schedule = find_schedule(catalog, request.name());
-  if (schedule == nullptr) schedule = catalog.add_schedules();
+  if (schedule == nullptr) {
+    schedule = catalog.add_schedules();
+    for (const TreeSnapshot& snapshot : catalog.snapshots()) {
+      schedule->set_last_number(std::max(schedule->last_number(),
+                                         parse_scheduled_number(snapshot.name(), request.name())));
+    }
+  }
   schedule->set_name(request.name());
   schedule->set_interval_milliseconds(request.interval_milliseconds());
   schedule->set_keep_count(request.keep_count());

@@ -40,6 +40,36 @@ TEST_F(SnapshotCatalogTest, AttemptFailsIfAPartitionIsAddedMeanwhile) {
   EXPECT_EQ(catalog_.snapshots(0).state(), TreeSnapshot::DELETING);
 }
 
+TEST_F(SnapshotCatalogTest, RecreatedScheduleNeitherDeletesNorRenumbersTheRemainingSnapshots) {
+  const auto set_schedule = [&](std::uint64_t interval_milliseconds) {
+    proto::TreeSnapshotCommand command;
+    command.mutable_set_schedule()->set_name("hourly");
+    command.mutable_set_schedule()->set_interval_milliseconds(interval_milliseconds);
+    command.mutable_set_schedule()->set_keep_count(1);
+    ASSERT_EQ(apply_snapshot_command(command, map_, catalog_).refusal(), "");
+  };
+  const auto create_due_snapshot = [&] {
+    proto::TreeSnapshotCommand command;
+    command.mutable_begin()->set_id(catalog_.last_id() + 1);
+    command.mutable_begin()->set_name(make_scheduled_name(catalog_, catalog_.schedules(0)));
+    command.mutable_begin()->set_schedule("hourly");
+    command.mutable_begin()->set_partition_count(map_.partitions_size());
+    ASSERT_EQ(apply_snapshot_command(command, map_, catalog_).refusal(), "");
+    ASSERT_EQ(finish_attempt(catalog_.last_id()), "");
+  };
+  for (int round = 0; round < 2; ++round) {
+    set_schedule(1000);
+    create_due_snapshot();
+    create_due_snapshot();
+    set_schedule(0);
+  }
+  std::vector<std::string> names;
+  for (const TreeSnapshot& snapshot : catalog_.snapshots()) {
+    if (snapshot.state() == TreeSnapshot::READY) names.push_back(snapshot.name());
+  }
+  EXPECT_THAT(names, testing::ElementsAre("hourly-2", "hourly-4"));
+}
+
 TEST_F(SnapshotCatalogTest, NoAttemptStartsBeforeTheTreeRepairEnds) {
   map_.set_awaits_tree_repair(true);
   EXPECT_THAT(begin_attempt(1), HasSubstr("forced recovery"));
