@@ -36,3 +36,17 @@ Alone and at a later commit, that test passed in 24 s, and in 39 s with `preempt
 The cause was the emulation of `PCLMULQDQ`: in a guest, `openssl speed` gave 9.6 MB/s for AES-128-GCM with it, and 47 MB/s without. The guests now lack that instruction, and `make test` ends with them.
 Three guests with three processors each ran the tests on a machine with a load average near 90. Most took 11 to 113 s, one 241 s and one 302 s. The script omits those two, two others with
 hundreds of files or pages, and the large size of `MountFileTest`.
+
+## The limit of the schedule
+
+At 0.4.0, a run with a warm compiler cache took 2,381 s: the release tests 964 beside 1,005 of clang-tidy, `planted` 201, `asan` 378, `tsan` 248 and Debian's kernel 309. The background steps keep the cores busy
+until the sanitizers' tests, so only less CPU time, or shorter tails after that, can help. The budget of 1,800 s is not met.
+
+| Option | Measurement | Decision |
+| --- | --- | --- |
+| Start the slowest unit tests first | Replaying that run's durations gives 215 s instead of 249 with `asan`, and 229 instead of 244 with `tsan` | Chosen |
+| Run the simulator beside the unit tests of `asan` | It ran alone for 123 s, of which 67 with two seeds on 32 cores | Chosen |
+| Run the tests of released data in parallel | They held 28 of the 32 slots for up to 170 s, waiting for one lock. Together they now take about 40 s | Chosen |
+| Headers that clang 22 has precompiled for clang-tidy | Two sources took 8.2 and 10.2 CPU-seconds instead of 14.1 and 16.4. Parsing is 70% of a source's time, and `modernize-use-using` 10% | Not done. It needs a preset that builds only the headers, and the checks of macros would miss the project's precompiled ones |
+| Run only the tests that start threads with `tsan` | Few unit tests do | Rejected: it also finds an inverted lock order in one thread |
+| Unity builds | The design review measured half to a third of the time for eight sources | Not done. Equal names in unnamed namespaces must be renamed first |

@@ -34,11 +34,14 @@ if(NOT TETHERFS_SANITIZERS)
 endif()
 
 # The simulator uses every core by itself. A search for a planted bug usually ends within its first
-# seeds, so it gets few cores.
+# seeds, so it gets few cores. So do the few slow seeds with a sanitizer, which start first.
 function(add_simulation_test name)
   if(--planted-bug IN_LIST ARGN)
     list(APPEND ARGN --jobs 4)
     set(scheduling PROCESSORS 4)
+  elseif(TETHERFS_SANITIZERS)
+    list(APPEND ARGN --jobs 8)
+    set(scheduling PROCESSORS 8 COST 2000)
   else()
     set(scheduling RUN_SERIAL ON)
   endif()

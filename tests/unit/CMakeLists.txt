@@ -1,6 +1,6 @@
 # Each directory mirrors a layer of src/ and builds as <layer>_test.
 file(GLOB layers CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
-list(REMOVE_ITEM layers CMakeLists.txt)
+list(REMOVE_ITEM layers CMakeLists.txt slow_tests.cmake)
 
 # The fixture that most tests of a layer include.
 set(chunk_precompiled_header tests/unit/chunk/chunk_fixture.h)
@@ -22,6 +22,7 @@ foreach(layer ${layers})
   add_dependencies(unit_tests ${layer}_test)
   gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit TIMEOUT 300)
 endforeach()
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/slow_tests.cmake)
 
 # Chunk groups are tested in whole simulated servers, because collection involves partitions.
 target_link_libraries(chunk_test PRIVATE tetherfs_server)
