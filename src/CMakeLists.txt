@@ -72,7 +72,9 @@ find_library(JEMALLOC_ARCHIVE libjemalloc_pic.a REQUIRED)
 if(NOT TETHERFS_SANITIZERS)
   target_link_libraries(tetherfs PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${JEMALLOC_ARCHIVE}>"
                         ${PROTOBUF_ARCHIVE})
-  target_link_options(tetherfs PRIVATE LINKER:--as-needed)
+  # The alignment is for map_code_with_huge_pages.
+  target_link_options(tetherfs PRIVATE LINKER:--as-needed LINKER:-z,max-page-size=0x200000
+                      LINKER:-z,separate-code)
 endif()
 target_link_libraries(tetherfs PRIVATE tetherfs_bench tetherfs_mount tetherfs_server absl::time)
 target_compile_definitions(tetherfs PRIVATE TETHERFS_VERSION="${PROJECT_VERSION}")

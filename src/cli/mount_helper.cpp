@@ -122,6 +122,10 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& /*option*/, HelperArguments& arguments) {
        arguments.mount.options.caches_directories = true;
      }},
+    {"cache_directory_names", "Let the kernel cache only the names of those directories.",
+     [](const ParsedOption& /*option*/, HelperArguments& arguments) {
+       arguments.mount.options.caches_directory_names = true;
+     }},
     {"lock_scope=SCOPE",
      "With mount, the default, a lock orders the writes to all files. With file, only to the "
      "locked one.",

@@ -36,6 +36,7 @@
 #include "mount/takeover/reaper_monitor.h"
 #include "mount/upcall.h"
 #include "runtime/epoll_event_loop.h"
+#include "runtime/huge_code_pages.h"
 #include "runtime/net/tcp_network.h"
 #include "runtime/threads/termination_watcher.h"
 
@@ -111,8 +112,11 @@ void encode_options(const MountOptions& options, proto::MountDescription& descri
   description.set_is_foreground(options.is_foreground);
   if (options.buffers_without_sync) description.set_buffers_without_sync(true);
   if (!options.metrics_address.empty()) description.set_metrics_address(options.metrics_address);
-  if (options.caches_directories)
+  if (options.caches_directories ||
+      (options.caches_directory_names && description.min_cached_lookup_count() == 0)) {
     description.set_min_cached_lookup_count(options.min_cached_lookup_count);
+    description.set_caches_only_directory_names(!options.caches_directories);
+  }
   if (options.lock_scope)
     description.set_locks_single_files(options.lock_scope == client::LockScope::kLockedFile);
   if (options.allows_preload && description.preload_key().empty()) {
@@ -355,6 +359,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   describe_process(description);  // The process may have forked.
   if (description.locks_single_files()) config.lock_scope = client::LockScope::kLockedFile;
   protect_from_memory_shortage();
+  runtime::map_code_with_huge_pages();
   if (config.description) {
     config.description->set_process_id(getpid());
     config.logs_slow_calls = true;
@@ -381,8 +386,13 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   if (mount_session_) raise_read_ahead(path_);
   prepare_sync(connection_, state.sync_barrier);
   std::optional<DirectoryCache> directory_cache;
-  if (const int count = description.min_cached_lookup_count(); count > 0)
-    directory_cache.emplace(state, count, key->get_principal().squashes_root);
+  if (description.min_cached_lookup_count() > 0) {
+    directory_cache.emplace(
+        state,
+        DirectoryCache::Options{.min_lookup_count = description.min_cached_lookup_count(),
+                                .caches_attributes = !description.caches_only_directory_names(),
+                                .squashes_root = key->get_principal().squashes_root});
+  }
   std::optional<PageConnection> pages;
   if (prepare_page_device(connection_))
     pages.emplace(loop, state, connection_.page_device, description.min_page_cache_file_bytes());

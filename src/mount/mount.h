@@ -38,6 +38,9 @@ struct MountOptions {
   // any depth instead of 2 per component. It is off because of the limit in
   // docs/directory-cache.md. Turn it on for deep paths. See journal/directory-cache.md.
   bool caches_directories = false;
+  // Caches only the names of those directories, which has no such limit and saves 1 upcall per
+  // component. It is off until it has had an independent test. See journal/directory-cache.md.
+  bool caches_directory_names = false;
   // How many lookups within a few seconds make it cache a directory. Tests lower it.
   int min_cached_lookup_count = 8;
   // Empty keeps that of a predecessor, and otherwise means client::LockScope::kAllFiles.

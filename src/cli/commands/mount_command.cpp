@@ -341,9 +341,10 @@ void add_mount_command(CLI::App& app) {
                    "Serve libtetherfs_preload.so, which bypasses read-only bind mounts");
   command.add_flag("--cache-directories", arguments->options.caches_directories,
                    "Let the kernel cache the directories that paths pass through");
+  command.add_flag("--cache-directory-names", arguments->options.caches_directory_names,
+                   "Let it cache only their names");
   command.add_option("--cache-directories-after", arguments->options.min_cached_lookup_count)
       ->check(CLI::Range(1, 1000))
-      ->needs("--cache-directories")
       ->group("");
   command
       .add_option_function<std::string>(

@@ -8,14 +8,17 @@ namespace tetherfs::mount {
 void CallerHistory::record_call(const SystemCall& call, Sequence sequence) {
   // A LOOKUP before the first GETATTR belongs to a call that a predecessor has begun.
   const bool is_inherited = !is_identified() && lookups_[0].sequence != 0;
-  if (call.signature != signature_ && !is_inherited) finish_call(sequence);
+  if ((call.signature != signature_ || !is_identified()) && !is_inherited) finish_call(sequence);
   identification_sequence_ = sequence;
   signature_ = call.signature;
   may_be_rename_ = call.is_rename || !call.number;
   may_replace_ = call.is_replacing_rename() || !call.number;
 }
 
-void CallerHistory::record_walk_step(Sequence sequence) { step_sequence_ = sequence; }
+void CallerHistory::record_walk_step(Sequence sequence, bool is_root) {
+  step_sequence_ = sequence;
+  if (is_root) root_sequence_ = sequence;
+}
 
 void CallerHistory::start_lookup(const NodeEntry& entry, Sequence sequence) {
   if (lookups_[0].entry != entry) lookups_[1] = std::move(lookups_[0]);

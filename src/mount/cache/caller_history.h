@@ -38,13 +38,16 @@ class CallerHistory {
   // Call for each GETATTR that may be the first of a call.
   void record_call(const SystemCall& call, Sequence sequence);
   // Call before the reply to each GETATTR of a directory, and to each READLINK.
-  void record_walk_step(Sequence sequence);
+  void record_walk_step(Sequence sequence, bool is_root = false);
   // Call both for each LOOKUP. `directory` is 0 for any other result.
   void start_lookup(const NodeEntry& entry, Sequence sequence);
   void finish_lookup(fuse_ino_t directory, bool has_found_object);
-  // Call before the reply to each RMDIR and RENAME.
+  // Call before the reply to each MKDIR, RMDIR and RENAME.
   void finish_call(Sequence sequence);
 
+  // Call for each RMDIR and RENAME without an operand in the root. Each GETATTR of the root has
+  // then preceded the search for the operands, even if the start of the call is unknown.
+  void discard_steps_before_root() { call_sequence_ = std::max(call_sequence_, root_sequence_); }
   // For the entry of an RMDIR, and for each of a RENAME.
   [[nodiscard]] Operand find_operand(const CachedEntries& entries, const NodeEntry& entry) const;
   // For a LOOKUP that finds `node` at another entry than the kernel has. Returns whether the kernel
@@ -71,8 +74,9 @@ class CallerHistory {
   bool may_replace_ = true;
   std::size_t signature_ = kUnknownSignature;
   Sequence identification_sequence_ = 0;
-  Sequence call_sequence_ = 0;  // Not later than the start of the call.
+  Sequence call_sequence_ = 0;  // Not later than the call's search for its operands.
   Sequence step_sequence_ = 0;
+  Sequence root_sequence_ = 0;     // Of the last GETATTR of the root.
   std::array<Lookup, 2> lookups_;  // Of different entries, the latest first.
 };
 

@@ -60,12 +60,13 @@ bool is_identifiable(const Upcall& upcall) {
 
 }  // namespace
 
-DirectoryCache::DirectoryCache(MountState& state, int min_lookup_count, bool squashes_root)
+DirectoryCache::DirectoryCache(MountState& state, const Options& options)
     : state_(state),
-      obstacle_(find_obstacle(state, squashes_root)),
+      caches_attributes_(options.caches_attributes),
+      obstacle_(find_obstacle(state, options.squashes_root)),
       attribute_timeouts_(state.loop,
                           [&state](fuse_ino_t node) { state.kernel.discard_replies(node); }),
-      entry_timeouts_(state, entries_, attribute_timeouts_, min_lookup_count) {
+      entry_timeouts_(state, entries_, attribute_timeouts_, options.min_lookup_count) {
   state_.directory_cache = this;
   state_.client.get_cache().set_drop_observer(this);
 }
@@ -77,11 +78,12 @@ DirectoryCache::~DirectoryCache() {
 }
 
 void DirectoryCache::attach_store(runtime::StateStore& store) {
-  if (!starts_.attach_store(store) && !obstacle_) {
+  const bool tracks_start_directories = caches_attributes_ && !obstacle_;
+  if (!starts_.attach_store(store) && tracks_start_directories) {
     for (const fuse_ino_t node : state_.nodes.get_directories().list_all_nodes())
       starts_.add_permanent_directory(node);
   }
-  starts_.set_complete(!obstacle_);
+  starts_.set_complete(tracks_start_directories);
   for (const fuse_ino_t node : entry_timeouts_.attach_store(store))
     state_.kernel.discard_replies(node);
   const auto encode = [this](std::uint64_t id, proto::SavedCachedOperands& saved) {
@@ -98,7 +100,10 @@ void DirectoryCache::attach_store(runtime::StateStore& store) {
   };
   saved_mutations_.attach<proto::SavedCachedOperands>(store, proto::SAVED_CACHED_OPERANDS, encode,
                                                       restore);
-  if (!obstacle_) return spdlog::info("the kernel caches the directories that paths pass through");
+  if (!obstacle_) {
+    return spdlog::info("the kernel caches the {}directories that paths pass through",
+                        caches_attributes_ ? "" : "names of the ");
+  }
   spdlog::warn("the directory cache is off, so each component of a path costs upcalls: {}",
                *obstacle_);
   if (entries_.get_timeout_count() > 0 || !mutations_.empty()) return;
@@ -152,7 +157,7 @@ bool DirectoryCache::needs_identification(const Upcall& upcall) {
     starts_.set_complete(false);
     attribute_timeouts_.invalidate_all();
   }
-  return is_identifiable(upcall) &&
+  return caches_attributes_ && is_identifiable(upcall) &&
          (is_start_directory(upcall.get_header().node) || starts_.get_walks().contains(thread) ||
           !callers_[thread].is_identified());
 }
@@ -202,7 +207,10 @@ std::vector<fuse_ino_t> DirectoryCache::list_unusable_nodes(const Upcall& upcall
 
 void DirectoryCache::finish_admission(const Upcall& upcall) {
   attribute_timeouts_.invalidate_expired_nodes();
-  callers_[upcall.get_thread()].record_walk_step(entries_.allocate_sequence());
+  CallerHistory& caller = callers_[upcall.get_thread()];
+  const CachedEntries::Sequence sequence = entries_.allocate_sequence();
+  if (!caches_attributes_ && !caller.is_identified()) caller.record_call({}, sequence);
+  caller.record_walk_step(sequence, /*is_root=*/upcall.get_header().node == FUSE_ROOT_ID);
   if (!entries_.get_children(upcall.get_header().node).empty()) ++counters_.cached_step_count;
 }
 
@@ -239,8 +247,10 @@ Task<Result<void>> DirectoryCache::admit_walk(Upcall upcall) {
   if (!is_outdated) co_return Result<void>();
   const SystemCall call = co_await wait_for_system_call(upcall);
   // rename(2) checks the parent of its source after its walks.
-  if (is_resolving_path(upcall.get_thread()) || read_permission_check(upcall.get_thread()) == false)
+  if ((call.number && !call.is_replacing_rename()) || is_resolving_path(upcall.get_thread()) ||
+      read_permission_check(upcall.get_thread()) == false) {
     co_return Result<void>();
+  }
   bind_saved_state(upcall, call);
   upcall.get_call().record_restart();
   co_return Error::kStale;
@@ -316,6 +326,8 @@ Task<Result<DirectoryCache::Operands>> DirectoryCache::confirm_operands(
   CallerHistory::Operand source_operand;
   CallerHistory::Operand target_operand;
   if (is_identifiable(upcall) && !is_inherited) {
+    if (target.parent != FUSE_ROOT_ID && source.value_or(target).parent != FUSE_ROOT_ID)
+      callers_[thread].discard_steps_before_root();
     if (source) source_operand = callers_[thread].find_operand(entries_, *source);
     target_operand = callers_[thread].find_operand(entries_, target);
     mutation.source = source_operand.cached_node;
@@ -343,7 +355,8 @@ void DirectoryCache::prepare_reply(const Upcall& upcall, Reply& reply) {
       return prepare_lookup_reply(upcall, std::get_if<fuse_entry_param>(&reply));
     case FUSE_GETATTR:
       if (const auto* object = std::get_if<Attributes>(&reply);
-          object != nullptr && entries_.has_timeout(header.node) && is_identifiable(upcall)) {
+          object != nullptr && caches_attributes_ && entries_.has_timeout(header.node) &&
+          is_identifiable(upcall)) {
         if (const auto timeout = grant_attribute_timeout(header.node, *object))
           reply = CachedAttributesReply{*object, std::chrono::duration<double>(*timeout).count()};
       }
@@ -354,6 +367,7 @@ void DirectoryCache::prepare_reply(const Upcall& upcall, Reply& reply) {
       return;
     case FUSE_READLINK:
       return callers_[upcall.get_thread()].record_walk_step(entries_.allocate_sequence());
+    case FUSE_MKDIR:
     case FUSE_RMDIR:
     case FUSE_RENAME:
     case FUSE_RENAME2:
@@ -379,6 +393,16 @@ void DirectoryCache::prepare_lookup_reply(const Upcall& upcall, fuse_entry_param
   caller.finish_lookup(node, /*has_found_object=*/entry != nullptr);
   // What the kernel takes from its cache after this reply must not be older.
   attribute_timeouts_.invalidate_expired_nodes();
+  if (caches_attributes_) track_start_directory(thread, caller, node);
+  if (node == 0) return;
+  // The kernel may discard the attributes of this reply, which would have ended that timeout.
+  attribute_timeouts_.invalidate_node(node);
+  if (is_caching_enabled() && !NodeTable::is_alias(node)) entry_timeouts_.count_lookup(node);
+}
+
+// `node` is the directory that a LOOKUP has found, or 0.
+void DirectoryCache::track_start_directory(pid_t thread, const CallerHistory& caller,
+                                           fuse_ino_t node) {
   if (caller.get_last_entry().name == ".") {
     starts_.add_permanent_directory(node);  // The caller has opened its handle.
   } else if (starts_.get_walks().contains(thread) && caller.get_last_entry().name != "..") {
@@ -387,10 +411,6 @@ void DirectoryCache::prepare_lookup_reply(const Upcall& upcall, fuse_entry_param
     starts_.add_permanent_directory(node);
     renaming_threads_.insert(thread);
   }
-  if (node == 0) return;
-  // The kernel may discard the attributes of this reply, which would have ended that timeout.
-  attribute_timeouts_.invalidate_node(node);
-  if (is_caching_enabled() && !NodeTable::is_alias(node)) entry_timeouts_.count_lookup(node);
 }
 
 bool DirectoryCache::may_install_entry(const NodeEntry& entry) {

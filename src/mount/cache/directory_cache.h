@@ -32,6 +32,9 @@ namespace tetherfs::mount {
 //
 // So a grant has covered everything that a walk reads from the kernel's cache, at some instant
 // inside its call. A stopped daemon stops its callers at their first GETATTR.
+//
+// Without attribute timeouts only rule 2 is needed. Start directories are then not tracked, and
+// each call counts as a possible rename(2) until that matters.
 class DirectoryCache final : client::DropObserver {
  public:
   // The operands of an RMDIR or a RENAME that the kernel may have found without a LOOKUP, or 0.
@@ -42,9 +45,14 @@ class DirectoryCache final : client::DropObserver {
     std::shared_ptr<void> reservation{};
   };
 
-  // Sets MountState::directory_cache until its destruction. See EntryTimeouts for
-  // `min_lookup_count`.
-  DirectoryCache(MountState& state, int min_lookup_count, bool squashes_root);
+  struct Options {
+    int min_lookup_count = 0;  // See EntryTimeouts.
+    bool caches_attributes = false;
+    bool squashes_root = false;
+  };
+
+  // Sets MountState::directory_cache until its destruction.
+  DirectoryCache(MountState& state, const Options& options);
   DirectoryCache(const DirectoryCache&) = delete;
   DirectoryCache& operator=(const DirectoryCache&) = delete;
   ~DirectoryCache() override;
@@ -103,6 +111,7 @@ class DirectoryCache final : client::DropObserver {
   void finish_admission(const Upcall& upcall);
 
   void prepare_lookup_reply(const Upcall& upcall, fuse_entry_param* entry);
+  void track_start_directory(pid_t thread, const CallerHistory& caller, fuse_ino_t node);
   [[nodiscard]] bool may_install_entry(const NodeEntry& entry);
   [[nodiscard]] std::optional<runtime::Duration> grant_attribute_timeout(
       fuse_ino_t node, const Attributes& attributes);
@@ -112,6 +121,7 @@ class DirectoryCache final : client::DropObserver {
   Task<void> remove_abandoned_directories();
 
   MountState& state_;
+  const bool caches_attributes_;
   std::optional<std::string> obstacle_;  // Why no timeout is granted.
   StartDirectories starts_;
   CachedEntries entries_;

@@ -52,7 +52,9 @@ std::optional<ObjectId> OperandTracker::start_removal(pid_t thread, const NodeEn
 }
 
 void OperandTracker::record_refusal(pid_t thread, NodeEntry entry) {
-  threads_[thread].refused_entry = std::move(entry);
+  Thread& state = threads_[thread];
+  state.refused_entry = std::move(entry);
+  state.may_have_ended = false;  // For a cached operand, the last lookup was in an earlier call.
 }
 
 std::optional<NodeEntry> OperandTracker::find_link_source(pid_t thread, ObjectId object) {

@@ -48,6 +48,16 @@ TEST_F(CallerHistoryTest, SuccessorDoesNotGuessTheOperandOfAnInheritedCall) {
   EXPECT_TRUE(caller.find_operand(entries, source).is_ambiguous);
 }
 
+TEST_F(CallerHistoryTest, LookupBeforeTheRootDoesNotMakeAnUnidentifiedOperandAmbiguous) {
+  start_call(SystemCall{});
+  record_lookup(source, /*directory=*/0, /*has_found_object=*/false);
+  entries.add_record(kDirectory, {source});
+  caller.record_walk_step(entries.allocate_sequence(), /*is_root=*/true);
+  EXPECT_TRUE(caller.find_operand(entries, source).is_ambiguous);
+  caller.discard_steps_before_root();
+  EXPECT_EQ(caller.find_operand(entries, source).cached_node, kDirectory);
+}
+
 // rename(2) would return 0 without a RENAME, so two clients would both succeed.
 TEST_F(CallerHistoryTest, TargetThatIsTheCachedSourceNeedsAnAlias) {
   entries.add_record(kDirectory, {source});
@@ -82,7 +92,7 @@ TEST_F(CallerHistoryTest, RenameThatHasLookedUpItsSourceIsNotRestarted) {
 
 // A model of fuse_dentry_revalidate for one entry. Between the steps of rmdir(2), other clients
 // replace the directory, other threads look it up, and the daemon starts and cancels timeouts.
-class RmdirModelTest : public CallerHistoryTest {
+class RmdirModelTest : public CallerHistoryTest, public testing::WithParamInterface<bool> {
  protected:
   void run_other_threads(bool is_parent_locked) {
     while (random() % 2 == 0) {
@@ -124,17 +134,22 @@ class RmdirModelTest : public CallerHistoryTest {
   bool has_timeout_ = false;
 };
 
-TEST_F(RmdirModelTest, OperandIsExactOrAmbiguous) {
+INSTANTIATE_TEST_SUITE_P(CallIsIdentified, RmdirModelTest, testing::Bool());
+
+TEST_P(RmdirModelTest, OperandIsExactOrAmbiguous) {
   int cached_count = 0;
   int ambiguous_count = 0;
   for (int round = 0; round < 20'000; ++round) {
     run_other_threads(/*is_parent_locked=*/false);
-    start_call(kRmdir);
+    if (GetParam() || !caller.is_identified())
+      caller.record_call(GetParam() ? kRmdir : SystemCall{}, entries.allocate_sequence());
+    caller.record_walk_step(entries.allocate_sequence(), /*is_root=*/random() % 2 == 0);
     if (random() % 4 == 0) resolve_entry();  // The path passes through the operand.
     run_other_threads(/*is_parent_locked=*/false);
     const fuse_ino_t expected_node = resolve_entry();
     run_other_threads(/*is_parent_locked=*/true);
     if (random() % 4 == 0) continue;  // The kernel fails the call, and the next has its signature.
+    caller.discard_steps_before_root();
     const CallerHistory::Operand operand = caller.find_operand(entries, source);
     ambiguous_count += operand.is_ambiguous ? 1 : 0;
     cached_count += operand.cached_node != 0 ? 1 : 0;

@@ -52,6 +52,16 @@ TEST_F(OperandTrackerTest, RepetitionContinuesAfterAFailedRevalidationOfAnotherE
   EXPECT_EQ(start_removal(), std::nullopt);
 }
 
+// The refused call has sent no LOOKUP, so the last one is that of an earlier mkdir(2).
+TEST_F(OperandTrackerTest, RepetitionForACachedOperandHasNoCondition) {
+  tracker_.finish_call(kThread);
+  EXPECT_FALSE(look_up_absent_entry(entry_));
+  tracker_.record_refusal(kThread, entry_);
+
+  EXPECT_TRUE(look_up_directory(entry_));
+  EXPECT_EQ(start_removal(), std::nullopt);
+}
+
 TEST_F(OperandTrackerTest, LaterCallGetsNoAliasIfTheRepetitionFoundNoName) {
   EXPECT_FALSE(look_up_absent_entry(entry_));
   EXPECT_FALSE(look_up_absent_entry(entry_, /*is_repeated=*/true));

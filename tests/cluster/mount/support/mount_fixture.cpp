@@ -68,6 +68,12 @@ Arguments make_mount_command(const TestCluster& cluster, const fs::path& path,
     arguments.insert(arguments.end(),
                      {"--cache-directories", "--cache-directories-after", lookup_count});
   }
+  if (const char* count = secure_getenv("TETHERFS_TEST_CACHE_DIRECTORY_NAMES");
+      count != nullptr && std::ranges::count(options, "--cache-directories") == 0 &&
+      std::ranges::count(options, "--cache-directory-names") == 0) {
+    arguments.insert(arguments.end(),
+                     {"--cache-directory-names", "--cache-directories-after", count});
+  }
   arguments.insert(arguments.end(), options.begin(), options.end());
   if (has_page_cache_variable() && std::ranges::count(options, "--page-cache") == 0)
     std::ranges::copy(make_page_cache_options(), std::back_inserter(arguments));
