@@ -58,6 +58,15 @@ LeaseSession* GrantTable::issue_update(const proto::LeaseRequest& lease,
   return session;
 }
 
+std::size_t GrantTable::count_holders(LeaseItem item, std::size_t max_count) const {
+  std::size_t count = 0;
+  for (auto holder = holders_.lower_bound({item, 0});
+       count < max_count && holder != holders_.end() && holder->first.first == item; ++holder) {
+    ++count;
+  }
+  return count;
+}
+
 bool GrantTable::has_holder(LeaseItem item) {
   for (auto holder = holders_.lower_bound({item, 0});
        holder != holders_.end() && holder->first.first == item; ++holder) {

@@ -34,6 +34,7 @@ class GrantTable {
 
   // Returns whether a client may use `item` now or after a renewal.
   [[nodiscard]] bool has_holder(LeaseItem item);
+  [[nodiscard]] std::size_t count_holders(LeaseItem item, std::size_t max_count) const;
   // Recalls every grant on `items`, and returns the items that a client may still use.
   [[nodiscard]] LeaseItems recall_items(std::span<const LeaseItem> items);
   // Ends when no client may use `item`, or at clear. The item must not be granted meanwhile.

@@ -53,12 +53,30 @@ void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Requ
       select_grants(shard_, state_, pending_commits_, changes_, request, response);
     }
     if (LeaseSession* session = grants_.issue_update(lease, request, arrival_time, update)) {
-      hotness_.record_request(*session, lease);
+      record_cache_use(*session, lease, request, response);
       if (lease.renews_lease()) renew_lease(*session, arrival_time, update);
     }
     if (!cleanup_timer_.is_pending()) schedule_cleanup();
   }
   if (!update.has_session()) response.clear_lease();
+}
+
+// A relay saves the leader a lookup only if many clients want that file. Clients that hold
+// different files open would make every partition hot, and each open would then pass two servers.
+void LeaseIssuer::record_cache_use(LeaseSession& session, const proto::LeaseRequest& lease,
+                                   const proto::Request& request, const proto::Response& response) {
+  const proto::Attributes& found = response.query().lookup().attributes();
+  if (lease.is_relay() || found.type() != to_underlying(ObjectType::kFile))
+    return hotness_.record_request(session, lease);
+  const std::size_t min_count = shard_.options.hot_session_count;
+  if (grants_.count_holders({ObjectId{found.id()}, LeaseItem::kAttributes}, min_count) ==
+      min_count) {
+    proto::LeaseRequest shared_use;
+    shared_use.set_uses_cache(true);
+    hotness_.record_request(session, shared_use);
+  } else if (!request.has_start_watch()) {
+    hotness_.record_request(session, lease);
+  }
 }
 
 // The client counts from its send time, so a request that has waited renews the lease by less.

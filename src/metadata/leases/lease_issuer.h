@@ -31,6 +31,8 @@ class LeaseIssuer {
  private:
   friend class PendingChange;
 
+  void record_cache_use(LeaseSession& session, const proto::LeaseRequest& lease,
+                        const proto::Request& request, const proto::Response& response);
   void renew_lease(LeaseSession& session, runtime::MonotonicTime arrival_time,
                    proto::LeaseUpdate& update);
   void schedule_cleanup();

@@ -244,6 +244,50 @@ TEST_F(OpenFileCostTest, FileThatIsUnlinkedDuringAnOutageOfAGracePeriodIsKept) {
   EXPECT_TRUE(is_stored(opened));
 }
 
+class ManyMountsOpenFileCostTest : public OpenFileCostTest {
+ protected:
+  static constexpr std::size_t kMountCount = 60;
+
+  static ServerOptions make_options() {
+    ServerOptions options;
+    options.metadata.hot_session_count = kMountCount / 6;
+    return options;
+  }
+
+  ManyMountsOpenFileCostTest() : OpenFileCostTest(make_options()) {
+    while (clients_.size() < kMountCount) add_client();
+  }
+
+  void open_in_directory(RelayClient& mount, std::uint32_t partition, const std::string& name) {
+    open_file(mount, run(mount.client->lookup({}, directories_.at(partition), name)).value());
+  }
+};
+
+TEST_F(ManyMountsOpenFileCostTest, DifferentFilesMakeNoPartitionHot) {
+  for (RelayClient& mount : clients_) {
+    for (const std::uint32_t partition : {2, 3, 4})
+      open_in_directory(mount, partition, create_file(partition));
+  }
+  run_for(5s);
+  const std::uint64_t update_count = sum_server_counter("relay_updates");
+  for (int round = 0; round < 4; ++round) {
+    for (RelayClient& mount : clients_) open_in_directory(mount, 1, create_file(1));
+  }
+  EXPECT_EQ(sum_server_counter("relay_updates"), update_count);
+}
+
+TEST_F(ManyMountsOpenFileCostTest, SameFilesCostOneQueryPerServerAndFileAndOnePerMount) {
+  constexpr std::uint64_t kFileCount = 30;
+  for (std::uint64_t index = 0; index < kFileCount; ++index) create_file(1);
+  const std::uint64_t query_count = sum_server_counter("queries");
+  for (std::uint64_t index = 1; index <= kFileCount; ++index) {
+    for (RelayClient& mount : clients_) open_in_directory(mount, 1, std::to_string(index));
+  }
+  // Each mount's first query goes to the leader, and so does the second of the earliest mounts.
+  EXPECT_LE(sum_server_counter("queries") - query_count,
+            kFileCount * kServerCount + kMountCount * 3 / 2);
+}
+
 class HotOpenFileCostTest : public OpenFileCostTest {
  protected:
   static ServerOptions make_options() {
