@@ -48,6 +48,8 @@ add_black_box_test(takeover cluster --workload mount --faults take-over-mount,ki
 set(daemon_faults pause-mount,freeze-mount,cut-off-host,block-host-inbound,take-over-mount)
 add_black_box_test(directory_cache cluster --workload mount --cache-directories 2 --servers 3
                    --faults ${daemon_faults} --duration-seconds 25)
+add_black_box_test(directory_names cluster --promises cached-path,namespace --cache-directories 2
+                   --cache-only-names --servers 3 --faults ${daemon_faults} --duration-seconds 15)
 add_black_box_test(sessions cluster --promises watch,publish,lock-release --servers 3
                    --faults discard-notifications,kill,cut-link --duration-seconds 15)
 add_black_box_test(page_cache cluster --page-cache --promises file-data --servers 3

@@ -36,6 +36,7 @@ LocalMount::LocalMount(const Options& options, const cluster_test::TestCluster& 
       watchdog_timeout_(options.get_timeout() + std::chrono::minutes(1)),
       allows_preload_(options.has_all_features),
       min_cached_lookup_count_(options.min_cached_lookup_count),
+      caches_only_names_(options.caches_only_names),
       has_page_cache_(options.has_page_cache) {
   start_daemon();
 }
@@ -49,8 +50,9 @@ cluster_test::Arguments LocalMount::make_command(cluster_test::Arguments argumen
   if (has_page_cache_)
     std::ranges::copy(cluster_test::make_page_cache_options(), std::back_inserter(arguments));
   if (min_cached_lookup_count_ > 0) {
-    arguments.insert(arguments.end(), {"--cache-directories", "--cache-directories-after",
-                                       std::to_string(min_cached_lookup_count_)});
+    arguments.insert(arguments.end(),
+                     {caches_only_names_ ? "--cache-directory-names" : "--cache-directories",
+                      "--cache-directories-after", std::to_string(min_cached_lookup_count_)});
   }
   return cluster_test::redirect_output(arguments, log_path_);
 }

@@ -64,6 +64,7 @@ class LocalMount {
   std::chrono::seconds watchdog_timeout_;
   bool allows_preload_;
   int min_cached_lookup_count_;
+  bool caches_only_names_;
   bool has_page_cache_;
   cli::PortReservation metrics_port_{1};
   std::map<std::string, std::uint64_t> earlier_cache_events_;

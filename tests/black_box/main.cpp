@@ -68,6 +68,8 @@ void add_local_cluster_options(CLI::App& group, Options& options) {
       .add_option("--cache-directories", options.min_cached_lookup_count,
                   "Let the kernel cache each directory after this many lookups")
       ->check(CLI::Range(1, 1000));
+  group.add_flag("--cache-only-names", options.caches_only_names, "Cache only their names")
+      ->needs("--cache-directories");
   group.add_flag("--page-cache", options.has_page_cache,
                  "Mount with --page-cache for files of any size, and report its counters");
   group.add_option("--mount-binary", options.mount_binary, "The binary of the mount daemons")

@@ -32,6 +32,7 @@ struct Options {
   int mount_count = 3;
   bool has_all_features = false;
   int min_cached_lookup_count = 0;  // 0 leaves the directory cache off.
+  bool caches_only_names = false;
   bool has_page_cache = false;
   std::filesystem::path mount_binary = cluster_test::kTetherfsBinary;
   std::vector<std::string> fault_kinds;

@@ -53,7 +53,8 @@ void TestRun::test_local_cluster() {
     for (const auto& [event, count] : events) report_.counts["directory_cache." + event] += count;
   }
   if (options_.min_cached_lookup_count > 0 &&
-      report_.counts["directory_cache.attributes_cached"] == 0) {
+      report_.counts[options_.caches_only_names ? "directory_cache.walk_admitted"
+                                                : "directory_cache.attributes_cached"] == 0) {
     throw std::runtime_error("--cache-directories: no kernel has cached a directory");
   }
   if (!options_.has_page_cache) return;

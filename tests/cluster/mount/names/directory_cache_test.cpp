@@ -29,8 +29,8 @@ class MountDirectoryCacheTest : public MountNameTest {
     pid_namespace = PidNamespace::kShared;
     MountNameTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
-    mount_a.emplace(*cluster, "a",
-                    Arguments{"--cache-directories", "--metrics-address", get_address()},
+    const char* option = caches_only_names ? "--cache-directory-names" : "--cache-directories";
+    mount_a.emplace(*cluster, "a", Arguments{option, "--metrics-address", get_address()},
                     pid_namespace);
     fs::create_directories(b / kDeepPath);
     write_text_file(b / kDeepPath / "file", "");
@@ -46,7 +46,7 @@ class MountDirectoryCacheTest : public MountNameTest {
   [[nodiscard]] std::uint64_t read_upcall_count() const {
     auto counts =
         read_mount_counters(get_address(), "tetherfs_mount_upcall_duration_seconds_count");
-    if (is_emulated()) return counts["lookup"];
+    if (is_emulated() || caches_only_names) return counts["lookup"];
     counts.erase("other");
     std::uint64_t sum = 0;
     for (const auto& [operation, count] : counts) sum += count;
@@ -58,7 +58,7 @@ class MountDirectoryCacheTest : public MountNameTest {
   [[nodiscard]] bool wait_for_upcall_count(double expected_count,
                                            const std::function<void()>& call) const {
     const int call_count = is_emulated() ? 20 : 200;
-    if (is_emulated()) expected_count = expected_count >= 3 ? 1 : 0;
+    if (is_emulated() || caches_only_names) expected_count = expected_count >= 3 ? 1 : 0;
     double average = 0;
     const bool is_reached = wait_until([&] {
       const std::uint64_t initial_count = read_upcall_count();
@@ -91,6 +91,8 @@ class MountDirectoryCacheTest : public MountNameTest {
     }
     EXPECT_EQ(inode.get(), expected_inode);
   }
+
+  bool caches_only_names = false;  // The tests then count only the LOOKUPs.
 
  private:
   cli::PortReservation port_{1};
@@ -217,11 +219,33 @@ TEST_F(MountDirectoryCacheTest, RmdirOfACachedDirectoryMarksItAsDeleted) {
   }));
 }
 
+class MountDirectoryNameCacheTest : public MountDirectoryCacheTest {
+ protected:
+  MountDirectoryNameCacheTest() { caches_only_names = true; }
+};
+
+TEST_F(MountDirectoryNameCacheTest, DeepStatTakesOneLookupAlsoAfterATakeover) {
+  ASSERT_TRUE(wait_for_upcall_count(3, [this] { stat_deep_file(); }));
+  mount_a->restart_daemon();
+  EXPECT_TRUE(wait_for_upcall_count(3, [this] { stat_deep_file(); }));
+  EXPECT_EQ(read_event_count("attributes_cached"), 0);
+}
+
+// The daemon gets no upcall for the second open.
+TEST_F(MountDirectoryNameCacheTest, PathFromAnUnknownDescriptorWaitsForAStoppedDaemon) {
+  FileDescriptor directory = open_file(a / "d1/d2/d3/d4/d5", O_RDONLY);
+  directory = open_file(fmt::format("/proc/self/fd/{}", directory.get()), O_PATH);
+  cache_directory(kDeepPath);
+  expect_walk_to_wait_for_daemon([&] { return read_inode_at(directory.get(), "d6/d7/d8"); });
+}
+
 // In these, the call has resolved its parents and waits for a lock when the other mount changes its
 // operand. The kernel then takes the outdated entry from its cache.
-class MountCachedOperandTest : public MountDirectoryCacheTest {
+class MountCachedOperandTest : public MountDirectoryCacheTest,
+                               public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
+    caches_only_names = GetParam();
     MountDirectoryCacheTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
     create_directories({"locked/job", "spare"});
@@ -242,11 +266,13 @@ class MountCachedOperandTest : public MountDirectoryCacheTest {
   }
 };
 
-TEST_F(MountCachedOperandTest, OnlyOneOfTwoEqualRenamesSucceeds) {
+INSTANTIATE_TEST_SUITE_P(OnlyNames, MountCachedOperandTest, testing::Bool());
+
+TEST_P(MountCachedOperandTest, OnlyOneOfTwoEqualRenamesSucceeds) {
   EXPECT_EQ(rename_job_after([this] { fs::rename(b / "locked/job", b / "locked/done"); }), ENOENT);
 }
 
-TEST_F(MountCachedOperandTest, RenameOfARemovedDirectoryOntoALaterFileGivesEnoent) {
+TEST_P(MountCachedOperandTest, RenameOfARemovedDirectoryOntoALaterFileGivesEnoent) {
   const int error = rename_job_after([this] {
     fs::remove(b / "locked/job");
     write_text_file(b / "locked/done", "");
@@ -254,7 +280,7 @@ TEST_F(MountCachedOperandTest, RenameOfARemovedDirectoryOntoALaterFileGivesEnoen
   EXPECT_EQ(error, ENOENT);
 }
 
-TEST_F(MountCachedOperandTest, RenameMovesTheDirectoryThatHasReplacedItsSource) {
+TEST_P(MountCachedOperandTest, RenameMovesTheDirectoryThatHasReplacedItsSource) {
   const ino_t earlier_inode = get_stat(b / "locked/job").st_ino;
   const ino_t expected_inode = get_stat(b / "spare").st_ino;
   const int error = rename_job_after(
@@ -265,7 +291,7 @@ TEST_F(MountCachedOperandTest, RenameMovesTheDirectoryThatHasReplacedItsSource) 
 }
 
 // The kernel would mark the directory that it has cached as deleted.
-TEST_F(MountCachedOperandTest, RmdirSparesTheDirectoryThatHasLeftItsEntry) {
+TEST_P(MountCachedOperandTest, RmdirSparesTheDirectoryThatHasLeftItsEntry) {
   const FileDescriptor job = open_file(a / "locked/job", O_RDONLY);
   cache_directory("locked/job", /*expected_count=*/2);
   const int error = run_overtaken_call(
