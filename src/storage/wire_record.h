@@ -38,8 +38,13 @@ class RecordWriter {
   }
   void add_bytes(int field_number, std::string_view bytes) {
     if (bytes.empty()) return;
-    end_ = Stream::WriteVarint64ToArray(bytes.size(), write_tag(field_number, WireType::kBytes));
+    add_length(field_number, bytes.size());
     end_ = Stream::WriteRawToArray(bytes.data(), static_cast<int>(bytes.size()), end_);
+  }
+  // Adds a last field without its `byte_count` bytes, which the caller appends to get_bytes.
+  void add_length(int field_number, std::size_t byte_count) {
+    if (byte_count == 0) return;
+    end_ = Stream::WriteVarint64ToArray(byte_count, write_tag(field_number, WireType::kBytes));
   }
 
   [[nodiscard]] std::string_view get_bytes() const {

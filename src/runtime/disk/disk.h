@@ -30,6 +30,8 @@ class File {
     write_at(0, header);
     write_at(header.size(), body);
   }
+  // A hint that the synced bytes before `end_offset` will probably not be read again.
+  virtual void drop_cached_bytes(std::uint64_t /*end_offset*/) {}
   // Makes the content and size durable (fdatasync).
   virtual void sync() = 0;
   virtual void truncate(std::uint64_t size) = 0;

@@ -134,6 +134,10 @@ class PosixFile final : public File {
     if (size < blocks.size()) truncate(size);
   }
 
+  void drop_cached_bytes(std::uint64_t end_offset) override {
+    ::posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(end_offset), POSIX_FADV_DONTNEED);
+  }
+
   void sync() override {
     call_or_throw("sync", path_, [&] { return ::fdatasync(descriptor_.get()); });
   }

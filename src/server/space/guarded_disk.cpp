@@ -33,6 +33,9 @@ class GuardedFile final : public runtime::File {
   std::size_t read_at(std::uint64_t offset, std::span<char> buffer) override {
     return file_->read_at(offset, buffer);
   }
+  void drop_cached_bytes(std::uint64_t end_offset) override {
+    file_->drop_cached_bytes(end_offset);
+  }
 
   // Linux does not write the pages of a failed sync again unless they are modified again.
   void sync() override {

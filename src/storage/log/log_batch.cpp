@@ -20,17 +20,18 @@ struct RecordView {
 
 void append_record(std::string& encoded_records, const RecordView& record) {
   constexpr std::size_t kFieldCount = 7;
-  RecordWriter fields(kFieldCount, record.data.size());
+  RecordWriter fields(kFieldCount, /*string_bytes=*/0);
   fields.add_varint(WalRecord::kTypeFieldNumber, record.type);
   fields.add_varint(WalRecord::kGroupFieldNumber, to_underlying(record.group));
   fields.add_varint(WalRecord::kIndexFieldNumber, record.position.index);
   fields.add_varint(WalRecord::kTermFieldNumber, record.position.term);
   fields.add_varint(WalRecord::kKindFieldNumber, record.kind);
   fields.add_varint(WalRecord::kVoteFieldNumber, record.vote);
-  fields.add_bytes(WalRecord::kDataFieldNumber, record.data);
-  RecordWriter element(1, fields.get_bytes().size());
-  element.add_bytes(proto::WalRecords::kRecordsFieldNumber, fields.get_bytes());
-  encoded_records.append(element.get_bytes());
+  fields.add_length(WalRecord::kDataFieldNumber, record.data.size());
+  RecordWriter element(1, /*string_bytes=*/0);
+  element.add_length(proto::WalRecords::kRecordsFieldNumber,
+                     fields.get_bytes().size() + record.data.size());
+  encoded_records.append(element.get_bytes()).append(fields.get_bytes()).append(record.data);
 }
 
 }  // namespace

@@ -111,6 +111,13 @@ std::optional<std::string_view> LogCatalog::apply_records(const proto::WalRecord
   return std::nullopt;
 }
 
+bool LogCatalog::has_entries_up_to(SegmentNumber last_segment) const {
+  return std::ranges::any_of(groups_, [&](const auto& element) {
+    const std::deque<Run>& runs = element.second.runs;
+    return !runs.empty() && runs.front().segment <= last_segment;
+  });
+}
+
 std::vector<CompactionRequest> LogCatalog::find_entries_up_to(SegmentNumber last_segment) const {
   std::vector<CompactionRequest> requests;
   for (const auto& [id, group] : groups_) {

@@ -53,6 +53,7 @@ class LogCatalog {
 
   [[nodiscard]] const std::map<GroupId, Group>& get_groups() const { return groups_; }
 
+  [[nodiscard]] bool has_entries_up_to(SegmentNumber last_segment) const;
   // Returns each group that has entries in segments up to `last_segment`, with the last of them.
   [[nodiscard]] std::vector<CompactionRequest> find_entries_up_to(SegmentNumber last_segment) const;
 

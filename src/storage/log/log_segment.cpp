@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include <fmt/format.h>
 
@@ -34,6 +35,11 @@ constexpr std::size_t kFrameHeaderBytes = 24;
 constexpr std::uint64_t kMinGrowthBytes = 64 * kKibibyte;
 constexpr std::uint64_t kMaxGrowthBytes = 512 * kKibibyte;
 
+// A write that ends inside an uncached block of the file system first reads that block.
+constexpr std::uint64_t kBlockBytes = 4 * kKibibyte;
+// The next commit waits while the kernel frees this many bytes of its page cache.
+constexpr std::uint64_t kCacheDropBytes = 4 * kMebibyte;
+
 std::uint64_t get_frame_bytes(std::uint64_t body_bytes) {
   return (kFrameHeaderBytes + body_bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes;
 }
@@ -53,7 +59,7 @@ std::string encode_file_header(std::uint64_t salt) {
 
 std::string encode_frame(std::string_view body, std::uint64_t salt, std::uint64_t offset) {
   std::string frame;
-  frame.reserve(get_frame_bytes(body.size()));
+  frame.reserve(get_frame_bytes(body.size()) + kBlockBytes);
   append_big_endian(frame, body.size());
   append_big_endian(frame, compute_checksum(body, salt, offset));
   append_big_endian(frame, compute_checksum(frame, salt, offset));
@@ -187,7 +193,21 @@ void LogSegment::replay_tail(FrameVisitor visitor) {
 }
 
 void LogSegment::write_sync_marker() {
-  file_->write_at(frames_.end, encode_frame({}, salt_, frames_.end));
+  std::string bytes = encode_frame({}, salt_, frames_.end);
+  pad_to_block(frames_.end, bytes);
+  file_->write_at(frames_.end, bytes);
+}
+
+void LogSegment::pad_to_block(std::uint64_t offset, std::string& bytes) const {
+  const std::uint64_t end_offset = offset + bytes.size();
+  if (end_offset >= file_bytes_) return;
+  bytes.resize(std::min(end_offset + -end_offset % kBlockBytes, file_bytes_) - offset);
+}
+
+void LogSegment::drop_cached_frames() {
+  const std::uint64_t end_offset = frames_.end - frames_.end % kCacheDropBytes;
+  if (std::exchange(uncached_end_offset_, end_offset) < end_offset)
+    file_->drop_cached_bytes(end_offset);
 }
 
 void LogSegment::read_frames(ByteRange range, FrameVisitor visitor) const {
@@ -217,6 +237,7 @@ void LogSegment::append_frame(std::string_view body, std::uint64_t max_file_byte
     file_bytes_ = std::max(range.end, std::min(range.end + growth, max_file_bytes));
     bytes.resize(file_bytes_ - range.begin);
   }
+  pad_to_block(range.begin, bytes);
   file_->write_at(range.begin, bytes);
   frames_.end = range.end;
   checksum_ ^= read_body_checksum(bytes, 0);

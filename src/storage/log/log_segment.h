@@ -74,9 +74,14 @@ class LogSegment {
   // synced.
   void write_sync_marker();
 
+  // Lets the kernel reuse the memory of all but the last few MiB of frames, which must be synced.
+  void drop_cached_frames();
+
   [[noreturn]] void throw_corruption(std::uint64_t offset, std::string_view cause) const;
 
  private:
+  // Appends zeros to `bytes`, the last write at `offset`, up to the end of a block or of the file.
+  void pad_to_block(std::uint64_t offset, std::string& bytes) const;
   [[nodiscard]] std::string read_bytes(ByteRange range) const;
   std::uint64_t visit_valid_frames(std::string_view bytes, std::uint64_t offset,
                                    FrameVisitor visitor) const;
@@ -88,6 +93,7 @@ class LogSegment {
   proto::WalCheckpoint checkpoint_;
   ByteRange frames_;
   std::uint64_t checksum_ = 0;
+  std::uint64_t uncached_end_offset_ = 0;  // As of the last drop_cached_frames.
 };
 
 }  // namespace tetherfs::storage

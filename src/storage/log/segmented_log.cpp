@@ -127,7 +127,7 @@ void SegmentedLog::replay_segments() {
       throw_missing(number + 1);
     }
   }
-  if (!catalog_.find_entries_up_to(LogCatalog::kUnknownSegment).empty()) {
+  if (catalog_.has_entries_up_to(LogCatalog::kUnknownSegment)) {
     throw_missing(segments_.begin()->first - 1);
   }
 }
@@ -283,6 +283,7 @@ bool SegmentedLog::needs_spare_file() const {
 }
 
 void SegmentedLog::release_segments() {
+  get_newest_segment().drop_cached_frames();
   const bool needs_space = get_available_bytes_() / kAvailableBytesPerBudgetByte <
                            budget_segment_count_ * segment_bytes_;
   // Short files are recycled even then, or another program could take their space.
@@ -296,7 +297,7 @@ void SegmentedLog::release_segments() {
        (needs_space || is_corrupt || count < kMaxReleasesPerCommit) && segments_.size() > 1;
        ++count) {
     const SegmentNumber number = segments_.begin()->first;
-    if (number == first_read_segment_ || !catalog_.find_entries_up_to(number).empty()) return;
+    if (number == first_read_segment_ || catalog_.has_entries_up_to(number)) return;
 
     const std::uint64_t file_bytes = segments_.extract(number).mapped().get_file_bytes();
     const std::string name = make_name(kSegmentPrefix, number);
