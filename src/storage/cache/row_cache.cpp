@@ -20,6 +20,9 @@ constexpr std::size_t kMaxGrowthBytes = 192;
 constexpr std::size_t kBusyPageFreeBytes = 384;
 // The header and the slots of a typical page of a large row.
 constexpr std::size_t kIndexedPagePrefetchBytes = 512;
+// A whole row may have one cell of up to this size beside kMaxPageBytes of others. A small file
+// then needs no PageIndex. A load from the store still puts that cell in a page of its own.
+constexpr std::size_t kMaxAttachedCellBytes = 4608;
 
 // These bound the search for one page to evict.
 constexpr std::size_t kMaxSecondChances = 64;
@@ -42,6 +45,17 @@ std::size_t choose_free_bytes(const RowPage& page, std::size_t used_bytes, std::
     return std::min(used_bytes + cell_bytes, kBusyPageFreeBytes);
   }
   return std::min(2 * cell_bytes, kMaxGrowthBytes);
+}
+
+// Returns the bytes that count towards kMaxPageBytes, of the `used_bytes` of `page`.
+std::size_t count_limited_bytes(const RowPage& page, std::size_t used_bytes) {
+  if (!page.cache_state.is_whole_row || used_bytes <= kMaxPageBytes) return used_bytes;
+  for (std::size_t index = 0; index < page.get_cell_count(); ++index) {
+    const std::size_t cell_bytes = page.count_bytes(index, index + 1);
+    if (cell_bytes > kMaxPageBytes && cell_bytes <= kMaxAttachedCellBytes)
+      return used_bytes - cell_bytes;
+  }
+  return used_bytes;
 }
 
 // Returns the shortest column in (left, right].
@@ -231,6 +245,14 @@ void RowCache::put_cell(RowPage& page, RowPage::SearchResult position, std::stri
 
   const std::size_t used_bytes = page.count_bytes(0, page.get_cell_count());
   const std::size_t cell_bytes = RowPage::count_cell_bytes(column, value);
+  const bool is_attachable = page.cache_state.is_whole_row && used_bytes <= kMaxPageBytes &&
+                             cell_bytes <= kMaxAttachedCellBytes;
+  if (cell_bytes > kMaxPageBytes && !is_attachable && position.index > 0) {
+    RowPage::Pointer cell_page = RowPage::create_page(
+        get_separator(page.get_column(position.index - 1), column), cell_bytes);
+    cell_page->append_cell(column, value, state);
+    return insert_cell_page(page, position.index, std::move(cell_page), changes);
+  }
   // A row that is used as a queue grows only at its end.
   const bool is_append = !page.cache_state.is_whole_row &&
                          position.index == page.get_cell_count() &&
@@ -243,15 +265,34 @@ void RowCache::put_cell(RowPage& page, RowPage::SearchResult position, std::stri
   RowPage& larger_page = *copy;
   changes.replace_page(larger_page);
   replace_page(std::move(copy));
-  if (used_bytes + cell_bytes > kMaxPageBytes && larger_page.get_cell_count() > 1) {
+  if (count_limited_bytes(larger_page, used_bytes + cell_bytes) > kMaxPageBytes &&
+      larger_page.get_cell_count() > 1) {
     split_page(larger_page, changes);
   }
 }
 
-void RowCache::split_page(RowPage& page, ChangeSet& changes) {
-  if (std::exchange(page.cache_state.is_whole_row, false)) {
-    byte_count_ += kIndexedPageOverheadBytes - kWholeRowOverheadBytes;
+void RowCache::index_page(RowPage& page) {
+  if (!std::exchange(page.cache_state.is_whole_row, false)) return;
+  byte_count_ += kIndexedPageOverheadBytes - kWholeRowOverheadBytes;
+  find_or_create_index(page.cache_state.row).set_range({}, &page);
+}
+
+// The cells before `index` stay in place, so the next large cell does not copy this one.
+void RowCache::insert_cell_page(RowPage& page, std::size_t index, RowPage::Pointer cell_page,
+                                ChangeSet& changes) {
+  index_page(page);
+  cell_page->cache_state = page.cache_state;
+  if (index < page.get_cell_count()) {
+    changes.add_page(
+        adopt_page(page.copy_cells(get_separator(cell_page->get_column(0), page.get_column(index)),
+                                   index, page.get_cell_count(), 0)));
+    page.truncate_cells(index);
   }
+  changes.add_page(adopt_page(std::move(cell_page)));
+}
+
+void RowCache::split_page(RowPage& page, ChangeSet& changes) {
+  index_page(page);
   const std::size_t middle = page.get_cell_count() / 2;
   RowPage::Pointer lower_half = page.copy_cells(page.get_first_column(), 0, middle, 0);
   RowPage::Pointer upper_half =

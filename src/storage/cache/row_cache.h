@@ -99,6 +99,11 @@ class RowCache {
   RowPage::Pointer replace_page(RowPage::Pointer page);
   void free_page(RowPage& page);
   void evict_page(RowPage& page);
+  // Makes `page` the first page of a large row, if it is a whole row.
+  void index_page(RowPage& page);
+  // Splits `page` before the cell at `index`, which is not 0, and puts `cell_page` in between.
+  void insert_cell_page(RowPage& page, std::size_t index, RowPage::Pointer cell_page,
+                        ChangeSet& changes);
   void split_page(RowPage& page, ChangeSet& changes);
 
   const std::size_t budget_bytes_;

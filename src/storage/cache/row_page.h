@@ -179,7 +179,7 @@ class RowPage {
 // The header and the first slot share a cache line.
 static_assert(sizeof(RowPage) == 48);
 
-// A page whose cells exceed this size is split, unless it has only one.
+// A page whose cells exceed this size is split, unless it has only one. See also RowCache.
 inline constexpr std::size_t kMaxPageBytes = 1792;
 
 }  // namespace tetherfs::storage
