@@ -6,6 +6,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <random>
 #include <span>
@@ -13,6 +14,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/units.h"
 #include "runtime/event_loop.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/net/response_pacer.h"
@@ -72,11 +74,15 @@ class EpollEventLoop final : public EventLoop {
     return get_monotonic_time() >= slice_end_time_;
   }
 
+  // Returns memory that the handlers of all descriptors share, so it stays in the CPU's cache.
+  [[nodiscard]] std::span<char> get_read_buffer() const { return *read_buffer_; }
+
  private:
   friend class DescriptorWatcher;
 
   // The wait that post has to interrupt.
   enum class WaitState : std::uint8_t { kNone, kPolling, kPacing };
+  using ReadBuffer = std::array<char, 128 * kKibibyte>;
 
   static constexpr std::size_t kMaxEventsPerPoll = 1024;
 
@@ -97,6 +103,7 @@ class EpollEventLoop final : public EventLoop {
   FileDescriptor alarm_;
   std::array<epoll_event, kMaxEventsPerPoll> events_{};
   std::span<epoll_event> pending_events_;
+  std::unique_ptr<ReadBuffer> read_buffer_ = std::make_unique_for_overwrite<ReadBuffer>();
   std::deque<DescriptorWatcher*> low_priority_queue_;
   MonotonicTime slice_end_time_;
   MonotonicTime last_poll_time_;

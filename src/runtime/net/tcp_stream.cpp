@@ -21,10 +21,6 @@ namespace {
 
 // Keepalive probes release the connections of a host that lost power.
 constexpr int kKeepaliveIdleSeconds = 300;
-// The capacity of a read follows the size of earlier ones, so idle connections hold little memory.
-constexpr std::size_t kMinReadBytes = 2 * kKibibyte;
-constexpr std::size_t kMaxReadBytes = 128 * kKibibyte;
-constexpr std::size_t kReadGrowthFactor = 8;
 // Ciphertext of this size is still in the CPU's cache when the kernel copies it.
 constexpr std::size_t kSliceBytes = 256 * kKibibyte;
 // A connection yields to the loop's other work after this many slices.
@@ -41,7 +37,7 @@ std::string_view get_bytes(const T& value) {
 }  // namespace
 
 TcpStream::TcpStream(EpollEventLoop& loop, std::unique_ptr<TlsSession> session)
-    : loop_(loop), session_(std::move(session)), read_capacity_(kMinReadBytes) {}
+    : loop_(loop), session_(std::move(session)) {}
 
 std::error_code TcpStream::connect(std::vector<SocketAddress> candidates, ShardIndex shard) {
   const Preamble preamble{.shard = WireInteger(shard)};
@@ -92,9 +88,10 @@ void TcpStream::handle_readiness(Readiness readiness) {
     return;
   }
   if (readiness.is_writable) flush();
-  for (bool has_input = readiness.is_readable; has_input && needs_input_;) {
-    has_input = read_input();
+  if (readiness.is_readable && needs_input_) {
+    read_input();
     receive();
+    session_->retain_input();
     // Most pauses end before more input arrives, so the interest is withdrawn only then.
     if (!needs_input_) return;
   }
@@ -172,22 +169,17 @@ bool TcpStream::deliver_frames() {
   return false;
 }
 
-// Returns whether to read again at once. After kMaxReadBytes, the loop's other work comes first.
-bool TcpStream::read_input() {
-  if (state_ == State::kClosed) return false;
-  const std::span<char> space = session_->prepare_input(read_capacity_);
+// The loop's other work comes before a second read.
+void TcpStream::read_input() {
+  if (state_ == State::kClosed) return;
+  const std::span<char> space = loop_.get_read_buffer();
   const ssize_t result = recv(socket_.get(), space.data(), space.size(), 0);
   if (result == 0) fail("the peer closed it");
   if (result < 0 && errno != EAGAIN) fail(std::generic_category().message(errno));
-  if (result <= 0) return false;
+  if (result <= 0) return;
 
-  const auto byte_count = static_cast<std::size_t>(result);
-  session_->commit_input(byte_count);
+  session_->borrow_input({space.data(), static_cast<std::size_t>(result)});
   if (state_ == State::kOpen && ++read_count_ % kReadsPerSample == 0) measure_read_rate();
-  if (byte_count == space.size()) read_capacity_ *= kReadGrowthFactor;
-  if (byte_count < space.size() / (2 * kReadGrowthFactor)) read_capacity_ /= 2;
-  read_capacity_ = std::clamp(read_capacity_, kMinReadBytes, kMaxReadBytes);
-  return byte_count == space.size() && byte_count < kMaxReadBytes;
 }
 
 void TcpStream::measure_read_rate() {

@@ -66,7 +66,7 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   void receive();
   void advance_handshake();
   [[nodiscard]] bool deliver_frames();
-  [[nodiscard]] bool read_input();
+  void read_input();
   void measure_read_rate();
   // Returns false if the stream is closed.
   [[nodiscard]] bool begin_frame(std::size_t size);
@@ -84,7 +84,6 @@ class TcpStream : public std::enable_shared_from_this<TcpStream> {
   ConnectionHandler* handler_ = nullptr;
 
   ReceiveBuffer input_;
-  std::size_t read_capacity_ = 0;
   std::uint32_t read_count_ = 0;
   MonotonicTime read_sample_time_;
   bool needs_input_ = false;  // All earlier input has been used up, and more is acceptable.

@@ -123,6 +123,18 @@ std::span<char> TlsSession::prepare_input(std::size_t capacity) {
   return {input_buffer_.get(), capacity};
 }
 
+void TlsSession::borrow_input(std::string_view bytes) {
+  check(input_.empty(), "earlier TLS input has been used up");
+  input_ = bytes;
+}
+
+void TlsSession::retain_input() {
+  auto buffer = input_.empty() ? nullptr : std::make_unique_for_overwrite<char[]>(input_.size());
+  input_capacity_ = input_.copy(buffer.get(), input_.size());
+  input_buffer_ = std::move(buffer);
+  commit_input(input_capacity_);
+}
+
 std::string_view TlsSession::get_output() const {
   return std::string_view(output_).substr(consumed_bytes_);
 }

@@ -53,6 +53,10 @@ class TlsSession {
   // up, which it is after advance_handshake has left the state unchanged or has_input is false.
   [[nodiscard]] std::span<char> prepare_input(std::size_t capacity);
   void commit_input(std::size_t byte_count) { input_ = {input_buffer_.get(), byte_count}; }
+  // Instead of those two: reads from `bytes`, which must stay valid until retain_input.
+  void borrow_input(std::string_view bytes);
+  // Copies the input that has not been used up, and frees any other.
+  void retain_input();
 
   // Returns the bytes that are due for the socket. After a failure they may hold an alert.
   [[nodiscard]] std::string_view get_output() const;
@@ -98,7 +102,7 @@ class TlsSession {
 
   std::unique_ptr<char[]> input_buffer_;
   std::size_t input_capacity_ = 0;
-  std::string_view input_;  // The unread part of input_buffer_.
+  std::string_view input_;  // The unread part of input_buffer_, or of borrowed bytes.
   std::size_t handshake_bytes_ = 0;
 
   std::string output_;
