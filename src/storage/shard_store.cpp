@@ -41,12 +41,14 @@ Task<void> ShardStore::run_flush(std::shared_ptr<Flush> flush, KeySpace keys,
   flushing_bytes_ += byte_count;
   const RowCache::FlushNumber number = cache_.start_flush();
   const auto empty_pages = std::make_shared<std::vector<PageId>>();
-  flush->sequence =
-      co_await writer_.write_batch(loop_, [empty_pages, keys, changes = flush->changes,
-                                           mutations = std::move(mutations)](BatchWriter batch) {
+  flush->sequence = co_await writer_.write_batch(
+      loop_,
+      [empty_pages, keys, changes = flush->changes,
+       mutations = std::move(mutations)](BatchWriter batch) {
         *empty_pages = changes->write_changes(keys, batch);
         append_mutations(mutations, batch);
-      });
+      },
+      /*expected_bytes=*/byte_count + byte_count / 8);
 
   cache_.finish_flush(number);
   // Freeing the retained pages can take milliseconds.

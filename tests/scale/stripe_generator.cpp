@@ -66,12 +66,14 @@ class GroupGenerator {
     check(manifest.generation() != 0, "the replica has been flushed");
     const storage::KeySpace keys{group_, manifest.generation()};
     for (std::uint8_t table = kHeaderRow.table; table <= kSparseStripeTable; ++table) {
-      store->write_batch([&](storage::BatchWriter batch) {
-        cells_.scan_table({table, 0}, {}, [&](std::uint64_t id, auto column, auto value) {
-          batch(storage::Mutation::Type::kPut, keys.encode_key({{table, id}, column}), value);
-          return true;
-        });
-      });
+      store->write_batch(
+          [&](storage::BatchWriter batch) {
+            cells_.scan_table({table, 0}, {}, [&](std::uint64_t id, auto column, auto value) {
+              batch(storage::Mutation::Type::kPut, keys.encode_key({{table, id}, column}), value);
+              return true;
+            });
+          },
+          /*expected_bytes=*/0);
     }
     store->sync();
   }

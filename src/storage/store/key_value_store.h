@@ -69,9 +69,12 @@ class TableBuilder {
 class KeyValueStore : public KeyValueReader {
  public:
   // The batch is visible on return. A crash keeps a prefix of the sequence of batches.
-  virtual void write_batch(absl::FunctionRef<void(BatchWriter)> build_batch) = 0;
+  // `expected_bytes` is an estimate of its size, or 0.
+  virtual void write_batch(absl::FunctionRef<void(BatchWriter)> build_batch,
+                           std::size_t expected_bytes) = 0;
   void write(const WriteBatch& mutations) {
-    write_batch([&](BatchWriter batch) { append_mutations(mutations, batch); });
+    write_batch([&](BatchWriter batch) { append_mutations(mutations, batch); },
+                /*expected_bytes=*/0);
   }
 
   [[nodiscard]] virtual std::unique_ptr<TableBuilder> create_table() = 0;

@@ -205,8 +205,9 @@ class RocksDbStore final : public KeyValueStore {
     scan_range(*database_, nullptr, first_key, end_key, visitor);
   }
 
-  void write_batch(absl::FunctionRef<void(BatchWriter)> build_batch) override {
-    rocksdb::WriteBatch encoded;
+  void write_batch(absl::FunctionRef<void(BatchWriter)> build_batch,
+                   std::size_t expected_bytes) override {
+    rocksdb::WriteBatch encoded(expected_bytes);
     build_batch([&](Mutation::Type type, std::string_view key, std::string_view operand) {
       check_status(*database_, add_mutation(encoded, type, key, operand), "encoding a batch");
     });

@@ -15,10 +15,11 @@ runtime::Future<WriteSequence> StoreWriter::write(runtime::EventLoop& loop,
 }
 
 runtime::Future<WriteSequence> StoreWriter::write_batch(
-    runtime::EventLoop& loop, absl::AnyInvocable<void(BatchWriter)> build_batch) {
+    runtime::EventLoop& loop, absl::AnyInvocable<void(BatchWriter)> build_batch,
+    std::size_t expected_bytes) {
   return run_in_background(write_executor_, loop,
-                           [this, build_batch = std::move(build_batch)]() mutable {
-                             store_.write_batch(std::ref(build_batch));
+                           [this, expected_bytes, build_batch = std::move(build_batch)]() mutable {
+                             store_.write_batch(std::ref(build_batch), expected_bytes);
                              return ++written_sequence_;
                            });
 }

@@ -51,7 +51,8 @@ class StoreWriter {
   runtime::Future<WriteSequence> write(runtime::EventLoop& loop,
                                        absl::AnyInvocable<WriteBatch()> build_batch);
   runtime::Future<WriteSequence> write_batch(runtime::EventLoop& loop,
-                                             absl::AnyInvocable<void(BatchWriter)> build_batch);
+                                             absl::AnyInvocable<void(BatchWriter)> build_batch,
+                                             std::size_t expected_bytes = 0);
 
   // Completes once all earlier calls of write are durable. Concurrent calls share one sync.
   runtime::Future<WriteSequence> sync(runtime::EventLoop& loop);

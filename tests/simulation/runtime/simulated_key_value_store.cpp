@@ -95,8 +95,8 @@ void SimulatedKeyValueStore::scan(std::string_view first_key, std::string_view e
   if (after_scan_) std::exchange(after_scan_, nullptr)();
 }
 
-void SimulatedKeyValueStore::write_batch(
-    absl::FunctionRef<void(storage::BatchWriter)> build_batch) {
+void SimulatedKeyValueStore::write_batch(absl::FunctionRef<void(storage::BatchWriter)> build_batch,
+                                         std::size_t /*expected_bytes*/) {
   storage::WriteBatch batch;
   build_batch([&](storage::Mutation::Type type, std::string_view key, std::string_view operand) {
     batch.push_back({type, std::string(key), std::string(operand)});

@@ -21,7 +21,8 @@ class SimulatedKeyValueStore final : public storage::KeyValueStore {
 
   [[nodiscard]] std::optional<std::string> get(std::string_view key) const override;
   void scan(std::string_view first_key, std::string_view end_key, Visitor visitor) const override;
-  void write_batch(absl::FunctionRef<void(storage::BatchWriter)> build_batch) override;
+  void write_batch(absl::FunctionRef<void(storage::BatchWriter)> build_batch,
+                   std::size_t expected_bytes) override;
   [[nodiscard]] std::unique_ptr<storage::TableBuilder> create_table() override;
   void sync() override;
   // Here kEraseRange removes its keys at once.

@@ -1,5 +1,7 @@
 #include "metadata/leader/transactions/known_fields.h"
 
+#include <algorithm>
+
 namespace tetherfs::metadata {
 namespace {
 
@@ -23,6 +25,17 @@ bool has_only_known_fields(const Message& message) {
   return is_checked && reflection.GetUnknownFields(message).empty();
 }
 
+bool is_certainly_known(const proto::WriteRequest& request) {
+  const auto is_known_inline_extent = [](const proto::Extent& extent) {
+    return has_only_known_fields(extent) && !extent.has_slice();
+  };
+  return has_only_known_fields<5>(request) && !request.has_attribute_changes() &&
+         has_only_known_fields(request.buffer_report()) && has_only_known_fields(request.fence()) &&
+         has_only_known_fields<1>(request.writer()) &&
+         has_only_known_fields(request.writer().host()) &&
+         std::ranges::all_of(request.extents(), is_known_inline_extent);
+}
+
 // A traversal by reflection costs as much as the operation, so the frequent ones avoid it.
 bool is_certainly_known(const proto::Mutation& mutation) {
   if (!has_only_known_fields<4>(mutation) || !has_only_known_fields(mutation.id()) ||
@@ -38,6 +51,7 @@ bool is_certainly_known(const proto::Mutation& mutation) {
     return has_only_known_fields<1>(request) && has_only_known_fields<1>(request.writer()) &&
            has_only_known_fields(request.writer().host());
   }
+  if (mutation.has_write()) return is_certainly_known(mutation.write());
   if (mutation.has_remove()) return has_only_known_fields(mutation.remove());
   if (mutation.has_rename()) {
     return has_only_known_fields<1>(mutation.rename()) &&
