@@ -102,6 +102,12 @@ Task<Caller> inspect_caller(const Upcall& upcall, std::optional<Phase> phase) {
   co_return caller;
 }
 
+// Such a caller follows no further "..", and its locks would block any move of a dentry.
+Task<bool> has_finished_rename_walks(const Upcall& upcall) {
+  const Caller caller = co_await inspect_caller(upcall, Phase::kUnderRenameLock);
+  co_return caller.stack && !caller.is_path_walk() && caller.call.is_rename;
+}
+
 // Returns how long the caller may wait for a kernel lock: the less, the likelier it holds one.
 runtime::Duration get_lock_timeout(const Upcall& upcall, const Caller& caller) {
   const auto& [call, stack, phase] = caller;
@@ -188,6 +194,11 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
 
   const ObservationId observation = dentries.start_observation();
   if (is_path_confirmed_by_cache(state, node)) co_return Result<void>();
+  if (phase == Phase::kUnderRenameLock) {
+    if (co_await has_finished_rename_walks(upcall)) co_return Result<void>();
+    dentry = dentries.find(node);
+    if (dentry == nullptr) co_return Result<void>();
+  }
   const Context context = upcall.get_context_without_groups();
   const ObjectId directory = dentry->object;
   auto parent = co_await state.client.get_parent(context, directory);

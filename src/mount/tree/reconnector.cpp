@@ -19,6 +19,8 @@ namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{1};
+// Each poll resumes all waiters, and a wait without a lock timeout polls only for a FORGET.
+constexpr std::chrono::milliseconds kUnlimitedPollInterval{250};
 constexpr std::chrono::milliseconds kLookupLockTimeout{4};
 constexpr int kMaxHandleTimeoutCount = 60;
 constexpr int kMaxNameCheckCount = 8;
@@ -223,15 +225,18 @@ Task<void> Reconnector::run_job(JobPointer job, Attempt attempt) {
 Task<bool> Reconnector::wait_for_job(JobPointer job, runtime::Duration& lock_timeout,
                                      absl::FunctionRef<bool()> is_done) {
   runtime::Timer timer(loop_);
+  const bool is_unlimited = lock_timeout == runtime::Duration::max();
   const auto poll = [&] {
-    if (job->is_backing_off || (job->walker && job->walker->is_waiting_for_lock())) {
+    if (!is_unlimited &&
+        (job->is_backing_off || (job->walker && job->walker->is_waiting_for_lock()))) {
       lock_timeout -= kPollInterval;
     }
     progress_.notify_all();
   };
   while (!job->error && !is_done()) {
     if (lock_timeout <= runtime::Duration::zero()) co_return false;
-    if (!timer.is_pending()) timer.start_after(kPollInterval, poll);
+    if (!timer.is_pending())
+      timer.start_after(is_unlimited ? kUnlimitedPollInterval : kPollInterval, poll);
     co_await progress_.wait();
   }
   co_return true;
