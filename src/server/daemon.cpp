@@ -38,6 +38,7 @@
 #include "runtime/program_path.h"
 #include "runtime/threads/background_pool.h"
 #include "runtime/threads/thread_executor.h"
+#include "runtime/threads/time_slice.h"
 #include "runtime/tls/tls_context.h"
 #include "server/data_directory.h"
 #include "server/descriptor_budget.h"
@@ -202,6 +203,7 @@ class Threads {
   }
 
   void start_shards() {
+    log_executor_.post(runtime::request_short_time_slice);
     listener_loop_.start("listener");
     for (std::size_t index = 0; index < shards_.size(); ++index) {
       shards_[index].loop.start(fmt::format("shard-{}", index));
