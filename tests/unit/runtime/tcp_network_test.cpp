@@ -255,6 +255,23 @@ TEST_F(TcpNetworkTest, PausedReceiverGetsNoFrameAndBlocksTheSender) {
   EXPECT_TRUE(wait_for_frames(server, 2 + kLargeFrameCount));
 }
 
+TEST_F(TcpNetworkTest, PausedReceiverKeepsItsInputWhileAnotherConnectionReads) {
+  const std::string content(2 * kMaxRecordBytes, 'a');
+  Peer paused_client(network.connect(address, 0));
+  Peer& paused = wait_for_accept(0);
+  paused.after_frame = [&] { paused.connection->set_receive_paused(paused.frames.size() == 1); };
+  paused_client.connection->send("first");
+  paused_client.connection->send(content);
+  ASSERT_TRUE(wait_for_frames(paused, 1));
+
+  Peer other_client(network.connect(address, 0));
+  other_client.connection->send(std::string(2 * content.size(), 'b'));
+  ASSERT_TRUE(wait_for_frames(wait_for_accept(1), 1));
+  paused.connection->set_receive_paused(false);
+  ASSERT_TRUE(wait_for_frames(paused, 2));
+  EXPECT_EQ(paused.frames[1], content);
+}
+
 TEST_F(TcpNetworkTest, OversizedLengthClosesOnlyItsConnection) {
   Peer client(network.connect(address, 0));
   const Peer& healthy = wait_for_accept(0);

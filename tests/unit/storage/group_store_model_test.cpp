@@ -97,7 +97,7 @@ class StoreModel {
         group.erase(row, column);
         cells.erase({row, column});
       } else {
-        const std::string value(random_.choose_value({0, 1, 1, 30, 30, 600, 9000}),
+        const std::string value(random_.choose_value({0, 1, 1, 30, 30, 600, 1700, 4100, 9000}),
                                 static_cast<char>(random_.generate_bits()));
         group.put(row, column, value);
         cells[{row, column}] = value;

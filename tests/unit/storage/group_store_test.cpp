@@ -64,6 +64,27 @@ class GroupStoreTest : public testing::Test {
   std::optional<StoreServer> server;
 };
 
+TEST_F(GroupStoreTest, RowWithFourKibibytesOfContentNeedsNoIndex) {
+  get_group().declare_row_empty(kRow);
+  get_group().put(kRow, "", "record");
+  get_group().put(kRow, "x", std::string(4 * kKibibyte, 'c'));
+  get_group().put(kRow, "l", "link");
+  finish_command(get_group());
+  EXPECT_EQ(server->get_shard().get_dirty_bytes(), 5 * kKibibyte);  // One allocation.
+}
+
+TEST_F(GroupStoreTest, LargeCellIsNotCopiedWhenOthersAreAdded) {
+  const std::string value(5000, 'c');
+  get_group().put(kRow, "", "record");
+  get_group().put(kRow, "x1", value);
+  const void* const address = get_group().get(kRow, "x1")->data();
+  get_group().put(kRow, "x2", value);
+  get_group().put(kRow, "l", std::string(500, 'l'));
+  finish_command(get_group());
+  EXPECT_EQ(static_cast<const void*>(get_group().get(kRow, "x1")->data()), address);
+  EXPECT_EQ(get_group().get(kRow, "x2"), value);
+}
+
 TEST_F(GroupStoreTest, CellErasedBeforeAFlushIsNeverWritten) {
   run_background_work();
   const std::uint64_t mutation_count = store.get_mutation_count();
