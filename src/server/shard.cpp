@@ -291,6 +291,8 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
   if (protocol::is_feature_version_pending(cluster_map_) && depends_on_feature_version(request)) {
     return answer_with_status(Error::kNotLeader);
   }
+  if (has_carried_renewals(request))
+    return handle_carried_renewals(loop_, *this, identity_.endpoint.server, request);
   if (request.has_mutation()) {
     shared_.commit_policy.record_mutation(request.mutation().id().client(),
                                           request.follows_response());

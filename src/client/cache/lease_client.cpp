@@ -10,6 +10,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/planted_bug.h"
+#include "base/probe.h"
 #include "client/cache/own_mutation.h"
 #include "protocol/features.h"
 #include "protocol/relay.h"
@@ -23,6 +24,13 @@ namespace {
 constexpr std::chrono::milliseconds kLeaseRequestTimeout{500};
 // Bounds the requests that a wrong prediction of the next partitions wastes.
 constexpr int kMaxRelatedDirectRenewals = 2;
+// A session is renewed by at most one mutation of another partition per interval.
+constexpr std::chrono::milliseconds kCarriedRenewalInterval{100};
+// For this long after a mutation, a path walk is expected to end with another within the delay.
+constexpr std::chrono::seconds kMutationActivityDuration{4};
+constexpr std::chrono::milliseconds kMaxWalkDuration{20};
+// A relay's prediction that a partition is hot may be wrong.
+constexpr std::uint64_t kMaxGrantsDiscardedOnPrediction = 64;
 constexpr std::uint64_t kClosingSequence = std::numeric_limits<std::uint64_t>::max();
 
 }  // namespace
@@ -90,6 +98,9 @@ bool LeaseClient::update_issuer(GroupId partition) {
       protocol::are_leases_enabled(map);
   const ServerId relay = uses_relay ? router_.get_relay() : ServerId{};
   if (relay == get_issuer(partition).relay) return false;
+  const LeaseSession* session = cache_.find_session(partition);
+  former_issuers_[partition] = {get_issuer(partition),
+                                session != nullptr ? session->applied_sequence : 0};
   issuers_[partition] = {relay, loop_.generate_random()};
   cache_.forget_session(partition);
   return true;
@@ -130,6 +141,50 @@ void LeaseClient::add_released_items(proto::Request& request,
   }
 }
 
+ServerId LeaseClient::guess_server(GroupId partition) const {
+  const ServerId relay = get_issuer(partition).relay;
+  return relay != ServerId{} ? relay : router_.guess_leader(partition);
+}
+
+void LeaseClient::add_carried_renewals(proto::Request& request) {
+  if (issuers_.empty()) return;
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  const ServerId server = guess_server(GroupId{request.group()});
+  for (const auto& [partition, issuer] : issuers_) {
+    if (std::cmp_greater_equal(request.leases_size(), protocol::kMaxLeaseRequests)) return;
+    if (issuer.relay != server || issuer.relay == ServerId{}) continue;
+    const LeaseSession* session = cache_.find_session(partition);
+    runtime::MonotonicTime& request_time = request_times_[partition];
+    if (session == nullptr || !session->is_in_use(now) ||
+        now < request_time + kCarriedRenewalInterval || partition == GroupId{request.group()}) {
+      continue;
+    }
+    request_time = now;
+    add_session(request, partition).set_renews_lease(true);
+  }
+}
+
+void LeaseClient::record_file_creation(GroupId partition) {
+  // The clients of a hot partition must not all choose its leader.
+  if (router_.is_group_hot(partition) || get_issuer(partition).relay != ServerId{}) return;
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  std::uint64_t grant_count = 0;
+  bool is_relay_in_use = false;
+  for (const auto& [relayed_partition, issuer] : issuers_) {
+    const LeaseSession* session = cache_.find_session(relayed_partition);
+    if (issuer.relay == ServerId{} || session == nullptr) continue;
+    grant_count += session->grant_count;
+    is_relay_in_use |= session->is_in_use(now);
+  }
+  if (!is_relay_in_use) return;
+  const ServerId leader = router_.guess_leader(partition);
+  if (leader == router_.get_relay()) {
+    relay_affinity_.record_creation_at_relay(now);
+  } else if (relay_affinity_.record_creation_elsewhere(now, grant_count)) {
+    router_.prefer_relay(leader);
+  }
+}
+
 proto::Request LeaseClient::make_lease_request(GroupId partition) const {
   proto::Request request;
   request.set_group(to_underlying(partition));
@@ -158,7 +213,16 @@ Task<Result<proto::Response>> LeaseClient::call_and_apply(proto::Request request
     }
   };
   if (response->has_lease()) apply_if_current(response->lease());
-  std::ranges::for_each(response->batched_leases(), apply_if_current);
+  for (const proto::LeaseUpdate& update : response->batched_leases()) {
+    const GroupId partition{update.partition()};
+    if (update.has_session()) {
+      apply_if_current(update);
+    } else if (const LeaseSession* session = cache_.find_session(partition);
+               session == nullptr || (!session->is_in_use(loop_.get_monotonic_time()) &&
+                                      session->grant_count <= kMaxGrantsDiscardedOnPrediction)) {
+      router_.set_group_hot(partition, true);
+    }
+  }
   if (response->has_sealed_grants()) {
     cache_.install_sealed_grants(response->sealed_grants(), send_time,
                                  router_.get_cluster_map()->parameters().name_hash_seed());
@@ -171,10 +235,15 @@ Task<Result<proto::Response>> LeaseClient::release_and_mutate(proto::Request req
   OwnMutation mutation(cache_, request.mutation());
   request_grants(request);
   add_released_items(request, mutation.get_released_items());
+  add_carried_renewals(request);
+  mutation_time_ = loop_.get_monotonic_time();
+  const GroupId partition{request.group()};
+  const bool creates_file = request.mutation().create().type() == to_underlying(ObjectType::kFile);
   // The cache may already include the effect of an earlier call with this request id.
   const bool is_repeated = request.may_be_applied();
   auto response = co_await call_and_apply(std::move(request), deadline);
   if (response && !is_repeated) mutation.record_success(response->mutation());
+  if (response && creates_file) record_file_creation(partition);
   co_return response;
 }
 
@@ -208,6 +277,10 @@ void LeaseClient::handle_notification(std::string_view payload) {
   proto::LeaseUpdate update;
   if (!update.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
   const GroupId partition{update.partition()};
+  if (const auto former = former_issuers_.find(partition);
+      former != former_issuers_.end() && update.client() == former->second.issuer.client_id) {
+    return acknowledge_former_issuer(former->second, update);
+  }
   if (!is_partition(partition) || update.client() != get_issuer(partition).client_id) return;
   apply_update(update, std::nullopt);
   const Notification notification{LeaseSession::decode_id(update.session()),
@@ -215,6 +288,29 @@ void LeaseClient::handle_notification(std::string_view payload) {
   const auto [newest, is_first] = notifications_.try_emplace(partition, notification);
   newest->second = std::max(newest->second, notification);
   if (is_first) scope_.spawn(acknowledge_notifications(partition));
+}
+
+// The change would otherwise wait for the end of a lease whose grants are already dropped.
+void LeaseClient::acknowledge_former_issuer(FormerIssuer& former,
+                                            const proto::LeaseUpdate& notification) {
+  // The GrantEndHandler must see each recall, and may need the rest of the lease.
+  if (notification.base_sequence() > former.applied_sequence) return;
+  for (const proto::Recall& recall : notification.recalls()) {
+    if (report_grant_end(recall.item())) return;
+  }
+  former.applied_sequence = std::max(former.applied_sequence, notification.sequence());
+  proto::Request request;
+  request.set_group(notification.partition());
+  request.mutable_update_lease();
+  proto::LeaseRequest& lease = *request.add_leases();
+  lease.set_client(former.issuer.client_id);
+  lease.set_relay(to_underlying(former.issuer.relay));
+  lease.set_partition(notification.partition());
+  *lease.mutable_session() = notification.session();
+  lease.set_applied_sequence(notification.sequence());
+  lease.set_closes_session(notification.closes_session());
+  hit_probe<"lease.former_issuer_acknowledged">();
+  scope_.spawn(send_acknowledgement(std::move(request)));
 }
 
 Task<void> LeaseClient::acknowledge_notifications(GroupId partition) {
@@ -241,8 +337,13 @@ void LeaseClient::start_renewal(GroupId partition) { scope_.spawn(renew_lease(pa
 
 Task<void> LeaseClient::renew_lease(GroupId partition) {
   // The call that had the hit often goes on to send a request, whose response renews the lease.
-  co_await runtime::sleep_for(loop_, {});
-  if (loop_.get_monotonic_time() - request_times_[partition] >= kMinRenewalInterval) {
+  const runtime::MonotonicTime hit_time = loop_.get_monotonic_time();
+  const bool expects_mutation = hit_time < mutation_time_ + kMutationActivityDuration;
+  co_await runtime::sleep_for(loop_, expects_mutation ? kMaxWalkDuration : runtime::Duration());
+  const runtime::Duration remaining_time =
+      cache_.find_session(partition)->expiry.monotonic - hit_time;
+  if (hit_time - request_times_[partition] >= kMinRenewalInterval &&
+      remaining_time < kRenewalMargin) {
     if (get_issuer(partition).relay != ServerId{}) {
       start_resumptions(partition, /*includes_direct_sessions=*/false);
     } else if (!resumptions_.contains(partition)) {
@@ -269,18 +370,23 @@ void LeaseClient::start_resumptions(GroupId partition, bool includes_direct_sess
   if (resumptions_.contains(partition)) return;
   std::vector<GroupId> partitions = cache_.list_related_partitions(partition);
   partitions.insert(partitions.begin(), partition);
-  std::vector<GroupId> relayed_partitions;
+  std::erase_if(partitions, [this](GroupId next) { return resumptions_.contains(next); });
+  std::vector<GroupId> batch;
+  for (const GroupId next : partitions) {
+    if (get_issuer(next).relay != ServerId{} && batch.size() < protocol::kMaxLeaseRequests)
+      batch.push_back(next);
+  }
   for (int direct_count = 0; const GroupId next : partitions) {
-    if (resumptions_.contains(next)) continue;
-    if (get_issuer(next).relay != ServerId{}) {
-      if (relayed_partitions.size() < protocol::kMaxLeaseRequests)
-        relayed_partitions.push_back(next);
-    } else if (next == partition ||
-               (includes_direct_sessions && ++direct_count <= kMaxRelatedDirectRenewals)) {
+    if (get_issuer(next).relay != ServerId{} || (next != partition && !includes_direct_sessions))
+      continue;
+    if (!batch.empty() && batch.size() < protocol::kMaxLeaseRequests &&
+        guess_server(next) == guess_server(batch.front())) {
+      batch.push_back(next);
+    } else if (next == partition || ++direct_count <= kMaxRelatedDirectRenewals) {
       start_resumption({next});
     }
   }
-  if (!relayed_partitions.empty()) start_resumption(std::move(relayed_partitions));
+  if (!batch.empty()) start_resumption(std::move(batch));
 }
 
 void LeaseClient::start_resumption(std::vector<GroupId> partitions) {
@@ -294,11 +400,9 @@ Task<void> LeaseClient::resume_leases(std::vector<GroupId> partitions) {
   co_await runtime::sleep_for(loop_, {});  // The first waiter needs its element of `resumptions_`.
   proto::Request request;
   for (const GroupId partition : partitions) {
-    // A request since start_resumption may have moved the session away from the relay.
-    if (!cache_.is_enabled() || update_issuer(partition) ||
-        (partitions.size() > 1 && get_issuer(partition).relay == ServerId{})) {
-      continue;
-    }
+    if (!cache_.is_enabled() || update_issuer(partition)) continue;
+    // A batch goes to the relay of its first session, which may since have become direct.
+    if (!request.leases().empty() && request.leases(0).relay() == 0) continue;
     add_session(request, partition).set_renews_lease(true);
   }
   if (!request.leases().empty()) {

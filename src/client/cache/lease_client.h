@@ -12,6 +12,7 @@
 
 #include "client/cache/grant_pins.h"
 #include "client/cache/metadata_cache.h"
+#include "client/cache/relay_affinity.h"
 #include "rpc/routing/router.h"
 #include "runtime/task_scope.h"
 #include "runtime/threads/notifier.h"
@@ -63,10 +64,15 @@ class LeaseClient {
   };
 
   // Where the session for one partition is. Each change of `relay` takes a new `client_id`, so that
-  // no update of the previous issuer is applied, and no request acknowledges its recalls.
+  // no update of the previous issuer is applied.
   struct Issuer {
     ServerId relay{};  // 0 for the leader.
     std::uint64_t client_id = 0;
+  };
+
+  struct FormerIssuer {
+    Issuer issuer;
+    std::uint64_t applied_sequence = 0;
   };
 
   // A renewal in progress.
@@ -82,6 +88,11 @@ class LeaseClient {
   void request_grants(proto::Request& request);
   void add_released_items(proto::Request& request,
                           std::span<const protocol::LeaseItem> items) const;
+  // Returns the server that gets a request for `partition`, unless its leader has changed.
+  [[nodiscard]] ServerId guess_server(GroupId partition) const;
+  // Adds the sessions in use whose relay gets the mutation in `request`.
+  void add_carried_renewals(proto::Request& request);
+  void record_file_creation(GroupId partition);
   [[nodiscard]] proto::Request make_lease_request(GroupId partition) const;
   Task<Result<proto::Response>> call_and_apply(proto::Request request,
                                                runtime::MonotonicTime deadline);
@@ -92,11 +103,12 @@ class LeaseClient {
   void apply_update(const proto::LeaseUpdate& update, std::optional<LeaseTime> send_time);
 
   void handle_notification(std::string_view payload);
+  void acknowledge_former_issuer(FormerIssuer& former, const proto::LeaseUpdate& notification);
   Task<void> acknowledge_notifications(GroupId partition);
   Task<void> send_acknowledgement(proto::Request request);
   void start_renewal(GroupId partition);
   Task<void> renew_lease(GroupId partition);
-  // Starts one request for the sessions with the relay, and one for each of the others.
+  // Starts one request for the sessions on the relay's server, and one for each of the others.
   void start_resumptions(GroupId partition, bool includes_direct_sessions);
   void start_resumption(std::vector<GroupId> partitions);
   Task<void> resume_leases(std::vector<GroupId> partitions);
@@ -106,11 +118,14 @@ class LeaseClient {
   const std::uint64_t client_id_;
   GrantPins pins_{loop_};
   MetadataCache cache_;
-  absl::flat_hash_map<GroupId, Issuer> issuers_;  // By default the leader, with `client_id_`.
+  std::map<GroupId, Issuer> issuers_;  // By default the leader, with `client_id_`.
+  absl::flat_hash_map<GroupId, FormerIssuer> former_issuers_;  // Those before the last change.
+  RelayAffinity relay_affinity_;
+  runtime::MonotonicTime mutation_time_ = runtime::MonotonicTime::min();  // Of the latest.
   absl::flat_hash_map<GroupId, Notification> notifications_;  // Each has a task that acknowledges.
   GrantEndHandler on_grant_end_;
   absl::flat_hash_map<GroupId, Notification> acknowledgement_limits_;
-  // When the last request that asks for grants was sent to each partition.
+  // When the last query or mutation that renews the lease of each partition was sent.
   absl::flat_hash_map<GroupId, runtime::MonotonicTime> request_times_;
   std::map<GroupId, Resumption> resumptions_;  // Each belongs to a resume_leases task.
   std::uint64_t renewal_count_ = 0;

@@ -33,6 +33,7 @@ struct LeaseSession {
   // Increases whenever all grants are dropped. Objects of earlier epochs are erased lazily.
   std::uint64_t epoch = 0;
   std::uint64_t applied_sequence = 0;
+  std::uint64_t grant_count = 0;  // Those received in this session, minus the recalls.
   std::uint64_t revalidation_count = 0;
   std::uint64_t version_offset = 0;  // Added to the version of each hit.
   LeaseTime expiry{};

@@ -68,6 +68,11 @@ bool MetadataCache::has_lease(GroupId partition) const {
          LeaseTime::read_clocks(loop_).is_before(session->second.expiry);
 }
 
+const LeaseSession* MetadataCache::find_session(GroupId partition) const {
+  const auto session = sessions_.find(partition);
+  return session != sessions_.end() ? &session->second : nullptr;
+}
+
 bool MetadataCache::is_suspended(ObjectId object, std::string_view name) {
   if (has_lease(get_partition(object))) return false;
   const CachedObject* cached = find_object(object);
@@ -148,10 +153,12 @@ void MetadataCache::apply_update(const proto::LeaseUpdate& update,
     for (const proto::Recall& recall : update.recalls()) {
       if (recall.sequence() <= session.applied_sequence) continue;
       ++recall_count_;
+      if (session.grant_count > 0) --session.grant_count;
       release_policy_.record_recall(ObjectId{recall.item().object()});
       drop_item(protocol::decode(recall.item()));
     }
     install_grants(update, session.epoch);
+    session.grant_count += update.grants_size();
     session.applied_sequence = update.sequence();
   } else if (!update.grants().empty()) {
     hit_probe<"cache.overtaken_grants_ignored">();

@@ -43,6 +43,8 @@ class MetadataCache {
   // Sessions
 
   [[nodiscard]] bool has_lease(GroupId partition) const;
+  // Returns null if `partition` has never had one.
+  [[nodiscard]] const LeaseSession* find_session(GroupId partition) const;
   // Returns whether the entry `name` of `object` is held under a lapsed lease. An empty name
   // stands for the attributes, and ".." for the parent. It counts as a use.
   [[nodiscard]] bool is_suspended(ObjectId object, std::string_view name);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include "protocol/features.h"
 #include "protocol/relay.h"
@@ -9,14 +10,21 @@
 namespace tetherfs::metadata {
 namespace {
 
-constexpr runtime::Duration kCountingPeriod = std::chrono::seconds(2);
 // Beyond this size the threshold grows with the cluster, because relays with few clients would send
 // more requests than those.
 constexpr std::size_t kBaseServerCount = 16;
 // A hot partition stays so with this fraction of the threshold.
 constexpr std::size_t kHysteresisDivisor = 4;
+// After a partition was hot, a pause of all its clients for up to this long does not make it cold.
+constexpr runtime::Duration kMaxPauseDuration = std::chrono::hours(1);
 
 }  // namespace
+
+std::size_t compute_hot_client_count(const ShardContext& shard) {
+  return shard.options.hot_session_count *
+         std::max<std::size_t>(shard.cluster_map.servers_size(), kBaseServerCount) /
+         kBaseServerCount;
+}
 
 void CacheUserCounter::advance_period(runtime::MonotonicTime now) {
   if (now < period_start_time_ + kCountingPeriod) return;
@@ -51,6 +59,10 @@ void HotnessTracker::record_request(LeaseSession& session, const proto::LeaseReq
   if (hot_end_time_ == runtime::MonotonicTime::min()) {
     hot_end_time_ = now + shard_.options.cooling_duration;
   }
+  if (std::exchange(relay_request_time_, now) + kCountingPeriod < now &&
+      now < hot_end_time_ + kMaxPauseDuration) {
+    recount_end_time_ = now + std::min(kCountingPeriod, shard_.options.cooling_duration);
+  }
 }
 
 bool HotnessTracker::is_partition_hot() {
@@ -58,13 +70,13 @@ bool HotnessTracker::is_partition_hot() {
   if (!protocol::is_feature_active(map, protocol::Feature::kRelayCaches)) return false;
   if (protocol::is_always_hot(partition_, map.servers_size())) return true;
   const runtime::MonotonicTime now = shard_.loop.get_monotonic_time();
-  const std::size_t threshold = shard_.options.hot_session_count *
-                                std::max<std::size_t>(map.servers_size(), kBaseServerCount) /
-                                kBaseServerCount;
-  if (users_.count_clients(now) * (now < hot_end_time_ ? kHysteresisDivisor : 1) >= threshold) {
+  const std::size_t threshold = compute_hot_client_count(shard_);
+  const bool is_recounting = now < recount_end_time_;
+  const bool was_hot = is_recounting || now < hot_end_time_;
+  if (users_.count_clients(now) * (was_hot ? kHysteresisDivisor : 1) >= threshold) {
     hot_end_time_ = now + shard_.options.cooling_duration;
   }
-  return now < hot_end_time_;
+  return is_recounting || now < hot_end_time_;
 }
 
 }  // namespace tetherfs::metadata

@@ -1,10 +1,16 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 
 #include "metadata/leases/lease_sessions.h"
 
 namespace tetherfs::metadata {
+
+inline constexpr runtime::Duration kCountingPeriod = std::chrono::seconds(2);
+
+// Returns how many clients within that period make a partition hot.
+[[nodiscard]] std::size_t compute_hot_client_count(const ShardContext& shard);
 
 // Counts the clients that have used their grants within the last 2 to 4 s.
 class CacheUserCounter {
@@ -36,6 +42,9 @@ class HotnessTracker {
   const GroupId partition_;
   CacheUserCounter users_;
   runtime::MonotonicTime hot_end_time_ = runtime::MonotonicTime::min();
+  runtime::MonotonicTime relay_request_time_ = runtime::MonotonicTime::min();
+  // Until then, the clients that return after a pause are being counted, and keep their relays.
+  runtime::MonotonicTime recount_end_time_ = runtime::MonotonicTime::min();
 };
 
 }  // namespace tetherfs::metadata

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <fstream>
 #include <memory>
 #include <utility>
@@ -15,9 +16,12 @@
 namespace tetherfs::mount {
 namespace {
 
-// After this time the servers are asked again in the background, because they may now grant the
-// attributes.
-constexpr std::chrono::seconds kMaxSampleAge{1};
+// The servers are asked again in the background, because a grant would save the reads of /proc. It
+// would also delay the next change, so the uses between two requests grow fourfold, up to 1,024.
+constexpr std::chrono::seconds kMinRefreshInterval{1};
+constexpr std::uint32_t kMinUsesPerRefresh = 64;
+constexpr std::uint32_t kMaxRefreshBackoffCount = 2;
+constexpr std::chrono::seconds kLeaseTimeout{1};
 constexpr std::size_t kMaxSampleCount = 4096;
 constexpr const char* kMountTablePath = "/proc/self/mounts";
 
@@ -36,6 +40,7 @@ DirectoryAttributes::DirectoryAttributes(runtime::EventLoop& loop, client::Exten
 
 Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread, fuse_ino_t node) {
   const ObjectId directory = nodes_.get_object(node);
+  if (needs_lease(directory)) co_await wait_for_lease(directory);
   if (const auto hit = client::CacheView(client_.get_cache(), {}).find_attributes(directory)) {
     co_return hit->value;
   }
@@ -51,10 +56,7 @@ std::optional<Attributes> DirectoryAttributes::find_permissions(ObjectId directo
   if (sample == samples_.end()) return std::nullopt;
   const Credentials root;
   client::CacheView view(client_.get_cache(), root);
-  if (view.find_attributes(directory)) {
-    samples_.erase(sample);
-    return std::nullopt;
-  }
+  if (view.find_attributes(directory)) return std::nullopt;
   const auto permissions = view.find_permissions(directory);
   if (!permissions) return std::nullopt;
   Attributes attributes = sample->second.attributes;
@@ -62,11 +64,31 @@ std::optional<Attributes> DirectoryAttributes::find_permissions(ObjectId directo
   attributes.uid = permissions->value->uid;
   attributes.gid = permissions->value->gid;
   attributes.has_access_acl = !permissions->value->access_acl.empty();
-  if (const auto now = loop_.get_monotonic_time(); now - sample->second.time > kMaxSampleAge) {
-    sample->second.time = now;
+  Sample& state = sample->second;
+  if (++state.use_count >= kMinUsesPerRefresh << (2 * state.refresh_count) &&
+      loop_.get_monotonic_time() >= state.refresh_time + kMinRefreshInterval) {
+    state.refresh_time = loop_.get_monotonic_time();
+    state.use_count = 0;
+    state.refresh_count = std::min(state.refresh_count + 1, kMaxRefreshBackoffCount);
     std::ignore = fetch_attributes(directory);
   }
   return attributes;
+}
+
+void DirectoryAttributes::record_sample(const Attributes& directory) {
+  if (samples_.size() == kMaxSampleCount) samples_.clear();
+  const auto [sample, is_new] = samples_.try_emplace(directory.id);
+  sample->second.attributes = directory;
+  if (is_new) sample->second.refresh_time = loop_.get_monotonic_time();
+}
+
+bool DirectoryAttributes::needs_lease(ObjectId directory) {
+  return client_.get_cache().is_suspended(directory, "..");
+}
+
+Task<void> DirectoryAttributes::wait_for_lease(ObjectId directory) {
+  const Context context{.timeout = kLeaseTimeout};
+  std::ignore = co_await client_.get_parent(context, directory);
 }
 
 runtime::Future<Result<Attributes>> DirectoryAttributes::fetch_attributes(ObjectId directory) {
@@ -81,8 +103,7 @@ Task<void> DirectoryAttributes::send_requests(ObjectId directory) {
   while (!waiters_.at(directory).empty()) {
     const Waiters waiters = std::exchange(waiters_.at(directory), {});
     const auto attributes = co_await client_.get_attributes(context, directory, Via::kDescriptor);
-    if (samples_.size() == kMaxSampleCount) samples_.clear();
-    if (attributes) samples_[directory] = {*attributes, loop_.get_monotonic_time()};
+    if (attributes) record_sample(*attributes);
     for (const auto& waiter : waiters) waiter.set_value(attributes);
   }
   waiters_.erase(directory);
@@ -92,9 +113,8 @@ Task<bool> DirectoryAttributes::is_permission_check(pid_t thread, fuse_ino_t nod
   if (!can_inspect_threads_ || thread == kUnknownThread) {
     co_return false;
   }
-  const SystemCall call = read_system_call(thread);
+  const SystemCall call = co_await wait_for_system_call(loop_, thread);
   if (!call.may_return_attributes) co_return true;
-  if (call.is_running) co_return false;
   if (const auto is_check = read_permission_check(thread)) co_return *is_check;
   // A stat(2) of a path below the directory, unless a link or another mount leads back to it.
   if (call.stat_path_address == 0 || threads_.contains(thread) || has_submounts()) co_return false;

@@ -33,6 +33,13 @@ class DirectoryAttributes {
   // Returns current permissions and possibly outdated other fields, if that needs no request. That
   // suffices for the reply to a LOOKUP, which a stat(2) follows with a GETATTR.
   [[nodiscard]] std::optional<Attributes> find_permissions(ObjectId directory);
+  // Call with each directory that a lookup finds. Its other fields outlast a recall.
+  void record_sample(const Attributes& directory);
+
+  // Returns whether the permissions of `directory` are cached under a lapsed lease. The wait shares
+  // one renewal with the other partitions of the path, and is bounded.
+  [[nodiscard]] bool needs_lease(ObjectId directory);
+  Task<void> wait_for_lease(ObjectId directory);
 
   // Call for each READLINK.
   void record_symlink(pid_t thread) { symlink_uses_[thread] = {.is_new = true}; }
@@ -40,7 +47,9 @@ class DirectoryAttributes {
  private:
   struct Sample {
     Attributes attributes;
-    runtime::MonotonicTime time;
+    runtime::MonotonicTime refresh_time;
+    std::uint32_t use_count = 0;  // Since then.
+    std::uint32_t refresh_count = 0;
   };
   // A symbolic link can lead a path back to one of its ancestors.
   struct SymlinkUse {
@@ -63,7 +72,7 @@ class DirectoryAttributes {
   const bool can_inspect_threads_;
   runtime::FileDescriptor mount_table_;
   std::optional<bool> has_submounts_;
-  absl::flat_hash_map<ObjectId, Sample> samples_;  // Attributes that came without a grant.
+  absl::flat_hash_map<ObjectId, Sample> samples_;
   // For the next request, of each directory that has one in progress.
   absl::flat_hash_map<ObjectId, Waiters> waiters_;
   ThreadMap<SymlinkUse> symlink_uses_;

@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <cstdio>
 #include <cstdlib>
 #include <utility>
 
@@ -157,11 +158,6 @@ std::string read_bytes(const runtime::FileDescriptor& file, std::size_t max_byte
   return bytes;
 }
 
-std::string read_stack(pid_t thread) {
-  constexpr std::size_t kMaxStackBytes = 8192;
-  return read_bytes(open_proc_file(thread, "stack"), kMaxStackBytes, /*offset=*/0);
-}
-
 // Keeps one file of /proc open for recent callers, because opening it costs more than reading it.
 class ProcFileCache {
  public:
@@ -223,6 +219,19 @@ bool SystemCall::is_permission_query() const {
 
 bool SystemCall::is_replacing_rename() const {
   return is_rename && (number != SYS_renameat2 || static_cast<int>(arguments[4]) == 0);
+}
+
+std::optional<std::uintptr_t> SystemCall::find_source_of_plain_rename() const {
+  if (!is_rename) return std::nullopt;
+  if (!is_replacing_rename() && static_cast<int>(arguments[4]) != RENAME_NOREPLACE)
+    return std::nullopt;
+  return arguments[number == SYS_renameat || number == SYS_renameat2 ? 1 : 0];
+}
+
+bool SystemCall::is_exclusive_creation() const {
+  if (!is_creating_open || !number) return false;
+  const std::uintptr_t flags = find_open_flags(*number, arguments).value_or(0);
+  return (flags & O_EXCL) != 0 && (flags & O_ACCMODE) != O_RDONLY;
 }
 
 bool SystemCall::is_chown() const {
@@ -296,10 +305,15 @@ std::optional<bool> parse_permission_check(std::string_view stack) {
   return std::nullopt;
 }
 
-std::optional<bool> read_permission_check(pid_t thread) {
-  constexpr std::size_t kMaxStackBytes = 512;
+std::string read_stack(pid_t thread) {
+  constexpr std::size_t kMaxStackBytes = 8192;
   thread_local ProcFileCache files("stack");
-  return parse_permission_check(files.read_file(thread, kMaxStackBytes));
+  return files.read_file(thread, kMaxStackBytes);
+}
+
+std::optional<bool> read_permission_check(pid_t thread) {
+  constexpr std::size_t kMaxInnerFrameBytes = 512;
+  return parse_permission_check(read_stack(thread).substr(0, kMaxInnerFrameBytes));
 }
 
 std::optional<KernelStack> parse_kernel_stack(std::string_view stack) {

@@ -34,6 +34,10 @@ struct SystemCall {
   [[nodiscard]] bool is_permission_query() const;
   // True only for a rename(2) without flags.
   [[nodiscard]] bool is_replacing_rename() const;
+  // Returns the address of the source's path, for a rename(2) with no flag but RENAME_NOREPLACE.
+  [[nodiscard]] std::optional<std::uintptr_t> find_source_of_plain_rename() const;
+  // True only for an open(2) for writing with O_CREAT and O_EXCL.
+  [[nodiscard]] bool is_exclusive_creation() const;
   [[nodiscard]] bool is_chown() const;
   // Returns the mode that a chmod(2) sets.
   [[nodiscard]] std::optional<mode_t> find_new_mode() const;
@@ -66,6 +70,9 @@ struct SystemCall {
 [[nodiscard]] std::optional<bool> parse_permission_check(std::string_view stack);
 // Never blocks. Returns nothing without CAP_SYS_ADMIN. `thread` must have been seen asleep.
 [[nodiscard]] std::optional<bool> read_permission_check(pid_t thread);
+
+// Returns the content of /proc/TID/stack, under the conditions of read_permission_check.
+[[nodiscard]] std::string read_stack(pid_t thread);
 
 // What /proc/TID/stack shows of a thread that waits for the reply to a GETATTR.
 struct KernelStack {

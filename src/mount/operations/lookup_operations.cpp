@@ -8,6 +8,7 @@
 #include "mount/kernel_types.h"
 #include "mount/mount_paths.h"
 #include "mount/operations/operations.h"
+#include "mount/prefetch/deferred_lookup.h"
 #include "mount/threads/current_call.h"
 #include "mount/tree/path_check.h"
 #include "mount/upcall.h"
@@ -130,15 +131,21 @@ std::optional<fuse_ino_t> find_node_to_move(const Upcall& upcall, const NodeEntr
   return node;
 }
 
-Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& entry) {
+// `is_first` is true for the first LOOKUP of `entry` in a system call.
+Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& entry,
+                                       bool is_first = false) {
   MountState& state = upcall.get_state();
+  DirectoryAttributes& directories = state.directory_attributes;
   const ObjectId directory = get_directory(upcall, entry);
   const Context context = upcall.get_permitted_context(directory, kAccessExecute);
-  if (const auto target = client::CacheView(state.client.get_cache(), context.credentials)
-                              .find_entry(directory, entry.name)) {
-    if (const auto busy_directory = state.directory_attributes.find_permissions(target->value.id)) {
+  const auto find_target = [&] {
+    return client::CacheView(state.client.get_cache(), context.credentials)
+        .find_entry(directory, entry.name);
+  };
+  auto target = find_target();
+  if (target) {
+    if (const auto busy_directory = directories.find_permissions(target->value.id))
       co_return *busy_directory;
-    }
   }
   if (PathPrefetcher& paths = state.prefetcher.get_path_prefetcher();
       paths.needs_prefetch(context.credentials, directory, entry.name)) {
@@ -146,7 +153,22 @@ Task<Result<Attributes>> lookup_object(const Upcall& upcall, const NodeEntry& en
     co_await paths.prefetch_path(state.loop, state.syscall_threads, upcall.get_thread(),
                                  context.credentials, std::move(operand));
   }
+  if (!target) {
+    if (is_first) {
+      const bool is_deferred = co_await try_defer_lookup(upcall, entry);
+      if (is_deferred) co_return Error::kNotFound;
+    }
+    if (state.client.get_cache().is_suspended(directory, entry.name))
+      co_await directories.wait_for_lease(directory);
+    target = find_target();
+  }
+  if (target && target->value.type == ObjectType::kDirectory) {
+    const ObjectId id = target->value.id;
+    if (directories.needs_lease(id)) co_await directories.wait_for_lease(id);
+    if (const auto busy_directory = directories.find_permissions(id)) co_return *busy_directory;
+  }
   const auto object = co_await state.client.lookup(context, directory, entry.name);
+  if (object && object->type == ObjectType::kDirectory) directories.record_sample(*object);
   if (!object.has_error(Error::kAccessDenied)) co_return object;
   // The directory may just have got another group of the caller.
   co_return co_await state.client.lookup(upcall.get_context(), directory, entry.name);
@@ -203,7 +225,7 @@ Task<Result<fuse_entry_param>> resolve_entry(Upcall upcall, NodeEntry entry, boo
   };
   for (int remaining_count = kMaxPreparationCount;; is_repeated = true) {
     ObservationId observation = dentries.start_observation();
-    auto object = co_await lookup_object(upcall, entry);
+    auto object = co_await lookup_object(upcall, entry, /*is_first=*/!is_repeated);
     if (object && (is_repeated || upcall.get_call().get_source_lookup())) {
       const ObjectId current_id = object->id;
       object = co_await reconcile_operand_types(upcall, *object);

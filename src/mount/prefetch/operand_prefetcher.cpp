@@ -76,6 +76,11 @@ void OperandPrefetcher::record_removal(const client::EntryOperand& entry) {
       std::min(remaining_target_count_ + kTargetsPerRemoval, kMaxRemainingTargetCount);
 }
 
+bool OperandPrefetcher::record_deferred_lookup(const client::EntryOperand& entry) {
+  const std::size_t hash = compute_hash(entry);
+  return std::exchange(deferred_hashes_[hash % kTargetHashCount], hash) != hash;
+}
+
 void OperandPrefetcher::start_lookup(const Credentials& caller, client::EntryOperand entry,
                                      bool is_predicted) {
   if (lookups_.get_task_count() >= kMaxLookupCount) return;

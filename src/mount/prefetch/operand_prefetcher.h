@@ -29,6 +29,9 @@ class OperandPrefetcher {
   void record_rename(const Credentials& caller, const client::EntryOperand& source,
                      const client::EntryOperand& target);
   void record_removal(const client::EntryOperand& entry);
+  // Returns false if a lookup of `entry` was recently deferred. Such a name probably exists, as
+  // that of a lock file does, and a lookup costs less than a refused mutation.
+  [[nodiscard]] bool record_deferred_lookup(const client::EntryOperand& entry);
 
   [[nodiscard]] PathPrefetcher& get_path_prefetcher() { return paths_; }
 
@@ -42,7 +45,8 @@ class OperandPrefetcher {
   NamePredictor names_;
   RenamePredictor renames_;
   std::array<std::size_t, kTargetHashCount> target_hashes_{};  // Direct-mapped.
-  std::size_t remaining_target_count_ = 0;                     // That may be fetched.
+  std::array<std::size_t, kTargetHashCount> deferred_hashes_{};
+  std::size_t remaining_target_count_ = 0;  // That may be fetched.
   runtime::TaskScope lookups_;
 };
 

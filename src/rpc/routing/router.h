@@ -94,8 +94,8 @@ class Router final : public Caller {
                                               runtime::MonotonicTime deadline);
 
   // Returns the client's relay: the server that caches its items of hot partitions and carries its
-  // heartbeats. It is a random active server, and changes only if it fails, is drained, or cannot
-  // reach a leader that others can. Requires a map with groups.
+  // heartbeats. At first it is a random active server. It changes if it fails, is drained, or
+  // cannot reach a leader that others can. Requires a map with groups.
   [[nodiscard]] ServerId get_relay();
   // Makes one attempt at `relay`, which is a present or earlier result of get_relay, on any of its
   // shards. A nonzero Response.error is returned as the Error if it is final, and any other
@@ -103,6 +103,8 @@ class Router final : public Caller {
   // server.
   Task<Result<proto::Response>> call_relay(ServerId relay, proto::Request request,
                                            runtime::MonotonicTime deadline);
+  // Makes `server` the relay, unless it is not active or has recently failed as one.
+  void prefer_relay(ServerId server);
   // If `server` is the relay, get_relay returns another one from now on.
   void abandon_relay(ServerId server);
 

@@ -20,6 +20,8 @@ constexpr runtime::Duration kMaxRelayOutage = std::chrono::seconds(1);
 // A failed relay is avoided for this long. It also bounds how often an outage of a leader makes a
 // client change its relay.
 constexpr runtime::Duration kRelayFailureDuration = std::chrono::seconds(10);
+// A relay may lack a link for much longer, and each return to it would stall the client.
+constexpr runtime::Duration kMinTimeToPreferFailedRelay = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -46,6 +48,16 @@ Task<Result<proto::Response>> Router::call_relay(ServerId relay, proto::Request 
   return call_with_retries(
       {.target = Route::Target::kRelay, .endpoint = pool_.get_any_endpoint(relay)},
       std::move(request), deadline);
+}
+
+void Router::prefer_relay(ServerId server) {
+  const bool has_failed =
+      server == failed_relay_ &&
+      loop_.get_monotonic_time() < failed_relay_end_time_ + kMinTimeToPreferFailedRelay;
+  if (relay_ == server || has_failed || !is_usable_relay(server)) return;
+  hit_probe<"rpc.relay_preferred">();
+  relay_ = server;
+  relay_bypass_times_.clear();
 }
 
 void Router::abandon_relay(ServerId server) {

@@ -45,6 +45,7 @@ Task<proto::Response> PartitionRelay::handle_request(proto::Request& request,
     }
     const SharedReply reply = co_await combiner_.answer_query(request);
     response = make_response(*reply, has_session && lease.accepts_grants());
+    hotness_predictor_.record_lookup(context_.shard, GroupId{request.group()}, response);
   } else {
     const SharedReply reply = co_await forward_request(request, lease);
     response = make_response(*reply, has_session && lease.accepts_grants());

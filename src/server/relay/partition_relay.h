@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/relay/hotness_predictor.h"
 #include "server/relay/query_combiner.h"
 
 namespace tetherfs::server {
@@ -30,6 +31,7 @@ class PartitionRelay {
   SubleaseIssuer subleases_;
   RelaySession session_;
   QueryCombiner combiner_;
+  HotnessPredictor hotness_predictor_;
 };
 
 }  // namespace tetherfs::server

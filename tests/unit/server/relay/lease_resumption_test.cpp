@@ -41,6 +41,22 @@ class LeaseResumptionTest : public RelayFixture {
     return get_time() - start_time;
   }
 
+  void publish_file() {
+    walk_path();
+    const ObjectId file = run(client_.create_file({}, output_, "new", {})).value().attributes.id;
+    EXPECT_TRUE(run(client_.set_attributes({}, file, {.size = 1}, Via::kHandle)));
+    walk_path();
+    EXPECT_TRUE(run(client_.rename({}, output_, "new", output_, "result", {})));
+  }
+
+  // Returns once the client's sessions are with the leader of the output directory.
+  void change_relay() {
+    for (int count = 0; count < 2; ++count) {
+      run_for(500ms);
+      publish_file();
+    }
+  }
+
   // Returns the requests per file other than its 3 mutations.
   double count_lease_requests(runtime::Duration interval) {
     constexpr int kFileCount = 20;
@@ -48,11 +64,7 @@ class LeaseResumptionTest : public RelayFixture {
     const std::uint64_t request_count = client_.get_counters().request_count;
     for (int index = 0; index < kFileCount; ++index) {
       const runtime::Duration start_time = get_time();
-      walk_path();
-      const ObjectId file = run(client_.create_file({}, output_, "new", {})).value().attributes.id;
-      EXPECT_TRUE(run(client_.set_attributes({}, file, {.size = 1}, Via::kHandle)));
-      walk_path();
-      EXPECT_TRUE(run(client_.rename({}, output_, "new", output_, "result", {})));
+      publish_file();
       run_for(start_time + interval - get_time());
     }
     return static_cast<double>(client_.get_counters().request_count - request_count) / kFileCount -
@@ -73,12 +85,33 @@ TEST_F(LeaseResumptionTest, WalkThroughThreePartitionsWaitsForOneRoundTrip) {
   EXPECT_EQ(client_.get_counters().renewal_count - before.renewal_count, 2);
 }
 
-TEST_F(LeaseResumptionTest, PublicationNeedsAtMostTwoRenewalsAtAnyRate) {
-  EXPECT_LE(count_lease_requests(100ms), 0.6);
-  EXPECT_LE(count_lease_requests(200ms), 1);
-  for (const auto interval : {300ms, 400ms, 1000ms, 2000ms}) {
-    EXPECT_LE(count_lease_requests(interval), 2) << interval.count();
+TEST_F(LeaseResumptionTest, PublicationNeedsNoRenewalWithinALeaseAndOtherwiseOne) {
+  change_relay();
+  for (const auto interval : {20ms, 100ms, 200ms}) {
+    EXPECT_LE(count_lease_requests(interval), 0.1) << interval.count();
   }
+  for (const auto interval : {300ms, 400ms, 1000ms, 2000ms}) {
+    EXPECT_LE(count_lease_requests(interval), 1) << interval.count();
+  }
+}
+
+TEST_F(LeaseResumptionTest, CarriedRenewalDeliversTheRecallsOfALapsedLease) {
+  change_relay();
+  run_for(1s);
+  ASSERT_TRUE(run(writer_->rename({}, kRootId, "job", kRootId, "moved", {})));
+  const ClientCounters before = client_.get_counters();
+  ASSERT_TRUE(run(client_.create_file({}, output_, "other", {})));
+  EXPECT_TRUE(run(client_.lookup_directory({}, "/job/project")).has_error(Error::kNotFound));
+  EXPECT_GT(client_.get_counters().recall_count, before.recall_count);
+  EXPECT_EQ(client_.get_counters().renewal_count, before.renewal_count);
+}
+
+TEST_F(LeaseResumptionTest, ChangeOfTheRelayDelaysNoChangeOfTheDiscardedItems) {
+  publish_file();
+  ASSERT_FALSE(run(client_.lookup({}, kRootId, "absent")));
+  const std::uint64_t timeout_count = sum_server_counter("recall_timeouts");
+  ASSERT_TRUE(run(writer_->set_attributes({}, kRootId, {.mode = 0775}, Via::kHandle)));
+  EXPECT_EQ(sum_server_counter("recall_timeouts"), timeout_count);
 }
 
 }  // namespace
