@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <exception>
 #include <iostream>
 #include <sstream>
 #include <stdexcept>
@@ -188,7 +189,12 @@ TestMount::TestMount(const TestCluster& cluster, const std::string& name, const 
 }
 
 TestMount::~TestMount() {
-  if (!is_stopped_) stop_daemon();
+  if (is_stopped_) return;
+  constexpr std::size_t kTailBytes = 2048;
+  const std::string log = stop_daemon();
+  if (!testing::Test::HasFailure() && std::uncaught_exceptions() == 0) return;
+  std::cerr << "--- log of mount " << path_.filename().native() << '\n'
+            << log.substr(log.size() - std::min(log.size(), kTailBytes));
 }
 
 std::string TestMount::stop_daemon() {
