@@ -8,7 +8,10 @@ Each row is a test that failed, or could fail, without a change of the code. Non
 | `FewInodesTest.WritesFailAndTheInodesReturnAfterDeletion`, in 3 of 139 runs | The stores compact once the disk is full, so the free inodes vary by up to 13 within 2 s. A second `status` could rightly say `healthy` | It keeps writing until one `status` names the inodes, and checks the state of that report |
 | `FsyncReportsALostWrite`, `ReadAheadThatFillsTheKernelsQueueDoesNotDeadlock`, `IncompleteFilesTest` | The daemon stores a buffered write after 1 s, so they had to stop it within that time. The first failed 2 of 2 runs with 2.5 s inserted | The failpoint `no-timed-seal`. With it, the same delay does no harm. Two more tests of expired locks use it, because they would otherwise check nothing |
 | `ReleasedDataTest`, `ReleasedFeaturesTest` | All 14 waited for one lock, for up to 170 s of their timeout of 300 s | Each has its own network namespace, which is now the lock |
+| `HostEvictionTest.HostChangesNothingUntilItIsReadmittedAlsoThroughATakeover`, in 2 of 90 runs | [A bug](bugs/readmit-returns-early.md) of the client | It asks the control group for the map |
 
 ## Requirements of the machine
 
 A data disk keeps 5% of its file system for repairs. The tests that put one in `TMPDIR` fail with `no space left` once less than that is free.
+
+The black-box test needs the processors that CTest reserves. At a load average of 160 on 32 cores, two of its runs had a directory rename that took over 35 s. The servers' timers were then overdue for 40% of the time.

@@ -22,6 +22,8 @@ constexpr std::uint64_t kHitsPerYield = 1024;
 // No condition covers the files below a directory, so the request of a dead process must expire
 // before its rerun starts. A caller that is alive repeats it with a longer lifetime.
 constexpr std::uint32_t kDirectoryRenameLifetimeMilliseconds = 100;
+// Without a control group, the changes of an evicted host are refused after this time.
+constexpr std::chrono::seconds kCurrentMapTimeout{5};
 
 std::vector<SeedServer> load_seeds(const ClientConfig& config) {
   if (config.source_path.empty()) return config.servers;
@@ -206,7 +208,10 @@ Task<Result<proto::MutationReply>> Session::send_mutation(const Call& call, Grou
     co_return status.error();
   }
   // The first change after a readmission must not fail because this client's map is old.
-  if (host_epoch_.is_evicted()) std::ignore = co_await router_.refresh_cluster_map(call.deadline);
+  if (host_epoch_.is_evicted()) {
+    std::ignore = co_await router_.fetch_current_map(
+        std::min(call.deadline, loop_.get_monotonic_time() + kCurrentMapTimeout));
+  }
   MutationWindow::Slot slot(mutation_windows_.try_emplace(partition, loop_).first->second,
                             call.deadline);
   if (slot.is_waiting() && !co_await slot.wait_for_admission()) co_return Error::kUnavailable;

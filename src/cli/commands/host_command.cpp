@@ -92,7 +92,6 @@ int readmit_hosts(const HostArguments& arguments) {
                       .version();
     fmt::print("Readmitted {}.\n", escape_name(host));
   }
-  // An evicted client asks any server for the map before each change.
   if (map_version != 0) wait_for_map_version(config, map_version, arguments.timeout_seconds);
   return kExitSuccess;
 }

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <functional>
 #include <future>
+#include <list>
 #include <map>
 #include <memory>
 
@@ -64,6 +65,30 @@ TEST_F(HostEvictionTest, HostChangesNothingUntilItIsReadmittedAlsoThroughATakeov
   EXPECT_EQ(try_write(log, "late"), EIO);
   EXPECT_EQ(read_content(b / "log"), "");
   EXPECT_THAT(run_host_command({"evicted"}), has_output(""));
+}
+
+TEST_F(HostEvictionTest, ChangeSucceedsAfterAReadmissionThatMostServersHaveNotStored) {
+  {
+    const std::array logs{open_file(a / "a.log", O_WRONLY | O_CREAT),
+                          open_file(b / "b.log", O_WRONLY | O_CREAT)};
+    ASSERT_THAT(run_host_command({"evict", host}), has_exit_status(0));
+    for (const FileDescriptor& log : logs) ASSERT_TRUE(wait_for_revocation(log));
+  }
+  std::list<Process> slow_servers;
+  for (const int server : {2, 3}) {
+    cluster->kill_server(server);
+    Arguments command = make_server_command(*cluster, server);
+    command.insert(command.begin(), {"env", make_preload_variable("slow_map_store")});
+    slow_servers.emplace_back(command);
+    cluster->wait_until_replicated();
+  }
+
+  ASSERT_THAT(run_host_command({"readmit", host}), has_exit_status(0));
+  EXPECT_EQ(try_open(a / "a.new", O_WRONLY | O_CREAT), 0);
+  EXPECT_EQ(try_open(b / "b.new", O_WRONLY | O_CREAT), 0);
+  // An unmount needs the servers.
+  mount_a.reset();
+  mount_b.reset();
 }
 
 TEST_F(HostEvictionTest, DeclarationEvictsFirstAndBadInputIsRefused) {
