@@ -9,11 +9,12 @@
 #include <absl/strings/str_split.h>
 
 #include "mount/mount_paths.h"
+#include "mount/poll_schedule.h"
 
 namespace tetherfs::mount {
 namespace {
 
-constexpr std::chrono::milliseconds kOwnerPollInterval{400};
+constexpr PollPeriod kOwnerPollInterval{1};
 // Each may be in another partition, and then needs a request of its own.
 constexpr std::size_t kMaxObjectsPerPoll = 4;
 // A pass over more objects takes too long to help a call, so it continues at the longer interval.
@@ -63,7 +64,7 @@ Task<std::vector<fuse_ino_t>> list_polled_directories(MountState& state) {
 Task<void> wait_for_next_poll(runtime::EventLoop& loop, const BusyPoller& poller,
                               runtime::Duration interval) {
   for (runtime::Duration duration{}; duration < kIdlePollInterval; duration += interval) {
-    co_await runtime::sleep_for(loop, interval);
+    co_await sleep_until_poll_time(loop, interval);
     if (loop.get_monotonic_time() - poller.get_last_upcall_time() < kMinIdleTime) break;
   }
 }

@@ -116,6 +116,7 @@ void DirectoryCache::remove_node(fuse_ino_t node) {
   entry_timeouts_.remove_node(node);
   entries_.remove_node(node);
   starts_.remove_node(node);
+  unneeded_nodes_.erase(node);
 }
 
 DirectoryCacheCounters DirectoryCache::get_counters() const {
@@ -128,8 +129,9 @@ DirectoryCacheCounters DirectoryCache::get_counters() const {
 
 // A move also changes where ".." leads from every directory below, so each must be checked again.
 void DirectoryCache::record_dropped_item(protocol::LeaseItem item) {
-  if (is_planted(PlantedBug::kRecallKeepsKernelAttributes)) return;
   const fuse_ino_t node = to_underlying(item.object);
+  if (item.part == protocol::LeaseItem::kPermissions) entry_timeouts_.discard_confirmation(node);
+  if (is_planted(PlantedBug::kRecallKeepsKernelAttributes)) return;
   if (item.part == protocol::LeaseItem::kAttributes) attribute_timeouts_.invalidate_node(node);
   if (item.part == protocol::LeaseItem::kPermissions &&
       (entries_.has_timeout(node) || !entries_.get_children(node).empty())) {
@@ -137,7 +139,10 @@ void DirectoryCache::record_dropped_item(protocol::LeaseItem item) {
   }
 }
 
-void DirectoryCache::record_closed_session() { attribute_timeouts_.invalidate_all(); }
+void DirectoryCache::record_closed_session() {
+  entry_timeouts_.discard_confirmations();
+  attribute_timeouts_.invalidate_all();
+}
 
 // The mount of a sealed tree has timeouts of its own.
 bool DirectoryCache::is_caching_enabled() const {
@@ -395,6 +400,7 @@ void DirectoryCache::prepare_lookup_reply(const Upcall& upcall, fuse_entry_param
   attribute_timeouts_.invalidate_expired_nodes();
   if (caches_attributes_) track_start_directory(thread, caller, node);
   if (node == 0) return;
+  unneeded_nodes_.erase(node);
   // The kernel may discard the attributes of this reply, which would have ended that timeout.
   attribute_timeouts_.invalidate_node(node);
   if (is_caching_enabled() && !NodeTable::is_alias(node)) entry_timeouts_.count_lookup(node);
@@ -436,25 +442,43 @@ std::optional<runtime::Duration> DirectoryCache::grant_attribute_timeout(
     }
     return std::nullopt;
   }
+  const auto hit = client::CacheView(state_.client.get_cache(), {}).find_attributes(ObjectId{node});
+  if (!hit || hit->value != attributes) return std::nullopt;
+  const std::optional<runtime::MonotonicTime> lease_end = find_lease_end(node);
+  if (!lease_end) return std::nullopt;
+  if (is_needed_by_rename(node)) {
+    start_call_sweep();
+    return std::nullopt;
+  }
+  const auto timeout = attribute_timeouts_.grant_timeout(node, *lease_end);
+  if (timeout) ++counters_.attribute_timeout_count;
+  return timeout;
+}
+
+// Returns the end of the leases that cover the attributes of `node` and the cached entries in it.
+std::optional<runtime::MonotonicTime> DirectoryCache::find_lease_end(fuse_ino_t node) {
   const Credentials root;
   client::CacheView view(state_.client.get_cache(), root);
   const auto hit = view.find_attributes(ObjectId{node});
   const auto link = view.find_permissions(ObjectId{node});
-  if (!hit || hit->value != attributes || !link ||
+  if (!hit || !link || !entries_.has_timeout(node) ||
       link->version != entries_.find(node)->permissions_version) {
     return std::nullopt;
   }
   runtime::MonotonicTime lease_end = std::min(hit->expiry, link->expiry);
   if (!entry_timeouts_.list_unconfirmed_nodes(node, &lease_end).empty()) return std::nullopt;
-  if (absl::c_any_of(renaming_threads_, [&](pid_t thread) {
-        return callers_[thread].needs_get_attributes(entries_, node);
-      })) {
-    start_call_sweep();
-    return std::nullopt;
-  }
-  const auto timeout = attribute_timeouts_.grant_timeout(node, lease_end);
-  if (timeout) ++counters_.attribute_timeout_count;
-  return timeout;
+  return lease_end;
+}
+
+// That takes a LOOKUP of `node`, or the end of a timeout in it. Most nodes have had neither since
+// the last search, which visits each renaming thread.
+bool DirectoryCache::is_needed_by_rename(fuse_ino_t node) {
+  if (unneeded_nodes_.contains(node) && entries_.get_last_end_sequence(node) == 0) return false;
+  const bool is_needed = absl::c_any_of(renaming_threads_, [&](pid_t thread) {
+    return callers_[thread].needs_get_attributes(entries_, node);
+  });
+  if (!is_needed) unneeded_nodes_.insert(node);
+  return is_needed;
 }
 
 void DirectoryCache::start_call_sweep() {

@@ -116,6 +116,9 @@ class DirectoryCache final : client::DropObserver {
   [[nodiscard]] std::optional<runtime::Duration> grant_attribute_timeout(
       fuse_ino_t node, const Attributes& attributes);
 
+  [[nodiscard]] std::optional<runtime::MonotonicTime> find_lease_end(fuse_ino_t node);
+  [[nodiscard]] bool is_needed_by_rename(fuse_ino_t node);
+
   void start_call_sweep();
   Task<void> remove_finished_calls();
   Task<void> remove_abandoned_directories();
@@ -129,6 +132,7 @@ class DirectoryCache final : client::DropObserver {
   EntryTimeouts entry_timeouts_;
   ThreadMap<CallerHistory> callers_;
   absl::flat_hash_set<pid_t> renaming_threads_;             // Their calls may have ended.
+  absl::flat_hash_set<fuse_ino_t> unneeded_nodes_;          // See is_needed_by_rename.
   absl::flat_hash_map<std::uint64_t, Mutation> mutations_;  // By upcall.
   runtime::SavedTable saved_mutations_;
   // The working directories that would otherwise have had an attribute timeout since the last scan.

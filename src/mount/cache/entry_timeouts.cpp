@@ -28,7 +28,7 @@ namespace tetherfs::mount {
 namespace {
 
 // Bounds the wait after a failed cancellation, and how long an unused entry keeps a lease alive.
-constexpr std::chrono::seconds kEntryTimeout{10};
+constexpr std::chrono::seconds kEntryTimeout{30};
 // Three ticks at the lowest CONFIG_HZ.
 constexpr std::chrono::milliseconds kTickMargin{30};
 constexpr std::chrono::seconds kLookupWindow{4};
@@ -39,8 +39,11 @@ constexpr std::chrono::milliseconds kCancellationPollInterval{5};
 // Bounds the delay of a path by the partition of a directory that is not on it.
 constexpr std::chrono::milliseconds kRenewalTimeout{25};
 constexpr std::size_t kMaxTimeoutCount = 1024;
-// Each GETATTR of their parent checks them all.
-constexpr std::size_t kMaxTimeoutsPerDirectory = 64;
+// A GETATTR of their parent checks them all, once per kConfirmationLifetime.
+constexpr std::size_t kMaxTimeoutsPerDirectory = 512;
+// Far below the margins of a lease, so that its renewal still starts in time, and a step of the
+// wall clock still ends it.
+constexpr std::chrono::milliseconds kConfirmationLifetime{10};
 
 // The clock of the kernel's timeouts. It excludes a suspension.
 std::chrono::nanoseconds read_tick_clock() {
@@ -72,6 +75,11 @@ EntryTimeouts::EntryTimeouts(MountState& state, CachedEntries& entries,
 
 std::vector<fuse_ino_t> EntryTimeouts::attach_store(runtime::StateStore& store) {
   return entries_.attach_store(store, compute_deadline());
+}
+
+void EntryTimeouts::remove_node(fuse_ino_t node) {
+  lookup_counts_.erase(node);
+  confirmations_.erase(node);
 }
 
 void EntryTimeouts::count_lookup(fuse_ino_t node) {
@@ -180,6 +188,7 @@ double EntryTimeouts::grant_timeout(const NodeEntry& entry) {
 void EntryTimeouts::add_timeout(fuse_ino_t node, CachedEntries::Record record) {
   // The parent's attribute timeout must also end before the lease of this entry.
   attributes_.invalidate_node(record.entry.parent);
+  confirmations_.erase(record.entry.parent);
   entries_.add_record(node, std::move(record));
 }
 
@@ -195,6 +204,13 @@ std::vector<fuse_ino_t> EntryTimeouts::list_unconfirmed_nodes(fuse_ino_t parent,
                                                               runtime::MonotonicTime* lease_end) {
   if (entries_.get_children(parent).empty() || is_planted(PlantedBug::kCachedEntryIsNotChecked))
     return {};
+  const runtime::LeaseTime check_time = runtime::LeaseTime::read_clocks(state_.loop);
+  if (const auto last = confirmations_.find(parent);
+      last != confirmations_.end() && check_time.is_before(last->second.expiry)) {
+    if (lease_end != nullptr) *lease_end = std::min(*lease_end, last->second.lease_end);
+    return {};
+  }
+  Confirmation confirmation{check_time + kConfirmationLifetime, runtime::kNoDeadline};
   const Credentials root;
   client::CacheView view(state_.client.get_cache(), root);
   const std::chrono::nanoseconds now = read_tick_clock();
@@ -207,12 +223,19 @@ std::vector<fuse_ino_t> EntryTimeouts::list_unconfirmed_nodes(fuse_ino_t parent,
     } else if (const auto link = view.find_permissions(ObjectId{node});
                !link || link->version != record.permissions_version) {
       nodes.push_back(node);
-    } else if (lease_end != nullptr) {
-      *lease_end = std::min(*lease_end, link->expiry);
+    } else {
+      confirmation.lease_end = std::min(confirmation.lease_end, link->expiry);
     }
   }
   for (const fuse_ino_t node : expired_nodes) end_timeout(node);
+  if (lease_end != nullptr) *lease_end = std::min(*lease_end, confirmation.lease_end);
+  if (nodes.empty() && confirmation.expiry.monotonic < confirmation.lease_end)
+    confirmations_[parent] = confirmation;
   return nodes;
+}
+
+void EntryTimeouts::discard_confirmation(fuse_ino_t node) {
+  if (entries_.has_timeout(node)) confirmations_.erase(entries_.find(node)->entry.parent);
 }
 
 Task<void> EntryTimeouts::renew_leases(std::vector<fuse_ino_t> nodes) {

@@ -11,6 +11,7 @@
 #include "mount/cache/attribute_timeouts.h"
 #include "mount/cache/cached_entries.h"
 #include "mount/threads/syscall_thread.h"
+#include "runtime/lease_time.h"
 #include "runtime/task_scope.h"
 #include "runtime/threads/notifier.h"
 
@@ -31,7 +32,7 @@ class EntryTimeouts {
 
   // Returns the nodes of a predecessor's records.
   std::vector<fuse_ino_t> attach_store(runtime::StateStore& store);
-  void remove_node(fuse_ino_t node) { lookup_counts_.erase(node); }
+  void remove_node(fuse_ino_t node);
 
   // Call for each LOOKUP of a caller that finds the primary node of a directory.
   void count_lookup(fuse_ino_t node);
@@ -49,6 +50,9 @@ class EntryTimeouts {
   // leases that confirm the others.
   [[nodiscard]] std::vector<fuse_ino_t> list_unconfirmed_nodes(
       fuse_ino_t parent, runtime::MonotonicTime* lease_end = nullptr);
+  // Call these when a grant that may confirm the entry of `node` has ended, and when any may have.
+  void discard_confirmation(fuse_ino_t node);
+  void discard_confirmations() { confirmations_.clear(); }
   // Tries briefly to confirm those. A renewal costs less than installing the entries again.
   Task<void> renew_leases(std::vector<fuse_ino_t> nodes);
   // Returns once none of `nodes` has a timeout. If no path leads to the mount, it uses the
@@ -62,6 +66,11 @@ class EntryTimeouts {
   struct LookupCount {
     runtime::MonotonicTime start_time{};
     int count = 0;
+  };
+  // A recent check has confirmed all entries in a directory.
+  struct Confirmation {
+    runtime::LeaseTime expiry{};
+    runtime::MonotonicTime lease_end{};
   };
   struct Installation {
     const SyscallThread* thread = nullptr;
@@ -83,6 +92,7 @@ class EntryTimeouts {
   AttributeTimeouts& attributes_;
   const int min_lookup_count_;
   absl::flat_hash_map<fuse_ino_t, LookupCount> lookup_counts_;
+  absl::flat_hash_map<fuse_ino_t, Confirmation> confirmations_;  // By parent.
   std::vector<fuse_ino_t> queued_nodes_;
   std::optional<Installation> installation_;
   std::size_t running_cancellation_count_ = 0;

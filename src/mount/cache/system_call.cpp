@@ -174,8 +174,10 @@ class ProcFileCache {
   }
 
  private:
+  static constexpr std::size_t kSlotCount = 509;
+
   std::string_view name_;
-  std::array<std::pair<pid_t, runtime::FileDescriptor>, 61> files_{};
+  std::array<std::pair<pid_t, runtime::FileDescriptor>, kSlotCount> files_{};
 };
 
 }  // namespace

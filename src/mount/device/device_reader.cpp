@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <ctime>
 #include <system_error>
 #include <utility>
 #include <vector>
@@ -24,6 +26,12 @@ constexpr std::size_t kMaxBytesPerWakeUp = 4 * kMebibyte;
 constexpr int kMinBacklogCallerCount = 3;
 
 constexpr std::chrono::milliseconds kChangePollInterval{10};
+
+runtime::Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 bool is_part_of_change(const fuse_in_header& header) {
   return header.opcode == FUSE_WRITE || header.opcode == FUSE_SETATTR ||
@@ -94,10 +102,22 @@ Task<void> DeviceReader::repeat_upcall(std::uint64_t id) {
                   upcalls.find_arrival_time(id).value_or(state_.loop.get_monotonic_time()));
 }
 
-void DeviceReader::read_upcalls() {
-  load_.update(state_.loop.get_monotonic_time(),
-               state_.loop.get_busy_time() + state_.replies.get_write_time());
+// The busy time includes waits for a processor, and the CPU time includes polling. A daemon that is
+// only starved must not use further processors.
+void DeviceReader::update_load() {
+  const runtime::MonotonicTime now = state_.loop.get_monotonic_time();
+  if (!load_.is_window_complete(now)) return;
+  const runtime::Duration busy_time = state_.loop.get_busy_time();
+  const runtime::Duration cpu_time = read_thread_cpu_time();
+  work_time_ += std::min(busy_time - busy_time_, cpu_time - cpu_time_);
+  busy_time_ = busy_time;
+  cpu_time_ = cpu_time;
+  load_.update(now, work_time_ + state_.replies.get_write_time());
   state_.poller.set_enabled(load_.is_sustained());
+}
+
+void DeviceReader::read_upcalls() {
+  update_load();
   std::size_t byte_count = 0;
   int caller_count = 0;
   std::uint32_t last_thread = 0;

@@ -21,6 +21,7 @@ class DeviceReader {
   DeviceReader& operator=(const DeviceReader&) = delete;
 
  private:
+  void update_load();
   void read_upcalls();
   Task<void> repeat_upcall(std::uint64_t id);
   Task<void> wait_for_inherited_changes();
@@ -32,6 +33,10 @@ class DeviceReader {
   SnapshotDirectory& snapshots_;
   runtime::Callback on_unmount_;
   LoadMeter load_;
+  // Of the event loop, at the end of the last window of `load_`.
+  runtime::Duration busy_time_{};
+  runtime::Duration cpu_time_{};
+  runtime::Duration work_time_{};
   runtime::DescriptorWatcher device_;
 };
 

@@ -14,11 +14,15 @@ class LoadMeter {
  public:
   // `work_time` is the total since the start.
   void update(runtime::MonotonicTime now, runtime::Duration work_time) {
-    if (now < window_start_time_ + kWindowLength) return;
+    if (!is_window_complete(now)) return;
     load_percent_ = std::centi::den * (work_time - work_time_) / (now - window_start_time_);
     is_frequent_ = std::exchange(upcall_count_, 0) * kMaxUpcallInterval >= now - window_start_time_;
     window_start_time_ = now;
     work_time_ = work_time;
+  }
+  // Returns whether `update` would end the current window.
+  [[nodiscard]] bool is_window_complete(runtime::MonotonicTime now) const {
+    return now >= window_start_time_ + kWindowLength;
   }
   void record_upcall() { ++upcall_count_; }
 

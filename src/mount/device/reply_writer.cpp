@@ -4,17 +4,19 @@
 #include <chrono>
 #include <system_error>
 
+#include "runtime/threads/processor_load.h"
+
 namespace tetherfs::mount {
 namespace {
 
 constexpr int kMaxLockAttempts = 500;
 constexpr std::size_t kHandoffsPerBacklog = 32;
 // Waking a thread costs as much as writing one reply.
-constexpr std::size_t kRepliesPerAwakeThread = 3;
-constexpr std::chrono::microseconds kPollDuration{30};
+constexpr std::size_t kRepliesPerAwakeThread = 6;
+constexpr std::chrono::microseconds kPollDuration{60};
 
 std::size_t get_max_thread_count() {
-  static const std::size_t count = std::min(std::thread::hardware_concurrency() / 8, 4U);
+  static const std::size_t count = std::min(runtime::count_usable_processors() / 8, 4U);
   return count;
 }
 

@@ -12,6 +12,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/recovery/recovery.h"
+#include "mount/poll_schedule.h"
 #include "mount/sync/marker_mount.h"
 #include "mount/sync/mount_monitor.h"
 #include "runtime/file_descriptor.h"
@@ -32,7 +33,7 @@ constexpr std::chrono::seconds kIdleTimeout{60};
 // How long sync(2) still waits for the writes of a file system that is unmounted.
 constexpr std::chrono::seconds kUnmountedSyncTimeout{2};
 // Delays the end of the daemon after an unmount.
-constexpr std::chrono::milliseconds kClosePollInterval{250};
+constexpr PollPeriod kClosePollInterval{1};
 constexpr std::chrono::seconds kRetryInterval{1};
 constexpr std::chrono::milliseconds kWriteBackInterval{20};
 
@@ -225,7 +226,7 @@ Task<void> SyncBarrier::report_lost_writes(bool has_unstored_writes) {
 Task<void> SyncBarrier::wait_until_idle(MountMonitor& monitor) {
   for (runtime::Duration idle_duration{};;) {
     const std::uint64_t arm_count = arm_count_;
-    co_await runtime::sleep_for(loop_, kClosePollInterval);
+    co_await sleep_until_poll_time(loop_, kClosePollInterval);
     idle_duration += kClosePollInterval;
     if (has_writers() || arm_count_ != arm_count) {
       idle_duration = {};

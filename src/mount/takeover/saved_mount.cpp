@@ -6,6 +6,7 @@
 
 #include "client/recovery/recovery.h"
 #include "mount/cache/directory_cache.h"
+#include "mount/poll_schedule.h"
 #include "mount/upcall.h"
 #include "protocol/saved_state.pb.h"
 #include "runtime/timer.h"
@@ -52,7 +53,7 @@ Task<void> SavedMount::recover() {
 
 Task<void> SavedMount::clean_up_periodically() {
   while (true) {
-    co_await runtime::sleep_for(state_.loop, kCleanUpInterval);
+    co_await sleep_until_poll_time(state_.loop, kCleanUpInterval);
     remove_answered_upcalls();
     predecessors_.remove_exited_processes();
     threads_.mark_saved_keys_changed();

@@ -231,6 +231,19 @@ TEST_F(MountDirectoryNameCacheTest, DeepStatTakesOneLookupAlsoAfterATakeover) {
   EXPECT_EQ(read_event_count("attributes_cached"), 0);
 }
 
+// The daemon reuses its check of the parent's entries for a few milliseconds.
+TEST_F(MountDirectoryNameCacheTest, RemoteMoveAppliesAtOnceAfterAWalk) {
+  constexpr int kRoundCount = 8;
+  for (int round = 0; round < kRoundCount; ++round) {
+    const fs::path parent = std::to_string(round);
+    fs::create_directories(b / parent / "job");
+    cache_directory(parent / "job");
+    const std::jthread reader = start_loop([&] { EXPECT_EQ(try_stat(a / parent / "."), 0); });
+    fs::rename(b / parent / "job", b / parent / "done");
+    EXPECT_EQ(try_open(a / parent / "job", O_PATH), ENOENT);
+  }
+}
+
 // The daemon gets no upcall for the second open.
 TEST_F(MountDirectoryNameCacheTest, PathFromAnUnknownDescriptorWaitsForAStoppedDaemon) {
   FileDescriptor directory = open_file(a / "d1/d2/d3/d4/d5", O_RDONLY);

@@ -65,13 +65,14 @@ Arguments make_mount_command(const TestCluster& cluster, const fs::path& path,
     arguments.insert(arguments.end(), {"--config", cluster.get_client_config()});
   }
   const char* lookup_count = secure_getenv("TETHERFS_TEST_CACHE_DIRECTORIES");
-  if (lookup_count != nullptr && std::ranges::count(options, "--cache-directories") == 0) {
+  const bool has_directory_cache = std::ranges::any_of(
+      options, [](const std::string& option) { return option.starts_with("--cache-director"); });
+  if (lookup_count != nullptr && !has_directory_cache) {
     arguments.insert(arguments.end(),
                      {"--cache-directories", "--cache-directories-after", lookup_count});
   }
   if (const char* count = secure_getenv("TETHERFS_TEST_CACHE_DIRECTORY_NAMES");
-      count != nullptr && std::ranges::count(options, "--cache-directories") == 0 &&
-      std::ranges::count(options, "--cache-directory-names") == 0) {
+      count != nullptr && !has_directory_cache) {
     arguments.insert(arguments.end(),
                      {"--cache-directory-names", "--cache-directories-after", count});
   }
