@@ -17,9 +17,9 @@ case "${1:-}" in
   test)
     packages+=(
       binutils clang-format-19 clang-tidy-22 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
-      attr bwa gcc git librapidcheck-dev rsync samtools snakemake shellcheck spin sqlite3 xz-utils
+      acl attr bwa gcc git librapidcheck-dev rsync samtools snakemake shellcheck spin sqlite3
       btrfs-progs e2fsprogs iproute2 netbase xfsprogs busybox-static cpio qemu-system-x86
-      flake8 mypy python3-fsspec python3-pandas python3-pytest
+      flake8 mypy python3-fsspec python3-pandas python3-pytest xz-utils
       "${packaging_packages[@]}" groff-base curl prometheus
     )
     ;;
