@@ -97,5 +97,4 @@ before. With beacons every 100 ms and that tolerance, a paused leader could not 
 On the quiet machine, an idle server then used 0.020 cores among 12, and 0.021 among 60. Before, it used 0.028 among 12, and 0.032 among
 60 on a loaded machine. The earlier 0.06 on 60 separate machines was not measured again.
 
-Servers whose ticks coincide to within the network's latency can stay in a cycle in which a beacon just misses each tick, so that links ask for replies. That nearly doubles their idle batches.
-In virtual time it happened in 4 of 40 runs of servers that start in the same microsecond, and in none of 40 with starts 7 ms apart. It was left as it is.
+Servers that start at the same time could then [double their idle batches](bugs/simultaneous-start-doubles-beacons.md).

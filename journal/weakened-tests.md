@@ -34,7 +34,6 @@ A model that wrote none of the changes compared the tests of 7d169ffa with those
 
 | Test | Change |
 | --- | --- |
-| `LivenessTest.IdleShardsShareOneBeaconPerPairOfServers` | Starts its servers 7 ms apart. With simultaneous starts, 4 of 40 seeds fail. The product is unchanged |
 | `rolling_upgrade.py` | No pair of distinct old mounts crosses the upgrade. It is stricter elsewhere |
 | `LockManagerTest.WriteBackThatIsRefusedAfterTheExpiryBlocksPublication` | The mock server now supplies the refusal |
 | Three tests of size watches | They send an upcall between appends, or check fewer, because an idle watch may now lag |

@@ -258,10 +258,10 @@ void PeerLinks::apply_beacon(ServerId server, Link& link, runtime::MonotonicTime
 void PeerLinks::contribute_to_beacon(ServerId server, Peer& peer, runtime::MonotonicTime now) {
   const auto is_working = [](const auto& link) { return link.second.reachable_ticks > 0; };
   if (peer.links.empty() || !std::ranges::all_of(peer.links, is_working)) return;
-  liveness_.report_shard(server, incarnation_);
+  const runtime::Duration interval = kBeaconIntervalTicks * tick_interval_;
+  liveness_.report_shard(server, incarnation_, now, interval);
   auto& [shard, link] = *peer.links.begin();
-  for (const std::uint64_t incarnation :
-       liveness_.take_beacon(server, now, kBeaconIntervalTicks * tick_interval_)) {
+  for (const std::uint64_t incarnation : liveness_.take_beacon(server, now, interval)) {
     link.batch.add_live_incarnations(incarnation);
     queue_link({server, shard}, link);
   }

@@ -1,8 +1,7 @@
 #include "replication/peers/server_liveness.h"
 
+#include <algorithm>
 #include <utility>
-
-#include <absl/algorithm/container.h>
 
 namespace tetherfs::replication {
 namespace {
@@ -12,10 +11,16 @@ constexpr std::uint64_t kRetainedBeaconCount = 4;
 
 }  // namespace
 
-void ServerLiveness::report_shard(ServerId peer, Incarnation incarnation) {
+void ServerLiveness::report_shard(ServerId peer, Incarnation incarnation,
+                                  runtime::MonotonicTime now, runtime::Duration interval) {
   const std::scoped_lock lock(mutex_);
-  std::vector<Incarnation>& shards = peers_[peer].reported_shards;
-  if (!absl::c_linear_search(shards, incarnation)) shards.push_back(incarnation);
+  Peer& state = peers_[peer];
+  const auto earlier = std::ranges::find(state.reports, incarnation, &Report::incarnation);
+  if (earlier == state.reports.end()) {
+    state.reports.push_back({incarnation, now});
+  } else if (now >= earlier->time + interval) {
+    state.deferred_reports.push_back({incarnation, now});
+  }
 }
 
 std::vector<ServerLiveness::Incarnation> ServerLiveness::take_beacon(ServerId peer,
@@ -25,7 +30,11 @@ std::vector<ServerLiveness::Incarnation> ServerLiveness::take_beacon(ServerId pe
   Peer& state = peers_[peer];
   if (now < state.next_send_time) return {};
   state.next_send_time = now + interval;
-  return std::exchange(state.reported_shards, {});
+  std::vector<Incarnation> incarnations;
+  incarnations.reserve(state.reports.size());
+  for (const Report& report : state.reports) incarnations.push_back(report.incarnation);
+  state.reports = std::exchange(state.deferred_reports, {});
+  return incarnations;
 }
 
 void ServerLiveness::record_beacon(ServerId sender, absl::Span<const Incarnation> incarnations,

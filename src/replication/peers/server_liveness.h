@@ -22,8 +22,11 @@ class ServerLiveness {
   // Identifies one run of one shard.
   using Incarnation = std::uint64_t;
 
-  // Has the next beacon to `peer` name the local shard `incarnation`.
-  void report_shard(ServerId peer, Incarnation incarnation);
+  // Has the next beacon to `peer` name the local shard `incarnation`. If its previous report has
+  // waited for `interval`, the following beacon names it too. Of shards that tick together, one
+  // could otherwise report just after two beacons and just before the one between them.
+  void report_shard(ServerId peer, Incarnation incarnation, runtime::MonotonicTime now,
+                    runtime::Duration interval);
   // Returns the beacon that the caller must send to `peer`, or nothing within `interval` of the
   // last.
   [[nodiscard]] std::vector<Incarnation> take_beacon(ServerId peer, runtime::MonotonicTime now,
@@ -41,8 +44,13 @@ class ServerLiveness {
   [[nodiscard]] Beacon find_latest_beacon(ServerId sender, Incarnation incarnation);
 
  private:
+  struct Report {
+    Incarnation incarnation = 0;
+    runtime::MonotonicTime time;
+  };
   struct Peer {
-    std::vector<Incarnation> reported_shards;
+    std::vector<Report> reports;           // For the next beacon.
+    std::vector<Report> deferred_reports;  // For the following one.
     runtime::MonotonicTime next_send_time;
     std::uint64_t received_count = 0;
     std::map<Incarnation, Beacon> latest_beacons;

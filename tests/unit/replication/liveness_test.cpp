@@ -50,10 +50,9 @@ TEST_F(LivenessTest, IdleGroupsSendNoMessages) {
   EXPECT_LE(cluster->sum_counter(&Counters::peer_batches_sent) - batch_count, 6 * 401);
 }
 
-// The servers tick in different phases. See journal/commit-path.md for those that do not.
 TEST_F(LivenessTest, IdleShardsShareOneBeaconPerPairOfServers) {
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
-    start_with_four_shards(seed, 7ms);
+  for (std::uint64_t seed = 1; seed <= 80; ++seed) {
+    start_with_four_shards(seed, seed <= 40 ? 0ms : 7ms);
     const std::uint64_t batch_count = cluster->sum_counter(&Counters::peer_batches_sent);
     run_for(10s);
     EXPECT_LE(cluster->sum_counter(&Counters::peer_batches_sent) - batch_count, 6 * 201) << seed;
