@@ -137,14 +137,14 @@ void Channel::on_frame(std::string_view frame) {
   }
   if (envelope.has_response()) handle_response(*envelope.mutable_response(), now);
   send_waiting_calls(now);
-  if (!has_calls()) monitor_.stop();
+  if (!has_monitored_calls()) monitor_.stop();
   if (!envelope.has_notification()) return;
   for (auto& handler : pool_.notification_handlers_)
     handler(endpoint_.server, envelope.notification());
 }
 
 void Channel::receive_peer_batch(std::string_view payload) {
-  if (!has_calls()) monitor_.stop();
+  if (!has_monitored_calls()) monitor_.stop();
   const Endpoint sender{endpoint_.server, endpoint_.shard % server_.shard_count.value_or(1)};
   if (pool_.peer_batch_handler_(sender, payload)) return;
   get_logger().warn("closing the connection to server {}: malformed batch",
@@ -176,7 +176,7 @@ void Channel::complete_handshake(const proto::HelloReply& reply) {
   }
   schedule_idle_check();
   send_waiting_calls(now);
-  if (!has_calls()) monitor_.stop();
+  if (!has_monitored_calls()) monitor_.stop();
   if (pool_.connect_handler_) pool_.connect_handler_(endpoint_);
 }
 

@@ -46,7 +46,12 @@ class Channel final : private runtime::ConnectionHandler {
   [[nodiscard]] bool is_queue_full() const;
   [[nodiscard]] bool has_waiting_calls() const { return !waiting_calls_.is_empty(); }
   [[nodiscard]] bool has_calls() const { return !sent_calls_.empty() || has_waiting_calls(); }
+  [[nodiscard]] bool has_monitored_calls() const {
+    return sent_calls_.size() > held_call_count_ || has_waiting_calls();
+  }
   [[nodiscard]] bool is_window_full() const { return window_ && window_->is_full(last_call_id_); }
+  // Exempts `call`, which must be sent at once, from the monitor for a while.
+  void hold_call(PendingCall& call);
   void submit_call(PendingCall& call);
   void send_waiting_calls(runtime::MonotonicTime now);
   void send_call(PendingCall& call, runtime::MonotonicTime now);
@@ -118,6 +123,7 @@ class Channel final : private runtime::ConnectionHandler {
   bool has_partial_input_ = false;                           // Since then.
   runtime::MonotonicTime send_progress_time_;                // Of any request.
   absl::btree_map<std::uint64_t, PendingCall*> sent_calls_;  // By call id.
+  std::size_t held_call_count_ = 0;                          // Among those.
   CallQueue<PendingCall> waiting_calls_;  // For the handshake, the window or the queue.
 };
 

@@ -29,6 +29,8 @@ constexpr runtime::Duration kMutationLifetime = std::chrono::seconds(2);
 // More of a refusal's latency extends a lifetime only if this process was running meanwhile. A
 // killed caller waits for the lifetime, which must therefore not include a long pause.
 constexpr runtime::Duration kMaxUnmonitoredLatency = std::chrono::seconds(10);
+// A relay holds a heartbeat until its next report. Until then, its silence needs no ping.
+constexpr runtime::Duration kHeartbeatHoldDuration = std::chrono::milliseconds(500);
 
 // Other clients wait for these, or a lease depends on them.
 bool is_urgent(const proto::Request& request) {
@@ -43,6 +45,7 @@ bool is_urgent(const proto::Request& request) {
 // Lives in the frame of Channel::call.
 struct Channel::PendingCall {
   bool is_registered = true;  // Until the call has finished or the channel is destroyed.
+  bool is_held = false;       // `deadline_timer` then ends that state.
   std::uint64_t queue_key = 0;
   std::uint64_t call_id = 0;  // 0 while the call waits.
   proto::Request& request;
@@ -88,9 +91,26 @@ Task<Result<proto::Response>> Channel::call(proto::Request& request, MonotonicTi
     record_unanswered_call(call);
     unregister_call(call);
   };
-  monitor_.start(now);
+  if (is_established_ && request.has_heartbeat() && !request.heartbeat().is_urgent() &&
+      deadline > now + kHeartbeatHoldDuration) {
+    hold_call(call);
+  } else {
+    monitor_.start(now);
+  }
   submit_call(call);
   co_return co_await call.result.get_future();
+}
+
+void Channel::hold_call(PendingCall& call) {
+  call.is_held = true;
+  ++held_call_count_;
+  call.deadline_timer.start_at(call.start_time + kHeartbeatHoldDuration, [this, &call] {
+    call.is_held = false;
+    --held_call_count_;
+    const MonotonicTime now = loop_.get_monotonic_time();
+    monitor_.start(now);
+    watch_deadline(call, now);
+  });
 }
 
 // A request waits for the handshake, so that a failure to connect proves it undelivered.
@@ -173,6 +193,7 @@ void Channel::finish_call(PendingCall& call, Result<proto::Response> result) {
 
 void Channel::unregister_call(PendingCall& call) {
   call.is_registered = false;
+  if (std::exchange(call.is_held, false)) --held_call_count_;
   if (sent_calls_.erase(call.call_id) == 0) waiting_calls_.remove_call(call.queue_key);
   call.deadline_timer.cancel();
 }
