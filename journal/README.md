@@ -110,6 +110,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Authentication and encryption](security.md)
 - [Object ids that do not repeat after a loss, without a clock](serial-ranges.md)
 - [One heartbeat per client](sessions.md)
+- [What an open file costs](open-requests.md)
 - [Checking file data and locks in the simulator](simulating-file-data.md)
 - [The deterministic simulator](simulator.md)
 - [What grows with the cluster](sixty-servers.md)

@@ -57,5 +57,4 @@ Some cluster tests silenced a writer by discarding its polls. It then stayed ali
 ## What remains
 
 - A reader that polls a growing file activates its watch with each `read`, so appends still wait for it.
-- The first report of open objects after a failover sends the whole set.
 - A refresh queries the size, although the notification has it. That size may be older than one that the mount has installed since.

@@ -1,0 +1,77 @@
+# What an open file costs
+
+## The problem
+
+4,000 mounts on 60 servers took 44 s to open 2 million random files of 320 projects ([run](main-job-runs.md#what-gives-way-next)). An `open` cost 4.7 requests, and 0.4 of those failed.
+The open files then sent 13,000 reports a second, and a server had 8,712 connections.
+
+One machine shows the same requests: 3 servers, 48 partitions, and 320 projects of 160 files. The counts are those of the servers, from one run each.
+
+| Requests per `open` | All | `lookup` | `watch_sizes` | `update_lease` | `get_attributes` |
+| --- | --- | --- | --- | --- | --- |
+| 4 mounts open 500 files each, 50 a second: before | 4.09 | 1.55 | 1.00 | 0.95 | 0.57 |
+| After | 1.74 | 1.50 | 0.01 | 0.13 | 0.09 |
+| One mount opens 50,000 files in 8 processes: before | 1.98 | 1.01 | 0.96 | 0 | 0.01 |
+| After | 1.01 | 1.01 | 0 | 0 | 0 |
+
+The watch of the lookup removes the third column, and the prefetch of the path the last two. Half a lookup remains for the first use of each project's name in the top directory.
+
+## The watch
+
+| Option | Verdict |
+| --- | --- |
+| A new watch starts idle | It weakens what `sendfile` and mappings see after an `open` |
+| A longer deferral, so that polls share registrations | A mount that visits each partition once a second has nothing to share. The registration also gets less of the lease to arrive in |
+| Heartbeats carry the registrations | The grant's lease ends a second before the heartbeat arrives |
+| Every lookup starts a watch | A `stat` or a brief `open` would then need a request to end it |
+| Lookups start one after three long watches in a row | Chosen. A wrong prediction costs one poll, and turns it off |
+
+The leader chooses the id. With the client's id, a delayed duplicate of the lookup could attach that id to another file in a later term. A change may reach the client before the reply that names the id.
+The client ends such an unknown watch, and then adopts none that it had requested earlier in that partition. A lookup without an answer can leave a watch behind, until its file next changes.
+
+## The path
+
+The kernel sends one name at a time, so a lapsed lease cost a renewal before the lookup that would have renewed it. The daemon now reads the path from the caller, and only on a miss.
+Answering from a lapsed cache and validating at the last name was rejected: the kernel may use the earlier answers for a `stat`.
+
+A relay shares a reply only among equal queries, so a hot partition gets one name per lookup. Otherwise each `open` would reach the leader of the top directory.
+At first a writable `open` prefetched too. `PathWalkThatAnOutageBlocksDoesNotReachThePublishedRerun` then failed, because it discards the lookup of one inner name. Only calls that change nothing prefetch now.
+
+## Why requests failed
+
+This is reasoning from the code. The run's summary has no counters of the relays.
+
+Each mount returned to each partition within seconds, so many partitions counted as hot. Each of 60 relays then renewed each of them 20 times a second: up to 288,000 requests a second beside 45,000 opens.
+Each lookup also passed a relay's window, which shrinks when renewals are slow. Two changes address that.
+
+- A lookup that starts a watch counts towards a hot partition only if 128 clients cache its file.
+- An event loop that renews over two partitions sends two renewals per use. With that budget for every partition, the tests of a lone client's resumption needed twice the requests.
+
+## Reports
+
+| Option | Verdict |
+| --- | --- |
+| The leader counts a watch as a report | A new leader has no watches |
+| Heartbeats carry the ids | No request, but each failover still costs each file |
+| The leader lists its orphans to all clients | It grows with the clients times the removals |
+| A watch reports the loss of the last name, and only such files are reported | Chosen. A confirmation that a file has a name protects it for as long as a report |
+
+A new leader now also announces the removal of each older file. A client that has been told of 65,536 files registers its watches again, which ends the announcements.
+
+## Other changes
+
+| Change | Evidence |
+| --- | --- |
+| Optional connections stop at 5,120 inbound ones | The known parts of the 8,712 are 4,000 shared, 2,048 optional, 1,000 of servers and 512 for chunks. The other 1,150 are not explained. The limit removes about 1,200 with 4,000 mounts, and 1,900 with 10,000 |
+| A round of the size poll examines only touched and writable files, and 1,000 others | With 50,000 open files, that scan was 96% of the idle daemon's CPU time |
+| A heartbeat that its relay holds causes no ping for 500 ms | It had caused one per 100 ms, and a timer each 50 ms. An idle client now notices a paused relay after 0.7 s instead of 0.2 s |
+| The release of a fence waits while its mount is busy, up to 3 s | Under load the rename waits for its lookups and for the kernel's rename lock. A timeout from the measured latency would miss the second. A truncation calls the holder back, and so does not wait. A host that dies holds more fences, each of which delays a truncation |
+
+On the loaded machine, a lock beside 50,000 open files took 7.0 ms and 3 requests, against 5.9 ms beside none. An append beside 100 idle mounts took 4.4 ms, against 3.3 ms.
+
+## What remains
+
+- When all mounts open the same files, each mount's first query of each partition still reaches the leader, because only a response says that a partition is hot. A hit in a relay starts no watch, so a poll follows it.
+- Sealed files and directories have no watch, and are still reported.
+- A heartbeat still lists each partition with a watch.
+- The daemon needs 6 KiB per open file.
