@@ -158,6 +158,30 @@ struct CongestedServer final : runtime::ConnectionHandler {
   int ping_count = 0;
 };
 
+TEST_F(ConnectionPoolTest, HeartbeatCausesNoPingWhileARelayMayHoldIt) {
+  simulation::Process process(simulation, get_address(2));
+  CongestedServer relay;
+  process.get_network().set_accept_handler([&](std::unique_ptr<runtime::Connection> connection) {
+    relay.connection = std::move(connection);
+    relay.connection->start(relay);
+  });
+  pool->set_address(ServerId{2}, get_address(2));
+  pool->connect(CongestedServer::kEndpoint);
+  simulation.run_for(100ms);
+  proto::Request request;
+  request.mutable_heartbeat();
+  runtime::Timer check(loop);
+  check.start_after(490ms, [&] { EXPECT_EQ(relay.ping_count, 0); });
+  const runtime::Duration start_time = simulation.get_time();
+  EXPECT_EQ(
+      simulation.run_task(pool->call(CongestedServer::kEndpoint, request, runtime::kNoDeadline))
+          .error(),
+      Error::kInterrupted);
+  EXPECT_THAT(simulation.get_time() - start_time,
+              testing::AllOf(testing::Gt(500ms), testing::Lt(800ms)));
+  EXPECT_GT(relay.ping_count, 0);
+}
+
 TEST_F(ConnectionPoolTest, ClientBacksOffItsUnansweredPings) {
   simulation::Process process(simulation, get_address(2));
   CongestedServer congested;

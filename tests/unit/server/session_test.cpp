@@ -173,28 +173,6 @@ TEST_F(SessionTest, IdleClientSendsOneRequestASecondForAllItsState) {
   }
 }
 
-TEST_F(SessionTest, HeartbeatsThatWaitForTheNextReportCauseNoPing) {
-  const Attributes file = create_file(1);
-  std::vector<std::unique_ptr<client::ExtendedClient>> clients;
-  for (int index = 0; index < 30; ++index) {
-    EXPECT_TRUE(
-        run(clients.emplace_back(create_client())
-                ->set_lock({}, file.id, {}, {.mode = LockMode::kShared}, OnLockConflict::kFail)));
-    run_for(33ms);
-  }
-  run_for(5s);
-  int ping_count = 0;
-  network_.set_loss_filter([&ping_count](std::string_view frame) {
-    proto::Envelope envelope;
-    if (!rpc::find_peer_batch(frame) && rpc::parse_envelope(frame, envelope) && envelope.has_ping())
-      ++ping_count;
-    return false;
-  });
-  run_for(10s);
-  network_.set_loss_filter(nullptr);
-  EXPECT_EQ(ping_count, 0);
-}
-
 TEST_F(SessionTest, ClientLeavesAPausedRelayWithinTwoSeconds) {
   watch_new_file(1);
   const std::uint32_t relay = find_relay();
