@@ -12,6 +12,7 @@
 #   busy                     Runs the later cases beside one endless loop per processor
 # Paths in cases must be absolute. DURATION sets the seconds of each workload.
 # With PEER_MOUNTS=PREFIX, it measures the mounts PREFIX0 to PREFIX3 of another file system instead.
+# MOUNT_OPTIONS has further options of `tetherfs mount`, separated by spaces.
 # BENCH_BINARY is the program that generates the load, if TETHERFS_BINARY is of an earlier release.
 set -euo pipefail
 
@@ -20,10 +21,11 @@ shift
 (($# > 0)) || set -- publish:1 publish:64 mix:64 stream sparse busy publish:1 publish:64 mix:64 sparse
 bench_tools=$(dirname "$(realpath "$0")")/bench_tools.sh
 work_directory=$(mktemp -d)
+chmod a+x "$work_directory"  # For the BENCH_USER of bench_tools.sh.
 mount_prefix=${PEER_MOUNTS:-m}
 daemon_pids=()
 busy_pids=()
-mount_options=(--foreground --config cluster/client.toml)
+read -ra mount_options <<<"--foreground --config cluster/client.toml ${MOUNT_OPTIONS:-}"
 [[ $* != *preload:* ]] || mount_options+=(--allow-preload)
 
 clean_up() {

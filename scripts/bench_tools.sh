@@ -11,6 +11,8 @@
 # through OTHER_MOUNT, a second mount of the same directory. It skips a program that is not
 # installed, or whose result's name does not match the regular expression in PROGRAM_FILTER.
 # micromamba first downloads its packages from conda-forge.
+#
+# With BENCH_USER, root creates the inputs, and the timed programs run as that user.
 set -euo pipefail
 export LC_ALL=C
 
@@ -29,11 +31,18 @@ trap 'cd /; rm -rf "$local_directory" "$mount_directory"' EXIT
 source_tree=$local_directory/tree
 output=$local_directory/output
 results=()
+user_command=()
+if [[ -v BENCH_USER ]]; then
+  user_command=(setpriv --reuid "$BENCH_USER" --regid "$(id --group "$BENCH_USER")" --init-groups)
+  chmod a+rwx "$local_directory" "$mount_directory"
+  export HOME=$local_directory
+  git config --global safe.directory '*'
+fi
 
 # Usage: time_command NAME COMMAND...
 time_command() {
   local start=${EPOCHREALTIME/./} microseconds
-  "${@:2}" >"$output"
+  "${user_command[@]}" "${@:2}" >"$output"
   microseconds=$((${EPOCHREALTIME/./} - start))
   results+=("$(printf '"%s":%d.%06d' "$1" $((microseconds / 1000000)) $((microseconds % 1000000)))")
 }
@@ -83,8 +92,8 @@ time_everyday_tools() {
 # Usage: is_selected NAME PROGRAM
 is_selected() { [[ $1 =~ ${PROGRAM_FILTER:-.} ]] && command -v "$2" >/dev/null; }
 
-# Usage: print_checksum DIRECTORY COMMAND
-print_checksum() { (cd "$1" && bash -euo pipefail -c "$2" | cksum); }
+# Usage: time_checksum NAME DIRECTORY COMMAND. Leaves the checksum of COMMAND's output in $output.
+time_checksum() { time_command "$1" env --chdir "$2" bash -euo pipefail -c "{ $3; } | cksum"; }
 
 # Usage: compare_command NAME COMMAND [INPUT]. COMMAND finds a new copy of the local file INPUT as
 # "input", a second after it was closed. Its modification time is INPUT_TIME, if that is set.
@@ -97,10 +106,10 @@ compare_command() {
     [[ -z ${INPUT_TIME:-} ]] || touch --date "$INPUT_TIME" "$other_directory/input"
     sleep 1
   fi
-  time_command "$1_local" print_checksum "$local_directory" "$2"
+  time_checksum "$1_local" "$local_directory" "$2"
   local expected_checksum
   expected_checksum=$(<"$output")
-  time_command "$1" print_checksum "$mount_directory" "$2"
+  time_checksum "$1" "$mount_directory" "$2"
   expect_equal "checksum of $1" "$(<"$output")" "$expected_checksum"
 }
 
@@ -172,7 +181,7 @@ time_micromamba() {
   is_selected micromamba micromamba || return 0
   local create_command="micromamba create --quiet --yes --no-rc --root-prefix $PWD/mamba \
     --channel conda-forge --always-copy $1"
-  HOME=$PWD $create_command --prefix "$PWD/downloaded" >/dev/null
+  HOME=$PWD "${user_command[@]}" bash -c "$create_command --prefix $PWD/downloaded" >/dev/null
   HOME=$PWD compare_command micromamba "$create_command --offline --prefix \$PWD/environment \
     >/dev/null; cat environment/include/zlib.h"
 }
