@@ -13,7 +13,9 @@ namespace {
 
 // A page begins at a multiple of this, so that a reader which moves backwards finds it again.
 constexpr std::uint64_t kAlignmentBytes = kMebibyte;
-constexpr std::size_t kMaxBytes = 16 * kMebibyte;
+constexpr std::size_t kMaxBytes = 64 * kMebibyte;
+// A page has up to 1 MiB, which uniform reads of a larger file would otherwise fetch for each read.
+constexpr std::size_t kMaxRefusalCount = 1024;
 constexpr std::size_t kOverheadBytesPerExtent = 160;
 
 // `page` must begin at or before `offset`.
@@ -77,9 +79,13 @@ Task<Result<std::optional<std::uint64_t>>> ExtentIndex::seek(const Call& call, s
   }
 }
 
+bool ExtentIndex::admit_page() {
+  return byte_count_ <= kMaxBytes || ++refusal_count_ > kMaxRefusalCount;
+}
+
 void ExtentIndex::clear() {
   pages_.clear();
-  byte_count_ = 0;
+  byte_count_ = refusal_count_ = 0;
 }
 
 ExtentIndex::PagePointer ExtentIndex::find_page(std::uint64_t offset) const {

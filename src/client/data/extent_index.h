@@ -20,6 +20,9 @@ class ExtentIndex {
   [[nodiscard]] bool contains(std::uint64_t offset) const { return find_page(offset) != nullptr; }
   // Returns the page with `offset`, or null if there is none or the file has changed.
   Task<Result<PagePointer>> find_current_page(const Call& call, std::uint64_t offset);
+  // Returns whether a read should use load_page. That empties a full index, which is admitted only
+  // after many refusals.
+  [[nodiscard]] bool admit_page();
   // Requests and keeps the largest page with `offset`.
   Task<Result<PagePointer>> load_page(const Call& call, std::uint64_t offset);
   // Implements File::seek for the committed bytes.
@@ -35,6 +38,7 @@ class ExtentIndex {
   const ObjectId file_;
   std::map<std::uint64_t, PagePointer> pages_;  // By the offset at which each begins.
   std::size_t byte_count_ = 0;
+  std::size_t refusal_count_ = 0;
 };
 
 }  // namespace tetherfs::client

@@ -119,8 +119,10 @@ Task<Result<ExtentIndex::PagePointer>> FileReader::fetch_page(const Call& call,
     const auto all_extents = co_await content_.read_page(call, file_, /*offset=*/0, kMaxFileBytes);
     if (!all_extents) co_return all_extents.error();
   }
-  if (window_bytes == 0 && page_request_count_ > kMinPageRequestCount && offset < kMaxFileBytes)
+  if (window_bytes == 0 && page_request_count_ > kMinPageRequestCount && offset < kMaxFileBytes &&
+      index_.admit_page()) {
     co_return co_await index_.load_page(call, offset);
+  }
   auto reply =
       co_await content_.read_page(call, file_, offset, length + kWindowsPerPage * window_bytes);
   if (!reply) co_return reply.error();

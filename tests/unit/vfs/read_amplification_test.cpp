@@ -120,6 +120,24 @@ TEST_F(ReadAmplificationTest, RandomReadsOfAFragmentedLockedFileShareTheirExtent
   EXPECT_LE(get_request_count(), 60);
 }
 
+// A database's synchronous writes leave its pages inline until their compaction.
+TEST_F(ReadAmplificationTest, RandomReadsOfInlinePagesFetchThemOnce) {
+  constexpr std::uint64_t kPageCount = 700;
+  constexpr std::uint32_t kPageBytes = 32 * kKibibyte;
+  const Attributes database =
+      simulation.run_task(writer->create_file({}, kRootId, "database", {}))->attributes;
+  for (std::uint64_t index = 0; index < kPageCount; ++index) {
+    ASSERT_TRUE(simulation.run_task(writer->write({}, database.id, index * kPageBytes,
+                                                  make_range(index, kPageBytes), Via::kHandle)));
+  }
+  const auto file = reader->open_file(database, std::nullopt);
+  for (std::uint64_t count = 0; count < kPageCount; ++count) {
+    const std::uint64_t index = count * 331 % kPageCount;
+    ASSERT_EQ(read_range(*file, index * kPageBytes), make_range(index));
+  }
+  EXPECT_LE(get_request_count(), 60);
+}
+
 TEST_F(ReadAmplificationTest, KeptExtentsDoNotHideTheWriteOfAnotherClient) {
   const Attributes image = create_file("image", kRangeCount, kRangeBytes, kStrideBytes);
   const auto file = reader->open_file(image, std::nullopt);
