@@ -25,6 +25,8 @@ constexpr std::uint64_t kWholeFileRequestInterval = 128;
 constexpr std::uint64_t kMinPageRequestCount = 4;
 // Well below the lifetime of an unread block in the ChunkCache.
 constexpr std::chrono::milliseconds kRetentionInterval{250};
+// After a longer pause, a prefetched block would probably be evicted before the next read.
+constexpr std::chrono::seconds kMaxStreamPause{1};
 constexpr std::uint64_t kSegmentBytes = 64 * kKibibyte;
 constexpr std::size_t kMaxSegmentCount = 64;
 
@@ -64,6 +66,7 @@ Task<Result<std::string>> FileReader::read(const Call& call, std::uint64_t offse
 
   auto range =
       co_await content_.read_from_page(call, *page->reply, offset, length, Via::kDescriptor);
+  last_read_time_ = content_.get_time();
   if (!range || range->is_page_outdated) {
     page_.reset();
     index_.clear();
@@ -142,7 +145,9 @@ bool FileReader::record_page_request(std::uint64_t cache_epoch) {
 
 std::uint64_t FileReader::advance_window(std::uint64_t offset, std::uint32_t length) {
   const std::uint64_t distance = std::max(offset, next_offset_) - std::min(offset, next_offset_);
-  if (distance > std::min(sequential_bytes_ / 2, kMaxReorderBytes)) {
+  const runtime::MonotonicTime now = content_.get_time();
+  if (now - std::exchange(last_read_time_, now) > kMaxStreamPause ||
+      distance > std::min(sequential_bytes_ / 2, kMaxReorderBytes)) {
     sequential_bytes_ = 0;
     if (page_) page_->prefetched_offset = 0;
   }

@@ -65,6 +65,7 @@ class FileReader {
   ExtentIndex index_{content_, file_};
   std::shared_ptr<CachedPage> page_;
   runtime::MonotonicTime retention_time_{};  // Of the last ContentReader::retain_blocks.
+  runtime::MonotonicTime last_read_time_{};  // Of the last start or end of a read.
   std::uint64_t next_offset_ = 0;
   std::uint64_t sequential_bytes_ = 0;
   absl::flat_hash_map<std::uint64_t, std::uint64_t> region_read_counts_;  // By region index.

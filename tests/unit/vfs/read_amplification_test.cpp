@@ -83,6 +83,24 @@ class ReadAmplificationTest : public testing::Test {
     return reader->get_counters().request_count - reader->get_counters().renewal_count;
   }
 
+  // Reads eight files in turn, in calls of `length` bytes.
+  void check_merge(std::uint32_t length, std::uint64_t read_count, runtime::Duration pause) {
+    constexpr std::uint64_t kInputCount = 8;
+    std::vector<std::unique_ptr<File>> inputs;
+    inputs.reserve(kInputCount);
+    for (std::uint64_t index = 0; index < kInputCount; ++index) {
+      inputs.push_back(reader->open_file(
+          create_file(std::to_string(index), read_count, length, length), std::nullopt));
+    }
+    for (std::uint64_t index = 0; index < read_count; ++index) {
+      for (const auto& input : inputs) {
+        ASSERT_TRUE(read_range(*input, index * length, length) == make_range(index, length));
+        simulation.run_for(pause);
+      }
+    }
+    EXPECT_LE(read_bytes, kInputCount * read_count * length * 11 / 10);
+  }
+
   server::SimulatedCluster cluster;
   simulation::Simulation& simulation = cluster.get_simulation();
   simulation::Process process{simulation, "reader:1"};
@@ -149,23 +167,12 @@ TEST_F(ReadAmplificationTest, KeptExtentsDoNotHideTheWriteOfAnotherClient) {
 }
 
 TEST_F(ReadAmplificationTest, SlowMergeFetchesItsInputsOnce) {
-  constexpr std::uint64_t kInputCount = 8;
-  constexpr std::uint32_t kReadBytes = 128 * kKibibyte;
-  constexpr std::uint64_t kReadCount = 48;
-  std::vector<std::unique_ptr<File>> inputs;
-  inputs.reserve(kInputCount);
-  for (std::uint64_t index = 0; index < kInputCount; ++index) {
-    inputs.push_back(reader->open_file(
-        create_file(std::to_string(index), kReadCount, kReadBytes, kReadBytes), std::nullopt));
-  }
-  for (std::uint64_t index = 0; index < kReadCount; ++index) {
-    for (const auto& input : inputs) {
-      ASSERT_TRUE(read_range(*input, index * kReadBytes, kReadBytes) ==
-                  make_range(index, kReadBytes));
-      simulation.run_for(50ms);
-    }
-  }
-  EXPECT_LE(read_bytes, kInputCount * kReadCount * kReadBytes * 11 / 10);
+  check_merge(128 * kKibibyte, /*read_count=*/48, 50ms);
+}
+
+// The kernel's read-ahead makes such reads for the page cache.
+TEST_F(ReadAmplificationTest, MergeWithLargeAndRareReadsFetchesItsInputsOnce) {
+  check_merge(kMebibyte, /*read_count=*/8, 350ms);
 }
 
 }  // namespace
