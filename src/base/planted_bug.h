@@ -122,6 +122,7 @@ enum class PlantedBug : std::uint8_t {
   kPageUpdateKeepsOldPages,
   kPageReadIsPadded,
   kLocalWriteSkipsPageInode,
+  kPageLeaseOutlastsGrant,
   kChunkAcknowledgedBeforeSync,
   kDiskLossIgnored,
   kDiskRemovedBeforeEmpty,

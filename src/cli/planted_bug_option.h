@@ -125,6 +125,7 @@ inline CLI::Option* add_planted_bug_option(CLI::App& app, std::string& name) {
       {"recall-keeps-page-lease", PlantedBug::kRecallKeepsPageLease},
       {"page-growth-skips-replay", PlantedBug::kPageGrowthSkipsReplay},
       {"page-update-keeps-old-pages", PlantedBug::kPageUpdateKeepsOldPages},
+      {"page-lease-outlasts-grant", PlantedBug::kPageLeaseOutlastsGrant},
       {"page-read-is-padded", PlantedBug::kPageReadIsPadded},
       {"local-write-skips-page-inode", PlantedBug::kLocalWriteSkipsPageInode},
       {"barrier-skips-pages", PlantedBug::kBarrierSkipsPages},

@@ -52,7 +52,7 @@ add_black_box_test(directory_names cluster --promises cached-path,namespace --ca
                    --cache-only-names --servers 3 --faults ${daemon_faults} --duration-seconds 15)
 add_black_box_test(sessions cluster --promises watch,publish,lock-release --servers 3
                    --faults discard-notifications,kill,cut-link --duration-seconds 15)
-add_black_box_test(page_cache cluster --page-cache --promises file-data --servers 3
+add_black_box_test(page_cache cluster --page-cache --promises file-data,overwrite --servers 3
                    --faults ${daemon_faults} --duration-seconds 20)
 add_black_box_test(hot_path cluster --promises hot-path --hot-path-clients 160 --servers 3
                    --faults kill,pause,isolate,discard-replies --duration-seconds 6)
@@ -93,6 +93,8 @@ if(TETHERFS_PLANTED_BUGS)
   add_planted_scenario_test(lease-counted-from-reply cache linearizability delay-host-inbound)
   add_planted_scenario_test(confirmation-passes-change watch file-data none)
   add_planted_scenario_test(page-read-is-padded truncate file-data none --page-cache)
+  add_planted_scenario_test(page-update-keeps-old-pages overwrite file-data none --page-cache)
+  add_planted_scenario_test(page-lease-outlasts-grant overwrite file-data pause-mount --page-cache)
   add_planted_scenario_test(no-recall acl linearizability none)
   add_planted_feature_test(replaced-file-skips-trash trash projects none)
   add_planted_feature_test(trashed-object-is-freed trash projects none)

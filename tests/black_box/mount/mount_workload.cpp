@@ -60,6 +60,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"name-race", promises::kLinearizability, make_race_round},
     {"namespace", promises::kLinearizability, make_namespace_round},
     {"orphan", promises::kOpenOrphans, make_orphan_round},
+    {"overwrite", promises::kFileData, make_overwrite_round, 4, 1s, /*needs_root=*/false, 2},
     {"owner", promises::kLinearizability, make_owner_round, 4, 4s, /*needs_root=*/true},
     {"preserve", promises::kFileData, make_preserve_round, 4, 3s},
     {"publish", promises::kPublication, make_publish_round},
@@ -81,6 +82,8 @@ bool is_selected(const Scenario& scenario, const std::vector<std::string>& selec
   const auto is_named = [&](std::string_view name) {
     return std::ranges::count(selection, name) > 0;
   };
+  // Before Linux 6.6, the reads of an open descriptor see a remote overwrite only after a delay.
+  if (scenario.make_round == make_overwrite_round) return is_named(scenario.name);
   if (is_named(scenario.promise) || is_named(scenario.name)) return true;
   // A fault can expire a contended lock. That fails the mutations of every scenario on its mount.
   if (scenario.make_round == make_lock_round) return false;

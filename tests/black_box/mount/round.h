@@ -141,6 +141,7 @@ std::unique_ptr<Round> make_lock_release_round(const RoundParameters& parameters
 std::unique_ptr<Round> make_mapping_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_namespace_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_orphan_round(const RoundParameters& parameters);
+std::unique_ptr<Round> make_overwrite_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_owner_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_preserve_round(const RoundParameters& parameters);
 std::unique_ptr<Round> make_publish_round(const RoundParameters& parameters);
