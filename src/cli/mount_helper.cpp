@@ -132,7 +132,7 @@ constexpr auto kOptionGroups = std::to_array<OptionGroup>({
      [](const ParsedOption& option, HelperArguments& arguments) {
        arguments.mount.options.lock_scope = parse_lock_scope(option.value);
      }},
-    {"page_cache", "Serve reads and mappings from the page cache. Needs Linux 6.9.",
+    {"page_cache", "Serve reads and mappings from the page cache. Needs Linux 6.12.",
      [](const ParsedOption& /*option*/, HelperArguments& arguments) {
        arguments.mount.options.min_page_cache_file_bytes = mount::kDefaultMinPageCacheFileBytes;
      }},

@@ -37,13 +37,6 @@ bool has_writable_alias(const Services& services, const Inode& inode) {
   });
 }
 
-// Runs as a part of the truncation, because the reply must directly follow serve_truncation.
-Task<Result<Attributes>> apply_to_page_inode(Task<Result<Attributes>> change, PageChange& pages) {
-  const auto file = co_await change;
-  co_await pages.apply_unknown_change();
-  co_return file;
-}
-
 }  // namespace
 
 struct FileSystem::Parts {
@@ -141,10 +134,11 @@ Task<Result<Attributes>> FileSystem::set_attributes(Context context, ThreadId th
   record_return(*inode, thread);
   if (changes.size) {
     co_await write_back_mapped_pages(services, inode->file);
+    // It is a part of the truncation, because the reply must directly follow serve_truncation.
     PageChange page_change(services, inode->file);
-    const auto file = co_await serve_truncation(
-        services, inode, std::move(context), thread, descriptor, *changes.size,
-        apply_to_page_inode(std::move(change), page_change));
+    const auto file =
+        co_await serve_truncation(services, inode, std::move(context), thread, descriptor,
+                                  *changes.size, page_change.run_truncation(std::move(change)));
     co_return file;
   }
   inode->has_capability_read = false;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <cstdint>
 #include <memory>
 
@@ -36,6 +38,7 @@ class OpenFile {
   // Returns KernelSize::get_sequence at that time.
   [[nodiscard]] std::uint64_t get_open_sequence() const { return open_sequence_; }
   [[nodiscard]] bool is_writable() const { return is_writable_; }
+  [[nodiscard]] bool is_readable() const { return (open_flags_ & O_ACCMODE) != O_WRONLY; }
   [[nodiscard]] bool is_for_execution() const { return (open_flags_ & kOpenForExecution) != 0; }
   [[nodiscard]] bool can_modify_pages() const { return can_modify_pages_; }
   [[nodiscard]] bool needs_reader_watch() const { return needs_reader_watch_; }

@@ -217,6 +217,7 @@ Task<Result<Attributes>> serve_truncation(Services& services, InodePointer inode
   if (!keeps_size && needs_size_lease(*inode, size) &&
       !is_planted(PlantedBug::kTruncationWithoutSizeLease)) {
     lease = services.client.prepare_truncation_lease(inode->file);
+    if (inode->page_inode) inode->size_lease = lease;  // The truncation lowers that size too.
   }
   // The truncation names the current fence, which a later open may have acquired meanwhile.
   if (descriptor != nullptr && descriptor->get_file().is_revoked()) co_return Error::kWriterRevoked;

@@ -185,14 +185,13 @@ Task<Result<void>> write_beside_page_inode(Services& services, Context context,
                                            WritePosition position) {
   const ObjectId file = descriptor.get_inode()->file;
   const std::uint64_t offset = request.offset;
-  std::string data = request.data;
+  const std::uint64_t end_offset = offset + request.data.size();
   co_await write_back_mapped_pages(services, file);
   PageChange change(services, file);
   const auto status = co_await write_directly(services, std::move(context), descriptor,
                                               std::move(request), position);
-  co_await (status && position == WritePosition::kOffset
-                ? change.apply_write(offset, std::move(data))
-                : change.apply_unknown_change());
+  co_await (status && position == WritePosition::kOffset ? change.apply_write(offset, end_offset)
+                                                         : change.apply_unknown_change());
   co_return status;
 }
 

@@ -330,7 +330,7 @@ void add_mount_command(CLI::App& app) {
       [&min_file_bytes] {
         min_file_bytes = min_file_bytes.value_or(mount::kDefaultMinPageCacheFileBytes);
       },
-      "Serve reads and mappings from the page cache; needs root and Linux 6.9");
+      "Serve reads and mappings from the page cache; needs root and Linux 6.12");
   command
       .add_option("--page-cache-min-bytes", min_file_bytes,
                   fmt::format("The smallest file that uses it; the default is {}",

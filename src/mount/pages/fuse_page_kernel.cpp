@@ -53,26 +53,30 @@ bool drop_fsetid_capability() {
   return syscall(SYS_capset, &header, sets.data()) == 0;
 }
 
-// Gives the calling thread a descriptor table with only the two descriptors.
-bool isolate_thread(unsigned first, unsigned second) {
+// Gives the calling thread a descriptor table with only `descriptor`.
+bool isolate_thread(unsigned descriptor) {
   // The handlers write to a descriptor of the shared table.
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  const auto [low, high] = std::minmax(first, second);
-  if (close_range(high + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
-  if (low + 1 < high) close_range(low + 1, high - 1, /*flags=*/0);
-  if (low > 0) close_range(0, low - 1, /*flags=*/0);
+  if (close_range(descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
+  if (descriptor > 0) close_range(0, descriptor - 1, /*flags=*/0);
   return true;
 }
 
 }  // namespace
 
+// The close of an O_PATH descriptor sends no upcall, so it needs no private table.
 Task<int> FusePageKernel::add_inode(vfs::NodeId node) {
-  const std::function add_file = [device = mount_device_](int file) {
-    return add_backing_file(device, file);
+  const auto add_file = [node, root = root_, device = mount_device_] {
+    const runtime::FileDescriptor file(
+        openat(root, std::to_string(node).c_str(), O_PATH | O_CLOEXEC));
+    const int backing_id = file.is_open() ? add_backing_file(device, file.get()) : -1;
+    return backing_id < 0 ? -errno : backing_id;
   };
-  co_return std::max(co_await call_with_descriptor(node, "FUSE_DEV_IOC_BACKING_OPEN", add_file), 0);
+  const int result = co_await workers_.start(add_file);
+  log_failure("FUSE_DEV_IOC_BACKING_OPEN", result);
+  co_return std::max(result, 0);
 }
 
 Task<void> FusePageKernel::remove_inode(vfs::NodeId node, int backing_id) {
@@ -150,9 +154,8 @@ Task<void> FusePageKernel::write_back(vfs::NodeId node) {
 
 Task<int> FusePageKernel::call_with_descriptor(vfs::NodeId node, const char* operation,
                                                std::function<int(int)> function) {
-  const auto open_and_call = [node, root = root_, device = mount_device_,
-                              function = std::move(function)] {
-    if (!isolate_thread(root, device)) return -errno;
+  const auto open_and_call = [node, root = root_, function = std::move(function)] {
+    if (!isolate_thread(root)) return -errno;
     const runtime::FileDescriptor file(
         openat(root, std::to_string(node).c_str(), O_RDWR | O_CLOEXEC));
     const int result = file.is_open() ? function(file.get()) : -1;
@@ -166,9 +169,13 @@ Task<int> FusePageKernel::call_with_descriptor(vfs::NodeId node, const char* ope
     }
   };
   const int result = co_await workers_.start(run_thread);
+  log_failure(operation, result);
+  co_return result;
+}
+
+void FusePageKernel::log_failure(const char* operation, int result) {
   if (result < 0 && failure_log_.try_acquire(loop_.get_monotonic_time()))
     spdlog::warn("{} has failed on the page connection: {}", operation, std::strerror(-result));
-  co_return result;
 }
 
 }  // namespace tetherfs::mount

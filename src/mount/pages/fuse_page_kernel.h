@@ -42,6 +42,7 @@ class FusePageKernel final : public vfs::PageKernel {
   // Returns the result of `function`, which is negative after an error in errno. Logs that error.
   Task<int> call_with_descriptor(vfs::NodeId node, const char* operation,
                                  std::function<int(int file)> function);
+  void log_failure(const char* operation, int result);
 
   runtime::EventLoop& loop_;
   const int root_;

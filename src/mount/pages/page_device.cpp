@@ -66,10 +66,14 @@ void answer_init(int device) {
 }  // namespace
 
 PageDevice PageDevice::create_device(int mount_device) {
-  // The kernel checks the connection and the capability before the descriptor.
-  if (add_backing_file(mount_device, /*file=*/-1) < 0 && errno != EBADF) {
+  // The kernel checks the connection and the capability before the file's type. Before Linux 6.12,
+  // it accepts no O_PATH descriptor.
+  const FileDescriptor directory(open("/", O_PATH | O_CLOEXEC));
+  if (const int backing_id = add_backing_file(mount_device, directory.get()); backing_id > 0) {
+    remove_backing_file(mount_device, backing_id);
+  } else if (errno != EISDIR && errno != ELOOP) {
     throw std::system_error(errno, std::generic_category(),
-                            "FUSE passthrough needs Linux 6.9 with CONFIG_FUSE_PASSTHROUGH, and "
+                            "FUSE passthrough needs Linux 6.12 with CONFIG_FUSE_PASSTHROUGH, and "
                             "CAP_SYS_ADMIN in the initial user namespace");
   }
   const FileDescriptor context(check_result(fsopen("fuse", FSOPEN_CLOEXEC), "fsopen"));

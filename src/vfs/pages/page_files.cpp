@@ -20,8 +20,9 @@ namespace {
 
 // For how long a READ beyond a new truncation waits while an earlier update may wait for its pages.
 // After a failed read-ahead the kernel reads each page by itself, so only the second is an error.
+// It needs the loss of a size lease, or a takeover during a lowering.
 constexpr std::chrono::milliseconds kReadAheadTimeout{5};
-constexpr std::chrono::milliseconds kPageReadTimeout{300};
+constexpr std::chrono::milliseconds kPageReadTimeout{2000};
 
 // The kernel pads a short reply with zeros and keeps i_size, which must therefore be lowered first.
 Task<Result<std::string>> read_content(Services& services, PageInodePointer inode,
@@ -50,6 +51,16 @@ Task<Result<std::string>> read_content(Services& services, PageInodePointer inod
       co_return Error::kWouldBlock;
     }
   }
+}
+
+// The file may be larger than the inode, and be truncated before the inode grows. A mapping would
+// then show the removed bytes.
+void clear_padding(const Services& services, const PageInode& inode, std::uint64_t offset,
+                   std::string& data) {
+  const std::uint64_t end_offset = std::min(
+      offset + data.size(), services.get_pages(0, inode.size).end * services.get_page_bytes());
+  if (offset <= inode.size && inode.size < end_offset)
+    std::fill_n(&data[inode.size - offset], end_offset - inode.size, '\0');
 }
 
 Task<void> evict_baselines(Services& services, ObjectId file) {
@@ -90,6 +101,7 @@ Task<Result<std::string>> fill_pages(Services& services, PageInodePointer inode,
   if (!prepared) co_return prepared.error();
   auto data = co_await read_content(services, inode, reader, request, *position);
   if (!data) co_return data;
+  clear_padding(services, *inode, request.offset, *data);
   if (position->pages.end > services.get_pages(0, inode->size).end)
     inode->may_have_pages_beyond_end = true;
   if (inode->writer != nullptr) record_baselines(services, *inode, request, *data);
@@ -139,6 +151,7 @@ std::optional<PageFiles::InodeInfo> PageFiles::find_inode(NodeId node) const {
 void PageFiles::open_handle(NodeId node, std::uint64_t handle, int flags) {
   const PageInodePointer inode = services_.pages->find_inode(node);
   inode->handles[handle].is_writable = (flags & O_ACCMODE) == O_RDWR;
+  inode->handles[handle].is_readable = (flags & O_ACCMODE) != O_WRONLY;
   commit_page_inode(services_, *inode);
 }
 
@@ -170,6 +183,8 @@ Task<Result<runtime::MonotonicTime>> PageFiles::renew_lease(NodeId node) {
     co_return services_.get_time();
   ++services_.pages->counters.lease_count;
   hit_probe<"pages.lease_granted">();
+  if (is_planted(PlantedBug::kPageLeaseOutlastsGrant))
+    co_return *expiry_time + std::chrono::seconds(10);
   co_return expiry_time;
 }
 

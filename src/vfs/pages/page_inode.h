@@ -34,6 +34,7 @@ struct PageInode {
   // An open file on the page connection: the backing file of a descriptor and of its mappings.
   struct Handle {
     bool is_writable = false;
+    bool is_readable = true;
     std::shared_ptr<client::ExtendedFile> reader{};  // Each prefetches for its own stream.
   };
   struct PageContent {
@@ -73,6 +74,7 @@ struct PageInode {
   std::map<std::uint64_t, Handle> handles;
   OpenFile* writer = nullptr;      // The latest descriptor that can modify pages.
   bool has_all_baselines = false;  // No page is cached from before there was a `writer`.
+  std::optional<std::uint64_t> non_program_version;  // A content version. See may_be_program.
   std::optional<std::list<NodeId>::iterator> unused_position;
 
   // page_updates. The first mutex orders all updates. The second orders the changes of i_size, and

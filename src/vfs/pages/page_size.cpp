@@ -11,6 +11,7 @@
 #include "runtime/timer.h"
 #include "vfs/padding.h"
 #include "vfs/pages/saved_page_inodes.h"
+#include "vfs/resize.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -71,22 +72,17 @@ Task<bool> truncate_inode(Services& services, PageInodePointer inode, std::uint6
   co_return is_lowered;
 }
 
-Task<void> wait_for_detachments(PageInodePointer inode) {
-  while (inode->detachment_count > 0) co_await inode->changed.wait();
-}
-
 // The reader of a page that an eviction or a truncation has detached would take its padding for the
-// new bytes. No upcall shows such a reader.
-Task<void> wait_for_detached_readers(Services& services, PageInodePointer inode) {
-  while (inode->detachment_count > 0 || inode->detachment_time) {
-    co_await wait_for_pages(*inode, wait_for_detachments(inode));
-    if (const auto time = std::exchange(inode->detachment_time, std::nullopt);
-        time && *time + kMaxReaderPreemption > services.get_time()) {
-      hit_probe<"pages.growth_waited_for_readers">();
-      co_await runtime::sleep_for(services.loop,
-                                  *time + kMaxReaderPreemption - services.get_time());
-    }
+// new bytes. No upcall shows such a reader. Returns false while an eviction runs.
+Task<bool> wait_for_detached_readers(Services& services, PageInodePointer inode) {
+  while (inode->detachment_count == 0 && inode->detachment_time) {
+    const runtime::MonotonicTime end_time =
+        *std::exchange(inode->detachment_time, std::nullopt) + kMaxReaderPreemption;
+    if (end_time <= services.get_time()) continue;
+    hit_probe<"pages.growth_waited_for_readers">();
+    co_await runtime::sleep_for(services.loop, end_time - services.get_time());
   }
+  co_return inode->detachment_count == 0;
 }
 
 // A write of a whole page would make it up to date without the READ that records its baseline.
@@ -117,14 +113,15 @@ Task<Result<void>> install_end(Services& services, PageInodePointer inode, std::
     inode->changed.notify_all();
   };
   if (size > old_size) {
-    co_await wait_for_detached_readers(services, inode);
+    if (!co_await wait_for_detached_readers(services, inode)) co_return Error::kWouldBlock;
     inode->is_growing = true;
-    inode->size = size;
-    commit_page_inode(services, *inode);
-    if (std::exchange(inode->may_have_pages_beyond_end, false)) {
+    // Until the size is raised, the READs of these pages need no content.
+    while (std::exchange(inode->may_have_pages_beyond_end, false)) {
       const std::uint64_t end_offset = services.get_pages(0, old_size).end * page_bytes;
       co_await wait_for_pages(*inode, kernel.evict_pages(inode->node, end_offset, /*length=*/0));
     }
+    inode->size = size;
+    commit_page_inode(services, *inode);
   }
   bool is_installed =
       co_await wait_for_pages(*inode, write_in_place(services, inode, offset, std::move(bytes)));
@@ -134,27 +131,7 @@ Task<Result<void>> install_end(Services& services, PageInodePointer inode, std::
   co_return {};
 }
 
-}  // namespace
-
-Task<Result<void>> lower_page_size(Services& services, PageInodePointer inode) {
-  const auto guard = co_await lock_known_size(services, inode);
-  if (!guard) co_return guard.error();
-  const auto file = co_await services.query_attributes(inode->file);
-  if (!file) co_return file.error();
-  if (file->size >= inode->size) co_return {};
-  inode->reset_version();
-  ++inode->lowering_count;
-  inode->lowered_size = file->size;
-  const bool is_lowered =
-      co_await wait_for_pages(*inode, truncate_inode(services, inode, file->size));
-  inode->lowered_size.reset();
-  if (inode->may_have_pages) inode->detachment_time = services.get_time();
-  if (!is_lowered) co_return record_failed_call(*inode);
-  inode->size = file->size;
-  co_return {};
-}
-
-Task<Result<void>> update_last_page(Services& services, PageInodePointer inode) {
+Task<Result<void>> try_update_last_page(Services& services, PageInodePointer inode) {
   const auto guard = co_await lock_known_size(services, inode);
   if (!guard) co_return guard.error();
   const std::shared_ptr<client::ExtendedFile> reader = inode->reader;
@@ -190,19 +167,50 @@ Task<Result<void>> update_last_page(Services& services, PageInodePointer inode) 
   co_return co_await install_end(services, inode, inode->size, bytes->substr(old_byte_count), size);
 }
 
-Task<Result<void>> write_last_page(Services& services, PageInodePointer inode, std::uint64_t offset,
-                                   std::string data) {
+// A lowering waits for each locked page, whose READ could not be answered after a further
+// truncation. The lease delays those of other clients. At size 0, each READ lies beyond the end.
+Task<Result<LeasedSize>> query_lowered_size(Services& services, PageInodePointer inode) {
+  client::SizeLeasePointer lease;
+  // A new lease could be queued behind this one, whose holder may wait for the lowering.
+  for (const InodePointer& visible : services.inodes.list_open_inodes(inode->file)) {
+    if (auto held = visible->size_lease.lock(); held && held->is_valid()) lease = std::move(held);
+  }
+  while (true) {
+    const auto file = co_await services.query_attributes(inode->file);
+    if (!file) co_return file.error();
+    const LeasedSize result{file->size, lease};
+    if (lease || file->size == 0 || file->size >= inode->size) co_return result;
+    const auto acquired = co_await services.client.acquire_size_lease(inode->file);
+    if (!acquired) co_return acquired.error();
+    lease = *acquired;
+  }
+}
+
+}  // namespace
+
+Task<Result<void>> lower_page_size(Services& services, PageInodePointer inode) {
   const auto guard = co_await lock_known_size(services, inode);
   if (!guard) co_return guard.error();
-  const std::uint64_t page_offset = get_last_page_offset(services, *inode);
-  const std::uint64_t end_offset = offset + data.size();
-  if (page_offset == inode->size || end_offset <= page_offset)
-    co_return co_await install_end(services, inode, page_offset, {}, end_offset);
-  if (offset > inode->size) co_return Error::kWouldBlock;
-  const std::uint64_t begin_offset = std::max(offset, page_offset);
-  std::string bytes =
-      data.substr(begin_offset - offset, page_offset + services.get_page_bytes() - begin_offset);
-  co_return co_await install_end(services, inode, begin_offset, std::move(bytes), end_offset);
+  const auto file = co_await query_lowered_size(services, inode);
+  if (!file) co_return file.error();
+  if (file->size >= inode->size) co_return {};
+  inode->reset_version();
+  ++inode->lowering_count;
+  inode->lowered_size = file->size;
+  const bool is_lowered =
+      co_await wait_for_pages(*inode, truncate_inode(services, inode, file->size));
+  inode->lowered_size.reset();
+  if (inode->may_have_pages) inode->detachment_time = services.get_time();
+  if (!is_lowered) co_return record_failed_call(*inode);
+  inode->size = file->size;
+  co_return {};
+}
+
+// An eviction may wait for a READ that needs a lowering, so size_mutex must be free meanwhile.
+Task<Result<void>> update_last_page(Services& services, PageInodePointer inode) {
+  const auto status = co_await try_update_last_page(services, inode);
+  while (!status && inode->detachment_count > 0) co_await inode->changed.wait();
+  co_return status;
 }
 
 Task<void> detach_pages(Services& services, PageInodePointer inode, std::uint64_t offset,

@@ -18,12 +18,8 @@ namespace tetherfs::vfs {
 // Lowers i_size if the file is now smaller. Afterwards the size is known.
 Task<Result<void>> lower_page_size(Services& services, PageInodePointer inode);
 // Gives the last page its current content, and raises i_size to the file's size. Fails with
-// Error::kWouldBlock if the file is smaller.
+// Error::kWouldBlock if the file is smaller, or after a wait for an eviction.
 Task<Result<void>> update_last_page(Services& services, PageInodePointer inode);
-// Writes the part of `data` that lies in the last page, and raises i_size to the end of `data`.
-// Fails with Error::kWouldBlock if `offset` lies beyond i_size and the last page has padding.
-Task<Result<void>> write_last_page(Services& services, PageInodePointer inode, std::uint64_t offset,
-                                   std::string data);
 // PageKernel::evict_pages for a range that may include the last page. A growth then waits for the
 // readers that may still have a reference to it.
 Task<void> detach_pages(Services& services, PageInodePointer inode, std::uint64_t offset,

@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "runtime/timer.h"
 #include "vfs/pages/page_size.h"
+#include "vfs/pages/page_users.h"
 
 namespace tetherfs::vfs {
 namespace {
@@ -65,13 +66,15 @@ Task<Result<void>> run_synchronization(Services& services, PageInodePointer inod
 }
 
 Task<Result<void>> run_local_write(Services& services, PageInodePointer inode, std::uint64_t offset,
-                                   std::string data) {
+                                   std::uint64_t end_offset) {
   const runtime::FifoMutex::Guard guard = co_await inode->update_mutex.lock();
   ++services.pages->counters.update_count;
   // A lowering during the eviction makes an earlier page the last one, and evicts that itself.
-  co_await evict_inner_pages(services, inode, offset, offset + data.size());
-  if (inode->version && co_await write_last_page(services, inode, offset, std::move(data)))
+  co_await evict_inner_pages(services, inode, offset, end_offset);
+  if (inode->version && (end_offset <= get_last_page_offset(services, *inode) ||
+                         co_await update_last_page(services, inode))) {
     co_return {};
+  }
   inode->reset_version();
   co_return co_await install_current_version(services, inode);
 }
@@ -149,20 +152,37 @@ PageChange::~PageChange() {
   if (!is_applied_) start_reload(services_, file_);
 }
 
-Task<void> PageChange::apply_write(std::uint64_t offset, std::string data) {
-  is_applied_ = true;
-  const PageInodePointer inode = services_.pages->find_used_inode(file_);
+Task<Result<Attributes>> PageChange::run_truncation(Task<Result<Attributes>> truncation) {
+  runtime::FifoMutex::Guard guard;
+  if (const PageInodePointer inode = services_.pages->find_used_inode(file_))
+    guard = co_await inode->size_mutex.lock();
+  const auto file = co_await truncation;
+  guard.reset();
+  co_await apply_unknown_change();
+  co_return file;
+}
+
+Task<void> PageChange::apply_write(std::uint64_t offset, std::uint64_t end_offset) {
+  const PageInodePointer inode = start_application();
   if (!inode || is_planted(PlantedBug::kLocalWriteSkipsPageInode)) co_return;
   std::ignore =
-      co_await run_to_end(services_, run_local_write(services_, inode, offset, std::move(data)));
+      co_await run_to_end(services_, run_local_write(services_, inode, offset, end_offset));
 }
 
 Task<void> PageChange::apply_unknown_change() {
-  is_applied_ = true;
-  const PageInodePointer inode = services_.pages->find_used_inode(file_);
+  const PageInodePointer inode = start_application();
   if (!inode) co_return;
   inode->reset_version();
   std::ignore = co_await run_to_end(services_, run_synchronization(services_, inode));
+}
+
+// The open of the next reader synchronizes the pages.
+PageInodePointer PageChange::start_application() {
+  is_applied_ = true;
+  PageInodePointer inode = services_.pages->find_used_inode(file_);
+  if (!inode || has_readers(*inode)) return inode;
+  inode->reset_version();
+  return nullptr;
 }
 
 // The lowering waits for the READ's page after it has set i_size, so only a poll shows that moment.

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <string>
 
 #include "vfs/pages/page_inode.h"
 #include "vfs/services.h"
@@ -30,11 +29,16 @@ class PageChange {
   PageChange& operator=(const PageChange&) = delete;
   ~PageChange();
 
-  Task<void> apply_write(std::uint64_t offset, std::string data);
+  // Runs `truncation` while no lowering is in progress, and applies it.
+  Task<Result<Attributes>> run_truncation(Task<Result<Attributes>> truncation);
+  Task<void> apply_write(std::uint64_t offset, std::uint64_t end_offset);
   // The change may have had any effect on the content.
   Task<void> apply_unknown_change();
 
  private:
+  // Returns null unless the page inode must be updated now.
+  [[nodiscard]] PageInodePointer start_application();
+
   Services& services_;
   const ObjectId file_;
   bool is_applied_ = false;

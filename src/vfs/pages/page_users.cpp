@@ -9,6 +9,7 @@
 
 #include "base/probe.h"
 #include "vfs/pages/page_updates.h"
+#include "vfs/pages/program_format.h"
 #include "vfs/pages/saved_page_inodes.h"
 
 namespace tetherfs::vfs {
@@ -16,12 +17,14 @@ namespace {
 
 // Each keeps an inode in the kernel, which can still reclaim its pages.
 constexpr std::size_t kMaxUnusedInodeCount = 8192;
+// An open must not wait for an unavailable chunk.
+constexpr std::chrono::seconds kFormatTimeout{1};
 
-// A sealed file has the page cache of the mount's own inode. So does a program, whose pages must
-// keep their bytes after an overwrite. A file with a writer would keep losing its pages.
+// A sealed file has the page cache of the mount's own inode. A file with a writer would keep losing
+// its pages.
 bool can_start_use(const Services& services, const OpenFile& descriptor, const Attributes& file) {
   return !descriptor.is_writable() && descriptor.uses_direct_io() && !file.is_sealed &&
-         (file.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0 && !file.has_writers &&
+         !descriptor.is_for_execution() && !file.has_writers &&
          file.size >= services.pages->min_file_bytes &&
          !services.pages->kernel->has_descriptors(file.id);
 }
@@ -64,7 +67,27 @@ PageInodePointer get_or_add_inode(Services& services, const Attributes& file) {
   return inode;
 }
 
+// The pages of a running program must keep their bytes after an overwrite, so they belong to the
+// mount's own inode. Shared libraries, scripts and data files may have an execute bit too.
+Task<bool> can_be_started(Services& services, OpenFile& descriptor, Attributes file) {
+  if ((file.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) co_return false;
+  const auto entry = services.pages->inodes_by_file.find(file.id);
+  if (entry != services.pages->inodes_by_file.end() &&
+      entry->second->non_program_version == file.content_version) {
+    co_return false;
+  }
+  const ReadFunction read_range = [&descriptor](std::uint64_t offset, std::uint32_t length) {
+    Context context = descriptor.get_context();
+    context.timeout = kFormatTimeout;
+    return descriptor.get_file().read(std::move(context), offset, length);
+  };
+  if (co_await may_be_program(read_range)) co_return true;
+  get_or_add_inode(services, file)->non_program_version = file.content_version;
+  co_return false;
+}
+
 Task<void> try_start_use(Services& services, OpenFile& descriptor, Attributes file) {
+  if (co_await can_be_started(services, descriptor, file)) co_return;
   const PageInodePointer inode = get_or_add_inode(services, file);
   if (inode->backing_id == 0) co_await inode->update_mutex.lock();
   if (!inode->unused_position) co_return;  // It is used, or has been removed.
@@ -93,13 +116,18 @@ void update_writer(Services& services, PageInode& inode) {
   inode.baselines.finish_eviction(inode.baselines.start_eviction());
 }
 
+bool has_readable_handle(const PageInode& inode) {
+  return std::ranges::any_of(inode.handles,
+                             [](const auto& entry) { return entry.second.is_readable; });
+}
+
 bool is_needed(const PageInode& inode, const OpenFile& file) {
   if (file.can_modify_pages() && inode.write_back_count > 0) return true;
   if (&file == inode.writer && std::ranges::any_of(inode.handles, [](const auto& entry) {
         return entry.second.is_writable;
       }))
     return true;
-  return file.needs_reader_watch() && !inode.handles.empty() &&
+  return file.needs_reader_watch() && has_readable_handle(inode) &&
          std::ranges::none_of(inode.descriptors, [&](const PageInode::Descriptor& other) {
            return other.file != &file && other.file->needs_reader_watch();
          });
@@ -178,6 +206,13 @@ void update_users(Services& services, const PageInodePointer& inode) {
     inode->reset_version();
   inode->reader.reset();
   mark_unused(services, *inode);
+}
+
+bool has_readers(const PageInode& inode) {
+  return has_readable_handle(inode) ||
+         std::ranges::any_of(inode.descriptors, [](const PageInode::Descriptor& descriptor) {
+           return descriptor.file->is_readable();
+         });
 }
 
 void start_use(Services& services, const PageInodePointer& inode, const Attributes& file) {

@@ -19,6 +19,8 @@ void release_attached_descriptor(Services& services, OpenFile& descriptor,
 void detach_descriptor(Services& services, OpenFile& descriptor);
 // Call when a handle, a write-back or a descriptor of the file has ended.
 void update_users(Services& services, const PageInodePointer& inode);
+// Returns whether a descriptor or a mapping can read the pages.
+[[nodiscard]] bool has_readers(const PageInode& inode);
 
 // For a takeover.
 void start_use(Services& services, const PageInodePointer& inode, const Attributes& file);

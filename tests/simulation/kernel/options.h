@@ -36,7 +36,7 @@ struct KernelOptions {
   // a truncation or an fallocate adds to the file.
   bool has_extra_evictions = false;
   bool keeps_failed_writes = false;  // In the page cache, since Linux 7.3.
-  bool has_page_connection = false;  // Linux 6.9, and a daemon with that option.
+  bool has_page_connection = false;  // Linux 6.12, and a daemon with that option.
   // If false, requests name the thread 0, as for a caller in another PID namespace.
   bool identifies_callers = true;
 

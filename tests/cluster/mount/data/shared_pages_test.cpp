@@ -290,6 +290,30 @@ TEST_F(MountSharedPagesTest, ProgramsAndSmallFilesDoNotUseIt) {
   EXPECT_EQ(read_counter("opens_total"), open_count);
 }
 
+TEST_F(MountSharedPagesTest, DataFileWithAnExecuteBitUsesIt) {
+  std::filesystem::permissions(a / "file", std::filesystem::perms::all);
+  reader = {};
+  std::filesystem::copy_file(a / "file", a / "copy");
+  const std::uint64_t open_count = read_counter("opens_total");
+  EXPECT_TRUE(wait_until([&] {
+    return read_content(b / "copy") == content && read_counter("opens_total") > open_count;
+  }));
+}
+
+TEST_F(MountSharedPagesTest, ReaderSeesTheWritesThatFollowedTheLastClose) {
+  const FileDescriptor writer = open_file(b / "file", O_WRONLY);
+  wait_for_lease();
+  reader = {};
+  // Once the daemon has the RELEASE, a write updates no page.
+  ASSERT_TRUE(wait_until([&] {
+    const std::uint64_t update_count = read_counter("updates_total");
+    write_bytes(writer, content.size(), "extension");
+    return read_counter("updates_total") == update_count;
+  }));
+  write_bytes(writer, 0, "overwrite");
+  EXPECT_TRUE(compare_bytes(read_content(b / "file"), content));
+}
+
 TEST_F(MountSharedPagesTest, LogNamesThePathOfReads) {
   reader = {};
   EXPECT_THAT(mount_b->stop_daemon(), testing::HasSubstr("from 65536 bytes on use the page cache"));

@@ -121,8 +121,8 @@ std::optional<std::string> find_fuse_error() {
 
 std::optional<std::string> find_page_cache_error() {
   utsname system{};
-  if (geteuid() != 0 || uname(&system) != 0 || strverscmp(system.release, "6.9") < 0)
-    return "FUSE passthrough needs root and Linux 6.9";
+  if (geteuid() != 0 || uname(&system) != 0 || strverscmp(system.release, "6.12") < 0)
+    return "FUSE passthrough needs root and Linux 6.12";
   return std::nullopt;
 }
 
