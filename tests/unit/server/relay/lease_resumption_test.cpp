@@ -106,6 +106,22 @@ TEST_F(LeaseResumptionTest, CarriedRenewalDeliversTheRecallsOfALapsedLease) {
   EXPECT_EQ(client_.get_counters().renewal_count, before.renewal_count);
 }
 
+// As in a directory that all clients share, the mutation outlasts a lease.
+TEST_F(LeaseResumptionTest, SlowMutationOfAHotPartitionLeavesTheWholePathRenewed) {
+  const ObjectId job = run(client_.lookup_directory({}, "/job")).value();
+  RelayClient& holder = add_client();
+  ASSERT_FALSE(run(holder.client->lookup({}, job, "new")));
+  holder.process.pause();
+  const runtime::Duration start_time = get_time();
+  run_for(100ms);
+  ASSERT_TRUE(run(client_.create_file({}, job, "new", {})));
+  ASSERT_GT(get_time() - start_time, 300ms);
+  run_for(100ms);
+  const std::uint64_t request_count = client_.get_counters().request_count;
+  EXPECT_TRUE(run(client_.lookup_path({}, "/job/new")));
+  EXPECT_EQ(client_.get_counters().request_count, request_count);
+}
+
 TEST_F(LeaseResumptionTest, ChangeOfTheRelayDelaysNoChangeOfTheDiscardedItems) {
   publish_file();
   ASSERT_FALSE(run(client_.lookup({}, kRootId, "absent")));

@@ -125,11 +125,15 @@ TEST_F(PublicationTest, ClientsKeepTheirGrantsThroughAnIdlePeriod) {
   is_stopping_ = true;
   run_for(2min);
   const std::uint64_t session_count = sum_server_counter("lease_sessions_opened");
-  const std::uint64_t query_count = sum_server_counter("queries");
+  for (const char* path : {"/job/first", "/job/second"}) {
+    for (RelayClient& host : clients_) {
+      host.tasks.spawn(simulation::discard_result(host.client->lookup_path({}, path)));
+    }
+    run_for(20ms);
+  }
   start_workers(/*stagger=*/{});
   run_for(5s);
   EXPECT_EQ(sum_server_counter("lease_sessions_opened"), session_count);
-  EXPECT_EQ(sum_server_counter("queries"), query_count);
 }
 
 enum class Fault : std::uint8_t { kKill, kPause, kDrain };

@@ -196,6 +196,9 @@ TEST_F(RelayAccessTest, RevalidationRecallsAnObjectThatHasLeftAProjectInTheNewTe
   cluster_.stop_server(kRootServer);
   create_project(private_, "private");
   get_network().heal_partitions();
+  add_relayed_client();
+  run_for(1s);
+  ASSERT_GT(cluster_.get_counter(kRelayServer, "relay_revalidated_items"), 0);
   EXPECT_TRUE(run(client.get_attributes({}, file_, Via::kHandle)).has_error(Error::kAccessDenied));
 }
 
