@@ -11,7 +11,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/access.h"
-#include "base/namespace_limits.h"
 #include "client/cache/cache_view.h"
 #include "client/eviction_guard.h"
 #include "mount/cache/directory_cache.h"
@@ -236,16 +235,8 @@ Context Upcall::get_unprivileged_context() const {
     return context;
   }
   // Missing groups cannot grant access, because the kernel checks the permissions too.
-  std::vector<gid_t> groups(kMaxSupplementaryGroups);
-  const auto read_groups = [&]() -> std::size_t {
-    return std::max(fuse_req_getgroups(request_, static_cast<int>(groups.size()), groups.data()),
-                    0);
-  };
-  groups.resize(read_groups());
-  if (groups.size() > kMaxSupplementaryGroups) {
-    groups.resize(std::min(groups.size(), read_groups()));
-    get_state().permissions.get_recent_groups().limit_groups(groups);
-  }
+  std::vector<gid_t> groups = read_groups(get_thread());
+  get_state().permissions.get_recent_groups().limit_groups(groups);
   context.credentials.supplementary_groups.assign(groups.begin(), groups.end());
   return context;
 }

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -161,6 +162,7 @@ std::string read_bytes(const runtime::FileDescriptor& file, std::size_t max_byte
 // Keeps one file of /proc open for recent callers, because opening it costs more than reading it.
 class ProcFileCache {
  public:
+  // In `name`, {} stands for the id of the thread.
   explicit ProcFileCache(std::string_view name) : name_(name) {}
 
   std::string read_file(pid_t thread, std::size_t max_bytes) {
@@ -169,7 +171,7 @@ class ProcFileCache {
     std::string content = owner == thread ? read_bytes(file, max_bytes, /*offset=*/0) : "";
     if (!content.empty()) return content;
     owner = thread;
-    file = open_proc_file(thread, name_);
+    file = open_proc_file(thread, fmt::format(fmt::runtime(name_), thread));
     return read_bytes(file, max_bytes, /*offset=*/0);
   }
 
@@ -297,6 +299,30 @@ SystemCall read_system_call(pid_t thread) {
     if (!line.starts_with("running")) return parse_system_call(line);
   }
   return {.is_running = true};
+}
+
+std::optional<std::vector<gid_t>> parse_groups(std::string_view status) {
+  constexpr std::string_view kLabel = "\nGroups:";
+  const std::size_t start = status.find(kLabel);
+  const std::size_t end = status.find('\n', start + 1);
+  if (start == std::string_view::npos || end == std::string_view::npos) return std::nullopt;
+  std::vector<gid_t> groups;
+  const absl::string_view line(&status[start], end - start);
+  for (const auto word : absl::StrSplit(line.substr(kLabel.size()), ' ')) {
+    if (gid_t group = 0; absl::SimpleAtoi(word, &group)) groups.push_back(group);
+  }
+  return groups;
+}
+
+// The kernel formats the whole file for each read, so the first must usually suffice.
+std::vector<gid_t> read_groups(pid_t thread) {
+  constexpr std::size_t kUsualStatusBytes = 4096;
+  thread_local ProcFileCache files("task/{}/status");
+  for (std::size_t max_bytes = kUsualStatusBytes;; max_bytes *= 4) {
+    const std::string status = files.read_file(thread, max_bytes);
+    if (auto groups = parse_groups(status)) return std::move(*groups);
+    if (status.size() < max_bytes) return {};
+  }
 }
 
 std::optional<bool> parse_permission_check(std::string_view stack) {

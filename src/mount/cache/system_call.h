@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 // Inspects the system call of a thread that waits for the reply to an upcall.
 namespace tetherfs::mount {
@@ -64,6 +65,11 @@ struct SystemCall {
 [[nodiscard]] SystemCall parse_system_call(const std::string& line);
 // Never blocks. Returns an unknown call if the daemon may not trace `thread`.
 [[nodiscard]] SystemCall read_system_call(pid_t thread);
+
+// `status` is a prefix of /proc/TID/status. Returns nothing unless it has all supplementary groups.
+[[nodiscard]] std::optional<std::vector<gid_t>> parse_groups(std::string_view status);
+// Never blocks. Returns no group if /proc does not show `thread`.
+[[nodiscard]] std::vector<gid_t> read_groups(pid_t thread);
 
 // `stack` is the content of /proc/TID/stack. Returns whether it shows a permission check or a
 // stat(2), or nothing for neither.

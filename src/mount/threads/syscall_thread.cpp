@@ -137,7 +137,9 @@ SyscallThreadPool::Handle SyscallThreadPool::try_acquire() {
   if (idle_threads_.empty()) {
     if (threads_.size() == kMaxThreadCount) return nullptr;
     try {
-      return Handle(threads_.emplace_back(std::make_unique<SyscallThread>(*this)).get());
+      Handle thread(threads_.emplace_back(std::make_unique<SyscallThread>(*this)).get());
+      thread_ids_.insert(thread->get_id());
+      return thread;
     } catch (const std::system_error& error) {
       if (failure_log_.try_acquire(loop_.get_monotonic_time())) {
         spdlog::warn("cannot start a thread for system calls on the mount: {}", error.what());
@@ -157,9 +159,7 @@ Task<SyscallThreadPool::Handle> SyscallThreadPool::acquire() {
   }
 }
 
-bool SyscallThreadPool::contains(pid_t thread) const {
-  return std::ranges::count(threads_, thread, &SyscallThread::get_id) > 0;
-}
+bool SyscallThreadPool::contains(pid_t thread) const { return thread_ids_.contains(thread); }
 
 int SyscallThreadPool::open_root() const {
   if (!device_) return -1;

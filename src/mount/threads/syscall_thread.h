@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/any_invocable.h>
 #include <asio/thread_pool.hpp>
 
@@ -110,6 +111,7 @@ class SyscallThreadPool {
   // Posts results to `loop_`, which takes a descriptor that a SyscallThread lacks.
   asio::thread_pool relay_{1};
   std::vector<std::unique_ptr<SyscallThread>> threads_;
+  absl::flat_hash_set<pid_t> thread_ids_;  // Each upcall searches them several times.
   runtime::TaskScope releases_;
 };
 

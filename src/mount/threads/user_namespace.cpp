@@ -8,6 +8,7 @@
 #include <array>
 #include <fstream>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include <fmt/core.h>
@@ -35,6 +36,17 @@ std::vector<IdMapping> read_id_map(const std::string& path) {
   return mappings;
 }
 
+// Costs less than reading a map. False if the daemon may not trace `thread`.
+bool has_own_user_namespace(pid_t thread) {
+  const auto read_name = [](const std::string& link) {
+    std::array<char, 32> name{};
+    std::ignore = readlink(link.c_str(), name.data(), name.size());
+    return name;
+  };
+  static const auto own_name = read_name("/proc/self/ns/user");
+  return own_name.front() != 0 && read_name(fmt::format("/proc/{}/ns/user", thread)) == own_name;
+}
+
 std::vector<IdRange> list_outer_ranges(const std::vector<IdMapping>& mappings) {
   std::vector<IdRange> ranges(mappings.size());
   std::ranges::transform(mappings, ranges.begin(), &IdMapping::outer_ids);
@@ -57,7 +69,7 @@ UserNamespace read_privileged_namespace(pid_t thread, const Credentials& caller)
   static const bool can_read_threads = has_own_proc_file_system();
   // For the daemon's own namespace, the outer ids are those of the parent namespace.
   static const std::vector<IdMapping> own_uid_map = read_id_map("/proc/self/uid_map");
-  if (!can_read_threads) return {};
+  if (!can_read_threads || has_own_user_namespace(thread)) return {};
   const std::vector<IdMapping> uid_map = read_id_map(fmt::format("/proc/{}/uid_map", thread));
   const auto mapping = std::ranges::find(
       uid_map, caller.uid, [](const IdMapping& line) { return line.outer_ids.first_id; });

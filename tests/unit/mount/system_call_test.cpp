@@ -83,5 +83,13 @@ TEST(SystemCallTest, PathBelowADirectoryCannotNameIt) {
   }
 }
 
+TEST(SystemCallTest, GroupsNeedTheirWholeLine) {
+  EXPECT_EQ(parse_groups("Name:\tjob\nGroups:\t5 60 4294967294 \nNStgid:\t7\n"),
+            (std::vector<gid_t>{5, 60, 4'294'967'294}));
+  EXPECT_EQ(parse_groups("Name:\tGroups: 1\nGroups:\t \n"), std::vector<gid_t>());
+  EXPECT_EQ(parse_groups("Name:\tjob\nGroups:\t5 6"), std::nullopt);
+  EXPECT_EQ(parse_groups(""), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tetherfs::mount
