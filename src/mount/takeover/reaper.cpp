@@ -8,10 +8,12 @@
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <string>
 #include <system_error>
 #include <thread>
 #include <tuple>
@@ -39,7 +41,8 @@ constexpr std::chrono::seconds kCommitTimeout{60};      // For step 4.
 constexpr std::chrono::seconds kExitTimeout{1};  // Applies if /proc does not show the daemon.
 constexpr std::chrono::seconds kRetryDelay{1};
 constexpr std::chrono::milliseconds kPollInterval{2};
-constexpr std::chrono::milliseconds kCoreDumpPollInterval{250};
+constexpr std::chrono::milliseconds kCoreDumpPollInterval{500};
+constexpr std::size_t kStatusBlockBytes = 4096;
 constexpr int kMaxFailureCount = 3;
 constexpr std::size_t kUpcallBufferPages = 512;
 
@@ -58,12 +61,14 @@ bool has_running_thread(const fs::path& proc_directory) {
 // closes a descriptor or exits before that, and one that waits for an upcall needs a successor. No
 // signal handler could report each such crash: none runs after a stack overflow or in a
 // SyscallThread.
-bool is_dumping_core(const fs::path& proc_directory) {
-  std::ifstream status(proc_directory / "status");
-  for (std::string line; std::getline(status, line);) {
-    if (line == "CoreDumping:\t1") return true;
+bool is_dumping_core(const FileDescriptor& status_file) {
+  std::array<char, kStatusBlockBytes> block{};
+  std::string status;
+  for (ssize_t count = std::ssize(block); count == std::ssize(block);) {
+    count = pread(status_file.get(), block.data(), block.size(), std::ssize(status));
+    status.append(block.data(), std::max<ssize_t>(count, 0));
   }
-  return false;
+  return status.find("\nCoreDumping:\t1") != std::string::npos;
 }
 
 // The Connection gives access to all data of the mount, so a container's root must not get it.
@@ -107,8 +112,7 @@ class Reaper {
       has_daemon_stopped_ |= signal.ssi_signo == kParentDeathSignal &&
                              std::cmp_equal(signal.ssi_pid, description_.process_id());
     }
-    has_daemon_stopped_ |=
-        wait_for_daemon_exit({}) || is_dumping_core(description_.proc_directory());
+    has_daemon_stopped_ |= wait_for_daemon_exit({}) || is_dumping_core(daemon_status_);
   }
 
   void serve_until_daemon_stops() {
@@ -118,7 +122,9 @@ class Reaper {
     for (read_signals(); !has_daemon_stopped_; read_signals()) {
       const FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
       if (!socket.is_open()) {
-        poll(events.data(), events.size(), kCoreDumpPollInterval.count());
+        while (poll(events.data(), events.size(), kCoreDumpPollInterval.count()) == 0) {
+          if (is_dumping_core(daemon_status_)) break;
+        }
       } else if (const ucred peer = get_peer(socket);
                  peer.uid == geteuid() && is_responsible() && admit_successor(socket)) {
         hand_over(socket, peer.pid);
@@ -215,6 +221,8 @@ class Reaper {
   const FileDescriptor signals_ = open_signal_descriptor();
   const Connection connection_;
   const proto::MountDescription& description_ = connection_.description;
+  const FileDescriptor daemon_status_{
+      open((description_.proc_directory() + "/status").c_str(), O_RDONLY | O_CLOEXEC)};
   bool has_daemon_stopped_ = false;  // Its event loop's thread has exited, or is being killed.
   bool is_terminated_ = false;
 };
