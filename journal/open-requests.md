@@ -69,6 +69,17 @@ A new leader now also announces the removal of each older file. A client that ha
 
 On the loaded machine, a lock beside 50,000 open files took 7.0 ms and 3 requests, against 5.9 ms beside none. An append beside 100 idle mounts took 4.4 ms, against 3.3 ms.
 
+## The servers' CPU time under a sparse load
+
+Heartbeats were suspected of the [fifth more](main-job-runs.md#one-machine) than at 7d169ffa. They are 0.5% of the requests. What has grown is the peer batches per log entry, because a server that is not busy commits at once and sends to its spare members.
+Two alternating runs of `mix` on 40 mounts at 1,500 operations/s, on the loaded machine, are too noisy to attribute the CPU time.
+
+| Build | Peer batches per entry | Server CPU per operation, µs |
+| --- | --- | --- |
+| 7d169ffa | 1.2; 1.1 | 529; 436 |
+| Now | 1.6; 2.6 | 479; 508 |
+| Now, without the spare members | 1.5; 1.8 | 473; 452 |
+
 ## What remains
 
 - When all mounts open the same files, each mount's first query of each partition still reaches the leader, because only a response says that a partition is hot. A hit in a relay starts no watch, so a poll follows it.
