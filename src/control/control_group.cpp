@@ -148,9 +148,11 @@ Task<Result<void>> ControlGroup::handle_project_request(const proto::Request& re
 }
 
 Task<Result<void>> ControlGroup::wait_for_current_map() {
+  // The barrier does not cover a map that commits meanwhile, and a follower may apply that first.
+  const std::uint64_t known_version = seed_map_.version();
   const Result<void> barrier = co_await replica_.wait_for_read_barrier();
   if (!barrier ||
-      (map_ && map_->version() >= seed_map_.version() && is_same_file_system(*map_, seed_map_)))
+      (map_ && map_->version() >= known_version && is_same_file_system(*map_, seed_map_)))
     co_return barrier;
 
   proto::ControlCommand command;

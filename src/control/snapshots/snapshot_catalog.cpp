@@ -115,9 +115,12 @@ void advance_schedule(const TreeSnapshot& created, TreeSnapshotCatalog& catalog)
 TreeSnapshotReply finish_attempt(const proto::TreeSnapshotCommand::Finish& finish,
                                  const proto::ClusterMap& map, TreeSnapshotCatalog& catalog) {
   TreeSnapshot* snapshot = find_mutable_snapshot(catalog, finish.id());
-  if (snapshot == nullptr || snapshot->state() != TreeSnapshot::PENDING) {
-    return make_refusal("the snapshot was deleted during its creation");
+  if (snapshot == nullptr) {
+    return make_refusal("a deletion or a recovery of the control group has ended the attempt",
+                        /*is_transient=*/true);
   }
+  if (snapshot->state() != TreeSnapshot::PENDING)
+    return make_refusal("the snapshot was deleted during its creation");
   snapshot->set_state(TreeSnapshot::DELETING);
   if (!finish.has_succeeded()) return {};
   // The snapshot could name an object of a partition that has no cut.

@@ -53,6 +53,14 @@ TreeSnapshotCommand make_finish_command(std::uint64_t id, bool has_succeeded) {
   return command;
 }
 
+TreeSnapshotCommand make_unlisted_removal(std::uint64_t id) {
+  TreeSnapshotCommand command;
+  command.mutable_remove()->set_id(id);
+  command.mutable_remove()->set_name(fmt::format("{}{}", kUnlistedSnapshotPrefix, id));
+  command.mutable_remove()->set_is_forced(true);
+  return command;
+}
+
 }  // namespace
 
 SnapshotManager::SnapshotManager(const ShardContext& shard, ControlGroup& group,
@@ -202,6 +210,9 @@ Task<Result<TreeSnapshotReply>> SnapshotManager::cut_snapshot(TreeSnapshot& snap
     reply = make_refusal(outcome.failure, /*is_transient=*/true);
   }
   if (!reply) co_return reply;
+  // A recovery leaves a pending snapshot unlisted, but nobody can have seen this one ready.
+  if (!reply->refusal().empty() && protocol::find_tree_snapshot(catalog_, snapshot.id()) == nullptr)
+    std::ignore = co_await propose(make_unlisted_removal(snapshot.id()));
   spdlog::info("snapshot {} with id {}: {}", snapshot.name(), snapshot.id(),
                reply->refusal().empty() ? "ready" : reply->refusal());
   co_return reply;

@@ -85,6 +85,15 @@ TEST_F(SnapshotCatalogTest, SnapshotThatWasPendingAtAForcedRecoveryIsUnlistedAnd
   EXPECT_EQ(listing.snapshots(0).state(), TreeSnapshot::UNLISTED);
 }
 
+TEST_F(SnapshotCatalogTest, AttemptThatARecoveryHasForgottenCanBeRepeated) {
+  ASSERT_EQ(begin_attempt(1), "");
+  forget_pending_snapshots(catalog_);
+  proto::TreeSnapshotCommand command;
+  command.mutable_finish()->set_id(1);
+  command.mutable_finish()->set_has_succeeded(true);
+  EXPECT_TRUE(apply_snapshot_command(command, map_, catalog_).is_refusal_transient());
+}
+
 TEST_F(SnapshotCatalogTest, SnapshotIsDamagedOnlyIfAPartitionAnswersWithoutIt) {
   ASSERT_EQ(begin_attempt(1), "");
   const proto::TreeSnapshotCatalog pending_catalog = catalog_;
