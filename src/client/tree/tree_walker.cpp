@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <utility>
 
+#include "base/request_limits.h"
+
 namespace tetherfs::client {
 namespace {
 
@@ -68,10 +70,10 @@ Task<Result<void>> TreeWalker::visit_entries(const TreeEntry& directory, Purpose
     cookie = page->entries.back().entry.cookie;
     counters_.listed_count += page->entries.size();
     if (purpose == Purpose::kRemoval) {
-      const auto path = co_await resolve_path(directory.attributes.id);
-      if (path.has_error(Error::kStale)) break;
-      if (!path) co_return handle_error(directory, path.error());
-      if (*path != directory.path) {
+      const auto is_unmoved = co_await has_path(directory.attributes.id, directory.path);
+      if (is_unmoved.has_error(Error::kStale)) break;
+      if (!is_unmoved) co_return handle_error(directory, is_unmoved.error());
+      if (!*is_unmoved) {
         report_failure(directory, "it was moved meanwhile, and keeps its remaining entries");
         break;
       }
@@ -143,10 +145,26 @@ Task<Result<void>> TreeWalker::lookup_and_visit_entry(TreeEntry entry, const Vis
   co_return co_await visitor(std::move(entry));
 }
 
-Task<Result<std::string>> TreeWalker::resolve_path(ObjectId object) {
-  const auto reservation = co_await budgets_.reserve_cost(get_partition(object), kRemovalCost);
-  std::vector<Handle> handles{client_.get_handle(object)};
-  co_return (co_await client_.resolve_paths(context_, std::move(handles))).front();
+// Servers resolve no path above kMaxResolvedPathBytes, so its last names are confirmed one by one.
+Task<Result<bool>> TreeWalker::has_path(ObjectId directory, std::string_view path) {
+  const auto reservation = co_await budgets_.reserve_cost(get_partition(directory), kRemovalCost);
+  while (true) {
+    if (path.size() <= kMaxResolvedPathBytes) {
+      std::vector<Handle> handles{client_.get_handle(directory)};
+      const auto resolved = (co_await client_.resolve_paths(context_, std::move(handles))).front();
+      if (resolved) co_return *resolved == path;
+      if (!resolved.has_error(Error::kNameTooLong) || path.size() <= 1) co_return resolved.error();
+    }
+    const auto parent = co_await client_.get_parent(context_, directory);
+    if (!parent) co_return parent.error();
+    const std::size_t separator = path.rfind('/');
+    const auto entry =
+        co_await client_.lookup_entry(context_, *parent, std::string(path.substr(separator + 1)));
+    if (!entry && !entry.has_error(Error::kNotFound)) co_return entry.error();
+    if (!entry || entry->id != directory) co_return false;
+    directory = *parent;
+    path = path.substr(0, std::max<std::size_t>(separator, 1));
+  }
 }
 
 }  // namespace tetherfs::client

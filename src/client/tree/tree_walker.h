@@ -75,7 +75,7 @@ class TreeWalker {
 
   Task<Result<Page>> fetch_page(const TreeEntry& directory, std::uint64_t after_cookie);
   Task<Result<void>> lookup_and_visit_entry(TreeEntry entry, const Visitor& visitor);
-  Task<Result<std::string>> resolve_path(ObjectId object);
+  Task<Result<bool>> has_path(ObjectId directory, std::string_view path);
 
   runtime::EventLoop& loop_;
   ExtendedClient& client_;

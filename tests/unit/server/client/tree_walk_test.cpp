@@ -92,6 +92,15 @@ class TreeWalkTest : public testing::Test {
   ObjectId deep_ = create_directory(inner_, "deep", 2);
 };
 
+TEST_F(TreeWalkTest, RemovalReachesBelowTheLongestPathThatServersResolve) {
+  ObjectId directory = deep_;
+  for (std::uint32_t depth = 0; depth < 265; ++depth)
+    directory = create_directory(directory, std::string(250, 'x'), depth / 100);
+  EXPECT_TRUE(run(remove_tree(walker_, lookup_top("/top"))));
+  EXPECT_EQ(failures_.size(), 0);
+  EXPECT_TRUE(run(client_->lookup({}, kRootId, "top")).has_error(Error::kNotFound));
+}
+
 TEST_F(TreeWalkTest, UsageCountsAFileOnceInEachTreeThatHasItsNames) {
   const ObjectId file = create_file(deep_, "file", 100);
   const ObjectId other = create_directory(top_, "other", 2);
