@@ -11,8 +11,10 @@
 #include "base/units.h"
 #include "cli/cluster_directory.h"
 #include "cli/loopback_ports.h"
+#include "cli/options.h"
 #include "runtime/disk/posix_disk.h"
 #include "server/data_directory.h"
+#include "server/disks/disk_directory.h"
 #include "server/message_file.h"
 #include "server/recovery/backup_copy.h"
 
@@ -123,6 +125,25 @@ void restore_backup(const ServerFiles& files, const BackupDirectory& backup,
   fmt::print("Restored {} to {}\n", backup.path.string(), target.string());
 }
 
+// A later command may still add them, so this is no error.
+void warn_of_missing_disks(const ServerFiles& files, const BackupDirectory& backup) {
+  const auto server =
+      std::ranges::find(backup.map.servers(), to_underlying(backup.server), &proto::ServerInfo::id);
+  if (server == backup.map.servers().end()) return;
+  for (const proto::DiskRecord& disk : server->disks()) {
+    BackupDirectory disk_backup;
+    disk_backup.disk_id = disk.id();
+    if (disk.id() == 0 || disk.state() >= proto::DiskRecord::FAILED ||
+        fs::exists(get_target_path(files, disk_backup) / server::kDiskIdentityFileName)) {
+      continue;
+    }
+    print_error(fmt::format(
+        "warning: data disk {} of server {} is not restored. Repeat the command with its backup "
+        "before you start the server, or reads of file data that no other disk has will wait",
+        format_config_id(disk.id()), server->id()));
+  }
+}
+
 }  // namespace
 
 void restore_cluster(const RestoreRequest& request) {
@@ -157,6 +178,8 @@ void restore_cluster(const RestoreRequest& request) {
   }
   for (std::size_t index = 0; index < backups.size(); ++index)
     restore_backup(directory.get_server_files(backups[index].server), backups[index], maps[index]);
+  for (const BackupDirectory& backup : backups)
+    warn_of_missing_disks(directory.get_server_files(backup.server), backup);
   fmt::print(
       "The new file system id is {}. Once every backup is restored, start each server, and run "
       "tetherfs force-recovery.\n",

@@ -108,7 +108,11 @@ TEST_F(RestoreDrillTest, BackupServesBesideItsClusterUnderAnotherIdentity) {
 
   const Arguments backups{get_backup_data(1), get_backup_data(2), get_backup_data(3),
                           backup_ / "disk"};
-  ASSERT_THAT(run_restore(drill_, backups), has_exit_status(0));
+  ASSERT_THAT(run_restore(drill_, {backups.begin(), backups.end() - 1}),
+              has_failure(0, "of server 2 is not restored"));
+  const CommandResult result = run_restore(drill_, backups);
+  ASSERT_THAT(result, has_exit_status(0));
+  EXPECT_THAT(result.error_output, testing::Not(testing::HasSubstr("is not restored")));
   // As after an interruption.
   fs::rename(drill_ / "server-3/data/identity", drill_ / "server-3/data/restore-pending");
   ASSERT_THAT(run_restore(drill_, backups), has_exit_status(0));
