@@ -9,6 +9,7 @@
 
 #include "base/namespace_limits.h"
 #include "client/snapshots/snapshot_requests.h"
+#include "simulation/snapshots/diff_check.h"
 #include "verify/fsck.h"
 
 namespace tetherfs::simulation {
@@ -108,6 +109,29 @@ Task<void> SnapshotWorkload::check_snapshot(Snapshot& snapshot) {
                            ListingDetail::kBasic, snapshot.sequences[index].listing);
   }
   co_await check_listing(snapshot, reader_, kRootId, ListingDetail::kFull, snapshot.listing);
+  if (const std::vector others = list_ready_snapshots();
+      !others.empty() && testbed_.random.generate_bool(0.3)) {
+    co_await check_changes(*testbed_.random.choose_element(others), snapshot);
+  }
+}
+
+Task<void> SnapshotWorkload::check_changes(const Snapshot& before, const Snapshot& after) {
+  const ObjectId top = sequences_.empty() || testbed_.random.generate_bool(0.5)
+                           ? kRootId
+                           : sequences_.front().get_root();
+  client::SnapshotObjectReader objects(reader_.get_loop(),
+                                       reader_.get_client().get_snapshot_reader(), std::nullopt);
+  const Result<std::string> differences =
+      co_await check_diff(objects, {*before.record, top}, {*after.record, top});
+  if ((before.is_deleted || after.is_deleted) &&
+      (differences.has_error(Error::kStale) || differences.has_error(Error::kSnapshotDamaged))) {
+    co_return;
+  }
+  ++testbed_.counters["check.snapshot_diffs"];
+  if (differences && differences->empty()) co_return;
+  report_violation(after,
+                   fmt::format("its diff from snapshot {}: {}", before.record->id(),
+                               differences ? *differences : get_message(differences.error())));
 }
 
 Task<void> SnapshotWorkload::check_listing(const Snapshot& snapshot, ClientHost& host,

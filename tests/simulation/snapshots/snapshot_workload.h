@@ -50,6 +50,8 @@ class SnapshotWorkload {
   // Stores the result of the first walk in `expected`, and compares each later one with it.
   Task<void> check_listing(const Snapshot& snapshot, ClientHost& host, ObjectId root,
                            ListingDetail detail, std::optional<TreeListing>& expected);
+  // Compares their diff with two walks.
+  Task<void> check_changes(const Snapshot& before, const Snapshot& after);
   Task<void> run_fsck(const Snapshot& snapshot);
   void report_violation(const Snapshot& snapshot, const std::string& message);
   void wait_until_idle();
