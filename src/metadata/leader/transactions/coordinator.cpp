@@ -107,8 +107,12 @@ Task<Result<proto::ReplyRecord>> Coordinator::run() {
 Task<Result<proto::ReplyRecord>> Coordinator::run_attempt() {
   std::optional<Lock> blocking_lock;
   bool is_just_validated = false;  // A validation may outlast the deadline.
+  if (is_expired()) co_return Error::kOverloaded;
   while (term_.is_active()) {
-    if (is_expired()) co_return Error::kOverloaded;
+    // The sender adds the latency of a refusal to the next lifetime. So a request with a short one
+    // is refused only at its proposal, and that latency covers a whole attempt.
+    if (is_expired() && (request_.lifetime_milliseconds() == 0 || staged_attempt_))
+      co_return Error::kOverloaded;
     if (auto reply =
             staged_attempt_ ? staged_attempt_->try_commit(command_.mutate()) : std::nullopt) {
       plan_.clear_attempt();

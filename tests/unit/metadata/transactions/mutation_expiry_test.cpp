@@ -97,6 +97,21 @@ TEST_F(MutationExpiryTest, DirectoryMoveExpiresDuringItsValidation) {
   EXPECT_EQ(count_transaction_records(), 0);
 }
 
+// Its sender learns from the refusal how long a whole attempt takes.
+TEST_F(MutationExpiryTest, MoveWithAShortLifetimeIsRefusedOnlyAfterItsLastStage) {
+  create(make_mkdir(a_, "directory", 1));
+  proto::Request move = make_rename(a_, "directory", nested_, "target");
+  move.set_lifetime_milliseconds(kLifetime.count());
+  is_held_ = [](const proto::Request& request) { return request.has_prepare(); };
+  start_and_wait_for_expiry(move);
+  delivered_requests_.clear();
+  is_held_ = [](const proto::Request& request) { return request.has_mutation(); };
+  run_for(1s);
+  EXPECT_TRUE(std::ranges::any_of(delivered_requests_, &proto::Request::has_read_links));
+  EXPECT_TRUE(lookup(nested_, "target").has_error(Error::kNotFound));
+  EXPECT_EQ(count_transaction_records(), 0);
+}
+
 TEST_F(MutationExpiryTest, RetryExtendsTheExpiryOfARunningMove) {
   start_with_lifetime(start_move_with_delayed_validation(), 1s);
   run_for(10ms);
