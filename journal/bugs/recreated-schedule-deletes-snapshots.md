@@ -6,6 +6,6 @@
 
 **Cause.** Retention selects snapshots by the name of their schedule, which the removal left in them. The last number was stored only in the schedule.
 
-**Fix.** The removal clears that name. A new schedule continues after the highest number that exists.
+**Fix.** The removal clears that name. A new schedule continues after the highest number among those snapshots.
 
 **Test.** `RecreatedScheduleNeitherDeletesNorRenumbersTheRemainingSnapshots`.

@@ -200,6 +200,7 @@ TreeSnapshotReply set_schedule(const TreeSnapshotSchedule& request, TreeSnapshot
   if (schedule == nullptr) {
     schedule = catalog.add_schedules();
     for (const TreeSnapshot& snapshot : catalog.snapshots()) {
+      if (snapshot.request_id() != 0) continue;  // A user has named it.
       schedule->set_last_number(std::max(schedule->last_number(),
                                          parse_scheduled_number(snapshot.name(), request.name())));
     }
