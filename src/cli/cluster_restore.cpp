@@ -15,6 +15,7 @@
 #include "runtime/disk/posix_disk.h"
 #include "server/data_directory.h"
 #include "server/disks/disk_directory.h"
+#include "server/disks/disk_registry.h"
 #include "server/message_file.h"
 #include "server/recovery/backup_copy.h"
 
@@ -127,10 +128,10 @@ void restore_backup(const ServerFiles& files, const BackupDirectory& backup,
 
 // A later command may still add them, so this is no error.
 void warn_of_missing_disks(const ServerFiles& files, const BackupDirectory& backup) {
-  const auto server =
-      std::ranges::find(backup.map.servers(), to_underlying(backup.server), &proto::ServerInfo::id);
-  if (server == backup.map.servers().end()) return;
-  for (const proto::DiskRecord& disk : server->disks()) {
+  if (backup.disk_id) return;
+  const proto::DiskRegistry registry =
+      server::read_disk_registry(*runtime::open_posix_disk(get_target_path(files, backup)));
+  for (const proto::DiskRecord& disk : registry.disks()) {
     BackupDirectory disk_backup;
     disk_backup.disk_id = disk.id();
     if (disk.id() == 0 || disk.state() >= proto::DiskRecord::FAILED ||
@@ -140,7 +141,7 @@ void warn_of_missing_disks(const ServerFiles& files, const BackupDirectory& back
     print_error(fmt::format(
         "warning: data disk {} of server {} is not restored. Repeat the command with its backup "
         "before you start the server, or reads of file data that no other disk has will wait",
-        format_config_id(disk.id()), server->id()));
+        format_config_id(disk.id()), to_underlying(backup.server)));
   }
 }
 
