@@ -24,6 +24,7 @@ class FullPass {
     const std::string path(kDataDirectory);
     co_await job_.isolate_failure(path, visit_directory(top, path));
     std::vector<const LinkedFile*> files;
+    files.reserve(linked_files_.size());
     for (const auto& [id, file] : linked_files_) files.push_back(&file);
     co_await job_.run_for_entries(files.size(), [&](std::size_t index) {
       const auto& [version, paths] = *files[index];
@@ -78,13 +79,16 @@ class FullPass {
       for (const DirectoryEntry& entry : entries) expected_names.insert(entry.name);
       std::erase_if(names, [&](const std::string& name) { return expected_names.contains(name); });
     });
-    co_await job_.run_for_entries(names.size(), [&](std::size_t index) -> Task<void> {
-      const std::string extra_path = path + "/" + names[index];
-      if (mode_ == FullPassMode::kVerify)
-        co_return job_.report_failure(extra_path, "is not in the snapshot");
-      co_await job_.isolate_failure(
-          extra_path, job_.run_blocking([&] { job_.get_target().remove_entry(extra_path); }));
+    co_await job_.run_for_entries(names.size(), [&](std::size_t index) {
+      return visit_extra_name(path + "/" + names[index]);
     });
+  }
+
+  Task<void> visit_extra_name(std::string path) {
+    if (mode_ == FullPassMode::kVerify)
+      co_return job_.report_failure(path, "is not in the snapshot");
+    co_await job_.isolate_failure(path,
+                                  job_.run_blocking([&] { job_.get_target().remove_entry(path); }));
   }
 
   Task<void> visit_entries(std::span<const DirectoryEntry> entries, const std::string& path) {
@@ -96,6 +100,7 @@ class FullPass {
           .push_back(path + "/" + entry.name);
     }
     std::vector<ObjectId> ids;
+    ids.reserve(paths_by_id.size());
     for (const auto& [id, paths] : paths_by_id) ids.push_back(id);
     auto versions =
         require_snapshot_read(co_await job_.get_objects().fetch_objects(snapshot_, ids));

@@ -114,20 +114,27 @@ Task<void> apply_changes(BackupJob& job, const proto::TreeSnapshot& snapshot,
                          const std::vector<ComparedObject>& objects, bool is_repeated) {
   co_await attach_directories(job, objects);
   ObjectCopier copier(job, snapshot);
-  for (const bool is_for_directories : {false, true}) {
-    co_await job.run_for_entries(objects.size(), [&](std::size_t index) -> Task<void> {
-      const ComparedObject& object = objects[index];
-      const auto& [version, names] = object.after;
-      if (!version || names.empty() || version->is_directory() != is_for_directories) co_return;
-      const std::string path = make_data_path(names[0]);
-      // An unchanged directory also gets a new time when a file in it is replaced.
-      if (is_for_directories) {
-        co_await job.isolate_failure(path, copier.update_directory(*version, path));
-      } else if (has_changed(object)) {
-        co_await job.isolate_failure(path, update_file(copier, object, *version, is_repeated));
-      }
-    });
+  std::vector<const ComparedObject*> files;
+  std::vector<const ComparedObject*> directories;
+  for (const ComparedObject& object : objects) {
+    if (!object.after.version || object.after.names.empty()) continue;
+    // An unchanged directory also gets a new time when a file in it is replaced.
+    if (object.after.version->is_directory()) {
+      directories.push_back(&object);
+    } else if (has_changed(object)) {
+      files.push_back(&object);
+    }
   }
+  co_await job.run_for_entries(files.size(), [&](std::size_t index) {
+    const auto& [version, names] = files[index]->after;
+    return job.isolate_failure(make_data_path(names[0]),
+                               update_file(copier, *files[index], *version, is_repeated));
+  });
+  co_await job.run_for_entries(directories.size(), [&](std::size_t index) {
+    const auto& [version, names] = directories[index]->after;
+    return job.isolate_failure(make_data_path(names[0]),
+                               copier.update_directory(*version, make_data_path(names[0])));
+  });
 }
 
 }  // namespace tetherfs::cli

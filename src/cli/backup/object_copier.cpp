@@ -68,7 +68,7 @@ Task<void> ObjectCopier::update_file(const ObjectVersion& version, const Paths& 
   }
 }
 
-Task<void> ObjectCopier::update_directory(const ObjectVersion& version, const std::string& path) {
+Task<void> ObjectCopier::update_directory(const ObjectVersion& version, std::string path) {
   co_await job_.run_blocking([&] {
     const std::optional<SourceEntry> copy = job_.get_target().find_entry(path);
     if (!copy || copy->get_attributes().type != ObjectType::kDirectory)
@@ -146,16 +146,26 @@ Task<bool> ObjectCopier::has_equal_bytes(const SourceEntry& copy, const Attribut
   }
   const std::vector segments = split_into_segments(std::move(ranges));
   bool is_equal = true;
-  co_await job_.run_for_segments(segments.size(), [&](std::size_t index) -> Task<void> {
-    if (!is_equal) co_return;
-    const std::string data = co_await read_range(expected.id, segments[index]);
-    bool is_segment_equal = false;
-    co_await job_.run_blocking(
-        [&] { is_segment_equal = copy.read_range(segments[index]) == data; });
-    is_equal &= is_segment_equal;
-    job_.get_counters().verified_bytes += data.size();
+  co_await job_.run_for_segments(segments.size(), [&](std::size_t index) {
+    return compare_segment(copy, expected.id, segments[index], is_equal);
   });
   co_return is_equal;
+}
+
+Task<void> ObjectCopier::compare_segment(const SourceEntry& copy, ObjectId id, ByteRange segment,
+                                         bool& is_equal) {
+  if (!is_equal) co_return;
+  const std::string data = co_await read_range(id, segment);
+  bool is_segment_equal = false;
+  co_await job_.run_blocking([&] { is_segment_equal = copy.read_range(segment) == data; });
+  is_equal &= is_segment_equal;
+  job_.get_counters().verified_bytes += data.size();
+}
+
+Task<void> ObjectCopier::copy_segment(int descriptor, ObjectId id, ByteRange segment) {
+  const std::string data = co_await read_range(id, segment);
+  co_await job_.run_blocking([&] { write_range(descriptor, segment.begin, data); });
+  job_.get_counters().copied_bytes += data.size();
 }
 
 Task<SourceEntry> ObjectCopier::create_copy(const Attributes& attributes, const std::string& path) {
@@ -180,10 +190,8 @@ Task<void> ObjectCopier::write_content(const Attributes& attributes, const std::
   const std::vector segments = split_into_segments(co_await list_data_ranges(attributes));
   runtime::FileDescriptor file;
   co_await job_.run_blocking([&] { file = job_.get_target().create_file(path); });
-  co_await job_.run_for_segments(segments.size(), [&](std::size_t index) -> Task<void> {
-    const std::string data = co_await read_range(attributes.id, segments[index]);
-    co_await job_.run_blocking([&] { write_range(file.get(), segments[index].begin, data); });
-    job_.get_counters().copied_bytes += data.size();
+  co_await job_.run_for_segments(segments.size(), [&](std::size_t index) {
+    return copy_segment(file.get(), attributes.id, segments[index]);
   });
   co_await job_.run_blocking([&] {
     if ((segments.empty() ? 0 : segments.back().end) < attributes.size) {

@@ -31,7 +31,7 @@ class ObjectCopier {
   Task<void> update_file(const client::ObjectVersion& version, const Paths& paths,
                          const Paths& candidates, ContentCheck check);
   // The directory must have its final entries.
-  Task<void> update_directory(const client::ObjectVersion& version, const std::string& path);
+  Task<void> update_directory(const client::ObjectVersion& version, std::string path);
 
   // These report each difference as a failure.
   Task<void> verify_file(const client::ObjectVersion& version, const Paths& paths);
@@ -41,6 +41,9 @@ class ObjectCopier {
   Task<std::optional<SourceEntry>> find_entry(const std::string& path);
   Task<bool> has_content(const SourceEntry& copy, const Attributes& expected, ContentCheck check);
   Task<bool> has_equal_bytes(const SourceEntry& copy, const Attributes& expected);
+  // Clears `is_equal` at a difference, and does nothing if it is clear.
+  Task<void> compare_segment(const SourceEntry& copy, ObjectId id, ByteRange segment,
+                             bool& is_equal);
   // Returns false if `copy` is also the copy of another object.
   bool claim_inode(const SourceEntry& copy);
   Task<void> verify_attributes(const SourceEntry& copy, const client::ObjectVersion& version,
@@ -48,6 +51,7 @@ class ObjectCopier {
 
   Task<SourceEntry> create_copy(const Attributes& attributes, const std::string& path);
   Task<void> write_content(const Attributes& attributes, const std::string& path);
+  Task<void> copy_segment(int descriptor, ObjectId id, ByteRange segment);
   void link_copy(const SourceEntry& copy, ObjectId id, const std::string& path) const;
   [[nodiscard]] std::string make_temporary_path(ObjectId id, const std::string& path) const;
 
