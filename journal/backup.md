@@ -43,3 +43,15 @@ In each of the two phases, the presence of a path says whether its step is done.
 
 A script made random changes of 18 kinds, killed 0 to 2 runs at random times, and compared the copy with the live tree after the next run. All 124 rounds were equal, 38 of them with a second cluster as the target.
 36 of the kills left the `detachment` or `update` phase. No test cuts the target's power.
+
+## Speed
+
+`scripts/bench_trees.sh ... diff` on an otherwise idle machine of 32 cores, with three servers and warm caches. Each figure is the whole command, for 1,000 changes to random files, in three rounds.
+
+| Preloaded files | `snapshot diff`, s | Incremental backup, s | First backup, s |
+| --- | --- | --- | --- |
+| 73,000 (about 100,000 entries) | 0.104, 0.115, 0.094 | 0.31, 0.32, 0.44 | 8.3 |
+| 365,000 | 0.115, 0.116, 0.095 | 0.40, 0.32, 0.36 | 37 |
+| 7,300,000 (over 8 million entries) | 0.152, 0.150, 0.136 | Not measured | Not measured |
+
+The diff takes 1.4 times as long in the largest tree as in the smallest.

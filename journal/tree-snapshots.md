@@ -80,3 +80,14 @@ The models omit directory cycles, forced recovery and successive attempts.
 
 The noise exceeds any difference. At 2,000 files/s, the new functions had 0.3% of the servers' `perf` samples without a snapshot, and 0.8% with 24. That omits their callees, such as the store.
 In the saturated runs all 72 attempts succeeded. The longest hold of an attempt was 3 ms in the median, and at most 14 ms.
+
+## The hold
+
+`scripts/bench_snapshot_hold.sh` made 20 snapshots with 20 servers and 360 partitions on one machine of 32 cores, during `bench publish` at 20,000 operations a second. In this one run no attempt failed.
+
+| Per snapshot | Median | Maximum |
+| --- | --- | --- |
+| Longest hold of a partition | 6.3 ms | 14.4 ms |
+| Time until ready, for the whole command | 116 ms | 204 ms |
+
+So one request per partition costs little, and they are not batched. The run has no network latency, and says nothing of the slowest of 60 machines.

@@ -29,4 +29,14 @@ The change time also moves when another name of the file is removed, or its mode
 
 ## Result
 
-On a machine with a load average of 80 on 32 cores, in one run over 225,587 entries, `fs du` took 0.97 s, `fs find` 1.1 s and `fs rm --recursive` 18.9 s.
+`scripts/bench_trees.sh` on an otherwise idle machine of 32 cores, alternately, with three servers and 47,568 entries. Through the mount, `du` runs first, and so has warmed its cache for `find`.
+
+| Seconds | Through a mount of 7d169ffa | `fs` command | Ratio of the medians |
+| --- | --- | --- | --- |
+| `du` | 6.8, 8.0, 10.8 | 0.147, 0.096, 0.120 | 67 |
+| `find` | 1.17, 1.24, 1.39 | 0.127, 0.103, 0.142 | 10 |
+| `rm -r` | 33.6, 36.6, 38.9 | 0.91, 1.21, 1.00 | 37 |
+
+Over 362,469 entries, one run of the three commands took 0.78, 0.94 and 7.8 s.
+
+`fs find` misses the target of 20 in this comparison. It fetches every entry's attributes, which `find` without a condition does not need. A listing of only names and types is not built.
