@@ -42,6 +42,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Recovery by history ids instead of clocks](histories.md)
 - [The history checker and fsck](history-checker.md)
 - [The eviction of a host](host-eviction.md)
+- [A guard after a lapse replaces the timers of calls](lapse-guard.md), and [the tests that it changes](lapse-guard-tests.md)
 - [One directory that all clients change](hot-directory.md)
 - [Importing a tree](import.md)
 - [The daemon decides the size of each kernel inode](inode-sizes.md)

@@ -37,5 +37,6 @@ A rename that waits for a partition that is down still holds the locks. Its outc
 | The directory cache | An operand is ambiguous, or a cached source is outdated | The repetition has looked its operands up |
 | A blocked rename | The barrier has taken 100 ms | It is sent again without that limit, in the same upcall |
 | An `open` | It has found an orphan | `ThreadTracker` accepts the repetition |
+| A writable `open`, `truncate` | A [lapse](lapse-guard.md) may have blocked its path walk | `OpenRetries` sees every `ESTALE` of the thread, and leaves only the check of truncations |
 
-Each refusal of an operand prepares the retry for all the others, so their order does not matter. `is_repeated_call` tells whether the retry is used, also to a successor. `MountBlockedRenameTest` combines them, with and without the cache.
+Each refusal of an operand prepares the retry for all the others, so their order does not matter. `is_repeated_call` tells whether the retry is used, also to a successor. `MountBlockedRenameTest` combines them, with and without the cache. `BlockedCallTest` combines a lapse with a replaced file, a moved parent and a takeover.

@@ -30,8 +30,4 @@ One mount was cut off for 11 s, and evicted before the reruns wrote half of thei
 The simulator's workload `evictions` detects a commit entry without the check and a call that takes the new epoch within a few seeds. An eviction that ignores staging needs a prepare that is delayed for less than the staging's
 timeout of 100 ms. No seed found it until the delayed link healed within 15 ms of the command's return. Then 2 of the first 133 did.
 
-## Not done
-
-Without an eviction, the timers of calls remain the only protection, with their gaps and their false `EIO` after a pause of the servers. The planned replacement is a *guard*: for 10 s after a heartbeat has lapsed
-while the servers ran, every call carries the time of the last contact as its `max_truncation_time`. A prototype stopped 4 of the 6 ways and part of the other two, and failed 0 of 24 healthy overwrites after a pause, against 9.
-It changes the expectations of 24 of 38 tests of blocked calls. `HeartbeatClient` already reports lapses. Still missing are lapses of other requests, the saved state, a check of newer fences in the rename's entry, and one `ESTALE` per blocked `open`.
+Without an eviction, the [guard after a lapse](lapse-guard.md) protects a rerun.

@@ -82,8 +82,8 @@ int tetherfs_unlink(struct TetherfsClient* client, const char* path);
 int tetherfs_remove_without_following(struct TetherfsClient* client, const char* path);
 int tetherfs_rename(struct TetherfsClient* client, const char* source_path, const char* target_path,
                     int flags);
-// The same, for a caller that has already spent `wait_ms` on lookups for this rename. That time
-// counts as part of the call's wait: see "Calls without a fence" in docs/writers.md.
+// The same, for a caller that has already spent `wait_ms` on lookups for this rename. An
+// eviction of the host in that time fails the call: see docs/eviction.md.
 int tetherfs_rename_after_wait(struct TetherfsClient* client, const char* source_path,
                                const char* target_path, int flags, uint32_t wait_ms);
 int tetherfs_create_symlink(struct TetherfsClient* client, const char* target, const char* path);

@@ -11,6 +11,8 @@ The second rule needs no `/proc`, and covers calls that wait in the kernel for a
 
 **Rejected.** Failing the blocked `LOOKUP`: after `EIO` in a revalidation, the kernel drops the dentry and looks the name up again, so the call continues.
 
-**Open.** [Three cases](../../docs/eviction.md#blocked-system-calls) remain. The guard's times are not saved for a successor.
+**Later.** The timers of calls were [deleted](../lapse-guard.md). `EvictionGuard` now follows a thread's waits of 0.1 s by itself, for every kind of change and without `/proc`, and saves its times for a successor.
+
+**Open.** [Two cases](../../docs/eviction.md#blocked-system-calls) remain. No upcall shows where a system call begins, so the daemon cannot tell a stopped thread's old call from a new one.
 
 **Test.** `EvictedCallTest`, with identified and unidentified callers.

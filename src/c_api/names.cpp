@@ -17,7 +17,7 @@ namespace {
 static_assert(TETHERFS_NO_REPLACE == static_cast<int>(RenameMode::kNoReplace) &&
               TETHERFS_EXCHANGE == static_cast<int>(RenameMode::kExchange));
 
-// Makes the client's truncation guard count the wait since `start_time`, which includes the path
+// Makes the client's EvictionGuard count the wait since `start_time`, which includes the path
 // walk, for each call that has get_context().
 class TimedOperation {
  public:

@@ -3,6 +3,7 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "c_api/path_walk.h"
@@ -31,7 +32,8 @@ Task<Result<Attributes>> prepare_writable_open(Connection& connection, const Att
 // Checks the permissions of an existing file, and applies O_TRUNC. With Via::kHandle, a file
 // without a name is stale.
 Task<Status> open_existing(Connection& connection, ObjectId object, int flags, Via via,
-                           runtime::MonotonicTime start_time, TetherfsFile& file) {
+                           std::optional<runtime::MonotonicTime> resolution_time,
+                           TetherfsFile& file) {
   Client& client = connection.get_client();
   const int access_mode = flags & O_ACCMODE;
   auto attributes = co_await client.check_access(
@@ -43,8 +45,8 @@ Task<Status> open_existing(Connection& connection, ObjectId object, int flags, V
   if (attributes->type != ObjectType::kFile) co_return Failure(EINVAL, "not a regular file");
   if (access_mode != O_RDONLY) {
     // The size, the reads and the truncation must follow the unstored writes of other clients.
-    attributes =
-        co_await prepare_writable_open(connection, *attributes, {.start_time = start_time});
+    attributes = co_await prepare_writable_open(connection, *attributes,
+                                                {.resolution_time = resolution_time});
     if (!attributes) co_return attributes.error();
   }
   std::shared_ptr<OpenFile> state = open_content(connection, *attributes, flags);
@@ -58,7 +60,8 @@ Task<Status> open_existing(Connection& connection, ObjectId object, int flags, V
 }
 
 Task<Status> open_path(Connection& connection, const char* path, int flags, std::uint32_t mode,
-                       runtime::MonotonicTime start_time, TetherfsFile& file) {
+                       TetherfsFile& file) {
+  const runtime::MonotonicTime resolution_time = runtime::BootClock::now();
   if (const Status status = check_flags(flags, O_CREAT | O_EXCL); !status) co_return status;
   const bool may_create = (flags & O_CREAT) != 0;
   const bool is_exclusive = may_create && (flags & O_EXCL) != 0;
@@ -78,7 +81,8 @@ Task<Status> open_path(Connection& connection, const char* path, int flags, std:
     if (creation->created) {
       if ((flags & O_ACCMODE) != O_RDONLY) {
         const auto prepared = co_await prepare_writable_open(
-            connection, creation->attributes, {.is_created = true, .start_time = start_time});
+            connection, creation->attributes,
+            {.is_created = true, .resolution_time = resolution_time});
         if (!prepared) co_return prepared.error();
       }
       file.state = open_content(connection, creation->attributes, flags);
@@ -87,16 +91,15 @@ Task<Status> open_path(Connection& connection, const char* path, int flags, std:
     resolved->object = creation->attributes.id;
   }
   co_return co_await open_existing(connection, *resolved->object, flags, Via::kDescriptor,
-                                   start_time, file);
+                                   resolution_time, file);
 }
 
-Task<Status> open_handle(Connection& connection, const char* text, int flags,
-                         runtime::MonotonicTime start_time, TetherfsFile& file) {
+Task<Status> open_handle(Connection& connection, const char* text, int flags, TetherfsFile& file) {
   if (const Status status = check_flags(flags, 0); !status) co_return status;
   const auto handle = decode_handle(text);
   if (!handle) co_return handle.error();
   if (*handle != connection.get_client().get_handle(handle->id)) co_return Error::kStale;
-  co_return co_await open_existing(connection, handle->id, flags, Via::kHandle, start_time, file);
+  co_return co_await open_existing(connection, handle->id, flags, Via::kHandle, std::nullopt, file);
 }
 
 Task<Status> close_file(Connection& connection, TetherfsFile& file) {
@@ -119,9 +122,8 @@ extern "C" {
 int tetherfs_open_file(TetherfsClient* client, const char* path, int flags, std::uint32_t mode,
                        TetherfsFile** file) {
   auto result = std::make_unique<TetherfsFile>(client->connection);
-  const runtime::MonotonicTime start_time = runtime::BootClock::now();
   const int error_number =
-      client->connection->run_path_operation(open_path, path, flags, mode, start_time, *result);
+      client->connection->run_path_operation(open_path, path, flags, mode, *result);
   if (error_number == 0) *file = result.release();
   return error_number;
 }
@@ -129,13 +131,7 @@ int tetherfs_open_file(TetherfsClient* client, const char* path, int flags, std:
 int tetherfs_open_handle(TetherfsClient* client, const char* handle, int flags,
                          TetherfsFile** file) {
   auto result = std::make_unique<TetherfsFile>(client->connection);
-  const runtime::MonotonicTime start_time = runtime::BootClock::now();
-  int error_number =
-      client->connection->run_operation(open_handle, handle, flags, start_time, *result);
-  // A writable open that has waited long asks for another lookup, which a handle does not need.
-  if (error_number == ESTALE && (flags & O_ACCMODE) != O_RDONLY)
-    error_number =
-        client->connection->run_operation(open_handle, handle, flags, start_time, *result);
+  const int error_number = client->connection->run_operation(open_handle, handle, flags, *result);
   if (error_number == 0) *file = result.release();
   return error_number;
 }

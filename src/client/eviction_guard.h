@@ -1,13 +1,14 @@
 #pragma once
 
-#include <algorithm>
-#include <chrono>
+#include <sys/types.h>
+
 #include <cstdint>
 #include <optional>
 
 #include <absl/container/flat_hash_map.h>
 
 #include "runtime/event_loop.h"
+#include "runtime/state/saved_table.h"
 
 namespace tetherfs::client {
 
@@ -19,18 +20,15 @@ class ExtendedClient;
 class EvictionGuard {
  public:
   // Call when the client learns of an eviction of its host.
-  void record_eviction(runtime::MonotonicTime now) {
-    eviction_time_ = now;
-    cutoff_time_ = now < last_wait_end_time_ + kMaxUpcallGap ? now + kMaxUpcallGap : now;
-  }
-
+  void record_eviction(runtime::MonotonicTime now);
   // Call at the end of each upcall that a system call can wait for before it makes a change.
-  void record_upcall(runtime::MonotonicTime arrival_time, runtime::MonotonicTime now) {
-    if (now - arrival_time < kMinWaitDuration) return;
-    last_wait_end_time_ = now;
-    if (arrival_time < std::min(cutoff_time_, eviction_time_ + kMaxExtensionPeriod))
-      cutoff_time_ = now + kMaxUpcallGap;
-  }
+  // `thread` is 0 if it is unidentified. With `is_last`, that call ends with the upcall.
+  void record_upcall(pid_t thread, runtime::MonotonicTime arrival_time, runtime::MonotonicTime now,
+                     bool is_last);
+  // Returns the argument of set_start_time for an upcall.
+  [[nodiscard]] runtime::MonotonicTime find_start_time(pid_t thread,
+                                                       runtime::MonotonicTime arrival_time) const;
+  void attach_store(runtime::StateStore& store, runtime::MonotonicTime now);
 
   // As ExtendedClient::set_start_time.
   void set_start_time(std::uint64_t operation_id, std::optional<runtime::MonotonicTime> time) {
@@ -48,15 +46,13 @@ class EvictionGuard {
   }
 
  private:
-  static constexpr std::chrono::seconds kMinWaitDuration{1};
-  static constexpr std::chrono::seconds kMaxUpcallGap{2};
-  // Later upcalls do not extend `cutoff_time_`, so that an overloaded mount accepts changes again.
-  static constexpr std::chrono::seconds kMaxExtensionPeriod{30};
-
   runtime::MonotonicTime eviction_time_ = runtime::MonotonicTime::min();
   runtime::MonotonicTime cutoff_time_ = runtime::MonotonicTime::min();
   runtime::MonotonicTime last_wait_end_time_ = runtime::MonotonicTime::min();
   absl::flat_hash_map<std::uint64_t, runtime::MonotonicTime> start_times_;  // By operation id.
+  // The threads whose call has spanned the eviction, with the end of their last slow upcall.
+  absl::flat_hash_map<pid_t, runtime::MonotonicTime> blocked_threads_;
+  runtime::SavedTable saved_;
 };
 
 // The result has the lifetime of `client`.

@@ -44,8 +44,9 @@ struct ListedWriter {
 
 struct WritableOpen {
   bool is_created = false;  // By this open.
-  // When the caller began to wait, if that precedes the call.
-  std::optional<runtime::MonotonicTime> start_time{};
+  // The earliest time at which the caller may have begun to resolve the file's path. Empty if it
+  // cannot resolve that again.
+  std::optional<runtime::MonotonicTime> resolution_time{};
 };
 
 // Adds the operations that only the mount needs. They are not part of the public API.
@@ -70,21 +71,18 @@ class ExtendedClient : public Client {
 
   // Await this in a writable open, with attributes that were read during it, and call
   // open_descriptor before the event loop continues. Acquires the file's fence, and runs
-  // wait_for_writers unless the open has created it. Fails with Error::kStale if a rerun may have
-  // published the file during a long wait. The caller must then look its name up again, and
-  // repeat the call with the same start time. That fails with Error::kWriterRevoked if another
-  // client has truncated the file to zero since that time.
+  // wait_for_writers unless the open has created it. Under the guard of a lapse, fails with
+  // Error::kStale if open.resolution_time precedes the end of that lapse. The caller must then look
+  // its name up again. Otherwise it fails with Error::kWriterRevoked if another client has
+  // truncated the file to zero since the last contact.
   virtual Task<Result<Attributes>> prepare_writable_open(Context context, Attributes file,
                                                          WritableOpen open) = 0;
   // The same for a truncation without a descriptor, and without wait_for_writers. Call
   // set_attributes before the event loop continues.
-  virtual Task<Result<void>> prepare_truncation(Context context, ObjectId file,
-                                                runtime::MonotonicTime start_time) = 0;
-  // Call if the call that began at `start_time` is repeated for another reason, and cannot be
-  // again.
-  virtual void record_stale_call(runtime::MonotonicTime start_time) = 0;
-  // For run_with_truncation_guard: the operation's caller has waited since `time`. An empty `time`
-  // must follow at the operation's end.
+  virtual Task<Result<void>> prepare_truncation(
+      Context context, ObjectId file, std::optional<runtime::MonotonicTime> resolution_time) = 0;
+  // For EvictionGuard: the operation's caller has waited since `time`. An empty `time` must follow
+  // at the operation's end.
   virtual void set_start_time(std::uint64_t operation_id,
                               std::optional<runtime::MonotonicTime> time) = 0;
   // While this is set, a truncation's callback first waits up to 5 s for changes that have yet to

@@ -129,8 +129,7 @@ class ClusterClient final : public ExtendedClient {
   }
   Task<Result<void>> unlink(Context context, ObjectId directory, std::string name) override {
     EntryOperand entry{directory, std::move(name)};
-    const auto orphan =
-        co_await unlink_file(session_, files_, start_call(context), std::move(entry));
+    const auto orphan = co_await unlink_file(session_, start_call(context), std::move(entry));
     if (!orphan) co_return orphan.error();
     co_return {};
   }
@@ -139,7 +138,7 @@ class ClusterClient final : public ExtendedClient {
     return remove_directory_entry(std::move(context), {directory, std::move(name)});
   }
   Task<Result<ObjectId>> remove_file_entry(Context context, EntryOperand entry) override {
-    return unlink_file(session_, files_, start_call(context), std::move(entry));
+    return unlink_file(session_, start_call(context), std::move(entry));
   }
   Task<Result<void>> remove_directory_entry(Context context, EntryOperand entry) override {
     return client::remove_entry(session_, start_call(context), std::move(entry),
@@ -219,7 +218,7 @@ class ClusterClient final : public ExtendedClient {
                            client::write(session_, call, target, offset.value_or(0), data));
     };
     co_return co_await run_with_truncation_guard<Attributes>(
-        session_, call, session_.get_loop().get_monotonic_time(), send_write);
+        session_, call, file, session_.get_loop().get_monotonic_time(), send_write);
   }
   Task<Result<Attributes>> truncate_empty_file(Context context, ObjectId file) override {
     return files_.truncate_empty_file(start_call(context), file);
@@ -337,19 +336,18 @@ class ClusterClient final : public ExtendedClient {
                                                  WritableOpen open) override {
     return files_.prepare_writable_open(start_call(context), file, open);
   }
-  Task<Result<void>> prepare_truncation(Context context, ObjectId file,
-                                        runtime::MonotonicTime start_time) override {
-    return files_.prepare_truncation(start_call(context), file, start_time);
-  }
-  void record_stale_call(runtime::MonotonicTime start_time) override {
-    files_.record_stale_call(start_time);
+  Task<Result<void>> prepare_truncation(
+      Context context, ObjectId file,
+      std::optional<runtime::MonotonicTime> resolution_time) override {
+    return files_.prepare_truncation(start_call(context), file, resolution_time);
   }
   void set_start_time(std::uint64_t operation_id,
                       std::optional<runtime::MonotonicTime> time) override {
-    files_.set_start_time(operation_id, time);
+    if (!time) files_.remove_incomplete_operands(operation_id);
     eviction_guard_.set_start_time(operation_id, time);
   }
   [[nodiscard]] EvictionGuard& get_eviction_guard() { return eviction_guard_; }
+  [[nodiscard]] LapseGuard& get_lapse_guard() { return session_.get_lapse_guard(); }
   [[nodiscard]] std::vector<ObjectId> list_incomplete_operands(
       std::uint64_t operation_id) const override {
     return files_.list_incomplete_operands(operation_id);
@@ -492,6 +490,10 @@ class ClusterClient final : public ExtendedClient {
 
 EvictionGuard& get_eviction_guard(ExtendedClient& client) {
   return dynamic_cast<ClusterClient&>(client).get_eviction_guard();
+}
+
+LapseGuard& get_lapse_guard(ExtendedClient& client) {
+  return dynamic_cast<ClusterClient&>(client).get_lapse_guard();
 }
 
 std::unique_ptr<ExtendedClient> create_client(runtime::EventLoop& loop, runtime::Network& network,

@@ -10,6 +10,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "client/sessions/lapse_guard.h"
 #include "protocol/cluster_map.h"
 #include "protocol/conversions.h"
 #include "rpc/authorization.h"
@@ -88,16 +89,28 @@ Session::Session(runtime::EventLoop& loop, runtime::Network& network, const Clie
               make_router_options(config, options)),
       leases_(loop, pool_, router_, instance_id_,
               options.cache_bytes.value_or(options.pinned_server ? 0 : config.cache_bytes)),
+      lapse_guard_(std::make_unique<LapseGuard>(loop, router_, heartbeats_)),
       chunks_(loop, network,
               {.file_system_id = to_underlying(config.file_system), .client = config.description},
               router_),
       decorated_chunks_(decorate_chunks ? decorate_chunks(chunks_) : nullptr),
       host_epoch_(config.description ? config.description->host() : std::string(), fence_) {
   router_.set_map_handler(std::bind_front(&Session::handle_cluster_map, this));
+  router_.set_urgency_test(std::bind_front(&Session::is_urgent, this));
+}
+
+Session::~Session() = default;
+
+bool Session::is_urgent(const proto::Mutation& mutation) const {
+  return !urgent_files_.empty() &&
+         urgent_files_.contains(
+             ObjectId{std::max({mutation.write().object(), mutation.set_attributes().object(),
+                                mutation.set_xattr().object()})});
 }
 
 void Session::handle_cluster_map(const rpc::SharedClusterMap& map) {
   host_epoch_.follow_table(map->host_table());
+  lapse_guard_->record_first_contact();
   if (map_handler_) map_handler_(map);
 }
 

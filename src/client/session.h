@@ -8,6 +8,8 @@
 #include <set>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/cache/cache_view.h"
 #include "client/cache/lease_client.h"
 #include "client/cache/pending_misses.h"
@@ -36,6 +38,8 @@
 
 namespace tetherfs::client {
 
+class LapseGuard;
+
 // A Context whose timeout has started. All requests of one operation share it.
 struct Call {
   Credentials credentials;
@@ -60,6 +64,7 @@ class Session {
   // Throws SetupError if options.pinned_server is not in config.servers.
   Session(runtime::EventLoop& loop, runtime::Network& network, const ClientConfig& config,
           const ClientOptions& options, const ChunkClientDecorator& decorate_chunks = {});
+  ~Session();
 
   [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] FileSystemId get_file_system() const { return file_system_; }
@@ -160,12 +165,19 @@ class Session {
                                                    proto::Mutation mutation);
 
   [[nodiscard]] HeartbeatClient& get_heartbeats() { return heartbeats_; }
+  [[nodiscard]] LapseGuard& get_lapse_guard() { return *lapse_guard_; }
   [[nodiscard]] SizeLeaseClient& get_size_leases() { return size_leases_; }
   [[nodiscard]] SizeWatchClient& get_size_watches() { return size_watches_; }
   [[nodiscard]] LockLeases& get_lock_leases() { return lock_leases_; }
   [[nodiscard]] LockFence& get_lock_fence() { return fence_; }
   [[nodiscard]] FenceReleaseQueue& get_fence_releases() { return fence_releases_; }
   [[nodiscard]] HostEpoch& get_host_epoch() { return host_epoch_; }
+
+  // While the result exists, other clients wait for the changes of `file`, so no queue delays them.
+  [[nodiscard]] auto prioritize_file(ObjectId file) {
+    return absl::Cleanup(
+        [this, entry = urgent_files_.insert(file)] { urgent_files_.erase(entry); });
+  }
 
   // For Recovery
 
@@ -186,6 +198,7 @@ class Session {
                                                 runtime::MonotonicTime deadline);
   void handle_cluster_map(const rpc::SharedClusterMap& map);
   [[nodiscard]] bool has_cluster_map() const;
+  [[nodiscard]] bool is_urgent(const proto::Mutation& mutation) const;
   // Counts a request, and loads the map that it needs.
   Task<Result<void>> start_request(GroupId partition, runtime::MonotonicTime deadline);
 
@@ -199,6 +212,7 @@ class Session {
   rpc::Router router_;
   LeaseClient leases_;
   HeartbeatClient heartbeats_{loop_, pool_, router_};
+  std::unique_ptr<LapseGuard> lapse_guard_;
   PrefetchPolicy prefetch_policy_;
   PendingMisses pending_misses_{loop_, router_};
   ClientCounters counters_;  // Without those of `leases_`.
@@ -214,6 +228,7 @@ class Session {
   FenceReleaseQueue fence_releases_{loop_};
   rpc::Router::MapHandler map_handler_;
   std::map<GroupId, MutationWindow> mutation_windows_;
+  std::multiset<ObjectId> urgent_files_;
   std::set<GroupId> inline_write_partitions_;
   runtime::Notifier window_opened_{loop_};  // That of `sequencer_`, in any partition.
   runtime::Notifier map_fetch_ended_{loop_};

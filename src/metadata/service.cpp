@@ -70,6 +70,7 @@ bool needs_inactive_feature(const proto::Mutation& mutation, const proto::Cluste
   const std::pair<bool, Feature> requirements[] = {
       {mutation.remove().has_required_change_time(), Feature::kConditionalRemoval},
       {!mutation.released_fences().empty(), Feature::kCarriedFenceReleases},
+      {mutation.has_guarded_session(), Feature::kFenceTimes},
   };
   return std::ranges::any_of(requirements, [&](const auto& requirement) {
     return requirement.first && !protocol::is_feature_active(map, requirement.second);

@@ -18,6 +18,7 @@
 #include "mount/kernel_types.h"
 #include "mount/threads/current_call.h"
 #include "mount/threads/user_namespace.h"
+#include "vfs/open_file.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -99,10 +100,48 @@ void save_unrepeatable_result(const Upcall& upcall, const Reply& reply) {
   }
 }
 
-// Returns whether `opcode` is a change by name for which CallTimer may find no start time.
-bool is_untimed_change(std::uint32_t opcode) {
-  return opcode == FUSE_MKDIR || opcode == FUSE_MKNOD || opcode == FUSE_SYMLINK ||
-         opcode == FUSE_RMDIR;
+// Returns whether `opcode` may open a file for writing, or change an object without a descriptor.
+bool is_change(std::uint32_t opcode) {
+  return opcode == FUSE_OPEN || opcode == FUSE_CREATE || opcode == FUSE_SETATTR ||
+         opcode == FUSE_SETXATTR || opcode == FUSE_REMOVEXATTR || opcode == FUSE_LINK ||
+         opcode == FUSE_IOCTL || opcode == FUSE_RENAME || opcode == FUSE_RENAME2 ||
+         opcode == FUSE_UNLINK || opcode == FUSE_MKDIR || opcode == FUSE_MKNOD ||
+         opcode == FUSE_SYMLINK || opcode == FUSE_RMDIR;
+}
+
+// The kernel removes O_TRUNC from an OPEN, so a SETATTR may follow even a read-only one.
+bool is_last_upcall(const Upcall& upcall, const Reply& reply) {
+  const std::uint32_t opcode = upcall.get_header().opcode;
+  const auto* opened = std::get_if<fuse_file_info>(&reply);
+  if (opcode != FUSE_OPEN || opened == nullptr) return is_change(opcode);
+  const vfs::OpenFile* file = upcall.get_state().descriptors.find_open_file(opened->fh);
+  return file != nullptr && file->is_writable();
+}
+
+// Tells the guards against lapses and evictions how the system call of `upcall` proceeds.
+void record_progress(const Upcall& upcall, const Reply& reply) {
+  MountState& state = upcall.get_state();
+  const UpcallHeader& header = upcall.get_header();
+  const pid_t thread = upcall.get_thread();
+  const runtime::MonotonicTime now = state.loop.get_monotonic_time();
+  const auto* error = std::get_if<Error>(&reply);
+  const auto* entry = std::get_if<fuse_entry_param>(&reply);
+  const bool is_stale = error != nullptr && *error == Error::kStale;
+  const bool is_last = !is_stale && is_last_upcall(upcall, reply);
+  if (is_stale) {
+    const bool is_open = header.opcode == FUSE_OPEN || header.opcode == FUSE_SETATTR;
+    state.open_retries.record_stale_reply(
+        thread, is_open ? state.nodes.get_object(header.node) : ObjectId{}, now);
+  } else if (is_last) {
+    state.open_retries.finish_call(thread, now);
+  } else if (entry != nullptr && S_ISREG(entry->attr.st_mode)) {
+    state.open_retries.record_lookup(thread, ObjectId{entry->attr.st_ino}, header.arrival_time,
+                                     now);
+  }
+  if (header.opcode != FUSE_SETLKW) {
+    client::get_eviction_guard(state.client)
+        .record_upcall(thread, header.arrival_time, now, is_last && header.opcode != FUSE_IOCTL);
+  }
 }
 
 Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result) {
@@ -114,23 +153,20 @@ Task<void> run_handler(Upcall upcall, Task<Reply> handler, PendingReply& result)
     co_await discard_state_of_earlier_call(upcall);
   }
   const std::uint64_t id = upcall.get_header().id;
-  const runtime::MonotonicTime arrival_time = upcall.get_header().arrival_time;
-  if (CallTimer::needs_start_time(upcall)) {
-    state.client.set_start_time(id, co_await state.call_timer.find_start_time(upcall, &operand));
-  } else if (is_untimed_change(upcall.get_header().opcode)) {
-    state.client.set_start_time(id, arrival_time);
+  const bool has_start_time = is_change(upcall.get_header().opcode);
+  if (has_start_time) {
+    state.client.set_start_time(
+        id, client::get_eviction_guard(state.client)
+                .find_start_time(upcall.get_thread(), upcall.get_header().arrival_time));
   }
-  const absl::Cleanup clear_start_time = [&] { state.client.set_start_time(id, std::nullopt); };
+  const absl::Cleanup clear_start_time = [&] {
+    if (has_start_time) state.client.set_start_time(id, std::nullopt);
+  };
   Reply reply = co_await handler;
-  if (upcall.get_header().opcode != FUSE_SETLKW) {
-    client::get_eviction_guard(state.client)
-        .record_upcall(arrival_time, state.loop.get_monotonic_time());
-  }
+  record_progress(upcall, reply);
   save_unrepeatable_result(upcall, reply);
   state.operands.get_refused_renames().record_reply(
       upcall.get_thread(), upcall.get_header().arrival_time, state.loop.get_monotonic_time());
-  if (state.call_timer.record_reply(upcall, operand, reply))
-    co_await state.call_timer.record_wait(upcall, reply);
   if (const auto* error = std::get_if<Error>(&reply); error != nullptr && to_errno(*error) == EIO)
     co_await log_io_error(upcall, std::move(operand), *error);
   // The handle of a removed FIFO is stale, and its open sends only a GETATTR.

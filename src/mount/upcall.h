@@ -28,7 +28,6 @@
 #include "mount/prefetch/operand_prefetcher.h"
 #include "mount/sync/sync_barrier.h"
 #include "mount/takeover/saved_mount.h"
-#include "mount/threads/call_timer.h"
 #include "mount/threads/killed_callers.h"
 #include "mount/threads/operand_tracker.h"
 #include "mount/threads/orphan_open_filter.h"
@@ -41,6 +40,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
 #include "vfs/file_system.h"
+#include "vfs/open_retries.h"
 
 namespace tetherfs::mount {
 
@@ -85,7 +85,7 @@ struct MountState {
   WalIndexGuard wal_indexes{loop, client, files, nodes};
   KilledCallers killed_callers{loop, client};
   ThreadTracker threads{};
-  CallTimer call_timer{};
+  vfs::OpenRetries open_retries{};
   OperandTracker operands{};
   OrphanOpenFilter orphan_opens{loop};
   BindSources bind_sources{loop, client, syscall_threads};

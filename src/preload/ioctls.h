@@ -37,12 +37,4 @@ inline constexpr unsigned kRenameIoctl = _IOW(kIoctlType, 3, RenameRequest);
 inline constexpr int kSuccessResult = 0x54465301;
 inline constexpr int kUnknownOutcomeResult = 0x54465302;
 
-// The library passes make_call_tag as the unused sixth argument of its openat, faccessat2 and
-// ioctl. The daemon reads it from /proc, and counts their waits for the rename or unlink of that
-// path.
-inline constexpr std::uint64_t kCallTagPrefix = 0x54465303;
-[[nodiscard]] constexpr std::uint64_t make_call_tag(std::uintptr_t path_address) {
-  return kCallTagPrefix << 32 | static_cast<std::uint32_t>(path_address);
-}
-
 }  // namespace tetherfs::preload

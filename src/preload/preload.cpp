@@ -45,16 +45,14 @@ struct PathArgument {
 class ParentDirectory {
  public:
   // send_ioctl fails unless the kernel lets the caller change the directory.
-  // `source` is the path that the call renames or unlinks.
-  ParentDirectory(const PathArgument& path, const PathArgument& source)
-      : call_tag_(make_call_tag(reinterpret_cast<std::uintptr_t>(source.path))) {
+  explicit ParentDirectory(const PathArgument& path) {
     if (!path.is_valid) return;
     std::array<char, kMaxDirectoryBytes + 1> directory{'.'};
     std::ranges::copy(path.directory, directory.begin());
     descriptor_ = static_cast<int>(syscall(SYS_openat, path.base_directory, directory.data(),
-                                           O_RDONLY | O_DIRECTORY | O_CLOEXEC, 0L, 0L, call_tag_));
+                                           O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     is_writable_ = descriptor_ >= 0 && syscall(SYS_faccessat2, descriptor_, "", W_OK | X_OK,
-                                               AT_EMPTY_PATH | AT_EACCESS, 0L, call_tag_) == 0;
+                                               AT_EMPTY_PATH | AT_EACCESS) == 0;
   }
   ParentDirectory(const ParentDirectory&) = delete;
   ParentDirectory& operator=(const ParentDirectory&) = delete;
@@ -63,9 +61,7 @@ class ParentDirectory {
   }
 
   [[nodiscard]] int send_ioctl(unsigned command, void* argument) const {
-    return is_writable_ ? static_cast<int>(
-                              syscall(SYS_ioctl, descriptor_, command, argument, 0L, 0L, call_tag_))
-                        : -1;
+    return is_writable_ ? static_cast<int>(syscall(SYS_ioctl, descriptor_, command, argument)) : -1;
   }
 
   [[nodiscard]] std::optional<std::uint64_t> read_mount_id() const {
@@ -76,14 +72,13 @@ class ParentDirectory {
   }
 
  private:
-  std::uint64_t call_tag_;
   int descriptor_ = -1;
   bool is_writable_ = false;
 };
 
 int send_unlink(const PathArgument& file) {
   EntryName name = file.name;
-  return ParentDirectory(file, file).send_ioctl(kUnlinkIoctl, &name);
+  return ParentDirectory(file).send_ioctl(kUnlinkIoctl, &name);
 }
 
 int send_rename(const PathArgument& source, const PathArgument& target, unsigned flags) {
@@ -93,14 +88,14 @@ int send_rename(const PathArgument& source, const PathArgument& target, unsigned
   // of a closed one that the other path starts from.
   std::optional<std::uint64_t> target_mount_id;
   if (source.base_directory != target.base_directory || source.directory != target.directory) {
-    const ParentDirectory target_parent(target, source);
+    const ParentDirectory target_parent(target);
     target_mount_id = target_parent.read_mount_id();
     if (!target_mount_id ||
         target_parent.send_ioctl(kGetTokenIoctl, &request.target) != kSuccessResult) {
       return -1;
     }
   }
-  const ParentDirectory source_parent(source, source);
+  const ParentDirectory source_parent(source);
   if (target_mount_id && target_mount_id != source_parent.read_mount_id()) return -1;
   return source_parent.send_ioctl(kRenameIoctl, &request);
 }

@@ -48,6 +48,7 @@ enum class Feature : std::uint32_t {
   kConditionalRemoval = 7,         // RemoveRequest.required_change_time.
   kHeartbeats = 7,                 // One heartbeat renews all state of a client's session.
   kCarriedFenceReleases = 7,       // Mutation.released_fences.
+  kFenceTimes = 7,                 // WriterRecord.acquisition_time and Mutation.guarded_session.
   kHostEviction = 7,               // The epochs of hosts.
   kTreeSnapshots = 7,              // Cut entries, and the epochs of intents and decisions.
 };

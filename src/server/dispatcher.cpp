@@ -1,5 +1,6 @@
 #include "server/dispatcher.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -12,6 +13,8 @@ namespace tetherfs::server {
 namespace {
 
 constexpr runtime::Duration kConfirmationTimeout = std::chrono::seconds(1);
+constexpr runtime::Duration kMinPauseDuration = 2 * protocol::kTickInterval;
+constexpr runtime::Duration kMaxHandlingDuration = std::chrono::hours(24);
 
 proto::Response make_error_response(Error error, std::optional<ServerId> leader = {}) {
   proto::Response response;
@@ -35,7 +38,9 @@ bool is_group_of_right_kind(const proto::Request& request) {
 }  // namespace
 
 void Dispatcher::add_group(const replication::Replica& replica, Handler handler) {
-  groups_.emplace(replica.get_group(), std::make_unique<Group>(&replica, std::move(handler)));
+  groups_.emplace(replica.get_group(),
+                  std::make_unique<Group>(&replica, std::move(handler),
+                                          LastOutage(loop_.get_monotonic_time())));
 }
 
 Task<void> Dispatcher::remove_group(GroupId group) {
@@ -53,12 +58,44 @@ Task<proto::Response> Dispatcher::track_request(GroupId group, Task<proto::Respo
 Task<proto::Response> Dispatcher::run_request(Group& group, Task<proto::Response> task) {
   ++group.request_count;
   offload_policy_.count_request();
+  const runtime::MonotonicTime start_time = loop_.get_monotonic_time();
   proto::Response response = co_await task;
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  const bool is_leader_error =
+      response.error() != 0 && response.error() != to_underlying(Error::kNotLeader);
+  if (is_leader_error || (response.error() == 0 && now - start_time > protocol::kTickInterval)) {
+    response.set_handling_milliseconds(
+        1 + std::min<runtime::Duration>(now - start_time, kMaxHandlingDuration) /
+                std::chrono::milliseconds(1));
+  }
+  detect_pause(now);
+  group.outage.add_to_response(now, response);
   response.set_prefers_relay(offload_policy_.prefers_relay());
   if (++group.finished_count == group.request_count && group.all_finished) {
     group.all_finished->set_value({});
   }
   co_return response;
+}
+
+void Dispatcher::add_pause_to_response(proto::Response& response) {
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  detect_pause(now);
+  pause_.add_to_response(now, response);
+}
+
+void Dispatcher::record_tick() {
+  const runtime::MonotonicTime now = loop_.get_monotonic_time();
+  const bool was_paused = now - tick_time_ > kMinPauseDuration;
+  if (was_paused) pause_.record_period(tick_time_, now);
+  for (const auto& [id, group] : groups_) {
+    if (was_paused || !group->replica->get_leader()) group->outage.record_period(tick_time_, now);
+  }
+  tick_time_ = now;
+  tick_timer_.start_after(protocol::kTickInterval, [this] { record_tick(); });
+}
+
+void Dispatcher::detect_pause(runtime::MonotonicTime now) {
+  if (now - tick_time_ > kMinPauseDuration) record_tick();
 }
 
 std::optional<Task<proto::Response>> Dispatcher::handle_if_leader(const proto::Request& request) {

@@ -15,7 +15,9 @@
 #include "rpc/routing/router.h"
 #include "runtime/event_loop.h"
 #include "runtime/future.h"
+#include "runtime/timer.h"
 #include "server/relay/offload_policy.h"
+#include "server/sessions/last_outage.h"
 
 namespace tetherfs::server {
 
@@ -34,7 +36,9 @@ class Dispatcher {
         router_(router),
         identity_(identity),
         forward_timeout_(forward_timeout),
-        offload_policy_(std::move(offload_policy)) {}
+        offload_policy_(std::move(offload_policy)) {
+    record_tick();
+  }
 
   // `handler` answers the requests for the group of `replica` while that leads.
   void add_group(const replication::Replica& replica, Handler handler);
@@ -57,12 +61,16 @@ class Dispatcher {
   // forwarded but was not answered. `request` must outlive the Task.
   Task<proto::Response> dispatch_request(const proto::Request& request);
 
+  // For a response that needs no group: reports a recent pause of this shard.
+  void add_pause_to_response(proto::Response& response);
+
   [[nodiscard]] std::uint64_t get_forwarded_count() const { return forwarded_count_; }
 
  private:
   struct Group {
     const replication::Replica* replica;
     Handler handler;
+    LastOutage outage;  // This shard was paused, or `replica` knew no leader.
     std::uint64_t request_count = 0;
     std::uint64_t finished_count = 0;
     std::optional<runtime::Promise<std::monostate>> all_finished;  // Set by remove_group.
@@ -73,6 +81,9 @@ class Dispatcher {
   Task<proto::Response> redirect_request(const proto::Request& request);
   Task<proto::Response> forward_request(proto::Request request, ServerId target);
   void skip_replica(GroupId group, ServerId target);
+  void record_tick();
+  // A request that has waited through a pause can precede the overdue tick.
+  void detect_pause(runtime::MonotonicTime now);
 
   runtime::EventLoop& loop_;
   rpc::ConnectionPool& pool_;
@@ -83,6 +94,9 @@ class Dispatcher {
   absl::flat_hash_map<GroupId, std::unique_ptr<Group>> groups_;
   rpc::RetryPacer forward_pacer_;
   std::uint64_t forwarded_count_ = 0;
+  runtime::MonotonicTime tick_time_ = loop_.get_monotonic_time();
+  LastOutage pause_{tick_time_};
+  runtime::Timer tick_timer_{loop_};
 };
 
 }  // namespace tetherfs::server

@@ -64,6 +64,13 @@ bool is_transfer_request(const proto::Request& request) {
          request.has_write_chunk() || request.has_store_chunk();
 }
 
+// An idle client knows the servers' time of its last contact only from its heartbeats.
+Task<proto::Response> add_time(Task<proto::Response> handler, metadata::Service& service) {
+  proto::Response response = co_await handler;
+  response.set_time(protocol::encode_time(service.get_time()));
+  co_return response;
+}
+
 }  // namespace
 
 Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
@@ -316,7 +323,7 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
           relay_shard != identity_.endpoint.shard) {
         return relay_.relay_request(relay_shard, request);
       }
-      return heartbeats_.handle_heartbeat(request);
+      return add_time(heartbeats_.handle_heartbeat(request), *metadata_);
     case proto::Request::kReportSessions:
       return heartbeats_.handle_report(std::move(*request.mutable_report_sessions()));
     case proto::Request::kResolvePaths:
@@ -388,6 +395,7 @@ Task<proto::Response> Shard::answer_locally(const proto::Request& request) {
   proto::Response response;
   if (request.has_get_cluster_map()) {
     co_await map_publisher_.answer_request(request.get_cluster_map(), response);
+    dispatcher_.add_pause_to_response(response);
   } else if (request.has_get_shard_status()) {
     *response.mutable_shard_status() = get_status();
     // The reader adds up the counters of all shards.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <vector>
 
 #include "verify/history.h"
@@ -8,11 +7,14 @@
 
 namespace tetherfs::verify {
 
-// The client's 3 s, less the drift of its clock.
-inline constexpr std::chrono::milliseconds kMinBlockedChangeDuration{2800};
+// Returns whether `call` may run under the guard of a lapse whose last contact does not follow
+// `event`. Requires options.get_elapsed_time.
+[[nodiscard]] bool is_guarded_against(const History& history, const Operation& call,
+                                      EventIndex event, const CheckOptions& options);
 
-// For a call without a File that has waited and then failed with Error::kWriterRevoked, returns the
-// files whose truncation to zero may have fallen into that wait. The error is right if the call
+// For a call without a File that has failed with Error::kWriterRevoked, returns the files that
+// another client may have truncated to zero since a lapse that guards it. For a rename or a link,
+// it adds those on which another may have acquired a fence since. The error is right if the call
 // changes or publishes one of them. The result is empty for any other call or result.
 [[nodiscard]] std::vector<ObjectId> list_truncated_files(const History& history,
                                                          const Operation& operation,

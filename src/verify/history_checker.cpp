@@ -128,8 +128,8 @@ bool may_be_fenced(const History& history, const Operation& operation,
 constexpr std::chrono::milliseconds kMinRevokingTruncationDuration{1800};
 
 // True if `other` is another client's truncation to zero that has waited for the client of
-// `change`, or has run while an outage blocked `change`.
-bool may_revoke_change(const Operation& other, const Operation& change,
+// `change`, or has run since a lapse that guards `change`.
+bool may_revoke_change(const History& history, const Operation& other, const Operation& change,
                        const CheckOptions& options) {
   const auto* truncation = std::get_if<calls::SetAttributes>(&other.call);
   if (truncation == nullptr || truncation->changes.size != 0 || other.client == change.client ||
@@ -138,9 +138,7 @@ bool may_revoke_change(const Operation& other, const Operation& change,
   }
   const EventIndex last_event = std::min(other.returned_at, change.returned_at);
   return options.get_elapsed_time(other.invoked_at, last_event) >= kMinRevokingTruncationDuration ||
-         (change.invoked_at < other.returned_at &&
-          options.get_elapsed_time(change.invoked_at, change.returned_at) >=
-              kMinBlockedChangeDuration);
+         is_guarded_against(history, change, other.returned_at, options);
 }
 
 // A revocation fails each File of the object that its client has opened before it first returns the
@@ -159,7 +157,7 @@ bool may_be_revoked(const History& history, const Operation& operation,
   std::ranges::sort(changes, {}, &Operation::returned_at);
   return std::ranges::any_of(history, [&](const Operation& other) {
     const auto first_change = std::ranges::find_if(changes, [&](const Operation* change) {
-      return may_revoke_change(other, *change, options);
+      return may_revoke_change(history, other, *change, options);
     });
     return first_change != changes.end() && has_same_object(other) &&
            (*first_change)->invoked_at < operation.returned_at &&

@@ -23,6 +23,9 @@ struct CheckOptions {
   // Returns the time between two events. If set, a change through a File may give
   // Error::kWriterRevoked where the truncation of a rerun has revoked it.
   std::function<std::chrono::nanoseconds(EventIndex first, EventIndex last)> get_elapsed_time{};
+  // Returns whether the client of `call` has had a lapse whose guard covers that call, and whose
+  // last contact does not follow `event`. Without it, the checker infers that from the history.
+  std::function<bool(const Operation& call, EventIndex event)> is_guarded_against{};
   // Bounds the time and memory of the search. A step evaluates one operation in one state.
   std::uint64_t max_step_count = 20'000'000;
 };

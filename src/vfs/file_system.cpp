@@ -166,7 +166,7 @@ Task<Result<OpenFile*>> FileSystem::open(NodeId node, Attributes file, OpenReque
     const Context context{.credentials = request.credentials, .timeout = std::nullopt};
     const auto current =
         co_await (is_writable ? services.client.prepare_writable_open(
-                                    context, file, {request.is_created, request.start_time})
+                                    context, file, {request.is_created, request.resolution_time})
                               : services.client.wait_for_unmapped_pages(context, file.id));
     if (!current) co_return current.error();
     file = *current;

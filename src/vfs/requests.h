@@ -33,7 +33,7 @@ struct OpenRequest {
   Credentials credentials;  // They must have permitted `flags`.
   bool is_created = false;  // By this upcall.
   std::optional<RestoredOpen> restored{};
-  std::optional<runtime::MonotonicTime> start_time{};  // As in client::WritableOpen.
+  std::optional<runtime::MonotonicTime> resolution_time{};  // As in client::WritableOpen.
 };
 
 struct ReadRequest {

@@ -68,6 +68,8 @@ else()
                       --coverage-prefix writers. client.writer_ subtree.file_flushed)
   add_simulation_test(evictions tetherfs_simulator --workload evictions --seeds 60 --require-coverage
                       --coverage-prefix eviction.)
+  add_simulation_test(lapses tetherfs_simulator --workload lapses --seeds 20 --require-coverage
+                      --coverage-prefix lapse. session.lapsed session.request_lapsed)
   add_simulation_test(projects tetherfs_simulator --workload projects --seeds 40 --require-coverage
                       --coverage-prefix projects. trash. orphan.linked)
   add_simulation_test(snapshots tetherfs_simulator --workload snapshots --seeds 40 --require-coverage
@@ -112,6 +114,11 @@ if(TETHERFS_PLANTED_BUGS)
     add_simulation_test(evictions_detect_${bug} tetherfs_simulator --workload evictions
                         --planted-bug ${bug} --seeds 800 --expect-violations 1)
     set_tests_properties(simulation.evictions_detect_${bug} PROPERTIES LABELS planted)
+  endforeach()
+  foreach(bug lapse-starts-no-guard outage-counts-as-lapse guard-ignores-fences slow-open-is-refused)
+    add_simulation_test(lapses_detect_${bug} tetherfs_simulator --workload lapses
+                        --planted-bug ${bug} --seeds 200 --expect-violations 1)
+    set_tests_properties(simulation.lapses_detect_${bug} PROPERTIES LABELS planted)
   endforeach()
   foreach(bug rename-keeps-project promoted-link-keeps-project owner-change-keeps-charge
               remote-usage-ignored write-ignores-quota trashed-object-is-reachable

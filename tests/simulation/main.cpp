@@ -20,6 +20,7 @@
 #include "simulation/run_seed.h"
 #include "simulation/seed_pool.h"
 #include "simulation/writers/run_evictions.h"
+#include "simulation/writers/run_lapses.h"
 #include "simulation/writers/run_writers.h"
 
 namespace tetherfs::simulation {
@@ -73,8 +74,9 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--workload", arguments.workload,
                  "Run only this workload (default: library and mounts)")
-      ->check(CLI::IsMember({"coding", "evictions", "library", "mounts", "pages", "projects",
-                             "resizes", "restores", "snapshots", "watches", "writers"}));
+      ->check(
+          CLI::IsMember({"coding", "evictions", "lapses", "library", "mounts", "pages", "projects",
+                         "resizes", "restores", "snapshots", "watches", "writers"}));
   app.add_flag("--verbose", arguments.is_verbose, "Print the whole log and history of each seed");
   CLI::Option* coverage = app.add_flag("--require-coverage", arguments.is_coverage_required,
                                        "Fail unless the seeds together hit each probe");
@@ -93,6 +95,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
 SeedResult run_workloads(const Arguments& arguments, std::uint64_t seed) {
   if (arguments.workload == "writers") return writers::run_writers(seed, arguments.is_verbose);
   if (arguments.workload == "evictions") return writers::run_evictions(seed, arguments.is_verbose);
+  if (arguments.workload == "lapses") return writers::run_lapses(seed, arguments.is_verbose);
   if (arguments.workload == "projects") {
     return run_seed(seed, arguments.is_verbose, generate_project_configuration,
                     AddedWorkloads::kProjects);

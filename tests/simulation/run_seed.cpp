@@ -109,12 +109,22 @@ std::optional<SeedFailure> check_history(const verify::History& history, const T
   const auto has_lease_elapsed = [&](verify::EventIndex first, verify::EventIndex last) {
     return get_elapsed_time(first, last) >= configuration.get_lock_lease();
   };
+  const auto is_guarded_against = [&](const verify::Operation& call, verify::EventIndex event) {
+    return std::ranges::any_of(testbed.clients, [&](const ClientNode& node) {
+      const auto lapses = node.get_lapses().find(call.client);
+      if (lapses == node.get_lapses().end()) return false;
+      const auto contact_time = lapses->second.find_contact_time(
+          trace.get_event_time(call.invoked_at), trace.get_event_time(call.returned_at));
+      return contact_time && *contact_time <= trace.get_event_time(event);
+    });
+  };
   const verify::CheckResult result = verify::check_history(
       history, {.allow_no_space = configuration.cluster_map.parameters().object_number_bits() <
                                   kDefaultObjectNumberBits,
                 .allow_lock_expiry = true,
                 .has_lease_elapsed = has_lease_elapsed,
-                .get_elapsed_time = get_elapsed_time});
+                .get_elapsed_time = get_elapsed_time,
+                .is_guarded_against = is_guarded_against});
   testbed.counters["check.history_steps"] += result.step_count;
   if (result.verdict == verify::Verdict::kLinearizable) return std::nullopt;
   const bool is_violation = result.verdict == verify::Verdict::kViolation;

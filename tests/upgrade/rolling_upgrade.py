@@ -3,6 +3,7 @@
 Upgrades three servers one at a time, while mounts of both releases publish files and read each
 other's. No call may fail, and every published file must be complete. The new release takes
 over a mount with running jobs before the upgrade of the servers, and another one after it.
+A second cluster checks the guard after a lapse beside the old release.
 """
 import concurrent.futures
 import contextlib
@@ -13,11 +14,12 @@ import mmap
 import os
 import pathlib
 import random
+import signal
 import sys
 import tempfile
 import threading
 
-from testbed import SERVER_COUNT, Testbed, wait_until
+from testbed import SERVER_COUNT, Testbed, stop_process, wait_until
 
 FILE_SIZES = (1, 3000, 33_000, 1_500_000)
 
@@ -124,6 +126,31 @@ def check_takeover(testbed, mountpoint, reader):
             raise AssertionError("the takeover has lost a lock")
 
 
+def check_guard(testbed, mountpoint, other, resume_mount):
+    """A rename that has waited for the servers does not publish the output of a rerun."""
+    name = f"output-of-{mountpoint.name}"
+    (other / name).write_bytes(b"first")
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        with testbed.pause_servers():
+            renamed = executor.submit(try_rename, mountpoint / name, mountpoint / "done")
+            assert not concurrent.futures.wait([renamed], timeout=6).done, "nothing has waited"
+            stop_process(testbed.daemons[mountpoint].pid)
+        try:
+            (other / name).write_bytes(b"half")
+        finally:
+            resume_mount(mountpoint)
+        assert not renamed.result(), f"{mountpoint.name} has published the output of a rerun"
+
+
+def run_lapses(testbed):
+    testbed.start_old_servers()
+    old, other = (testbed.start_mount(testbed.old_binary, name) for name in ("old", "other"))
+    new = testbed.start_mount(testbed.new_binary, "new")
+    check_guard(testbed, new, other, lambda path: testbed.daemons[path].send_signal(signal.SIGCONT))
+    check_guard(testbed, old, other, testbed.take_over_mount)
+    print("PASSED: the guard works with old servers, and after the takeover of an old mount.")
+
+
 def run_upgrade(testbed):
     testbed.start_old_servers()
     old_version = testbed.get_feature_version()
@@ -169,9 +196,10 @@ def run_upgrade(testbed):
 def main():
     if len(sys.argv) != 3:
         sys.exit(__doc__)
-    with tempfile.TemporaryDirectory(prefix="tetherfs-upgrade-") as directory:
-        with Testbed(pathlib.Path(directory), *map(os.path.abspath, sys.argv[1:])) as testbed:
-            run_upgrade(testbed)
+    for run_test in (run_upgrade, run_lapses):
+        with tempfile.TemporaryDirectory(prefix="tetherfs-upgrade-") as directory:
+            with Testbed(pathlib.Path(directory), *map(os.path.abspath, sys.argv[1:])) as testbed:
+                run_test(testbed)
 
 
 if __name__ == "__main__":

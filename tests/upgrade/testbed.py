@@ -24,6 +24,14 @@ def run_command(*arguments):
                           timeout=TIMEOUT_SECONDS).stdout
 
 
+def stop_process(process_id):
+    """Returns when every thread has stopped, which kill(2) does not wait for."""
+    os.kill(process_id, signal.SIGSTOP)
+    for status in pathlib.Path(f"/proc/{process_id}/task").glob("*/status"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            wait_until(lambda: "State:\tT" in status.read_text(), f"process {process_id} stops")
+
+
 class Testbed(contextlib.ExitStack):
     """Its exit unmounts every mount and stops the servers."""
 
@@ -47,6 +55,15 @@ class Testbed(contextlib.ExitStack):
         os.close(process)
         run_command(self.new_binary, "cluster", "start", self.cluster)
         self.run_admin_command("status", "--wait")
+
+    @contextlib.contextmanager
+    def pause_servers(self):
+        with contextlib.ExitStack() as resumptions:
+            for path in self.cluster.glob("server-*/pid"):
+                process_id = int(path.read_text())
+                resumptions.callback(os.kill, process_id, signal.SIGCONT)
+                stop_process(process_id)
+            yield
 
     def run_admin_command(self, *arguments):
         return run_command(self.new_binary, *arguments, "--config", self.cluster / "admin.toml")

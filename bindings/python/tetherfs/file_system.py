@@ -339,7 +339,7 @@ class TetherFileSystem(AbstractFileSystem, metaclass=_InstanceCache):  # type: i
         for source, _ in moves:
             check_no_lost_output(self.client._config, source)
         for source, target in moves:
-            # A rerun may have truncated the source while an earlier step waited.
+            # This host may have been evicted while an earlier step waited.
             wait_seconds = time.clock_gettime(time.CLOCK_BOOTTIME) - start_time
             self.client._rename_path(source, target, flags=0, wait_ms=int(1000 * wait_seconds))
             forget_outputs(self.client._config, target)

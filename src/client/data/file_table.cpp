@@ -27,10 +27,8 @@ using DrainTasks = std::vector<Task<Result<void>>>;
 
 // The release of an unused registration costs a commit, which a run of empty files must not pay.
 constexpr std::size_t kMaxUnusedRegistrationCount = 2;
-// For a caller whose retry has another start time: an open of the same file that soon is that
-// retry. Without any start time, the next open is.
-constexpr std::chrono::seconds kMaxRetryDelay{1};
-constexpr std::size_t kMaxRecordCount = 65536;
+// The openers of a lock file that one outage has blocked all truncate it within this time.
+constexpr std::chrono::seconds kConcurrentTruncationAge{3};
 
 Task<void> run_fence(std::shared_ptr<FileState> state) { co_await state->fence.run(); }
 
@@ -194,10 +192,7 @@ Task<Result<void>> FileTable::prepare_publication(const Call& call, ObjectId fil
 
 Task<Result<Attributes>> FileTable::prepare_writable_open(Call call, Attributes file,
                                                           WritableOpen options) {
-  const bool follows_lookup = options.start_time && !options.is_created;
-  const runtime::MonotonicTime start_time = resume_stale_open(
-      file.id, options.start_time.value_or(session_.get_loop().get_monotonic_time()),
-      follows_lookup);
+  const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
   if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
   Result<Attributes> current = file;
@@ -205,32 +200,32 @@ Task<Result<Attributes>> FileTable::prepare_writable_open(Call call, Attributes 
   if (!current) co_return current;
   const auto state = open(*current);
   auto status = co_await acquire_fence(call, state);
-  if (status) status = check_open_duration(*state, start_time, follows_lookup);
+  if (status) status = co_await check_guarded_open(call, *state, start_time, options);
   if (!status) co_return status.error();
   co_return current;
 }
 
-Task<Result<void>> FileTable::prepare_truncation(Call call, ObjectId file,
-                                                 runtime::MonotonicTime start_time) {
+Task<Result<void>> FileTable::prepare_truncation(
+    Call call, ObjectId file, std::optional<runtime::MonotonicTime> resolution_time) {
   mark_as_mount();
-  start_time = resume_stale_open(file, start_time, /*follows_lookup=*/true);
+  const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
   if (const auto loaded = co_await session_.load_cluster_map(call.deadline); !loaded)
     co_return loaded;
   // A predecessor has sent the truncation.
   if (session_.get_operations().has_inherited_result(call.operation_id)) co_return {};
   auto state = find(file);
-  // That may be the fence of an open with O_TRUNC, whose revocation must refuse the truncation.
-  if (state && state->fence.is_held())
-    co_return check_open_duration(*state, start_time, /*follows_lookup=*/true);
   if (!state) {
     // The truncation itself reports an error.
     const auto attributes = co_await get_attributes(session_, call, file, Via::kDescriptor);
     if (!attributes || attributes->type != ObjectType::kFile) co_return {};
     state = open(*attributes);
   }
-  if (const auto status = co_await acquire_fence(call, state); !status) co_return status;
-  co_return check_open_duration(*state, start_time,
-                                /*follows_lookup=*/true);
+  // A held fence may be that of an open with O_TRUNC, whose revocation must refuse the truncation.
+  if (!state->fence.is_held()) {
+    if (const auto status = co_await acquire_fence(call, state); !status) co_return status;
+  }
+  co_return co_await check_guarded_open(call, *state, start_time,
+                                        {.resolution_time = resolution_time});
 }
 
 Task<void> FileTable::confirm_fence(runtime::MonotonicTime deadline, ObjectId file) const {
@@ -239,82 +234,40 @@ Task<void> FileTable::confirm_fence(runtime::MonotonicTime deadline, ObjectId fi
     std::ignore = co_await state->fence.detect_revocation(deadline);
 }
 
-runtime::MonotonicTime FileTable::resume_stale_open(ObjectId file,
-                                                    runtime::MonotonicTime start_time,
-                                                    bool follows_lookup) {
-  const auto earlier = stale_opens_.find(file);
-  if (earlier == stale_opens_.end()) return start_time;
-  const runtime::Duration delay = start_time - earlier->second.reply_time;
-  if (delay >= runtime::Duration() && (delay < kMaxRetryDelay || !follows_lookup))
-    start_time = earlier->second.start_time;
-  if (start_time == earlier->second.start_time) stale_opens_.erase(earlier);
-  return start_time;
-}
-
-// No fence has covered the wait, so a rerun may have truncated the file, and renamed it or a
+// No fence has covered the lapse, so a rerun may have truncated the file, and renamed it or a
 // directory above it. A lookup may also have found a file that the rerun has created in its
 // published directory. The retry can still find the rerun's file, and is the last attempt.
-Result<void> FileTable::check_open_duration(const FileState& state,
-                                            runtime::MonotonicTime start_time,
-                                            bool follows_lookup) {
-  const ObjectId file = state.cache.get_attributes().id;
-  const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
-  if (now - start_time < kMinOutageDuration) return {};
-  if (is_planted(PlantedBug::kSlowOpenIsRefused)) return Error::kWriterRevoked;
-  const Timestamp truncation_time = state.fence.get_last_reply().truncation_time;
-  if (!stale_start_times_.contains(start_time.time_since_epoch().count())) {
-    if (truncation_time == Timestamp() && !follows_lookup) return {};
-    record_stale_call(start_time);
-    if (stale_opens_.size() == kMaxRecordCount) stale_opens_.clear();
-    stale_opens_[file] = {start_time, now};
-    return Error::kStale;
+Task<Result<void>> FileTable::check_guarded_open(const Call& call, FileState& state,
+                                                 runtime::MonotonicTime start_time,
+                                                 WritableOpen open) {
+  LapseGuard& guard = session_.get_lapse_guard();
+  state.fence.add_user();
+  const absl::Cleanup finish_use = [&state] { state.fence.remove_user(); };
+  const auto lapse = co_await guard.wait_for_lapse(start_time, call.deadline);
+  if (!lapse) co_return lapse.error();
+  if (!*lapse) co_return {};
+  if (is_planted(PlantedBug::kSlowOpenIsRefused)) co_return Error::kWriterRevoked;
+  const FileChange& file = state.fence.get_last_reply();
+  if (open.resolution_time && *open.resolution_time < (*lapse)->end_time &&
+      (!open.is_created || file.truncation_time != Timestamp())) {
+    co_return Error::kStale;
   }
-  const auto own_time = own_truncation_times_.find(file);
-  const bool is_own =
-      own_time != own_truncation_times_.end() && own_time->second == truncation_time;
-  // The openers of a lock file that one outage has blocked all truncate it at its end.
-  const bool is_concurrent = state.fence.get_last_reply().attributes.size == 0 &&
-                             truncation_time > session_.estimate_commit_time() - kMinOutageDuration;
-  if (!is_own && !is_concurrent &&
-      truncation_time > estimate_start_time(session_, now - start_time))
-    return Error::kWriterRevoked;
-  return {};
-}
-
-void FileTable::record_stale_call(runtime::MonotonicTime start_time) {
-  if (stale_start_times_.size() == kMaxRecordCount) stale_start_times_.clear();
-  stale_start_times_.insert(start_time.time_since_epoch().count());
-}
-
-void FileTable::set_start_time(std::uint64_t operation_id,
-                               std::optional<runtime::MonotonicTime> time) {
-  if (time) {
-    start_times_[operation_id] = *time;
-  } else {
-    start_times_.erase(operation_id);
-    incomplete_operands_.erase(operation_id);
-  }
-}
-
-runtime::MonotonicTime FileTable::get_start_time(const Call& call) const {
-  const auto time = start_times_.find(call.operation_id);
-  return time != start_times_.end() ? time->second : session_.get_loop().get_monotonic_time();
+  const bool is_concurrent =
+      file.attributes.size == 0 &&
+      file.truncation_time > session_.estimate_commit_time() - kConcurrentTruncationAge;
+  const Timestamp limit =
+      guard.exclude_own_truncation(state.cache.get_attributes().id, (*lapse)->truncation_limit);
+  if (!is_concurrent && file.truncation_time > limit) co_return Error::kWriterRevoked;
+  co_return {};
 }
 
 void FileTable::record_incomplete_operand(const Call& call, ObjectId object) {
-  if (start_times_.contains(call.operation_id))
-    incomplete_operands_[call.operation_id].push_back(object);
+  if (call.operation_id != 0) incomplete_operands_[call.operation_id].push_back(object);
 }
 
 std::vector<ObjectId> FileTable::list_incomplete_operands(std::uint64_t operation_id) const {
   const auto operands = incomplete_operands_.find(operation_id);
   return operands != incomplete_operands_.end() ? operands->second : std::vector<ObjectId>();
-}
-
-TruncationLimit FileTable::exclude_own_truncation(ObjectId file, TruncationLimit limit) const {
-  const auto own_time = own_truncation_times_.find(file);
-  if (!limit || own_time == own_truncation_times_.end()) return limit;
-  return std::max(*limit, own_time->second);
 }
 
 Task<Result<void>> FileTable::release_fences(const Call& call) const {
@@ -438,7 +391,7 @@ Task<Result<CreateResult>> FileTable::create_file(Call call, ObjectId directory,
 template <typename T, typename Send>
 Task<Result<T>> FileTable::change_metadata(const Call& call, ObjectId object, Via via,
                                            Release release, Send send) {
-  const runtime::MonotonicTime start_time = get_start_time(call);
+  const runtime::MonotonicTime start_time = session_.get_loop().get_monotonic_time();
   const auto state = find(object);
   // The kernel names no descriptor, so the call may be that of any writer on the mount.
   const bool is_fenced = state && via == Via::kDescriptor && state->fence.is_held();
@@ -456,7 +409,8 @@ Task<Result<T>> FileTable::change_metadata(const Call& call, ObjectId object, Vi
   }
   if (!change) {
     const auto send_unfenced = [&](TruncationLimit limit) { return send(nullptr, limit); };
-    co_return co_await run_with_truncation_guard<T>(session_, call, start_time, send_unfenced);
+    co_return co_await run_with_truncation_guard<T>(session_, call, object, start_time,
+                                                    send_unfenced);
   }
   const proto::WriterFence fence = poller_.make_fence(change->get_fence_number());
   const Result<T> result = co_await send(&fence, std::nullopt);
@@ -489,8 +443,8 @@ Task<Result<Attributes>> FileTable::set_attributes(Call call, ObjectId object,
           call, object,
           resize(call, object, changes, via, {.lease = lease, .truncation_limit = limit}));
     };
-    auto file = co_await run_with_truncation_guard<Attributes>(session_, call, get_start_time(call),
-                                                               send_truncation);
+    auto file = co_await run_with_truncation_guard<Attributes>(
+        session_, call, object, session_.get_loop().get_monotonic_time(), send_truncation);
     if (changes.size != 0 || !file.has_error(Error::kWriterRevoked)) co_return file;
     // This truncation may have waited for that one, and destroys nothing if the file is still
     // empty.
@@ -553,10 +507,8 @@ Task<Result<FileChange>> FileTable::resize(const Call& call, ObjectId file,
   if (update) options.writer = &*update;
   change = co_await client::set_attributes(session_, call, file, changes, via, options);
   if (change) session_.get_size_leases().finish_truncation(file);
-  if (change && size == 0) {
-    if (own_truncation_times_.size() == kMaxRecordCount) own_truncation_times_.clear();
-    own_truncation_times_[file] = change->truncation_time;
-  }
+  if (change && size == 0)
+    session_.get_lapse_guard().record_own_truncation(file, change->truncation_time);
   if (change && size == 0 && state) {
     state->writer.record_truncation(*change, error_count);
   } else if (change) {
@@ -582,6 +534,7 @@ Task<void> FileTable::drain_input(ObjectId file, runtime::MonotonicTime deadline
 Task<void> FileTable::handle_callback(proto::WriterCallback callback) const {
   const auto state = find(ObjectId{callback.file()});
   if (!state) co_return;
+  const auto priority = session_.prioritize_file(ObjectId{callback.file()});
   if (callback.awaits_changes()) co_return co_await state->fence.wait_for_changes();
   ExternalCaches& caches = state->cache.get_external_caches();
   if (callback.includes_pages() && caches.may_be_modified())

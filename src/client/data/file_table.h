@@ -10,7 +10,6 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "client/data/file_writer.h"
 #include "client/data/recent_outputs.h"
@@ -125,17 +124,13 @@ class FileTable {
   Task<Result<Attributes>> prepare_writable_open(Call call, Attributes file, WritableOpen open);
   // Implements ExtendedClient::prepare_truncation.
   Task<Result<void>> prepare_truncation(Call call, ObjectId file,
-                                        runtime::MonotonicTime start_time);
-  // Each implements the method of ExtendedClient with that name.
-  void record_stale_call(runtime::MonotonicTime start_time);
-  void set_start_time(std::uint64_t operation_id, std::optional<runtime::MonotonicTime> time);
-  // Returns that time for the operation of `call`, or else the present one.
-  [[nodiscard]] runtime::MonotonicTime get_start_time(const Call& call) const;
-  // The second implements the method of ExtendedClient with that name.
+                                        std::optional<runtime::MonotonicTime> resolution_time);
+  // The second implements the method of ExtendedClient with that name. The third must follow.
   void record_incomplete_operand(const Call& call, ObjectId object);
   [[nodiscard]] std::vector<ObjectId> list_incomplete_operands(std::uint64_t operation_id) const;
-  // Raises `limit`, unless it is empty, to the time of this client's last truncation of `file`.
-  [[nodiscard]] TruncationLimit exclude_own_truncation(ObjectId file, TruncationLimit limit) const;
+  void remove_incomplete_operands(std::uint64_t operation_id) {
+    incomplete_operands_.erase(operation_id);
+  }
   // Implements ExtendedClient::confirm_fence.
   Task<void> confirm_fence(runtime::MonotonicTime deadline, ObjectId file) const;
   // Implements ExtendedClient::release_fences.
@@ -168,19 +163,9 @@ class FileTable {
                                std::optional<std::string> value, XattrCondition condition, Via via);
 
  private:
-  // An open that has failed with Error::kStale, and has not been repeated.
-  struct StaleOpen {
-    runtime::MonotonicTime start_time;
-    runtime::MonotonicTime reply_time;
-  };
-
-  // Returns the start time of the stale open that this one repeats, or else `start_time`. Call it
-  // before the first wait, so that no later open is taken for that retry.
-  runtime::MonotonicTime resume_stale_open(ObjectId file, runtime::MonotonicTime start_time,
-                                           bool follows_lookup);
-  // Call once the fence is acquired.
-  Result<void> check_open_duration(const FileState& state, runtime::MonotonicTime start_time,
-                                   bool follows_lookup);
+  // Call once the fence of an open or a truncation that began at `start_time` is acquired.
+  Task<Result<void>> check_guarded_open(const Call& call, FileState& state,
+                                        runtime::MonotonicTime start_time, WritableOpen open);
   // Runs `action` on all fences concurrently.
   using FenceAction = Task<Result<void>> (WriterFence::*)(runtime::MonotonicTime);
   Task<Result<void>> run_on_fences(FenceAction action, runtime::MonotonicTime deadline) const;
@@ -205,11 +190,8 @@ class FileTable {
   // Those whose FileWriter::run is in progress. No other file has unstored bytes that may be
   // stored.
   absl::btree_map<ObjectId, std::weak_ptr<FileState>> running_files_;
-  absl::flat_hash_map<ObjectId, StaleOpen> stale_opens_;
-  absl::flat_hash_set<runtime::Duration::rep> stale_start_times_;  // See record_stale_call.
-  absl::flat_hash_map<ObjectId, Timestamp> own_truncation_times_;  // Of the latest to zero.
-  absl::flat_hash_map<std::uint64_t, runtime::MonotonicTime> start_times_;  // By operation id.
-  absl::flat_hash_map<std::uint64_t, std::vector<ObjectId>> incomplete_operands_;  // Likewise.
+  // By operation id.
+  absl::flat_hash_map<std::uint64_t, std::vector<ObjectId>> incomplete_operands_;
   std::uint64_t descriptor_count_ = 0;
   std::uint64_t revalidation_count_ = 0;
   CommitHistory history_;

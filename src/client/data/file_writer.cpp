@@ -8,14 +8,21 @@
 
 #include "base/planted_bug.h"
 #include "base/probe.h"
-#include "client/data/truncation_guard.h"
 #include "client/operations/queries.h"
+#include "client/sessions/lapse_guard.h"
 
 namespace tetherfs::client {
 namespace {
 
 // A repeated mutation permits truncations for this long, so that a loop of them cannot starve it.
 constexpr std::chrono::seconds kTruncationTolerance{1};
+
+// Returns whether a lapse guards a change that began at `start_time` against a truncation at
+// `time`.
+bool is_during_lapse(Session& session, runtime::MonotonicTime start_time, Timestamp time) {
+  const auto lapse = session.get_lapse_guard().find_lapse(start_time);
+  return lapse && time > lapse->truncation_limit;
+}
 
 }  // namespace
 
@@ -272,9 +279,9 @@ Task<Result<void>> FileWriter::wait_for_registration(runtime::MonotonicTime dead
     if (!co_await changed_.wait(deadline)) co_return Error::kUnavailable;
   }
   // Had the client been registered during the outage, that truncation would have revoked it.
-  if (!change.is_fenced() &&
-      loop_.get_monotonic_time() - change.get_start_time() >= kMinOutageDuration && !has_writes_ &&
+  if (!change.is_fenced() && !has_writes_ &&
       registration_.get_truncation_time() > std::max(change_time, own_truncation_time_) &&
+      is_during_lapse(session_, change.get_start_time(), registration_.get_truncation_time()) &&
       !errors_.is_revoked(error_count)) {
     hit_probe<"client.file_truncated_during_registration">();
     revoke_descriptors(change_time, /*is_local=*/true);
@@ -297,10 +304,12 @@ Task<Result<void>> FileWriter::acquire_fence(const Call& call, runtime::Monotoni
   const bool was_held = fence_.is_held();
   const Timestamp change_time = std::max(cache_.get_attributes().change_time, own_truncation_time_);
   if (const auto status = co_await fence_.acquire(call); !status) co_return status;
+  const auto lapse = co_await session_.get_lapse_guard().wait_for_lapse(start_time, call.deadline);
+  if (!lapse) co_return lapse.error();
   // This client may have truncated the file during the wait.
   if (!was_held && fence_.is_held() &&
       fence_.get_last_reply().truncation_time > std::max(change_time, own_truncation_time_) &&
-      loop_.get_monotonic_time() - start_time >= kMinOutageDuration) {
+      is_during_lapse(session_, start_time, fence_.get_last_reply().truncation_time)) {
     revoke_descriptors(change_time, /*is_local=*/true);
   }
   co_return {};
@@ -310,7 +319,6 @@ Task<Result<FileChange>> FileWriter::commit_unbuffered(const Call& call,
                                                        const WriterFence::Change& change,
                                                        UnbufferedMutation mutation) {
   if (change.is_fenced()) co_return co_await commit_fenced(change, std::move(mutation));
-  runtime::MonotonicTime start_time = change.get_start_time();
   Timestamp change_time = change.get_change_time();
   for (runtime::Duration tolerance{};; tolerance = kTruncationTolerance) {
     const auto result = co_await mutation({.max_truncation_time = std::max<Timestamp>(
@@ -318,12 +326,11 @@ Task<Result<FileChange>> FileWriter::commit_unbuffered(const Call& call,
     if (!result.has_error(Error::kWouldBlock)) co_return result;
     const auto file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
     if (!file) co_return file.error();
-    // As in wait_for_registration.
-    if (loop_.get_monotonic_time() - start_time >= kMinOutageDuration) {
+    // As in wait_for_registration. The truncation is not later than the last change.
+    if (is_during_lapse(session_, change.get_start_time(), file->change_time)) {
       revoke_descriptors(change_time, /*is_local=*/true);
       co_return Error::kWriterRevoked;
     }
-    start_time = loop_.get_monotonic_time();
     change_time = file->change_time;
   }
 }

@@ -20,6 +20,7 @@ namespace {
 constexpr std::chrono::seconds kRevocationCheckTimeout{1};
 // A source that keeps changing must not starve its rename.
 constexpr int kMaxConditionalRenameCount = 2;
+constexpr int kMaxRenameAttemptCount = 3;
 
 bool is_refused_as_incomplete(Error error) {
   return error == Error::kWriteLost || error == Error::kFileAbandoned ||
@@ -77,64 +78,62 @@ Task<Result<void>> rename_current_source(Session& session, FileTable& files, con
                             {.publisher_session = publisher_session, .truncation_limit = limit});
 }
 
-Task<Result<void>> check_moved_objects(Session& session, FileTable& files, const Call& call,
-                                       const EntryOperand& source, const EntryOperand& target,
-                                       RenameMode mode, Timestamp limit) {
+// Makes the checks of the guard that the servers cannot make. Returns the limit for the request, or
+// none if that moves a directory.
+Task<Result<TruncationLimit>> check_moved_objects(Session& session, FileTable& files,
+                                                  const Call& call, const EntryOperand& source,
+                                                  const EntryOperand& target, RenameMode mode,
+                                                  Timestamp limit) {
   const auto objects = co_await find_moved_objects(session, call, source, target, mode);
   if (!objects) co_return objects.error();
+  TruncationLimit request_limit = limit;
   for (const DirectoryEntry& object : *objects) {
+    if (object.type == ObjectType::kDirectory) request_limit.reset();
+    if (request_limit)
+      request_limit = session.get_lapse_guard().exclude_own_truncation(object.id, *request_limit);
+    if (object.type != ObjectType::kDirectory && objects->size() == 1) continue;
     const auto status = co_await check_truncations(session, files, call, object.id, limit);
-    if (!status) co_return status;
+    if (!status) co_return status.error();
   }
-  co_return {};
+  co_return request_limit;
 }
 
-// The servers apply no limit below a directory, and refuse its rename if the limit is old. After a
-// refusal, the client therefore makes the check itself. The next request has the start of that
-// check as its limit, so a wait in either causes a second check. The last request has no limit,
-// because a rename whose check or barrier is always slow must not starve.
-Task<Result<void>> repeat_rename(Session& session, FileTable& files, const Call& call,
-                                 const EntryOperand& source, const EntryOperand& target,
-                                 RenameMode mode, OutputFences& fences, TruncationLimit limit,
-                                 runtime::MonotonicTime start_time) {
-  for (bool is_last = false;; is_last = true) {
-    const TruncationLimit request_limit =
-        is_last ? TruncationLimit() : session.estimate_commit_time();
-    const runtime::Duration duration = session.get_loop().get_monotonic_time() - start_time;
-    if (!limit && duration >= kMinOutageDuration) limit = estimate_start_time(session, duration);
-    if (limit) {
-      const auto status =
-          co_await check_moved_objects(session, files, call, source, target, mode, *limit);
-      if (!status) co_return status;
+// As run_with_truncation_guard. The servers apply no limit below a directory, and refuse its rename
+// if the limit is old. Under the guard, the client therefore makes that check itself. Its request
+// has the start of the check as its limit, so a wait in either causes another check. The last
+// request has no limit, because a rename whose check or barrier is always slow must not starve.
+Task<Result<void>> send_guarded_rename(Session& session, FileTable& files, const Call& call,
+                                       const EntryOperand& source, const EntryOperand& target,
+                                       RenameMode mode, OutputFences& fences,
+                                       runtime::MonotonicTime start_time) {
+  if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
+    co_return loaded;
+  LapseGuard& guard = session.get_lapse_guard();
+  Result<std::optional<LapseGuard::Lapse>> lapse = guard.find_lapse(start_time);
+  for (int attempt = 1;; ++attempt) {
+    bool is_last = attempt == kMaxRenameAttemptCount;
+    TruncationLimit limit = is_last ? TruncationLimit() : guard.get_provisional_limit();
+    if (*lapse && !is_already_published(session, call)) {
+      const auto file_limit = co_await check_moved_objects(session, files, call, source, target,
+                                                           mode, (*lapse)->truncation_limit);
+      if (!file_limit) co_return file_limit.error();
+      if (*file_limit) limit = *file_limit;
+      is_last |= file_limit->has_value();
     }
-    const auto status = co_await rename_current_source(session, files, call, source, target, mode,
-                                                       fences, request_limit);
+    const auto status =
+        co_await rename_current_source(session, files, call, source, target, mode, fences, limit);
     if (is_last || !status.has_error(Error::kWriterRevoked)) co_return status;
+    lapse = co_await guard.wait_for_lapse(start_time, call.deadline);
+    if (!lapse) co_return lapse.error();
   }
 }
 
-Task<Result<void>> send_rename(Session& session, FileTable& files, const Call& call,
-                               const EntryOperand& source, const EntryOperand& target,
-                               RenameMode mode, OutputFences& fences, TruncationLimit limit,
-                               runtime::MonotonicTime start_time, bool& is_refused) {
-  Task<Result<void>> attempt =
-      is_refused
-          ? repeat_rename(session, files, call, source, target, mode, fences, limit, start_time)
-          : rename_current_source(session, files, call, source, target, mode, fences, limit);
-  const auto status = co_await attempt;
-  is_refused = status.has_error(Error::kWriterRevoked);
-  co_return status;
-}
-
-Task<Result<ObjectId>> send_unlink(Session& session, const FileTable& files, const Call& call,
-                                   const EntryOperand& entry, TruncationLimit limit,
-                                   bool is_repetition) {
-  if (is_repetition && limit) {
-    const auto file = co_await lookup_entry(session, call, entry.directory, entry.name);
-    if (file.has_error(Error::kUnavailable)) co_return file.error();
-    if (file) limit = files.exclude_own_truncation(file->id, limit);
-  }
-  co_return co_await remove_file_entry(session, call, entry, limit);
+// The removal itself reports an entry that is invalid.
+Task<Result<ObjectId>> find_removed_file(Session& session, const Call& call,
+                                         const EntryOperand& entry) {
+  const auto file = co_await lookup_entry(session, call, entry.directory, entry.name);
+  if (file.has_error(Error::kUnavailable)) co_return file.error();
+  co_return file ? file->id : ObjectId{};
 }
 
 }  // namespace
@@ -144,9 +143,9 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
   // The steps before the rename's own check wait for servers.
   if (std::max(source.name.size(), target.name.size()) > kMaxNameBytes)
     co_return Error::kNameTooLong;
-  const runtime::MonotonicTime start_time = files.get_start_time(call);
-  // The C API sets the id only for that time. Session shortens the lifetime of a rename without
-  // one.
+  const runtime::MonotonicTime start_time = session.get_loop().get_monotonic_time();
+  // The C API sets the id only for its start time. Session shortens the lifetime of a rename
+  // without one.
   if (!files.is_mount()) call.operation_id = 0;
   LostWrites& lost_writes = files.get_lost_writes();
   if ((files.has_running_writer() || !lost_writes.is_empty()) &&
@@ -163,12 +162,8 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
     }
   }
   OutputFences fences(session, files);
-  bool is_refused = false;
-  const auto status = co_await run_with_truncation_guard<void>(
-      session, call, start_time, [&](TruncationLimit limit) {
-        return send_rename(session, files, call, source, target, mode, fences, limit, start_time,
-                           is_refused);
-      });
+  const auto status =
+      co_await send_guarded_rename(session, files, call, source, target, mode, fences, start_time);
   co_await fences.release_all();
   if (!status && files.is_mount() && is_refused_as_incomplete(status.error())) {
     if (const auto objects = co_await find_moved_objects(session, call, source, target, mode)) {
@@ -196,7 +191,7 @@ Task<Result<void>> publish_by_rename(Session& session, FileTable& files, Call ca
 
 Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Call call,
                                          ObjectId object, EntryOperand entry) {
-  const runtime::MonotonicTime start_time = files.get_start_time(call);
+  const runtime::MonotonicTime start_time = session.get_loop().get_monotonic_time();
   if (!is_already_published(session, call)) {
     if (const auto status = co_await files.prepare_publication(call, object); !status)
       co_return status.error();
@@ -205,7 +200,7 @@ Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Cal
   if (const auto status = co_await fences.acquire_for_file(call, object); !status)
     co_return status.error();
   const auto linked = co_await run_with_truncation_guard<Attributes>(
-      session, call, start_time, [&](TruncationLimit limit) {
+      session, call, object, start_time, [&](TruncationLimit limit) {
         return create_link(session, call, object, entry.directory, entry.name,
                            files.get_poller().get_marked_session(), limit);
       });
@@ -214,19 +209,16 @@ Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Cal
   co_return linked;
 }
 
-Task<Result<ObjectId>> unlink_file(Session& session, FileTable& files, Call call,
-                                   EntryOperand entry) {
+Task<Result<ObjectId>> unlink_file(Session& session, Call call, EntryOperand entry) {
   if (entry.name.size() > kMaxNameBytes) co_return Error::kNameTooLong;
-  bool is_repetition = false;
-  const auto send = [&](TruncationLimit limit) {
-    return send_unlink(session, files, call, entry, limit, std::exchange(is_repetition, true));
-  };
-  co_return co_await run_with_truncation_guard<ObjectId>(session, call, files.get_start_time(call),
-                                                         send);
+  co_return co_await run_with_truncation_guard<ObjectId>(
+      session, call, [&] { return find_removed_file(session, call, entry); },
+      session.get_loop().get_monotonic_time(),
+      [&](TruncationLimit limit) { return remove_file_entry(session, call, entry, limit); });
 }
 
 Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, ObjectId file) {
-  const runtime::MonotonicTime start_time = files.get_start_time(call);
+  const runtime::MonotonicTime start_time = session.get_loop().get_monotonic_time();
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
     co_return loaded;
   // The leader revokes silent writers before it checks the permissions.
@@ -236,10 +228,11 @@ Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, Ob
   if (!attributes) co_return attributes.error();
   if (const auto drained = co_await files.drain(call, file); !drained) co_return drained;
   // The servers apply no TruncationLimit to this mutation.
-  const runtime::Duration duration = session.get_loop().get_monotonic_time() - start_time;
-  if (duration >= kMinOutageDuration && !is_already_published(session, call)) {
-    const auto status = co_await check_truncations(session, files, call, file,
-                                                   estimate_start_time(session, duration));
+  const auto lapse = co_await session.get_lapse_guard().wait_for_lapse(start_time, call.deadline);
+  if (!lapse) co_return lapse.error();
+  if (*lapse && !is_already_published(session, call)) {
+    const auto status =
+        co_await check_truncations(session, files, call, file, (*lapse)->truncation_limit);
     if (!status) co_return status;
   }
   proto::Mutation mutation;

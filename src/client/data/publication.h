@@ -16,8 +16,7 @@ Task<Result<Attributes>> publish_by_link(Session& session, FileTable& files, Cal
                                          ObjectId object, EntryOperand entry);
 
 // Implements ExtendedClient::remove_file_entry, under run_with_truncation_guard.
-Task<Result<ObjectId>> unlink_file(Session& session, FileTable& files, Call call,
-                                   EntryOperand entry);
+Task<Result<ObjectId>> unlink_file(Session& session, Call call, EntryOperand entry);
 
 // Implements ExtendedClient::accept_file.
 Task<Result<void>> accept_file(Session& session, FileTable& files, Call call, ObjectId file);

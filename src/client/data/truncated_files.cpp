@@ -5,6 +5,7 @@
 #include "client/data/writer_requests.h"
 #include "client/operations/listings.h"
 #include "client/operations/queries.h"
+#include "client/sessions/lapse_guard.h"
 
 namespace tetherfs::client {
 namespace {
@@ -19,7 +20,9 @@ Task<Result<void>> check_file(Session& session, FileTable& files, const Call& ca
   const Call query{.credentials = call.credentials, .deadline = call.deadline};
   const auto state = co_await read_writer_state(session, files.get_poller(), query, file.id);
   if (state.has_error(Error::kUnavailable)) co_return state.error();
-  if (state && state->truncation_time > time) co_return Error::kWriterRevoked;
+  if (state &&
+      state->truncation_time > session.get_lapse_guard().exclude_own_truncation(file.id, time))
+    co_return Error::kWriterRevoked;
   co_return {};
 }
 

@@ -73,7 +73,11 @@ Task<Result<void>> mutate_directory(Session& session, const Call& call, ObjectId
 }
 
 template <typename Request>
-void set_publisher(const Session& session, std::uint64_t publisher_session, Request& request) {
+void set_publisher(const Session& session, std::uint64_t publisher_session, Request& request,
+                   proto::Mutation& mutation) {
+  if (mutation.has_max_truncation_time() &&
+      session.is_feature_active(protocol::Feature::kFenceTimes))
+    mutation.set_guarded_session(publisher_session);
   *request.mutable_host() = session.get_host();
   request.mutable_host()->set_publisher_session(publisher_session);
 }
@@ -177,7 +181,7 @@ Task<Result<Attributes>> create_link(Session& session, Call call, ObjectId objec
   request.set_object(to_underlying(object));
   if (const auto loaded = co_await session.load_cluster_map(call.deadline); !loaded)
     co_return loaded.error();
-  set_publisher(session, publisher_session, request);
+  set_publisher(session, publisher_session, request, mutation);
   co_return co_await mutate_object(session, call, directory, std::move(mutation));
 }
 
@@ -212,8 +216,8 @@ Task<Result<void>> rename(Session& session, Call call, EntryOperand source, Entr
   request.set_mode(to_underlying(mode));
   request.set_max_barrier_milliseconds(source.max_barrier_wait.count());
   request.set_required_target(to_underlying(target.required_object.value_or(ObjectId{})));
-  set_publisher(session, conditions.publisher_session, request);
   set_truncation_limit(conditions.truncation_limit, mutation);
+  set_publisher(session, conditions.publisher_session, request, mutation);
   if (conditions.expected_source)
     request.set_expected_source(to_underlying(*conditions.expected_source));
   if (conditions.source_change_time)

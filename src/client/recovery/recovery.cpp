@@ -8,12 +8,21 @@
 #include "client/locks/lock_manager.h"
 #include "client/open_reporter.h"
 #include "client/session.h"
+#include "client/sessions/lapse_guard.h"
 #include "protocol/conversions.h"
 #include "protocol/saved_state.pb.h"
 #include "runtime/state/saved_table.h"
 #include "runtime/when_all.h"
 
 namespace tetherfs::client {
+namespace {
+
+// Heartbeats need a map, also while no job makes a call.
+Task<void> load_cluster_map(Session& session) {
+  std::ignore = co_await session.load_cluster_map(runtime::kNoDeadline);
+}
+
+}  // namespace
 
 void Recovery::attach_store(runtime::StateStore& store,
                             std::function<bool(std::uint64_t)> is_running) {
@@ -27,6 +36,7 @@ void Recovery::attach_store(runtime::StateStore& store,
 
   session_.set_identity(identity.client_id(), store.get_first_number());
   session_.get_host_epoch().restore(identity);
+  session_.get_lapse_guard().attach_store(store);
   files_.get_poller().set_identity(identity.writer_session(), store.get_first_number());
   session_.get_operations().attach_store(store, std::move(is_running));
   first_fence_sequence_ = session_.get_lock_fence().allocate_sequence();
@@ -79,6 +89,8 @@ void Recovery::finish_recovery() {
   session_.get_host_epoch().repeat_notification(first_fence_sequence_);
   files_.get_poller().resume_callbacks();
   locks_.resume_changes();
+  session_.get_lapse_guard().save_periodically(*store_);
+  scope_.spawn(load_cluster_map(session_));
   for (const ObjectId object : std::exchange(open_objects_, {})) open_reporter_.release(object);
   open_reporter_.report_at_once();
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/state/state_store.h"
+#include "runtime/task_scope.h"
 #include "tetherfs/task.h"
 #include "tetherfs/types.h"
 
@@ -60,6 +61,7 @@ class Recovery {
   std::vector<ObjectId> open_objects_;  // Retained until the Files retain them.
   std::vector<std::shared_ptr<FileState>> restored_files_;
   std::set<std::uint64_t> restored_registrations_;
+  runtime::TaskScope scope_;
 };
 
 }  // namespace tetherfs::client

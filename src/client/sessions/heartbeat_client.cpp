@@ -12,6 +12,7 @@ namespace tetherfs::client {
 namespace {
 
 using protocol::kHeartbeatInterval;
+using protocol::kLapseTimeout;
 
 // A relay answers within a second. This exceeds the interval, so a heartbeat is always being
 // retried during an outage.
@@ -95,7 +96,7 @@ Task<void> HeartbeatClient::send_heartbeat(proto::SessionHeartbeatRequest reques
 
 Task<void> HeartbeatClient::exchange_heartbeat(proto::SessionHeartbeatRequest request,
                                                std::vector<ReplyHandler> handlers) {
-  ++heartbeat_count_;
+  if (has_state(request) || !request.open_partitions().empty()) ++heartbeat_count_;
   const runtime::MonotonicTime send_time = loop_.get_monotonic_time();
   const Timestamp wall_send_time = loop_.get_wall_time();
   const auto response = co_await call_relay(request, send_time + kHeartbeatTimeout);
@@ -140,6 +141,12 @@ Task<bool> HeartbeatClient::wait_for_contact(runtime::MonotonicTime deadline) {
     if (!co_await contact_recorded_.wait(deadline)) co_return false;
   }
   co_return true;
+}
+
+void HeartbeatClient::assume_lapse() {
+  if (lapse_handler_) lapse_handler_(contact_time_);
+  contact_time_ = loop_.get_monotonic_time();
+  contact_recorded_.notify_all();
 }
 
 void HeartbeatClient::record_contact(const Exchange& exchange) {

@@ -22,7 +22,6 @@ class HeartbeatClient {
  public:
   // A writer or a watcher polls a partition that has not confirmed it for this many intervals.
   static constexpr int kMaxUnconfirmedIntervals = 3;
-  static constexpr std::chrono::seconds kLapseTimeout{3};
 
   // Each list of `reply` has the length of its list in `request`.
   struct Exchange {
@@ -58,18 +57,24 @@ class HeartbeatClient {
   // The interval of a heartbeat that renews a lock. Requires a cluster map.
   [[nodiscard]] runtime::Duration get_lock_interval() const;
 
-  // A session has *lapsed* if a heartbeat was due and got no answer for kLapseTimeout, while a
-  // server counted that many ticks. A pause of all servers is therefore no lapse. `handler` runs
-  // when the reply that proves a lapse arrives, before wait_for_contact returns.
+  // A session has *lapsed* if a heartbeat was due and got no answer for protocol::kLapseTimeout,
+  // while a server counted that many ticks. A pause of all servers is therefore no lapse. `handler`
+  // runs when the reply that proves a lapse arrives, before wait_for_contact returns.
   void set_lapse_handler(LapseHandler handler) { lapse_handler_ = std::move(handler); }
-  // Returns the send time of the last answered heartbeat, or the time of the start if that is
-  // later.
+  // Call when a leader has answered another request. That is a contact, but ends no lapse.
+  void record_answer() {
+    if (!may_have_lapsed()) contact_time_ = loop_.get_monotonic_time();
+  }
+  // Returns the latest of the send time of an answered heartbeat, such an answer and the start.
   [[nodiscard]] runtime::MonotonicTime get_last_contact_time() const { return contact_time_; }
   // Returns whether the next reply may prove a lapse.
   [[nodiscard]] bool may_have_lapsed() const;
   // Waits until may_have_lapsed() is false. Returns false at `deadline`.
   Task<bool> wait_for_contact(runtime::MonotonicTime deadline);
+  // For a client whose other requests are answered. Makes may_have_lapsed() false.
+  void assume_lapse();
 
+  // Omits those that renew nothing.
   [[nodiscard]] std::uint64_t get_heartbeat_count() const { return heartbeat_count_; }
 
  private:

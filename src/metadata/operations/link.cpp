@@ -12,10 +12,10 @@ MutationResult plan_link(const proto::Mutation& mutation, Execution& execution, 
   if (!entry->is_writable) return entry->get_write_error();
   if (execution.get_plan().is_out_of_space()) return Error::kNoSpace;
 
-  const auto added =
-      execution.run_step({ObjectId{request.object()},
-                          Step::AddLink{link, get_step_barrier_time(request), entry->project,
-                                        get_max_truncation_time(mutation)}});
+  const auto added = execution.run_step(
+      {ObjectId{request.object()},
+       Step::AddLink{link, get_step_barrier_time(request), entry->project,
+                     get_max_truncation_time(mutation), get_guarded_session(mutation)}});
   if (!added) return added.error();
 
   // The object is locked until its step is applied, so these will be its attributes.

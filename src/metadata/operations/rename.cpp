@@ -14,12 +14,13 @@ class LinkMove {
   LinkMove(Execution& execution, const EntryState& entry, const Link& old_link,
            const Link& new_link, std::optional<std::int64_t> write_barrier_time,
            std::optional<std::int64_t> expected_change_time = std::nullopt, bool is_repair = false,
-           std::optional<std::int64_t> max_truncation_time = std::nullopt)
+           std::optional<std::int64_t> max_truncation_time = std::nullopt,
+           std::optional<std::uint64_t> guarded_session = std::nullopt)
       : execution_(execution), entry_(entry), old_link_(old_link), new_link_(new_link) {
     const EntryTarget moved = *entry.target;
     Step step{moved.id,
               Step::MoveLink{old_link, new_link, entry.requires_owner, expected_change_time,
-                             write_barrier_time, is_repair, max_truncation_time}};
+                             write_barrier_time, is_repair, max_truncation_time, guarded_session}};
     if (moved.is_directory() && old_link.directory != new_link.directory) {
       directory_move_ = {moved.id, new_link.directory};
       result_ = execution.mark_directory(std::move(step));
@@ -133,7 +134,7 @@ MutationResult plan_rename(const proto::Mutation& mutation, Execution& execution
   const LinkMove move(
       execution, *source_entry, source, target, get_step_barrier_time(request),
       request.has_source_change_time() ? std::optional(request.source_change_time()) : std::nullopt,
-      request.is_repair(), get_max_truncation_time(mutation));
+      request.is_repair(), get_max_truncation_time(mutation), get_guarded_session(mutation));
   const auto source_target = plan_source_target(request, source, *source_entry, execution);
   if (!target_step) return target_step.error();
   const EntryState& target_entry = target_step->entry;
@@ -166,7 +167,7 @@ MutationResult plan_rename(const proto::Mutation& mutation, Execution& execution
     const LinkMove reverse_move(execution, target_entry, target, source,
                                 get_step_barrier_time(request),
                                 /*expected_change_time=*/std::nullopt, /*is_repair=*/false,
-                                get_max_truncation_time(mutation));
+                                get_max_truncation_time(mutation), get_guarded_session(mutation));
     if (const auto status = reverse_move.check_step_result(); !status) return status.error();
     const auto reverse_retagged = reverse_move.inherit_project(source_entry->project);
     if (retagged) retagged = reverse_retagged;

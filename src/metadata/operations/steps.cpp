@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/namespace_limits.h"
+#include "base/planted_bug.h"
 #include "base/probe.h"
 #include "metadata/operations/permissions.h"
 #include "metadata/projects/link_history.h"
@@ -33,8 +34,22 @@ Result<StepResult> check_entry(View& view, ObjectId directory_id, const std::str
   return result;
 }
 
-bool is_truncated_after(const Object& object, std::optional<std::int64_t> time) {
-  return time && object.is_truncated_after(protocol::decode_time(*time));
+// Returns whether a rerun may have begun to write `file` since publication.max_truncation_time.
+// `publication` is a Step::AddLink or a Step::MoveLink.
+bool has_later_rerun(const PartitionState& state, const Object& file, const auto& publication) {
+  if (!publication.max_truncation_time) return false;
+  const std::int64_t time = *publication.max_truncation_time;
+  if (file.is_truncated_after(protocol::decode_time(time))) return true;
+  if (!publication.guarded_session || file.type != ObjectType::kFile ||
+      is_planted(PlantedBug::kGuardIgnoresFences)) {
+    return false;
+  }
+  bool has_later_fence = false;
+  state.writers.visit_fences(file, [&](std::uint64_t session, const proto::WriterRecord& fence) {
+    has_later_fence = session != *publication.guarded_session && fence.acquisition_time() > time;
+    return !has_later_fence;
+  });
+  return has_later_fence;
 }
 
 Result<StepResult> check_add_link(View& view, const Step& step) {
@@ -44,7 +59,7 @@ Result<StepResult> check_add_link(View& view, const Step& step) {
   if (object->is_directory()) return Error::kNotPermitted;
   if (object->is_sealed) return Error::kSealedLinkSource;
   if (object->link_count >= kMaxLinkCount) return Error::kTooManyLinks;
-  if (is_truncated_after(*object, step.get_if<Step::AddLink>()->max_truncation_time))
+  if (has_later_rerun(view.get_state(), *object, *step.get_if<Step::AddLink>()))
     return Error::kWriterRevoked;
   const auto stored = check_writes_stored(*object, view.get_command_time(),
                                           step.get_if<Step::AddLink>()->write_barrier_time);
@@ -117,7 +132,7 @@ Result<StepResult> check_move_link(View& view, const Step& step, const Step::Mov
     return Error::kAccessDenied;
   }
   if (move.is_repair) return {};
-  if (is_truncated_after(*object, move.max_truncation_time)) return Error::kWriterRevoked;
+  if (has_later_rerun(view.get_state(), *object, move)) return Error::kWriterRevoked;
   const auto stored =
       check_writes_stored(*object, view.get_command_time(), move.write_barrier_time);
   if (!stored) return stored.error();

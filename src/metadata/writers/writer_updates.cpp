@@ -182,6 +182,12 @@ void apply_writer_fence(const LocalMutation& mutation, Object& file, const Fence
     record.set_index(mutation.point.index);
     record.set_truncation_version(earlier ? earlier->truncation_version()
                                           : get_truncation_version(file));
+    if (mutation.state.header.has_feature(protocol::Feature::kFenceTimes)) {
+      // A confirmation repeats the number.
+      record.set_acquisition_time(earlier && earlier->registration() == fence.number()
+                                      ? earlier->acquisition_time()
+                                      : protocol::encode_time(mutation.point.time));
+    }
     // put_fence would keep its index.
     if (earlier && predates_recovery(mutation.state, *earlier))
       writers.erase_fence(file, fence.session());

@@ -176,20 +176,21 @@ Task<Result<Attributes>> change_attributes(const Upcall& upcall, ObjectId object
   // Via::kDescriptor would skip the write permission that truncate(2) requires.
   if (changes.size && !has_descriptor) {
     const Context permitted_context = upcall.get_permitted_context(object, kAccessWrite);
-    const auto start_time = co_await upcall.get_state().call_timer.find_start_time(upcall);
+    const auto resolution_time = upcall.get_state().open_retries.start_open(
+        upcall.get_thread(), object, upcall.get_header().arrival_time);
     // The truncation of an open with O_TRUNC must fail with the fence of that open.
     if (upcall.get_state().descriptors.is_open(object) &&
         (co_await wait_for_system_call(upcall)).number == SYS_truncate) {
       co_await detect_revocation(upcall, object);
     }
-    auto prepared = co_await client.prepare_truncation(context, object, start_time);
+    auto prepared = co_await client.prepare_truncation(context, object, resolution_time);
     if (!prepared) co_return prepared.error();
     auto file = co_await client.set_attributes(context, object, changes, Via::kHandle);
     if (!file.has_error(Error::kStale) && !file.has_error(Error::kAccessDenied)) co_return file;
     // The file has lost its last name since the lookup, or the caller's groups are unknown.
     file = co_await client.check_access(permitted_context, object, kAccessWrite);
     if (!file) co_return file;
-    prepared = co_await client.prepare_truncation(context, object, start_time);
+    prepared = co_await client.prepare_truncation(context, object, resolution_time);
     if (!prepared) co_return prepared.error();
   } else if (!changes.size) {
     if (const auto status = co_await check_caller_descriptor(upcall, object); !status)

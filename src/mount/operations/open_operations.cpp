@@ -92,6 +92,11 @@ bool follows_refused_rename(const Upcall& upcall, ObjectId object) {
       upcall.get_thread(), object, upcall.get_header().arrival_time);
 }
 
+std::optional<runtime::MonotonicTime> start_open(const Upcall& upcall, ObjectId file) {
+  return upcall.get_state().open_retries.start_open(upcall.get_thread(), file,
+                                                    upcall.get_header().arrival_time);
+}
+
 // The kernel applies O_TRUNC afterwards, with a SETATTR.
 Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   const SyncBarrier::Reference barrier = co_await arm_sync_barrier(upcall, flags);
@@ -100,7 +105,8 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   if ((flags & O_ACCMODE) == O_RDONLY && follows_refused_rename(upcall, id))
     co_return Error::kFileAbandoned;
   const std::uint32_t access_mask = to_access_mask(flags);
-  const runtime::MonotonicTime start_time = co_await state.call_timer.find_start_time(upcall);
+  const auto resolution_time =
+      (access_mask & kAccessWrite) != 0 ? start_open(upcall, id) : std::nullopt;
   Context context = upcall.get_permitted_context(id, access_mask);
   DatabaseMatch database_match;
   if ((flags & O_ACCMODE) == O_RDWR)
@@ -123,7 +129,7 @@ Task<Reply> open_object(Upcall upcall, fuse_ino_t node, int flags) {
   if (state.client.get_principal().squashes_root && upcall.get_thread() != kUnknownThread)
     context = upcall.get_context();
   vfs::OpenRequest request{upcall.get_thread(), flags, std::move(context.credentials)};
-  request.start_time = start_time;
+  request.resolution_time = resolution_time;
   const auto descriptor = co_await state.files.open(node, *object, std::move(request));
   if (!descriptor) co_return co_await fail_open(upcall, descriptor.error());
   if ((flags & O_ACCMODE) != O_RDONLY) state.operands.get_refused_renames().remove_object(id);
@@ -180,7 +186,7 @@ Task<Result<void>> check_sticky_protection(const Upcall& upcall, ObjectId direct
 // file, so it neither checks its permissions nor truncates it.
 Task<Result<Attributes>> open_existing(const Upcall& upcall, ObjectId directory,
                                        Attributes existing, int flags,
-                                       runtime::MonotonicTime start_time) {
+                                       std::optional<runtime::MonotonicTime> resolution_time) {
   if (existing.type == ObjectType::kDirectory) co_return Error::kIsDirectory;
   // The kernel accepts only a regular file in this reply. ESTALE makes it look the name up again.
   if (existing.type != ObjectType::kFile || !upcall.get_state().files.can_create_existing(
@@ -206,7 +212,7 @@ Task<Result<Attributes>> open_existing(const Upcall& upcall, ObjectId directory,
     const auto permitted = co_await check_sticky_protection(upcall, directory, file->uid);
     if (!permitted) co_return permitted.error();
     file = co_await upcall.get_client().prepare_writable_open(context, *file,
-                                                              {.start_time = start_time});
+                                                              {.resolution_time = resolution_time});
     if (!file) co_return file;
     file = co_await upcall.get_client().set_attributes(context, existing.id, {.size = 0},
                                                        Via::kDescriptor);
@@ -226,7 +232,6 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
   const Context context = upcall.get_context();
   const FileNaming naming = get_naming(upcall, flags);
   const bool is_named = naming == FileNaming::kNamed;
-  const runtime::MonotonicTime start_time = co_await state.call_timer.find_start_time(upcall);
   client::EntryOperand operand{directory, is_named ? name.name : std::string()};
   std::vector<client::EntryOperand> predictions;
   if (is_named) {
@@ -243,12 +248,14 @@ Task<Reply> create_and_open(Upcall upcall, NodeEntry name, mode_t mode, int flag
       std::move(predictions));
   if (!result) co_return to_entry_error(result.error());
   Result<Attributes> file = result->attributes;
-  if (!result->created) file = co_await open_existing(upcall, directory, *file, flags, start_time);
+  const auto resolution_time = start_open(upcall, file->id);
+  if (!result->created)
+    file = co_await open_existing(upcall, directory, *file, flags, resolution_time);
   if (!file) co_return co_await fail_open(upcall, file.error());
   fuse_entry_param entry = upcall.make_entry(*file);
   vfs::OpenRequest request{upcall.get_thread(), flags, context.credentials, result->created};
   // The truncation of an existing file has had a fence.
-  if (result->created || (flags & O_TRUNC) == 0) request.start_time = start_time;
+  if (result->created || (flags & O_TRUNC) == 0) request.resolution_time = resolution_time;
   const auto descriptor = co_await state.files.open(entry.ino, *file, std::move(request));
   if (!descriptor) co_return co_await fail_open(upcall, descriptor.error());
   if (result->created) state.descriptors.record_creation(upcall.get_thread(), *file);

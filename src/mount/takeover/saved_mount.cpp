@@ -4,9 +4,11 @@
 #include <cstring>
 #include <variant>
 
+#include "client/eviction_guard.h"
 #include "client/recovery/recovery.h"
 #include "mount/cache/directory_cache.h"
 #include "mount/poll_schedule.h"
+#include "mount/takeover/inherited_waits.h"
 #include "mount/upcall.h"
 #include "protocol/saved_state.pb.h"
 #include "runtime/timer.h"
@@ -24,6 +26,9 @@ void SavedMount::attach_store(runtime::StateStore& store) {
   store_ = &store;
   predecessors_.attach_store(store);
   upcalls_.attach_store(store, fuse_session_fd(&state_.session));
+  state_.open_retries.attach_store(store, state_.loop.get_monotonic_time());
+  inherit_waits(state_, store);
+  client::get_eviction_guard(state_.client).attach_store(store, state_.loop.get_monotonic_time());
   state_.client.get_recovery().attach_store(store,
                                             std::bind_front(&UpcallLog::contains, &upcalls_));
   state_.files.attach_store(store, [this](fuse_ino_t node) {
@@ -47,7 +52,6 @@ Task<void> SavedMount::recover() {
     release_descriptor(descriptor);
     state_.locks.release_descriptor_locks(file, descriptor);
   }
-  state_.call_timer.attach_store(*store_, state_);
   store_->commit();
 }
 
@@ -57,7 +61,6 @@ Task<void> SavedMount::clean_up_periodically() {
     remove_answered_upcalls();
     predecessors_.remove_exited_processes();
     threads_.mark_saved_keys_changed();
-    state_.call_timer.refresh_saved_waits();
     store_->commit();
     store_->release_unused_memory();
   }

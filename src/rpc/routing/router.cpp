@@ -172,6 +172,8 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
   WaitProfile profile(loop_);
   std::string server_report;
   runtime::Duration next_log_duration = kFirstProgressLogDuration;
+  const auto silence =
+      contact_observer_ != nullptr ? contact_observer_->start_call(*request) : nullptr;
 
   for (MonotonicTime now; (now = profile.get_end_time()) < deadline;) {
     if (request->has_query() || route.needs_relay) {
@@ -185,6 +187,8 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
           std::max(loop_.get_wall_time(), estimate_server_time().value_or(Timestamp()));
       request->set_sender_time(std::max(request->sender_time(), time.time_since_epoch().count()));
     }
+    if (urgency_test_ && request->has_mutation())
+      request->set_is_urgent(urgency_test_(request->mutation()));
     if (route.may_bypass_link) request->set_no_forward(!route.round.has_failed_link);
     if (depends_on_history(*request)) {
       request->set_history_id(protocol::get_history_id(cluster_map_->history()));
@@ -207,6 +211,7 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
         observe_time(Timestamp(runtime::Duration(result->time())),
                      loop_.get_monotonic_time() - now);
         learn_from_response(route, attempt->server, *result);
+        if (silence) contact_observer_->record_response(*silence, *result);
       }
       if (route.target == Route::Target::kRelay || route.needs_relay) {
         update_relay(route, attempt->server.value_or(ServerId{}), result, now, deadline);

@@ -16,6 +16,7 @@
 #include "rpc/connections/connection_pool.h"
 #include "rpc/routing/backoff.h"
 #include "rpc/routing/caller.h"
+#include "rpc/routing/contact_observer.h"
 #include "rpc/routing/retry_pacer.h"
 #include "rpc/slow_call_log.h"
 #include "runtime/task_scope.h"
@@ -147,6 +148,13 @@ class Router final : public Caller {
   // of remote requests, even if the caller is cancelled or its deadline passes.
   void set_local_handler(runtime::TaskScope& scope, LocalHandler handler);
 
+  // `observer` must outlive the calls.
+  void set_contact_observer(ContactObserver& observer) { contact_observer_ = &observer; }
+  // `test` decides Request.is_urgent for each attempt of a mutation.
+  void set_urgency_test(std::function<bool(const proto::Mutation&)> test) {
+    urgency_test_ = std::move(test);
+  }
+
   // Raises the observed time to `time`. The Router does so with each Response.time, and raises each
   // Request.observed_time to the highest time that no later one has shown to be a minute ahead.
   // `time` was read from a server's clock at most `max_age` ago.
@@ -231,6 +239,8 @@ class Router final : public Caller {
   SlowCallLog slow_calls_{loop_};
   runtime::TaskScope* local_scope_ = nullptr;
   LocalHandler local_handler_;
+  ContactObserver* contact_observer_ = nullptr;
+  std::function<bool(const proto::Mutation&)> urgency_test_;
   Timestamp causal_time_{};
   runtime::MonotonicTime causal_time_observed_at_;
   Timestamp observed_time_{};

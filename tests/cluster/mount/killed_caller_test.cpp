@@ -38,8 +38,9 @@ class MountKilledCallerTest : public ProxiedMountTest {
       }
       // A writer that is not silent would be revoked only after 60 s.
       const proto::Request& request = frame.envelope.request();
-      return is_blocked || (is_commit_blocked &&
-                            (request.has_poll_writer_callbacks() || request.has_heartbeat()));
+      return is_blocked ||
+             (is_commit_blocked && (request.has_poll_writer_callbacks() ||
+                                    !request.heartbeat().writer_partitions().empty()));
     });
   }
 
@@ -89,8 +90,14 @@ TEST_F(MountKilledCallerTest, BufferedWritesDoNotOverwriteTheRerun) {
   run_killed_job();
   write_text_file(b / "out.tmp", "rerun output");
   is_commit_blocked = false;
+  FileDescriptor file;
+  // The guard of the lapse refuses the open at first.
+  ASSERT_TRUE(wait_until([&] {
+    file = FileDescriptor(open((a / "out.tmp").c_str(), O_WRONLY | O_CLOEXEC));
+    return file.is_open();
+  }));
   // The truncation has superseded the loss.
-  EXPECT_EQ(get_errno(fsync(open_file(a / "out.tmp", O_WRONLY).get())), 0);
+  EXPECT_EQ(get_errno(fsync(file.get())), 0);
   EXPECT_EQ(read_content(b / "out.tmp"), "rerun output");
 }
 

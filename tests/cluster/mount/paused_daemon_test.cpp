@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/mount/support/daemon_pause.h"
+#include "cluster/mount/support/guard_end.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 #include "cluster/mount/support/shared_mapping.h"
@@ -83,6 +84,7 @@ TEST_F(MountPausedDaemonTest, MappedStoresSurviveAnOutageWithoutABarrier) {
 TEST_F(MountPausedDaemonTest, RevokedDescriptorFailsButBlocksNeitherANewOneNorTheRerun) {
   const auto old_mapping = map_new_file("out");
   rewrite_files_during_pause({"out"});
+  wait_for_guard_end(a, b);
   const SharedMapping mapping(open_file(a / "out", O_RDWR), 5);
   EXPECT_EQ(old_mapping->sync(), EIO);
   ASSERT_EQ(mapping.get_bytes(), "rerun");

@@ -282,7 +282,17 @@ Task<Result<kernel::Reply>> Daemon::add_descriptor(Request request, Attributes f
   vfs::OpenRequest open_request{
       .thread = request.thread, .flags = request.flags, .is_created = is_created};
   if (file.size >= min_cached_file_bytes_ && !file.has_writers) open_request.flags |= O_DIRECT;
+  const bool is_writable = (request.flags & O_ACCMODE) != O_RDONLY;
+  if (is_writable) {
+    open_request.resolution_time =
+        open_retries_.start_open(request.thread, file.id, loop_.get_monotonic_time());
+  }
   const auto descriptor = co_await file_system_.open(request.node, file, open_request);
+  if (descriptor.has_error(Error::kStale)) {
+    open_retries_.record_stale_reply(request.thread, file.id, loop_.get_monotonic_time());
+  } else if (is_writable) {
+    open_retries_.finish_call(request.thread, loop_.get_monotonic_time());
+  }
   if (!descriptor) co_return descriptor.error();
   descriptors_.emplace(++descriptor_count_, *descriptor);
   open_files_.insert(file.id);

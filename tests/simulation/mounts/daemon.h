@@ -6,6 +6,7 @@
 #include "runtime/task_scope.h"
 #include "simulation/kernel/connection.h"
 #include "vfs/file_system.h"
+#include "vfs/open_retries.h"
 #include "vfs/pages/page_files.h"
 
 namespace tetherfs::simulation::mounts {
@@ -71,6 +72,7 @@ class Daemon {
   const ObjectId directory_;
   const std::uint64_t min_cached_file_bytes_;
   vfs::FileSystem file_system_;
+  vfs::OpenRetries open_retries_;
   std::map<vfs::NodeId, std::uint64_t> lookup_counts_;
   std::map<std::uint64_t, vfs::OpenFile*> descriptors_;
   std::multiset<ObjectId> open_files_;

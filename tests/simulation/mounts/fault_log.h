@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "simulation/configuration.h"
+#include "simulation/lapse_log.h"
 #include "simulation/runtime/simulation.h"
 
 namespace tetherfs::simulation::mounts {
@@ -23,6 +24,11 @@ class FaultLog {
 
   [[nodiscard]] Duration get_time() const { return simulation_.get_time(); }
 
+  // Call for each host, by ascending index. `lapses` must outlive the uses of the log.
+  void add_host(const LapseLog& lapses) { lapses_.push_back(&lapses); }
+  [[nodiscard]] const LapseLog& get_lapses(std::size_t host_index) const {
+    return *lapses_.at(host_index);
+  }
   void record_restart(std::size_t host_index);
   // The daemon is paused or cut off for `duration` from now on.
   void record_silence(std::size_t host_index, Duration duration);
@@ -44,6 +50,7 @@ class FaultLog {
 
   const Simulation& simulation_;
   const Configuration& configuration_;
+  std::vector<const LapseLog*> lapses_;
   std::vector<HostEvent> restarts_;
   std::vector<HostEvent> silences_;
   std::vector<HostEvent> expirable_locks_;

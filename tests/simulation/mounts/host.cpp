@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "client/factory.h"
+#include "client/sessions/lapse_guard.h"
 #include "simulation/mounts/daemon.h"
 #include "simulation/mounts/model_kernel.h"
 #include "simulation/mounts/model_page_kernel.h"
@@ -47,6 +48,8 @@ struct Host::Mount {
                              host.configuration_.cluster_map, host.boot_number_)),
         daemon(daemon_process.get_loop(), *client, kernel, host.directory_,
                host.options_.has_page_connection ? UINT64_MAX : host.min_cached_file_bytes_) {
+    client::get_lapse_guard(*client).start_heartbeats();
+    host.lapses_.observe_client(host.simulation_, daemon_process.get_loop(), *client);
     page_connection.set_page_connection();
     if (host.options_.has_page_connection) daemon.enable_pages(page_kernel);
   }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "simulation/configuration.h"
+#include "simulation/lapse_log.h"
 #include "simulation/mounts/application.h"
 
 namespace tetherfs::simulation::mounts {
@@ -24,6 +25,7 @@ class Host {
   // Also changes the boot id.
   void reboot();
   [[nodiscard]] std::size_t get_index() const { return index_; }
+  [[nodiscard]] const LapseLog& get_lapses() const { return lapses_; }
   // Valid until the next restart.
   [[nodiscard]] Process& get_daemon_process();
 
@@ -42,6 +44,7 @@ class Host {
   const kernel::KernelOptions options_;
   const std::uint64_t min_cached_file_bytes_;
   std::uint64_t boot_number_ = 1;
+  LapseLog lapses_;
   std::unique_ptr<Mount> mount_;
 };
 

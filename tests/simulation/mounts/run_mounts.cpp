@@ -133,6 +133,7 @@ class MountRun {
     end_faults();
     finish_scenarios();
     wait_for_recovery();
+    simulation_.run_for(15s);  // The guard of the last lapse ends.
     environment_.are_faults_active = false;
     expired_size_lease_count_ = count_expired_size_leases();
     for (int round = 0; round < kRoundCountAfterFaults; ++round) {
@@ -159,6 +160,7 @@ class MountRun {
       description_ += fmt::format("\nhost-{}: {}", hosts_.size(), format_kernel_options(options));
       hosts_.emplace_back(simulation_, testbed_.configuration, directory->id, hosts_.size(),
                           options);
+      environment_.fault_log.add_host(hosts_.back().get_lapses());
     }
     spdlog::info(description_);
   }

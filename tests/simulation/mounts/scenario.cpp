@@ -52,19 +52,24 @@ void Scenario::report_violation(const Application& application, std::string_view
   spdlog::info("violation in {}", *first_violation_);
 }
 
-bool Scenario::has_waited_through_truncation(const Application& application,
-                                             const std::string& path) const {
+bool Scenario::may_meet_rerun(const Application& application, std::string_view call_name,
+                              const std::string& path) const {
+  const Duration now = get_fault_log().get_time();
   const Duration duration = application.get_last_call_duration();
-  if (!are_faults_active() || duration < 3s) return false;
   // The clock of the host may be slow.
-  const Duration start_time = get_fault_log().get_time() - duration - duration / 16;
+  const auto contact_time = get_fault_log()
+                                .get_lapses(application.get_host_index())
+                                .find_contact_time(now - duration - duration / 16, now);
+  if (!are_faults_active() || !contact_time) return false;
+  // In that scenario, the threads of all hosts keep acquiring fences on the linked file.
+  if (call_name == "link" && path == name_) return true;
   const auto is_operand = [&](const std::string& file) {
     return file == path || file.starts_with(path + '/');
   };
   return std::ranges::any_of(truncated_paths_,
                              [&](const auto& entry) { return is_operand(entry.second); }) ||
          std::ranges::any_of(truncation_end_times_, [&](const auto& entry) {
-           return is_operand(entry.first) && entry.second >= start_time;
+           return is_operand(entry.first) && entry.second >= *contact_time;
          });
 }
 

@@ -81,7 +81,7 @@ class Scenario {
     if (!result.has_error(Error::kWriterRevoked))
       return check_status(application, call_name, result);
     truncated_paths_.erase(application.format_name());
-    if (!has_waited_through_truncation(application, path))
+    if (!may_meet_rerun(application, call_name, path))
       return check_status(application, call_name, result);
     count_refusal(call_name);
     return false;
@@ -124,8 +124,8 @@ class Scenario {
 
   [[nodiscard]] bool is_permitted(const CallError& call) const;
   // See "Calls without a fence" in docs/writers.md.
-  [[nodiscard]] bool has_waited_through_truncation(const Application& application,
-                                                   const std::string& path) const;
+  [[nodiscard]] bool may_meet_rerun(const Application& application, std::string_view call_name,
+                                    const std::string& path) const;
   void record_call(const Application& application, std::string_view call_name,
                    std::optional<Error> error);
 

@@ -40,7 +40,9 @@ void ClientNode::restart() {
   client_ = client::create_client(process.get_loop(), process.get_network(), config, options);
   unrecorded_client_ =
       client::create_client(process.get_loop(), process.get_network(), config, options);
-  recording_client_.emplace(*client_, recorder_, kRunLabelStep * run_count_++ + index_);
+  const std::uint32_t label = kRunLabelStep * run_count_++ + index_;
+  lapses_[label].observe_client(simulation_, process.get_loop(), *client_);
+  recording_client_.emplace(*client_, recorder_, label);
 }
 
 void ClientNode::queue_scenarios(std::uint32_t count) {

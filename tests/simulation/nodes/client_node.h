@@ -2,11 +2,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "client/extended_client.h"
 #include "runtime/task_scope.h"
+#include "simulation/lapse_log.h"
 #include "simulation/runtime/process.h"
 #include "simulation/workload.h"
 #include "verify/recording_client.h"
@@ -30,6 +33,8 @@ class ClientNode {
   [[nodiscard]] bool is_killed_run(std::uint32_t label) const {
     return label % kRunLabelStep == index_ && label / kRunLabelStep + 1 < run_count_;
   }
+  // By the label of each run.
+  [[nodiscard]] const std::map<std::uint32_t, LapseLog>& get_lapses() const { return lapses_; }
   // Returns 0 if the client is not pinned.
   [[nodiscard]] ServerId get_pinned_server() const { return pinned_server_; }
 
@@ -64,8 +69,9 @@ class ClientNode {
   std::uint32_t run_count_ = 0;
   std::uint32_t queued_count_ = 0;
   std::size_t background_task_count_ = 0;  // Includes those that are yet to start.
+  std::map<std::uint32_t, LapseLog> lapses_;
   std::optional<Process> process_;
-  std::unique_ptr<Client> client_;
+  std::unique_ptr<client::ExtendedClient> client_;
   // Separate, because an expired lock fails every mutation of its client.
   std::unique_ptr<Client> unrecorded_client_;
   std::optional<verify::RecordingClient> recording_client_;

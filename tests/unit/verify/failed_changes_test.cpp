@@ -5,6 +5,7 @@
 
 #include "verify/history_checker.h"
 #include "verify/history_recorder.h"
+#include "verify/operation_traits.h"
 
 namespace tetherfs::verify {
 namespace {
@@ -56,7 +57,9 @@ class FailedChangesTest : public testing::Test {
 
   static CheckOptions get_options() {
     return {
-        .get_elapsed_time = [](EventIndex first, EventIndex last) { return 1s * (last - first); }};
+        .get_elapsed_time = [](EventIndex first, EventIndex last) { return 1s * (last - first); },
+        .is_guarded_against = [](const Operation& call,
+                                 EventIndex /*event*/) { return is_revoked_change(call); }};
   }
 
   const calls::Rename directory_rename_{kRootId, "directory", kRootId, "published"};

@@ -35,6 +35,7 @@ struct StepEncoder {
     body.set_project(addition.project);
     if (addition.write_barrier_time) body.set_write_barrier_time(*addition.write_barrier_time);
     if (addition.max_truncation_time) body.set_max_truncation_time(*addition.max_truncation_time);
+    if (addition.guarded_session) body.set_guarded_session(*addition.guarded_session);
   }
   void operator()(const Step::RemoveLink& removal) const {
     encode(removal.link, *message.mutable_remove_link()->mutable_link());
@@ -54,6 +55,7 @@ struct StepEncoder {
     if (move.expected_change_time) body.set_expected_change_time(*move.expected_change_time);
     if (move.write_barrier_time) body.set_write_barrier_time(*move.write_barrier_time);
     if (move.max_truncation_time) body.set_max_truncation_time(*move.max_truncation_time);
+    if (move.guarded_session) body.set_guarded_session(*move.guarded_session);
   }
   void operator()(const Step::CreateObject& creation) const {
     proto::Step::CreateObject& body = *message.mutable_create_object();
@@ -97,7 +99,8 @@ Step::MoveLink decode_move(const proto::Step::MoveLink& body) {
       body.has_expected_change_time() ? std::optional(body.expected_change_time()) : std::nullopt,
       get_write_barrier_time(body),
       body.is_repair(),
-      get_max_truncation_time(body)};
+      get_max_truncation_time(body),
+      get_guarded_session(body)};
 }
 
 }  // namespace
@@ -133,7 +136,8 @@ Step decode(const proto::Step& message) {
       return {object, Step::AddLink{decode(message.add_link().link()),
                                     get_write_barrier_time(message.add_link()),
                                     message.add_link().project(),
-                                    get_max_truncation_time(message.add_link())}};
+                                    get_max_truncation_time(message.add_link()),
+                                    get_guarded_session(message.add_link())}};
     case proto::Step::kRemoveLink:
       return {object, decode_removal(message.remove_link())};
     case proto::Step::kMoveLink:

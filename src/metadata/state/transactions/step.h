@@ -22,6 +22,11 @@ template <typename Message>
                                            : std::nullopt;
 }
 
+template <typename Message>
+[[nodiscard]] std::optional<std::uint64_t> get_guarded_session(const Message& message) {
+  return message.has_guarded_session() ? std::optional(message.guarded_session()) : std::nullopt;
+}
+
 // The part of a mutation that concerns one object. proto::Step describes the kinds and their
 // fields.
 struct Step {
@@ -41,6 +46,7 @@ struct Step {
     std::optional<std::int64_t> write_barrier_time{};
     std::uint64_t project = 0;
     std::optional<std::int64_t> max_truncation_time{};
+    std::optional<std::uint64_t> guarded_session{};
 
     bool operator==(const AddLink&) const = default;
   };
@@ -69,6 +75,7 @@ struct Step {
     std::optional<std::int64_t> write_barrier_time{};
     bool is_repair = false;
     std::optional<std::int64_t> max_truncation_time{};
+    std::optional<std::uint64_t> guarded_session{};
 
     bool operator==(const MoveLink&) const = default;
   };

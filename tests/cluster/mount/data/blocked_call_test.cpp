@@ -42,6 +42,7 @@ class BlockedCallTest : public ProxiedMountTest {
 
   // Returns once `call` has waited for 4 s. With `only_fences`, it waits in its last upcall.
   std::future<int> start_blocked_call(std::function<int()> call, bool only_fences = false) {
+    is_blocked_ = false;
     proxy->discard_frames([this, only_fences](const ClusterProxy::Frame& frame) {
       const proto::Request& request = frame.envelope.request();
       const bool is_discarded =
@@ -52,7 +53,7 @@ class BlockedCallTest : public ProxiedMountTest {
       if (is_discarded &&
           (request.has_query() || request.has_mutation() || frame.envelope.has_ping()))
         is_blocked_ = true;
-      return is_discarded;
+      return is_discarded || is_query_of_blocked_mount(frame);
     });
     return wait_until_blocked(std::move(call));
   }
@@ -68,10 +69,11 @@ class BlockedCallTest : public ProxiedMountTest {
 
   // The same, but `call` waits in a request that matches `filter`.
   std::future<int> start_blocked_request(std::function<int()> call, const RequestFilter& filter) {
+    is_blocked_ = false;
     proxy->discard_frames([this, filter](const ClusterProxy::Frame& frame) {
       const bool is_discarded = frame.host_index && filter(frame.envelope.request());
       if (is_discarded) is_blocked_ = true;
-      return is_discarded;
+      return is_discarded || is_query_of_blocked_mount(frame);
     });
     return wait_until_blocked(std::move(call));
   }
@@ -101,8 +103,12 @@ class BlockedCallTest : public ProxiedMountTest {
   }
 
  private:
+  // An answer to a background query would show that the partition is reachable.
+  [[nodiscard]] bool is_query_of_blocked_mount(const ClusterProxy::Frame& frame) const {
+    return is_blocked_ && frame.host_index && frame.envelope.request().has_query();
+  }
+
   std::future<int> wait_until_blocked(std::function<int()> call) {
-    is_blocked_ = false;
     auto error = std::async(std::launch::async, std::move(call));
     EXPECT_TRUE(wait_until([this] { return is_blocked_.load(); }));
     EXPECT_EQ(error.wait_for(4s), std::future_status::timeout);
@@ -133,16 +139,22 @@ INSTANTIATE_TEST_SUITE_P(Calls, BlockedNameCallTest,
                          testing::Values("rename", "directory_rename", "link", "truncate", "chmod",
                                          "open", "unlink", "read_only_open"));
 
-TEST_P(BlockedNameCallTest, FailsOnlyIfARerunHasBegun) {
+TEST_P(BlockedNameCallTest, FailsIfARerunHasBegun) {
   auto error = start_blocked_call([this] { return make_call(); });
   write_text_file(b / "job/out", "rerun");
   const timespec change_time = get_stat(b / "job/out").st_ctim;
   EXPECT_EQ(finish_call(std::move(error)), EIO);
   EXPECT_EQ(get_stat(b / "job/out").st_ctim.tv_nsec, change_time.tv_nsec);
   EXPECT_EQ(try_stat(b / "done"), ENOENT);
+}
 
-  error = start_blocked_call([this] { return make_call(); });
-  EXPECT_EQ(try_write(open_file(b / "job/out", O_WRONLY | O_APPEND), "line"), 0);
+TEST_P(BlockedNameCallTest, SucceedsBesideAnAppendOfAnEarlierWriter) {
+  write_text_file(b / "job/out", "second");
+  const FileDescriptor file = open_file(b / "job/out", O_WRONLY | O_APPEND);
+  // The mount's last contact follows that truncation and that open.
+  ASSERT_TRUE(std::filesystem::create_directory(a / "contact"));
+  auto error = start_blocked_call([this] { return make_call(); });
+  EXPECT_EQ(try_write(file, "line"), 0);
   EXPECT_EQ(finish_call(std::move(error)), 0);
 }
 
@@ -157,7 +169,7 @@ TEST_P(ResumedNameCallTest, SuccessorCountsTheWaitOfAnAnsweredLookup) {
   mount_a->restart_daemon();
   EXPECT_EQ(finish_call(std::move(error)), EIO);
   EXPECT_EQ(read_content(b / "job/out"), "rerun");
-  EXPECT_EQ(make_call(), 0);
+  EXPECT_TRUE(wait_until([this] { return make_call() == 0; }));  // The guard ends.
 }
 
 // Each command makes other system calls before the one that changes the name.
@@ -187,39 +199,59 @@ INSTANTIATE_TEST_SUITE_P(Commands, BlockedCommandTest,
                          testing::Values("mv", "preloaded_mv", "preloaded_directory_mv",
                                          "preloaded_unlink"));
 
-TEST_P(BlockedCommandTest, FailsOnlyIfARerunHasBegun) {
+TEST_P(BlockedCommandTest, FailsIfARerunHasBegun) {
   write_text_file(b / "result", "earlier");
   auto error = start_blocked_call([this] { return run_blocked_command(); });
   write_text_file(b / "job/out", "rerun");
   ASSERT_EQ(finish_call(std::move(error)), EIO);
   EXPECT_EQ(read_content(b / "job/out"), "rerun");
   EXPECT_EQ(read_content(b / "result"), "earlier");
+}
 
-  error = start_blocked_call([this] { return run_blocked_command(); });
+TEST_P(BlockedCommandTest, SucceedsWithoutARerun) {
+  write_text_file(b / "result", "earlier");
+  auto error = start_blocked_call([this] { return run_blocked_command(); });
   EXPECT_EQ(finish_call(std::move(error)), 0);
   EXPECT_EQ(try_stat(b / "job/out"), ENOENT);
 }
 
-// Each command waits in a path walk that precedes its change.
-using KnownIssueBlockedCommandTest = BlockedCallTest;
-
-TEST_F(KnownIssueBlockedCommandTest, RmRemovesTheRerun) {
+// Each of these commands waits in a path walk that precedes its change.
+TEST_F(BlockedCallTest, RmDoesNotRemoveTheRerun) {
   auto exit_status =
       start_blocked_call([this] { return run_command({"rm", a / "job/out"}).exit_status; });
   write_text_file(b / "job/out", "rerun");
-  ASSERT_EQ(read_content(b / "job/out"), "rerun");
-  expect_known_issue(finish_call(std::move(exit_status)) == 0 && try_stat(b / "job/out") == ENOENT,
-                     "the rerun's output is removed");
+  EXPECT_EQ(finish_call(std::move(exit_status)), 1);
+  EXPECT_EQ(read_content(b / "job/out"), "rerun");
 }
 
-TEST_F(KnownIssueBlockedCommandTest, MvWithATargetDirectoryPublishesTheRerun) {
+TEST_F(BlockedCallTest, MvWithATargetDirectoryDoesNotPublishTheRerun) {
   std::filesystem::create_directory(b / "done");
   auto exit_status = start_blocked_call(
       [this] { return run_command({"mv", "-t", a / "done", a / "job/out"}).exit_status; });
   write_text_file(b / "job/out", "half");
-  expect_known_issue(
-      finish_call(std::move(exit_status)) == 0 && read_content(b / "done/out") == "half",
-      "the rerun is published");
+  EXPECT_EQ(finish_call(std::move(exit_status)), 1);
+  EXPECT_EQ(try_stat(b / "done/out"), ENOENT);
+}
+
+TEST_F(BlockedCallTest, RenameDoesNotPublishTheOpenFileThatTheRerunHasCreated) {
+  auto error = start_blocked_request(
+      [this] { return try_rename(a / "job/out", a / "done"); },
+      [](const proto::Request& request) { return request.mutation().has_rename(); });
+  ASSERT_EQ(get_errno(unlink((b / "job/out").c_str())), 0);
+  const FileDescriptor file = open_file(b / "job/out", O_WRONLY | O_CREAT);
+  ASSERT_EQ(try_write(file, "half"), 0);
+  EXPECT_EQ(finish_call(std::move(error)), EIO);
+  EXPECT_EQ(try_stat(b / "done"), ENOENT);
+}
+
+TEST_F(BlockedCallTest, SuccessorKeepsTheGuardOfAnIdleMount) {
+  ASSERT_EQ(try_stat(a / "job/out"), 0);
+  kill(mount_a->get_pid(), SIGSTOP);
+  std::this_thread::sleep_for(5s);  // The shortest lapse, and the interval of heartbeats.
+  write_text_file(b / "job/out", "half");
+  mount_a->restart_daemon();
+  EXPECT_EQ(try_rename(a / "job/out", a / "done"), EIO);
+  EXPECT_EQ(try_stat(b / "done"), ENOENT);
 }
 
 class UnidentifiedNameCallTest : public BlockedNameCallTest {
@@ -229,13 +261,13 @@ class UnidentifiedNameCallTest : public BlockedNameCallTest {
 INSTANTIATE_TEST_SUITE_P(Calls, UnidentifiedNameCallTest,
                          testing::Values("rename", "link", "unlink", "read_only_open"));
 
-TEST_P(UnidentifiedNameCallTest, WaitInTheLookupOfItsFileCountsOnce) {
+TEST_P(UnidentifiedNameCallTest, FailsAfterAWaitInTheLookupOfItsFile) {
   auto error = start_blocked_lookup([this] { return make_call(); }, "out");
   write_text_file(b / "job/out", "rerun");
   EXPECT_EQ(finish_call(std::move(error)), EIO);
   EXPECT_EQ(read_content(b / "job/out"), "rerun");
   EXPECT_EQ(try_stat(b / "done"), ENOENT);
-  EXPECT_EQ(make_call(), 0);
+  EXPECT_TRUE(wait_until([this] { return make_call() == 0; }));  // The guard ends.
 }
 
 TEST_F(BlockedCallTest, RelativeUnlinkDoesNotRemoveThePublishedRerun) {
@@ -269,10 +301,9 @@ class UnidentifiedBlockedCallTest : public BlockedCallTest {
     std::filesystem::create_directory(b / "job/inner");
     write_text_file(b / "job/inner/out", "rerun");
     proxy->discard_frames([this, name](const ClusterProxy::Frame& frame) {
-      const bool is_lookup =
-          frame.host_index && frame.envelope.request().query().lookup().name() == name;
-      if (is_lookup) is_lookup_blocked_ = true;
-      return is_lookup;
+      if (!frame.host_index || !frame.envelope.request().has_query()) return false;
+      if (frame.envelope.request().query().lookup().name() == name) is_lookup_blocked_ = true;
+      return is_lookup_blocked_.load();
     });
     auto error = std::async(std::launch::async,
                             [this] { return try_open(a / "job/inner/out", O_WRONLY | O_TRUNC); });
@@ -298,7 +329,7 @@ TEST_F(KnownIssueBlockedCallTest, UnidentifiedOpenThatWaitsInAnInnerLookupEmptie
                      "the published file is empty");
 }
 
-TEST_F(KnownIssueBlockedCallTest, WaitOfAnUnidentifiedStatFailsTheNextChange) {
+TEST_F(KnownIssueBlockedCallTest, LapseFailsTheNextChangeOfARewrittenFile) {
   auto error = start_blocked_lookup(
       [this] {
         EXPECT_EQ(try_stat(a / "job/out"), 0);
@@ -319,24 +350,18 @@ TEST_F(KnownIssueBlockedCallTest, UnlinkThatWaitsRemovesAFileThatTheRerunHasCrea
                      "the published file is removed");
 }
 
-TEST_F(KnownIssueBlockedCallTest, RenameThatWaitsForTheLockOfItsDirectoryPublishesTheRerun) {
+TEST_F(UnidentifiedBlockedCallTest, RenameThatWaitsForTheLockOfItsDirectoryFails) {
   write_text_file(b / "job/other", "other");
-  std::atomic<bool> is_blocked = false;
-  proxy->discard_frames([&](const ClusterProxy::Frame& frame) {
-    const bool is_rename = frame.envelope.request().mutation().has_rename();
-    if (is_rename) is_blocked = true;
-    return is_rename;
-  });
-  auto first_error =
-      std::async(std::launch::async, [this] { return try_rename(a / "job/other", a / "job/new"); });
-  EXPECT_TRUE(wait_until([&] { return is_blocked.load(); }));
+  auto first_error = start_blocked_request(
+      [this] { return try_rename(a / "job/other", a / "job/new"); },
+      [](const proto::Request& request) { return request.mutation().has_rename(); });
   auto error =
       std::async(std::launch::async, [this] { return try_rename(a / "job/out", a / "job/done"); });
-  EXPECT_EQ(error.wait_for(4s), std::future_status::timeout);
+  EXPECT_EQ(error.wait_for(1s), std::future_status::timeout);
   write_text_file(b / "job/out", "half");
   ASSERT_EQ(finish_call(std::move(first_error)), 0);
-  expect_known_issue(error.get() == 0 && read_content(b / "job/done") == "half",
-                     "the rerun is published");
+  EXPECT_EQ(error.get(), EIO);
+  EXPECT_EQ(try_stat(b / "job/done"), ENOENT);
 }
 
 TEST_F(BlockedCallTest, OpenOfALockFileThatAnotherMountHasJustTruncatedSucceeds) {
@@ -349,26 +374,28 @@ TEST_F(BlockedCallTest, OpenOfALockFileThatAnotherMountHasJustTruncatedSucceeds)
   EXPECT_EQ(finish_call(std::move(error)), 0);
 }
 
-TEST_F(BlockedCallTest, NextPollDoesNotContinueTheWaitOfAFailedOne) {
-  const std::filesystem::path path = a / "job/next";
-  std::promise<void> first_poll;
-  std::promise<void> output;
-  auto error = start_blocked_call([&, is_written = output.get_future().share()] {
-    for (bool is_first = true;; is_first = false) {
-      // Both calls have the same registers.
-      const FileDescriptor file(static_cast<int>(syscall(SYS_openat, long{AT_FDCWD}, path.c_str(),
-                                                         long{O_WRONLY | O_CLOEXEC}, 0L, 0L, 0L)));
-      if (!is_first) return get_errno(file.get());
-      first_poll.set_value();
-      is_written.wait();
-    }
+// Each of these changes needs the kernel's one retry by itself.
+TEST_F(BlockedCallTest, OpenThatALapseBlocksOpensItsReplacedFileWithOneRetry) {
+  auto error = start_blocked_call([this] { return try_open(a / "job/out", O_WRONLY); },
+                                  /*only_fences=*/true);
+  write_text_file(b / "job/next", "second");
+  EXPECT_EQ(try_rename(b / "job/next", b / "job/out"), 0);
+  EXPECT_EQ(finish_call(std::move(error)), 0);
+}
+
+TEST_F(BlockedCallTest, OpenThatALapseBlocksFollowsAMovedParentWithOneRetry) {
+  std::filesystem::create_directories(b / "job/inner");
+  std::filesystem::create_directory(b / "done");
+  write_text_file(b / "done/out", "second");
+  const FileDescriptor directory = open_file(a / "job/inner", O_PATH);
+  auto error = start_blocked_call([&] {
+    const FileDescriptor file(openat(directory.get(), "../out", O_WRONLY | O_TRUNC | O_CLOEXEC));
+    return get_errno(file.get());
   });
-  proxy->heal();
-  first_poll.get_future().wait();
-  write_text_file(b / "job/next", "");
-  write_text_file(b / "job/next", "complete");
-  output.set_value();
-  EXPECT_EQ(error.get(), 0);
+  EXPECT_EQ(try_rename(b / "job/inner", b / "done/inner"), 0);
+  EXPECT_EQ(finish_call(std::move(error)), 0);
+  EXPECT_EQ(read_content(b / "job/out"), "first");
+  EXPECT_EQ(read_content(b / "done/out"), "");
 }
 
 TEST_F(BlockedCallTest, SecondSlowOpenOfAFileResolvesItsPathAgain) {
@@ -440,7 +467,6 @@ class UnidentifiedTakeoverTest : public BlockedCallTest {
   std::optional<Process> namespace_;
   pid_t daemon_ = 0;
 };
-using KnownIssueUnidentifiedTakeoverTest = UnidentifiedTakeoverTest;
 
 TEST_F(UnidentifiedTakeoverTest, SuccessorCountsTheWaitOfAnAnsweredLookup) {
   auto error =
@@ -452,7 +478,7 @@ TEST_F(UnidentifiedTakeoverTest, SuccessorCountsTheWaitOfAnAnsweredLookup) {
   EXPECT_EQ(read_content(b / "job/out"), "rerun");
 }
 
-TEST_F(KnownIssueUnidentifiedTakeoverTest, SuccessorForgetsTheFirstAttemptOfAnOpen) {
+TEST_F(UnidentifiedTakeoverTest, SuccessorFailsTheRetryOfAnOpen) {
   auto error = start_blocked_call([this] { return try_open(a / "job/out", O_WRONLY | O_TRUNC); },
                                   /*only_fences=*/true);
   write_text_file(b / "job/out", "rerun");
@@ -461,9 +487,11 @@ TEST_F(KnownIssueUnidentifiedTakeoverTest, SuccessorForgetsTheFirstAttemptOfAnOp
   EXPECT_EQ(try_rename(b / "job/moved", b / "job/out"), 0);
   block_next_request(is_output_lookup);
   restart_daemon();
-  expect_known_issue(finish_call(std::move(error)) == 0 && read_content(b / "job/out").empty(),
-                     "the rerun's output is empty");
+  EXPECT_EQ(finish_call(std::move(error)), EIO);
+  EXPECT_EQ(read_content(b / "job/out"), "rerun");
 }
+
+using KnownIssueBlockedCommandTest = BlockedCallTest;
 
 TEST_F(KnownIssueBlockedCommandTest, AcceptThatWaitsInItsMutationAcceptsTheRerun) {
   auto error = start_blocked_request(

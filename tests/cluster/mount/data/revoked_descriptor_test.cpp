@@ -8,6 +8,7 @@
 
 #include "cluster/known_issues/known_issue.h"
 #include "cluster/mount/support/daemon_pause.h"
+#include "cluster/mount/support/guard_end.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
 
@@ -24,6 +25,7 @@ class RevokedDescriptorTest : public MountTest {
       const auto pause = pause_daemon(mount_a->get_pid());
       write_text_file(b / "out", "rerun");
     }
+    wait_for_guard_end(a, b);
     EXPECT_EQ(read_content(a / "out"), "rerun");
     return file;
   }

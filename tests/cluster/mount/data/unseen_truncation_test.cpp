@@ -22,7 +22,7 @@ bool is_of_writer(const ClusterProxy::Frame& frame) {
   const proto::Request& request = frame.envelope.request();
   const proto::Mutation& mutation = request.mutation();
   return (mutation.has_write() && mutation.write().fence().action() == proto::WriterFence::CHECK) ||
-         request.has_poll_writer_callbacks() || request.has_heartbeat();
+         request.has_poll_writer_callbacks() || !request.heartbeat().writer_partitions().empty();
 }
 
 TEST_F(MountUnseenTruncationTest, TruncationBeforeTheFirstPageFaultDoesNotRefuseAWriteBack) {
@@ -134,7 +134,8 @@ TEST_F(MountUnseenTruncationTest, TruncationByNameThatAnOutageBlocksDoesNotChang
     const proto::Request& request = frame.envelope.request();
     const bool is_truncation = request.mutation().set_attributes().size() == 1;
     if (is_truncation) is_blocked = true;
-    return is_truncation || request.has_poll_writer_callbacks() || request.has_heartbeat();
+    return is_truncation || request.has_poll_writer_callbacks() ||
+           !request.heartbeat().writer_partitions().empty();
   });
   auto error =
       std::async(std::launch::async, [&] { return get_errno(truncate((a / "out").c_str(), 1)); });

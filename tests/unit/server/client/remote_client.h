@@ -18,6 +18,7 @@ class RemoteClient {
   }
 
   [[nodiscard]] simulation::Process& get_process() { return process_; }
+  client::ExtendedClient& operator*() const { return *client_; }
   client::ExtendedClient* operator->() const { return client_.get(); }
 
  private:

@@ -1,6 +1,7 @@
 // Calls without a fence that meet the truncation of a rerun.
 #include <gmock/gmock.h>
 
+#include "client/sessions/lapse_guard.h"
 #include "unit/server/client/remote_client.h"
 
 namespace tetherfs::server {
@@ -149,12 +150,18 @@ TEST_P(TruncationGuardTest, LoopOfTruncationsFailsNoCallWithoutAnOutage) {
   EXPECT_TRUE(status_);
 }
 
-// The rename of "job" waits for a third client, which has buffered a write to "job/log".
+// After a lapse, the rename of "job" waits for a third client, which has buffered a write to
+// "job/log".
 class SlowBarrierTest : public TruncationGuardTest {
  protected:
   SlowBarrierTest() {
     // The job holds no fence on an output that another process has written.
     file_ = run_task(other_->create_file({}, directory_, "part", {})).value().attributes;
+    client::get_lapse_guard(*job_).start_heartbeats();
+    simulation_.run_for(2s);
+    job_.get_process().pause();
+    simulation_.run_for(5s);
+    job_.get_process().resume();
     const auto log = run_task(writer_->create_file({}, directory_, "log", {}));
     log_ = writer_->open_file(log.value().attributes, std::nullopt);
     EXPECT_TRUE(run_task(log_->write({}, 0, "line")));

@@ -258,6 +258,7 @@ TEST_F(UnstoredWritesTest, LossDoesNotMakeUnrelatedRenamesDependOnItsFile) {
   lose_write_at_lock_expiry();
   ASSERT_FALSE(reconnect_and_flush());
   ASSERT_TRUE(run_task(writer_->release_all_locks({})));
+  simulation_.run_for(13s);  // The guard of the lapse ends.
   const auto count_rename_requests = [this](const char* source, const char* target) {
     const std::uint64_t request_count = writer_->get_counters().request_count;
     EXPECT_TRUE(
@@ -627,6 +628,7 @@ TEST_F(UnstoredWritesTest, FailedJobCannotPublishADirectoryWithTheOutputOfItsRer
   disconnect_writer();
   ASSERT_TRUE(truncate_file());
   ASSERT_TRUE(reconnect_and_flush().has_error(Error::kWriterRevoked));
+  simulation_.run_for(11s);  // The guard of the lapse ends.
   EXPECT_TRUE(rename_directory("results").has_error(Error::kWriterRevoked));
   EXPECT_TRUE(rename_directory("result"));
   write_rerun();
@@ -645,6 +647,7 @@ TEST_F(UnstoredWritesTest, FailedJobIsRefusedOnlyAboveTheLinksOfItsFileAndUntilI
   disconnect_writer();
   ASSERT_TRUE(truncate_file());
   ASSERT_TRUE(reconnect_and_flush().has_error(Error::kWriterRevoked));
+  simulation_.run_for(11s);  // The guard of the lapse ends.
   EXPECT_TRUE(rename_directory("unrelated"));
   EXPECT_TRUE(rename_directory("results").has_error(Error::kWriterRevoked));
   ASSERT_TRUE(run_task(writer_->accept_file({}, attributes_.id)));
@@ -672,12 +675,13 @@ TEST_F(UnstoredWritesTest, IdleLibraryFileDoesNotChangeItsRerunAfterAnOutage) {
   EXPECT_EQ(read_stored_file(attributes_.id).data, "rerun");
 }
 
-TEST_F(KnownIssueUnstoredWritesTest, FirstWriteThatFollowsAnUnseenTruncationFailsInAnOutage) {
+TEST_F(UnstoredWritesTest, FirstWriteThatFollowsAnUnseenTruncationSurvivesAnOutage) {
   disconnect_writer();
   ASSERT_TRUE(truncate_file());
+  simulation_.run_for(10ms);
   runtime::Timer outage(cluster_.get_client_loop());
   outage.start_after(5s, [this] { simulation_.get_network().heal_partitions(); });
-  EXPECT_TRUE(run_task(file_->write({}, 0, "later")).has_error(Error::kWriterRevoked));
+  EXPECT_TRUE(run_task(file_->write({}, 0, "later")));
 }
 
 TEST_F(KnownIssueUnstoredWritesTest, FirstWriteThatWaitsBrieflyChangesTheRerun) {

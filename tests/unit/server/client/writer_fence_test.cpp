@@ -26,8 +26,12 @@ class WriterFenceTest : public testing::Test {
     return simulation_.run_task(std::move(task));
   }
 
+  // The kernel's retry has no `resolution_time`.
   Task<std::unique_ptr<client::ExtendedFile>> open_file() {
-    const auto file = co_await mount_->prepare_writable_open(context_, file_, {});
+    client::WritableOpen open;
+    if (!open_status_.has_error(Error::kStale))
+      open.resolution_time = mount_.get_process().get_loop().get_monotonic_time();
+    const auto file = co_await mount_->prepare_writable_open(context_, file_, open);
     open_status_ = file ? Result<void>() : file.error();
     co_return file ? mount_->open_descriptor(*file, {.is_writable = true}) : nullptr;
   }
@@ -48,9 +52,10 @@ class WriterFenceTest : public testing::Test {
     }
   }
 
+  // The guard of the lapse ends, so only a fence can refuse a later call.
   void reconnect_mount() {
     simulation_.get_network().heal_partitions();
-    simulation_.run_for(10s);
+    simulation_.run_for(13s);
   }
 
   Task<void> rerun_job() {
@@ -73,9 +78,10 @@ class WriterFenceTest : public testing::Test {
     return run_task(other_->read({}, file_.id, 0, 100, Via::kHandle)).value().data;
   }
 
-  Task<void> truncate_by_name(std::uint64_t size = 2) {
-    const auto prepared = co_await mount_->prepare_truncation(
-        context_, file_.id, mount_.get_process().get_loop().get_monotonic_time());
+  Task<void> truncate_by_name(std::uint64_t size, bool has_retry = true) {
+    std::optional<runtime::MonotonicTime> resolution_time;
+    if (has_retry) resolution_time = mount_.get_process().get_loop().get_monotonic_time();
+    const auto prepared = co_await mount_->prepare_truncation(context_, file_.id, resolution_time);
     if (!prepared) {
       status_ = prepared;
       co_return;
@@ -91,7 +97,7 @@ class WriterFenceTest : public testing::Test {
       status_ = co_await descriptor_->write_conditionally(context_, 5, "old", {.expected_size = 5});
     if (call == "extend") status_ = co_await descriptor_->extend(context_, 30);
     if (call == "punch_hole") status_ = co_await descriptor_->punch_hole(context_, 0, 3);
-    if (call == "truncate_by_name") co_await truncate_by_name();
+    if (call == "truncate_by_name") co_await truncate_by_name(2, /*has_retry=*/false);
     if (call != "truncate" && call != "truncate_to_zero") co_return;
     const AttributeChanges changes{.size = call == "truncate" ? 2 : 0};
     const auto file =
@@ -388,14 +394,16 @@ TEST_F(WriterFenceTest, OpenThatWaitsThroughTheRenameOfItsDirectoryIsStaleOnce) 
   EXPECT_TRUE(open_status_);
 }
 
-TEST_F(WriterFenceTest, OpenWhoseLookupHasPrecededALongWaitIsStale) {
+TEST_F(WriterFenceTest, OpenWhoseLookupHasPrecededALapseIsStale) {
   const runtime::MonotonicTime lookup_time = mount_.get_process().get_loop().get_monotonic_time();
   run_task(rerun_job());
+  disconnect_mount();
   simulation_.run_for(20s);
+  simulation_.get_network().heal_partitions();
   const Attributes file = run_task(mount_->get_attributes({}, file_.id, Via::kHandle)).value();
   descriptor_.reset();
   simulation_.run_for(1s);
-  EXPECT_TRUE(run_task(mount_->prepare_writable_open({}, file, {.start_time = lookup_time}))
+  EXPECT_TRUE(run_task(mount_->prepare_writable_open({}, file, {.resolution_time = lookup_time}))
                   .has_error(Error::kStale));
 }
 

@@ -1,6 +1,7 @@
 // The two loads that can congest a leader, at one so slow that 200 clients stand for 4,000.
 #include <algorithm>
 
+#include "client/sessions/lapse_guard.h"
 #include "runtime/timer.h"
 #include "unit/server/relay/relay_fixture.h"
 
@@ -95,6 +96,35 @@ TEST_F(CongestionTest, BacklogOfASharedDirectoryWaitsInTheRelays) {
                 (cluster_.get_counter(kRootServer, "mutations") - mutation_count),
             file_count);
   EXPECT_EQ(sum_server_counter("leadership_transfers"), transfer_count);
+}
+
+TEST_F(CongestionTest, BacklogDelaysNoWriteThatAnswersACallbackAndIsNoLapse) {
+  const Context context{.timeout = std::nullopt};
+  client::ExtendedClient& writer = *clients_.front().client;
+  int lapse_count = 0;
+  for (RelayClient& host : clients_) {
+    client::get_lapse_guard(*host.client).set_listener([&](auto /*time*/) { ++lapse_count; });
+  }
+  Attributes file = run(writer.create_file(context, job_, "out", {})).value().attributes;
+  start_worker_on_each_client("/job/shared", 1s);
+  run_for(2s);
+  get_network().limit_downlink(SimulatedCluster::get_address(kRootServer), kLeaderBytesPerSecond);
+  for (int count = 0; count < 40; ++count, run_for(100ms)) {
+    start_worker_on_each_client("/job/shared", {});
+  }
+  const auto output = writer.open_file(file, std::nullopt);
+  ASSERT_TRUE(run(output->write(context, 0, "line")));
+  const auto create_log = [](Client& client, Context context, ObjectId directory) -> Task<void> {
+    EXPECT_TRUE(co_await client.create_file(context, directory, "log", {}));
+  };
+  runtime::TaskScope earlier_mutation;
+  earlier_mutation.spawn(create_log(writer, context, job_));
+  run_for(100ms);
+  file.has_writers = true;
+  EXPECT_EQ(run(clients_.back().client->wait_for_writers(context, file)).value().size, 4);
+  run_for(1s);
+  EXPECT_EQ(earlier_mutation.get_task_count(), 1);
+  EXPECT_EQ(lapse_count, 0);
 }
 
 }  // namespace
