@@ -44,6 +44,9 @@ In each of the two phases, the presence of a path says whether its step is done.
 A script made random changes of 18 kinds, killed 0 to 2 runs at random times, and compared the copy with the live tree after the next run. All 124 rounds were equal, 38 of them with a second cluster as the target.
 36 of the kills left the `detachment` or `update` phase. No test cuts the target's power.
 
+The workload `snapshots` compares diffs with two walks under faults: 524 diffs in 60 seeds were equal. With the last epoch omitted from the scan, 4 of 4 seeds failed.
+That workload moves no tree into or out of the compared one. `DiffEqualsTwoWalksForAnyPairAndPathAlsoAfterDeletions` does, and fails if such a tree is not listed.
+
 ## Speed
 
 `scripts/bench_trees.sh ... diff` on an otherwise idle machine of 32 cores, with three servers and warm caches. Each figure is the whole command, for 1,000 changes to random files, in three rounds.

@@ -39,4 +39,6 @@ The change time also moves when another name of the file is removed, or its mode
 
 Over 362,469 entries, one run of the three commands took 0.78, 0.94 and 7.8 s.
 
-`fs find` misses the target of 20 in this comparison. It fetches every entry's attributes, which `find` without a condition does not need. A listing of only names and types is not built.
+`fs find` misses the target of 20 in this comparison. It fetches every entry's attributes, which `find` without a condition does not need. A walk with only names and types was tried, and not kept. Over 362,469 entries at a load average above 200, it took 0.83 to 1.03 s against 1.08 to 1.35 s,
+and 0.59 to 0.69 s of the tool's CPU time against 0.67 to 0.84 s. So most of the time is not in the attributes, and the tool's one thread is busy for 60% of it. That walk also entered directories below one without search permission.
+The next step is to spread the walk over several threads.
