@@ -62,6 +62,7 @@ class DirectoryCache final : client::DropObserver {
   void attach_store(runtime::StateStore& store);
   void remove_node(fuse_ino_t node);
   [[nodiscard]] DirectoryCacheCounters get_counters() const;
+  [[nodiscard]] bool caches_attributes() const { return caches_attributes_; }
 
   // Call the first before each reply to the GETATTR of a directory, and await the second if that
   // returns false. Error::kStale makes the kernel repeat the call.

@@ -12,6 +12,7 @@
 
 #include "base/namespace_limits.h"
 #include "client/cache/cache_view.h"
+#include "mount/cache/directory_cache.h"
 #include "mount/threads/current_call.h"
 
 namespace tetherfs::mount {
@@ -29,11 +30,12 @@ bool is_directory_writable(const Upcall& upcall, ObjectId directory) {
       .has_value();
 }
 
-// With the DirectoryCache a path can start without an upcall, so the previous LOOKUP may belong to
+// With cached attributes a path can start without an upcall, so the previous LOOKUP may belong to
 // an earlier call, and this one be of the source.
 Task<bool> may_be_source(const Upcall& upcall, std::string name, std::uintptr_t source_address) {
   MountState& state = upcall.get_state();
-  if (state.directory_cache == nullptr) co_return false;
+  if (state.directory_cache == nullptr || !state.directory_cache->caches_attributes())
+    co_return false;
   const SyscallThreadPool::Handle reader = state.syscall_threads.try_acquire();
   if (!reader) co_return true;
   const auto path = std::make_shared<std::optional<std::string>>();
