@@ -9,6 +9,8 @@ Each row is a test that failed, or could fail, without a change of the code. Non
 | `FsyncReportsALostWrite`, `ReadAheadThatFillsTheKernelsQueueDoesNotDeadlock`, `IncompleteFilesTest` | The daemon stores a buffered write after 1 s, so they had to stop it within that time. The first failed 2 of 2 runs with 2.5 s inserted | The failpoint `no-timed-seal`. With it, the same delay does no harm. Two more tests of expired locks use it, because they would otherwise check nothing |
 | `ReleasedDataTest`, `ReleasedFeaturesTest` | All 14 waited for one lock, for up to 170 s of their timeout of 300 s | Each has its own network namespace, which is now the lock |
 | `HostEvictionTest.HostChangesNothingUntilItIsReadmittedAlsoThroughATakeover`, in 2 of 90 runs | [A bug](bugs/readmit-returns-early.md) of the client | It asks the control group for the map |
+| `BackupTest`, on a new machine only | It runs `setfacl`, whose package had been installed by hand | `install_packages.sh` has it |
+| `RandomFaultTest.StaysSafeAndRecoversWhileDisksAreLostAndReplicasMove/14`, after an unrelated change of its trace | It allows one old disk. Its clock stands still, so a wiped disk recovered with too low an epoch. The next restored image knew the higher one, and made that disk old again. With two of four voters old, the group rightly waited for a forced recovery | The limit also counts the disks that a peer will report. That omits 21 of 945 disk faults in the 48 runs |
 
 ## Requirements of the machine
 

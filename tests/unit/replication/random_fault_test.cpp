@@ -51,7 +51,7 @@ void inject_fault(TestCluster& cluster) {
   }
 }
 
-// Wipes a disk or restores an earlier image of it, unless `max_old_count` disks are old already.
+// Wipes a disk or restores an earlier image of it, unless over `max_old_count` disks would be old.
 void inject_disk_fault(TestCluster& cluster, std::map<ServerId, DiskImage>& images,
                        std::size_t max_old_count) {
   simulation::Random& random = cluster.get_simulation().get_random();
@@ -61,9 +61,11 @@ void inject_disk_fault(TestCluster& cluster, std::map<ServerId, DiskImage>& imag
     return;
   }
   if (cluster.is_running(server)) cluster.crash_server(server);
-  cluster.restore_disk(server,
-                       random.generate_bool(0.5) ? images[server] : cluster.make_empty_disk());
-  cluster.mark_disk_old(server);
+  const DiskImage image = random.generate_bool(0.5) ? images[server] : cluster.make_empty_disk();
+  if (cluster.count_old_disks_after(server, image) <= max_old_count) {
+    cluster.restore_disk(server, image);
+    cluster.mark_disk_old(server);
+  }
   cluster.start_server(server, random.generate_between(1U, 3U));
 }
 

@@ -332,6 +332,21 @@ std::size_t TestCluster::count_old_disks() const {
                                [](const Machine& machine) { return machine.state.is_old(); });
 }
 
+std::size_t TestCluster::count_old_disks_after(ServerId restored_server, const DiskImage& image) {
+  const auto get_state = [&](ServerId server) -> const proto::DiskState& {
+    return server == restored_server ? image.state : get_machine(server).state;
+  };
+  return std::ranges::count_if(servers_, [&](ServerId server) {
+    const auto reports_rollback = [&](ServerId peer) {
+      const auto& versions = get_state(peer).peer_versions();
+      const auto seen = versions.find(to_underlying(server));
+      return seen != versions.end() && is_rolled_back(get_state(server).version(), seen->second);
+    };
+    return server == restored_server || get_state(server).is_old() ||
+           std::ranges::any_of(servers_, reports_rollback);
+  });
+}
+
 void TestCluster::deliver_map(ServerId server, const proto::ClusterMap& map) {
   Machine& machine = get_machine(server);
   if (map.version() <= machine.map.version()) return;

@@ -79,6 +79,9 @@ class TestCluster {
   void restore_disk(ServerId server, const DiskImage& image);
   void mark_disk_old(ServerId server);
   [[nodiscard]] std::size_t count_old_disks() const;
+  // The same once `restored_server` has `image`, and every peer has reported what it has seen. Such
+  // a report makes a disk old again that has recovered with too low an epoch.
+  [[nodiscard]] std::size_t count_old_disks_after(ServerId restored_server, const DiskImage& image);
 
   // These act as the control group. Each change makes a new version of its map, which a server
   // knows only once it is delivered.
