@@ -44,7 +44,7 @@ The replay must not leave a modified page, so it takes the kernel's write-throug
 - A mapping gave `SIGBUS` below the size that `fstat` had just returned, in 1 of 400 seeds. A `GETATTR` of the mount now updates the page inode first.
 - The daemon's descriptors of page inodes were in its shared table. A new thread that unshared the table closed its copy, that close waited for an upcall, and the event loop waited for the thread. Each such call now has a thread with a private table.
 - Giving a writer a new inode with `ESTALE` would have avoided the baselines. It was not built: an `open` of `/proc/self/fd/N` cannot be repeated, and two mappings on one host would no longer share their pages.
-- The simulator catches five planted bugs within 13 seeds each, but not a lease that outlasts its grant by 10 s: a running daemon ends the lease with a timer. `ReadWithAStoppedDaemonWaitsInsteadOfReturningOldBytes` catches that. The black-box test catches padded reads. In 50 to 80 s, it found neither that long lease under paused daemons nor an update that keeps old pages, so its runs are no evidence for those two properties.
+- The simulator catches five planted bugs within 13 seeds each, but not a lease that outlasts its grant by 10 s: a running daemon ends the lease with a timer. `ReadWithAStoppedDaemonWaitsInsteadOfReturningOldBytes` catches that. The black-box test first found neither that long lease nor an update that keeps old pages, because no scenario overwrote a byte that an open descriptor had read. Its scenario `overwrite` finds them within 18 s and 8 s, in 3 of 3 runs. It did not find a recall that keeps the lease in 180 s; the simulator does.
 
 ## Measurements
 
@@ -59,7 +59,10 @@ Three servers and the mounts ran on one 32-core machine under Linux 7.3, at a lo
 | 100 files of 100 kB, cold | 0.02 | 0.17 (0.14–0.41) | 0.25 (0.22–0.29) |
 | The same, warm | 0.02 | 0.17 (0.14–0.19) | 0.05 (0.04–0.09) |
 
-A file's first use costs about eight more upcalls, so a small file that is read once is slower.
+A file's first use then cost about eight more upcalls. [program-speed.md](program-speed.md) has the later changes, and a comparison with peers.
+
+fsx made 36,000 operations on 12 files, and moved its descriptor between two mounts at random. After each operation, a read-only descriptor on each mount read the whole file from its page inode.
+It found no fault. The mounts applied 38,000 updates, and granted no lease, because the files kept changing.
 
 ## Why it is an option
 

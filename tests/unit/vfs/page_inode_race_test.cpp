@@ -35,7 +35,8 @@ class PageInodeRaceTest : public ModelMountTest {
   }
 
   // Each cycle lowers the size in several steps.
-  Task<void> truncate_repeatedly(Application thread, kernel::File& file, std::uint64_t max_size) {
+  Task<void> truncate_repeatedly(Application thread, kernel::File& file,
+                                 std::uint64_t max_size) const {
     for (std::uint64_t round = 0; !is_stopped_; ++round) {
       EXPECT_TRUE(co_await thread.truncate_file(file, max_size - round % 6 * 50));
       co_await thread.sleep_for(std::chrono::milliseconds(round % 6 == 0 ? 300 : round % 23));
