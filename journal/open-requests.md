@@ -47,6 +47,10 @@ Each lookup also passed a relay's window, which shrinks when renewals are slow. 
 - A lookup that starts a watch counts towards a hot partition only if 128 clients cache its file.
 - An event loop that renews over two partitions sends two renewals per use. With that budget for every partition, the tests of a lone client's resumption needed twice the requests.
 
+That did not suffice. On 12 servers, 800 mounts opened files with under 2 requests each and no error, but 40 large mounts did not finish their 50,000 in 90 s. Earlier stages had made the partitions hot,
+and those 40 kept them so. Relays forwarded almost every lookup, with 0.1 hits per open, and the busiest took 8.7 ms for one.
+A client now leaves its relay for a partition in which its lookups keep reaching the leader. If the same mounts are always first to open shared files, up to 128 of them do so too. A count over all partitions was rejected: the small mounts would then all use the top directory's leader directly.
+
 ## Reports
 
 | Option | Verdict |

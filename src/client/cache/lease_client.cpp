@@ -203,9 +203,16 @@ Task<Result<proto::Response>> LeaseClient::call_and_apply(proto::Request request
     for (const proto::LeaseItem& item : lease.released_items()) report_grant_end(item);
   }
   if (pins_.has_pending_ends()) co_await pins_.wait_for_pending_ends();
+  const GroupId group{request.group()};
+  const std::uint64_t watch_token = request.start_watch().token();
   auto response = co_await router_.call(std::move(request), deadline);
   if (is_planted(PlantedBug::kLeaseCountedFromReply)) send_time = LeaseTime::read_clocks(loop_);
   if (!response) co_return response;
+  if (watch_token != 0 &&
+      response->query().lookup().attributes().type() == to_underlying(ObjectType::kFile)) {
+    relay_bypass_.record_lookup(group, response->start_watch().token() == watch_token,
+                                loop_.get_monotonic_time());
+  }
   const auto apply_if_current = [&](const proto::LeaseUpdate& update) {
     const GroupId partition{update.partition()};
     if (absl::c_linear_search(client_ids, std::pair(partition, get_issuer(partition).client_id))) {
@@ -270,7 +277,10 @@ void LeaseClient::apply_update(const proto::LeaseUpdate& update,
   }
   cache_.apply_update(update, send_time, router_.get_cluster_map()->parameters().name_hash_seed());
   if (!cache_.is_enabled() || update.lease_microseconds() == 0) return;
-  router_.set_group_hot(GroupId{update.partition()}, update.uses_relays());
+  const GroupId partition{update.partition()};
+  router_.set_group_hot(
+      partition,
+      update.uses_relays() && !relay_bypass_.is_bypassed(partition, loop_.get_monotonic_time()));
 }
 
 void LeaseClient::handle_notification(std::string_view payload) {

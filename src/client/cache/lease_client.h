@@ -13,6 +13,7 @@
 #include "client/cache/grant_pins.h"
 #include "client/cache/metadata_cache.h"
 #include "client/cache/relay_affinity.h"
+#include "client/cache/relay_bypass.h"
 #include "rpc/routing/router.h"
 #include "runtime/task_scope.h"
 #include "runtime/threads/notifier.h"
@@ -121,6 +122,7 @@ class LeaseClient {
   std::map<GroupId, Issuer> issuers_;  // By default the leader, with `client_id_`.
   absl::flat_hash_map<GroupId, FormerIssuer> former_issuers_;  // Those before the last change.
   RelayAffinity relay_affinity_;
+  RelayBypass relay_bypass_;
   runtime::MonotonicTime mutation_time_ = runtime::MonotonicTime::min();  // Of the latest.
   absl::flat_hash_map<GroupId, Notification> notifications_;  // Each has a task that acknowledges.
   GrantEndHandler on_grant_end_;

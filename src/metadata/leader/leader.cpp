@@ -156,7 +156,11 @@ Task<Result<void>> Leader::handle_with_lease(const proto::LeaseRequest& lease,
   }
   // Grants cover the values in a query's reply, so nothing may suspend between its read and this.
   if (status) term_.leases.add_update(lease, request, arrival_time, response);
-  if (status && request.has_start_watch()) term_.size_watches.start_watch(request, response);
+  if (!status || !request.has_start_watch()) co_return status;
+  // A watch would tell the client that it gains nothing from a relay.
+  const ObjectId file{response.query().lookup().attributes().id()};
+  if (!response.lease().uses_relays() || !term_.leases.is_shared_file(file))
+    term_.size_watches.start_watch(request, response);
   co_return status;
 }
 

@@ -61,6 +61,11 @@ void LeaseIssuer::add_update(const proto::LeaseRequest& lease, const proto::Requ
   if (!update.has_session()) response.clear_lease();
 }
 
+bool LeaseIssuer::is_shared_file(ObjectId file) const {
+  const std::size_t min_count = shard_.options.hot_session_count;
+  return grants_.count_holders({file, LeaseItem::kAttributes}, min_count) == min_count;
+}
+
 // A relay saves the leader a lookup only if many clients want that file. Clients that hold
 // different files open would make every partition hot, and each open would then pass two servers.
 void LeaseIssuer::record_cache_use(LeaseSession& session, const proto::LeaseRequest& lease,
@@ -68,9 +73,7 @@ void LeaseIssuer::record_cache_use(LeaseSession& session, const proto::LeaseRequ
   const proto::Attributes& found = response.query().lookup().attributes();
   if (lease.is_relay() || found.type() != to_underlying(ObjectType::kFile))
     return hotness_.record_request(session, lease);
-  const std::size_t min_count = shard_.options.hot_session_count;
-  if (grants_.count_holders({ObjectId{found.id()}, LeaseItem::kAttributes}, min_count) ==
-      min_count) {
+  if (is_shared_file(ObjectId{found.id()})) {
     proto::LeaseRequest shared_use;
     shared_use.set_uses_cache(true);
     hotness_.record_request(session, shared_use);

@@ -22,6 +22,8 @@ class LeaseIssuer {
   // Call when that request has succeeded, with no suspension since a query has read the state.
   void add_update(const proto::LeaseRequest& lease, const proto::Request& request,
                   runtime::MonotonicTime arrival_time, proto::Response& response);
+  // Returns whether so many clients cache `file` that its lookups should go to relays.
+  [[nodiscard]] bool is_shared_file(ObjectId file) const;
 
   [[nodiscard]] bool is_hot() { return hotness_.is_partition_hot(); }
   // See StateMachine::end_leases.

@@ -261,6 +261,19 @@ class ManyMountsOpenFileCostTest : public OpenFileCostTest {
   void open_in_directory(RelayClient& mount, std::uint32_t partition, const std::string& name) {
     open_file(mount, run(mount.client->lookup({}, directories_.at(partition), name)).value());
   }
+
+  // All mounts open each of `file_count` new files of partition 1.
+  std::uint64_t count_queries_of_same_files(std::size_t file_count, bool rotates_mounts) {
+    std::vector<std::string> names;
+    while (names.size() < file_count) names.push_back(create_file(1));
+    const std::uint64_t query_count = sum_server_counter("queries");
+    for (std::size_t first_index = 0; const std::string& name : names) {
+      for (std::size_t index = first_index; index < first_index + kMountCount; ++index)
+        open_in_directory(clients_.at(index % kMountCount), 1, name);
+      if (rotates_mounts) first_index += kMountCount / 10;
+    }
+    return sum_server_counter("queries") - query_count;
+  }
 };
 
 TEST_F(ManyMountsOpenFileCostTest, DifferentFilesMakeNoPartitionHot) {
@@ -276,16 +289,38 @@ TEST_F(ManyMountsOpenFileCostTest, DifferentFilesMakeNoPartitionHot) {
   EXPECT_EQ(sum_server_counter("relay_updates"), update_count);
 }
 
+// Each mount's first query goes to the leader, and so does the second of the earliest mounts.
 TEST_F(ManyMountsOpenFileCostTest, SameFilesCostOneQueryPerServerAndFileAndOnePerMount) {
   constexpr std::uint64_t kFileCount = 30;
-  for (std::uint64_t index = 0; index < kFileCount; ++index) create_file(1);
-  const std::uint64_t query_count = sum_server_counter("queries");
-  for (std::uint64_t index = 1; index <= kFileCount; ++index) {
-    for (RelayClient& mount : clients_) open_in_directory(mount, 1, std::to_string(index));
-  }
-  // Each mount's first query goes to the leader, and so does the second of the earliest mounts.
-  EXPECT_LE(sum_server_counter("queries") - query_count,
+  EXPECT_LE(count_queries_of_same_files(kFileCount, /*rotates_mounts=*/true),
             kFileCount * kServerCount + kMountCount * 3 / 2);
+}
+
+TEST_F(ManyMountsOpenFileCostTest, FewMountsThatAlwaysOpenTheSameFilesFirstBypassTheirRelays) {
+  constexpr std::uint64_t kFileCount = 60;
+  const std::uint64_t max_direct_count = make_options().metadata.hot_session_count;
+  EXPECT_LE(count_queries_of_same_files(kFileCount, /*rotates_mounts=*/false),
+            kFileCount * (kServerCount + max_direct_count) + kMountCount * 3 / 2);
+}
+
+TEST_F(ManyMountsOpenFileCostTest, MountThatOpensManyUnsharedFilesBypassesItsRelayMeanwhile) {
+  constexpr std::uint64_t kFileCount = 100;
+  std::vector<std::string> names;
+  while (names.size() < kFileCount) names.push_back(create_file(1));
+  count_queries_of_same_files(5, /*rotates_mounts=*/true);
+  ASSERT_GT(sum_server_counter("relay_subleases"), 0);
+  hold_files_open();
+  const std::uint64_t sublease_count = sum_server_counter("relay_subleases");
+  for (const std::string& name : names) open_in_directory(mount_, 1, name);
+  EXPECT_LE(sum_server_counter("relay_subleases") - sublease_count, kFileCount / 5);
+  EXPECT_LT(resize_file(open_files_.back().file.id, 1), 100ms);
+  EXPECT_EQ(open_files_.back().file.size, 1);
+
+  run_for(4s);
+  ASSERT_TRUE(run(mount_.client->lookup_entry({}, directories_.at(1), create_file(1))));
+  const std::uint64_t later_count = sum_server_counter("relay_subleases");
+  EXPECT_FALSE(run(mount_.client->lookup_entry({}, directories_.at(1), "absent")));
+  EXPECT_GT(sum_server_counter("relay_subleases"), later_count);
 }
 
 class HotOpenFileCostTest : public OpenFileCostTest {
