@@ -78,11 +78,21 @@ class LeaseResumptionTest : public RelayFixture {
 TEST_F(LeaseResumptionTest, WalkThroughThreePartitionsWaitsForOneRoundTrip) {
   const ClientCounters before = client_.get_counters();
   const std::uint64_t sublease_count = sum_server_counter("relay_subleases");
+  std::uint32_t third_leader = 0;
+  for (const std::uint32_t server : cluster_.list_running_servers()) {
+    for (const proto::ReplicaStatus& replica : cluster_.get_replicas(server)) {
+      if (replica.group() == 2 && replica.leader() == server) third_leader = server;
+    }
+  }
+  const std::uint64_t leader_sublease_count = cluster_.get_counter(third_leader, "relay_subleases");
   // The idle leader of the third partition needs a further one to confirm its leadership.
   EXPECT_LT(walk_path(), 2 * kRoundTripTime + kRoundTripTime / 2);
   EXPECT_EQ(sum_server_counter("relay_subleases") - sublease_count, 2);
-  EXPECT_EQ(client_.get_counters().request_count - before.request_count, 2);
-  EXPECT_EQ(client_.get_counters().renewal_count - before.renewal_count, 2);
+  // The relay is a random server. If it is that leader, one request renews all three sessions.
+  const std::uint64_t expected_count =
+      cluster_.get_counter(third_leader, "relay_subleases") > leader_sublease_count ? 1 : 2;
+  EXPECT_EQ(client_.get_counters().request_count - before.request_count, expected_count);
+  EXPECT_EQ(client_.get_counters().renewal_count - before.renewal_count, expected_count);
 }
 
 TEST_F(LeaseResumptionTest, PublicationNeedsNoRenewalWithinALeaseAndOtherwiseOne) {
