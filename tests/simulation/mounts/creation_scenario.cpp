@@ -26,7 +26,7 @@ Task<void> CreationScenario::link_next_name(Application application) {
   ++name_count_;
   const auto status = co_await application.link_name(get_name(), format_next_name());
   if (!status.has_error(Error::kNotFound) && !status.has_error(Error::kExists))
-    check_status(application, "link", status);
+    check_unfenced_status(application, "link", get_name(), status);
 }
 
 // Starts just after a link(2), if there is one.

@@ -61,7 +61,7 @@ bool Scenario::may_meet_rerun(const Application& application, std::string_view c
                                 .get_lapses(application.get_host_index())
                                 .find_contact_time(now - duration - duration / 16, now);
   if (!are_faults_active() || !contact_time) return false;
-  // In that scenario, the threads of all hosts keep acquiring fences on the linked file.
+  // In such a scenario, the threads of all hosts keep acquiring fences on the linked file.
   if (call_name == "link" && path == name_) return true;
   const auto is_operand = [&](const std::string& file) {
     return file == path || file.starts_with(path + '/');
