@@ -40,6 +40,7 @@ The [guard](lapse-guard.md) changes what these tests expect. This list is for a 
 | --- | --- | --- |
 | Histories of the simulator | After any wait of 2.8 s beside any truncation of the file | Under the guard of a lapse that the client has reported, for another client's truncation since the last contact. For a `rename` or `link`, also for another client's change through a `File` |
 | Histories of real clusters | The same | The same, with each slow call and each 2.8 s without a change by that client as a possible lapse |
+| The simulator's applications | After 6 s without contact | Also under the guard of a reported lapse |
 | The simulator's mounts | After any wait of 3 s beside a truncation | Under a reported lapse, beside a truncation. For the `link` of a file that all hosts keep opening, always under a reported lapse. The phase without faults begins 15 s later |
 
 Those trust the client's reports. The workload `lapses` does not: it knows which faults it has injected.

@@ -43,6 +43,7 @@ One mount was cut off for 11 s, while reruns on another wrote half of their outp
 - The limit first moved later by the possible drift of the clocks, as under the timers. It then missed a rerun in the first second of an outage. It is now the estimate at the last contact, and heartbeats carry the servers' time.
 - The ages in a response are too low if it has waited for a paused client. Such a pause is now a lapse by itself.
 - A change that was sent during a second lapse took that one's last contact as its limit, although the first guard continued.
+- The refusal of a guarded rename of a file was final. Seeds `library` 75000128 and 75000151 exchanged that file with a directory after its lookup, and the servers refuse a directory for any old limit. The client now looks its operands up again, up to twice.
 - A daemon that was killed in its first second had saved no contact.
 
 ## The false refusals of the simulator

@@ -10,6 +10,8 @@
 #include "base/content_limits.h"
 #include "base/probe.h"
 #include "base/units.h"
+#include "client/extended_client.h"
+#include "client/sessions/lapse_guard.h"
 #include "runtime/timer.h"
 #include "verify/history_format.h"
 
@@ -35,7 +37,12 @@ bool ApplicationWorkload::check_status(Session session, std::string_view call_na
   ++counters_[fmt::format("application.error.{}", get_message(error))];
   if (error == Error::kLockLost) hit_probe<"simulator.application_lost_lock">();
   const std::shared_ptr<ContactProbe> probe = share_contact_probe(session);
-  if (is_success_required_ || !is_permitted_expiry(error, *probe)) {
+  // The probe covers only one partition, and none of the time before its scenario.
+  const bool is_guarded =
+      error == Error::kWriterRevoked &&
+      client::get_lapse_guard(dynamic_cast<client::ExtendedClient&>(session.client))
+          .find_lapse(session.loop.get_monotonic_time() - probe->get_age());
+  if (!is_guarded && (is_success_required_ || !is_permitted_expiry(error, *probe))) {
     const Duration gap =
         error == Error::kLockLost ? probe->get_max_renewal_gap() : probe->get_max_gap();
     report_violation(fmt::format("{} failed after at most {} ms without contact: {}", call_name,

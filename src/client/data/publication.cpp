@@ -111,14 +111,14 @@ Task<Result<void>> send_guarded_rename(Session& session, FileTable& files, const
   LapseGuard& guard = session.get_lapse_guard();
   Result<std::optional<LapseGuard::Lapse>> lapse = guard.find_lapse(start_time);
   for (int attempt = 1;; ++attempt) {
-    bool is_last = attempt == kMaxRenameAttemptCount;
+    const bool is_last = attempt == kMaxRenameAttemptCount;
     TruncationLimit limit = is_last ? TruncationLimit() : guard.get_provisional_limit();
     if (*lapse && !is_already_published(session, call)) {
       const auto file_limit = co_await check_moved_objects(session, files, call, source, target,
                                                            mode, (*lapse)->truncation_limit);
       if (!file_limit) co_return file_limit.error();
+      // Its refusal is not final either, because a directory may have replaced the file.
       if (*file_limit) limit = *file_limit;
-      is_last |= file_limit->has_value();
     }
     const auto status =
         co_await rename_current_source(session, files, call, source, target, mode, fences, limit);
