@@ -98,6 +98,9 @@ bool LeaseClient::update_issuer(GroupId partition) {
       protocol::are_leases_enabled(map);
   const ServerId relay = uses_relay ? router_.get_relay() : ServerId{};
   if (relay == get_issuer(partition).relay) return false;
+  // The next acknowledgement of acknowledge_notifications would go to the new issuer.
+  if (notifications_.contains(partition))
+    scope_.spawn(send_acknowledgement(make_lease_request(partition)));
   const LeaseSession* session = cache_.find_session(partition);
   former_issuers_[partition] = {get_issuer(partition),
                                 session != nullptr ? session->applied_sequence : 0};
@@ -216,7 +219,14 @@ Task<Result<proto::Response>> LeaseClient::call_and_apply(proto::Request request
   const auto apply_if_current = [&](const proto::LeaseUpdate& update) {
     const GroupId partition{update.partition()};
     if (absl::c_linear_search(client_ids, std::pair(partition, get_issuer(partition).client_id))) {
-      apply_update(update, send_time);
+      return apply_update(update, send_time);
+    }
+    const auto former = former_issuers_.find(partition);
+    if (former != former_issuers_.end() && !update.recalls().empty() &&
+        update.base_sequence() <= former->second.applied_sequence &&
+        update.sequence() > former->second.applied_sequence &&
+        absl::c_linear_search(client_ids, std::pair(partition, former->second.issuer.client_id))) {
+      acknowledge_former_issuer(former->second, update);
     }
   };
   if (response->has_lease()) apply_if_current(response->lease());
@@ -303,12 +313,14 @@ void LeaseClient::handle_notification(std::string_view payload) {
 // The change would otherwise wait for the end of a lease whose grants are already dropped.
 void LeaseClient::acknowledge_former_issuer(FormerIssuer& former,
                                             const proto::LeaseUpdate& notification) {
-  // The GrantEndHandler must see each recall, and may need the rest of the lease.
-  if (notification.base_sequence() > former.applied_sequence) return;
-  for (const proto::Recall& recall : notification.recalls()) {
-    if (report_grant_end(recall.item())) return;
+  // The GrantEndHandler must see each recall, and may need the rest of the lease. After a gap, the
+  // response has the missing ones.
+  if (notification.base_sequence() <= former.applied_sequence) {
+    for (const proto::Recall& recall : notification.recalls()) {
+      if (report_grant_end(recall.item())) return;
+    }
+    former.applied_sequence = std::max(former.applied_sequence, notification.sequence());
   }
-  former.applied_sequence = std::max(former.applied_sequence, notification.sequence());
   proto::Request request;
   request.set_group(notification.partition());
   request.mutable_update_lease();
@@ -317,7 +329,7 @@ void LeaseClient::acknowledge_former_issuer(FormerIssuer& former,
   lease.set_relay(to_underlying(former.issuer.relay));
   lease.set_partition(notification.partition());
   *lease.mutable_session() = notification.session();
-  lease.set_applied_sequence(notification.sequence());
+  lease.set_applied_sequence(former.applied_sequence);
   lease.set_closes_session(notification.closes_session());
   hit_probe<"lease.former_issuer_acknowledged">();
   scope_.spawn(send_acknowledgement(std::move(request)));

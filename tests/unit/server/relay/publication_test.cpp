@@ -1,6 +1,7 @@
 // The main job at 5 files per second and client, at its start and through the failure of a server.
 #include <algorithm>
 #include <tuple>
+#include <vector>
 
 #include "runtime/timer.h"
 #include "simulation/discard_result.h"
@@ -62,6 +63,18 @@ class PublicationTest : public RelayFixture {
     }
   }
 
+  // As `mkdir -p` through a mount does.
+  static Task<void> create_directories(Client& client, std::vector<std::string> names) {
+    const Context context{.timeout = std::nullopt};
+    ObjectId parent = kRootId;
+    for (const std::string& name : names) {
+      EXPECT_TRUE(co_await client.get_attributes(context, parent, Via::kHandle));
+      if (!co_await client.lookup(context, parent, name))
+        std::ignore = co_await client.create_directory(context, parent, name, {});
+      parent = (co_await client.lookup(context, parent, name)).value().id;
+    }
+  }
+
   // Returns the longest time from the scheduled start of a file that ends within `duration`.
   std::chrono::milliseconds::rep measure_max_milliseconds(runtime::Duration duration) {
     max_latency_ = {};
@@ -101,6 +114,19 @@ TEST_F(PublicationTest, PartitionThatBecomesHotDelaysNoChange) {
     ASSERT_TRUE(run(writer_->set_attributes({}, job_, {.mode = 0755}, Via::kHandle)));
   }
   ASSERT_GT(sum_server_counter("relay_subleases"), 0);
+  EXPECT_EQ(sum_server_counter("recall_timeouts"), 0);
+}
+
+TEST_F(PublicationTest, ConcurrentCreationOfAJobsDirectoriesWaitsForNoLease) {
+  get_network().set_options({.latency = {100us, 20ms}});
+  for (int job = 0; job < 30; ++job, run_for(2s)) {
+    for (std::size_t index = 0; index < 3 * kClientCount; ++index, run_for(job * 20us)) {
+      RelayClient& host = clients_[index % kClientCount];
+      host.tasks.spawn(create_directories(
+          *host.client, {fmt::format("job-{}", job), std::to_string(index % 16), "output"}));
+    }
+    if (job % 5 == 4) run_for(40s);  // Every partition becomes cold.
+  }
   EXPECT_EQ(sum_server_counter("recall_timeouts"), 0);
 }
 
