@@ -58,14 +58,13 @@ The simulator's library workload catches `relay-releases-before-clients` and `gr
 At 0.5 files/s per mount, 7d169ffa sent 12 renewals per file, because it kept each hot lease alive for 4 s. At 2.5 files/s, a create first waited for 2.5 renewals and 1.4 queries in a row.
 A relay resumes a lapsed lease without the leader, so the keep-alive is gone. The first lapsed lease of a walk now renews all that were used with it.
 
-`LeaseResumptionTest` counts a library client's requests beside the three mutations, on a path through two hot partitions and one other:
+`LeaseResumptionTest` counted a library client's requests beside the three mutations, on a path through two hot partitions and one other:
 
 | Files/s | 20 | 10 | 5 | 3.3 | 2.5 | 1 | 0.5 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Renewals per file | 0.3 | 0.5 | 1.0 | 1.95 | 2 | 2 | 2 |
 
-The two run in parallel. The target of 3.5 requests per file is missed below 10 files/s. Once files are over one lease apart, a walk needs at least one request, because the
-mount cannot know that a mutation will follow. Sending the third renewal through the relay would give 4 requests, but adds a hop and leaves the servers' count at 5.
+The two ran in parallel. [Mutations now carry the renewals](three-requests.md#nothing-else-in-series), which leaves none down to 5 files/s, and one below.
 
 ## What failed
 
