@@ -9,6 +9,7 @@ One machine has no round trips and no 800 mounts, so it cannot answer these.
 3. A daemon costs 1.0 ms per file on one machine, and 2.6 ms on these hosts. Where do the daemons and the servers spend their CPU time there? Three servers and five client hosts have the same load per host.
 4. Do fewer loops per server, or no batching delays, lower the cost of a file? Six servers show that.
 5. At a fifth of the size, what do the cheaper opens, mutations without lookups and the cache of names gain, and how long does a snapshot hold a partition?
+6. At full size, which rows of the targets hold now? Drains, a start after two idle minutes, 12 million open files, snapshots and `mix` have never run at that size.
 
 All machines were virtual, with 4 cores. **Each cell is one run.** No call failed, and every published file was verified. `results/` has the summaries.
 

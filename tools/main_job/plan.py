@@ -43,6 +43,16 @@ class Stage:
     server_command: str = ""  # For `sh`, beside the publication, on each server.
     client_command: str = ""  # The same on each client host.
 
+    def get_open_selection(self) -> tuple[object, ...]:
+        """Consecutive stages with an equal result keep the same files open."""
+        return (
+            self.open_from,
+            self.open_files,
+            self.opens_same_files,
+            self.large_mounts,
+            self.large_open_files,
+        )
+
     def count_projects(self, mount_count: int) -> int:
         return max(1, math.ceil(mount_count * self.workers / self.project_size))
 

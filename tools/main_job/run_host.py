@@ -223,16 +223,22 @@ class Host:
         own_counts = [counts.get(first_worker + index, 0) for index in range(worker_count)]
         return sum(self.barrier.gather_values(own_counts)[1], [])
 
+    def run_stages_with_open_files(self, stages: list[Stage]) -> None:
+        first = stages[0]
+        open_files = OpenFiles()
+        if first.open_from:
+            files = self.published_files[first.open_from]
+            self.run_client_phase(
+                first,
+                "open",
+                lambda start: open_files.open_files(first, files, self.mounts, self.index, start),
+            )
+        for stage in stages:
+            self.run_stage(stage)
+        open_files.close_files()
+
     def run_stage(self, stage: Stage) -> None:
         project_count = stage.count_projects(self.client_count * len(self.mounts))
-        open_files = OpenFiles()
-        if stage.open_from:
-            files = self.published_files[stage.open_from]
-            self.run_client_phase(
-                stage,
-                "open",
-                lambda start: open_files.open_files(stage, files, self.mounts, self.index, start),
-            )
         if not self.is_server:
             self.start_load(stage, project_count)
         self.run_client_phase(stage, "prepare", lambda start: self.run_workers("prepare", start))
@@ -247,7 +253,6 @@ class Host:
             self.run_client_phase(
                 stage, "verify", lambda start: self.run_workers("verify", start, file_counts=counts)
             )
-        open_files.close_files()
         if self.load:
             self.load.kill()
 
@@ -255,8 +260,8 @@ class Host:
         for variant, stages in groupby(self.plan.stages, lambda stage: stage.variant):
             try:
                 self.start_variant(variant)
-                for stage in stages:
-                    self.run_stage(stage)
+                for _, group in groupby(stages, Stage.get_open_selection):
+                    self.run_stages_with_open_files(list(group))
                 self.barrier.gather_values()
             finally:
                 self.processes.stop_processes()
