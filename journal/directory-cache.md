@@ -70,13 +70,30 @@ The profile of a publication with the cache is flat: 30% in wake-ups, and no fun
 
 `cached-path` caught each planted bug within 20 s, and passed 45 s of pauses, cut-offs and takeovers with hour-long attribute timeouts.
 
+## Names alone
+
+Start directories without an upcall are a hazard only for attribute timeouts. These attempts to close it failed on paper:
+
+| Idea | Why it fails |
+| --- | --- |
+| Only a thread of the daemon starts an attribute timeout | That thread can be preempted too, and a stopped daemon cannot check how late it was |
+| The reaper invalidates for a stopped daemon | A frozen control group stops both |
+| Cached directories get node ids that no foreign handle has | That handle would then create a second inode |
+| A directory stays a start directory until the kernel forgets it | It closes `/proc/PID/fd`, but not the handle |
+
+So `--cache-directory-names` grants no attribute timeout. Every step of every walk then sends a `GETATTR`, which confirms the cached names in that directory, wherever the walk has begun.
+It tracks no start directory, and reads `/proc` only when an operand is in doubt. A `stat` at depth 9 takes 11 upcalls, or 20 for a user who owns nothing, and a publication 40.
+That is half of the saving in upcalls, but [about two thirds of that in CPU time](daemon-cpu.md), because a `LOOKUP` costs more than a `GETATTR`.
+
+Its first run of the mount tests found [a false `ESTALE`](bugs/cached-rmdir-gives-estale.md), which both levels had.
+
 ## What remains
 
 - **A user who owns nothing takes 4 upcalls, not 3.** `fuse_perm_getattr` forgets the ACLs of the start directory before its `GETATTR`, so a `GETXATTR` follows. A `LOOKUP` as the first upcall forgets them too.
   Reporting a mode without group bits would avoid it, but the inode is shared with the group's members. A timeout for the file's attributes would save another upcall, and brings Late back for `fstat`.
-- **Low rates gain less,** because attribute timeouts end with the lease. Hour-long timeouts are correct for every known start directory, and `late-attribute-timeouts` tests that. They would widen the next item from a preempted caller to any stopped daemon.
+- **Low rates gain less,** because attribute timeouts end with the lease. Hour-long timeouts are correct for every known start directory, and `late-attribute-timeouts` tests that. They would widen the next item from a preempted caller to any stopped daemon, and [saved only 2%](daemon-cpu.md#options).
 - **Start directories without an upcall.** `fuse_get_dentry` sends nothing for an inode that the kernel has, and neither does `O_PATH` on a link in `/proc`. Keeping every directory that was ever open as a start directory would close the second case, and lose the attribute timeouts after each `find`.
-  Nothing closes the first. This is why the option is off by default.
+  Nothing closes the first. This is why `--cache-directories` cannot be the default. `--cache-directory-names` is off only because no independent tester has tried it, and because of the next item.
 - The simulator's kernel model has no directory inodes, so it does not run this code. `RmdirModelTest` models one entry instead, and the black-box scenario `cached-path` runs the real kernel.
 
 ## Checks
@@ -86,3 +103,6 @@ The profile of a publication with the cache is flat: 30% in wake-ups, and no fun
 | About 380 existing mount tests, with a threshold of one lookup | `RenameAndChmodOfADirectoryCauseNoLockTimeout` cannot run that way: the installer consumes the read of `/proc` that it blocks |
 | Nine tests of the cache and its operands on Debian's Linux 6.1, under emulation | Pass. They count only lookups there |
 | `MountCachedOperandTest` without the rules of `CallerHistory` | The equal renames and the false `ENOTDIR` fail. The other two pass, because the `DentryTable` has the same node unless another thread's lookup intervenes |
+| The black-box test's mount workload, 180 s for each level, with paused, frozen and cut-off daemons and takeovers | No violation. With names, 83,000 steps passed cached entries and 181 operands were cached. With attributes, 82,000 and 354, and 10,400 attribute timeouts |
+| 119 reproduction scripts of earlier bugs, for each level, with a threshold of two lookups | 97 pass, of which 43 and 44 passed a cached entry. 4 show their bug without the cache too. The set-up of 18 fails, in 11 also without the cache, and in 7 because they need a build directory |
+| `RemoteMoveAppliesAtOnceAfterAWalk`, if a recall keeps the result of the parent's last check | Fails |
