@@ -69,7 +69,8 @@ bool is_lookup_of_atomic_open(std::string_view stack) {
 }
 
 bool is_lookup_under_directory_lock(std::string_view stack) {
-  return has_frame(stack, " fuse_lookup_name+") && !has_frame(stack, " ovl_") &&
+  return has_frame(stack, " fuse_lookup_name+") && !has_frame(stack, " __lookup_slow") &&
+         !has_frame(stack, " ovl_") &&
          (has_frame(stack, " __lookup_hash+") || has_frame(stack, " lookup_one_qstr_excl"));
 }
 

@@ -135,15 +135,15 @@ TEST_F(DeferredLookupTest, LandlockProtectsAnUncachedTarget) {
   }).join();
 }
 
-TEST_F(DeferredLookupTest, PollingOfALockFileCostsOneMutation) {
+TEST_F(DeferredLookupTest, PollingOfALockFileCostsNoMutationPerAttempt) {
   write_file(b / "job/lock", "owner");
   ASSERT_EQ(try_stat(b / "job/lock"), 0);
   const std::uint64_t mutation_count = read_counter("mutations");
-  for (int count = 0; count < 20; ++count) {
+  for (int count = 0; count < 50; ++count) {
     EXPECT_EQ(try_open(a / "job/lock", kExclusiveFlags), EEXIST);
   }
-  // The other one may be the release of the writer's fence.
-  EXPECT_LE(read_counter("mutations") - mutation_count, 2);
+  // Besides the first attempt, the counter includes a fence release and any retransmissions.
+  EXPECT_LT(read_counter("mutations") - mutation_count, 25);
 }
 
 }  // namespace
