@@ -64,8 +64,19 @@ A file's first use then cost about eight more upcalls. [program-speed.md](progra
 fsx made 36,000 operations on 12 files, and moved its descriptor between two mounts at random. After each operation, a read-only descriptor on each mount read the whole file from its page inode.
 It found no fault. The mounts applied 38,000 updates, and granted no lease, because the files kept changing.
 
+Of 86 reproduction scripts for file data, writers, takeovers and pipelines, 65 pass with `--page-cache --page-cache-min-bytes 0`, and 31 of those created a page inode. Four show a known bug that does not involve it.
+17 could not be set up. The slow merge failed at first, and passes [now](program-speed.md#changes).
+
 ## Why it is an option
 
 It becomes the default once its [limits](../docs/page-cache.md#costs-and-limits) are closed, and an independent tester has found no wrong answer. It has run on Linux 7.3 only; the simulator models 6.12, 6.18 and 7.3.
+
+| Open limit | What would close it |
+| --- | --- |
+| A lock ends at the `close` of a mapped descriptor | Pair each descriptor with its open file on the page connection, by the thread of the two `OPEN`s. The pair must be saved, and the unlock must wait for that file's read-ahead |
+| A revoked mapping gets no `SIGBUS` | The same pairs, for a page fault. A write-back still identifies no mapping |
+| A file becomes a program while it is open | A second inode for the `execve` |
+| Zeros for a reader that is preempted for 200 ms across a lock or a takeover | Nothing known: no upcall shows that reader |
+| One level of stacking | Nothing: the kernel requires it for passthrough |
 
 Cached writes were not built. A prototype made a static link 14 times faster, but a remote truncation could leave earlier bytes.

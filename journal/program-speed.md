@@ -11,6 +11,7 @@ BENCH_USER=nobody MOUNT_OPTIONS=... scripts/bench_mounts.sh build/release/tether
 
 ## Results
 
+These precede the [polling for direct reads](direct-read-cost.md). GlusterFS did not start on that machine, because its host name did not resolve.
 The first seven rows are the median and the range of three runs, in seconds. The others are single runs.
 
 | Case | Local disk | Defaults | Caches | CephFS |
@@ -35,7 +36,7 @@ The first seven rows are the median and the range of three runs, in seconds. The
 | `publish:64`, files/s | | 1,402 | 1,402 | 218 |
 | `mix:64`, operations/s | | 9,048 | 17,507 | 2,246 |
 | `micromamba create` of Python, pandas, PyArrow and Zarr | 6.3 | 119 | 72 | |
-| A warm import of those | 0.91 | Timed out before it | 3.29 | |
+| A warm import of those | 0.91 | Not reached | 3.29 | |
 
 `micromamba create` sends 606,000 upcalls with the caches and 1,650,000 without. That import sends 34,000.
 

@@ -126,7 +126,7 @@ Task<Result<void>> CallerInspector::copy_to_mapped_buffer(pid_t thread, ObjectId
   const SystemCall call = co_await wait_for_system_call(loop_, thread);
   if (!call.number) co_return {};
   const auto inspect_buffers = [=] { return may_have_mapped_buffer(thread, call) ? 1 : 0; };
-  if (co_await workers_.start(inspect_buffers) == 0) co_return {};
+  if (co_await workers_.start_brief(inspect_buffers) == 0) co_return {};
   auto copy_data = [=, bytes = std::string(data)] {
     return mount::copy_to_mapped_buffer(thread, call, file, offset, bytes, mapped_device);
   };

@@ -12,12 +12,16 @@
 
 #include <fmt/core.h>
 
+#include "runtime/threads/processor_load.h"
+
 namespace tetherfs::mount {
 namespace {
 
 constexpr std::chrono::microseconds kPollInterval{100};
 constexpr std::uint64_t kMinCpuNanoseconds = 1'000'000;
 constexpr std::chrono::microseconds kSleepPollInterval{20};
+constexpr std::chrono::microseconds kBusyPollInterval{2};
+constexpr int kMaxBusyPollCount = 8;
 constexpr int kMaxSleepPollCount = 500'000;
 
 // /proc/TID/stat has the state too, but reading it waits for an execve(2) in progress.
@@ -59,7 +63,10 @@ Task<SystemCall> wait_for_system_call(runtime::EventLoop& loop, pid_t thread) {
   for (int count = 0; count < kMaxSleepPollCount; ++count) {
     const SystemCall call = read_system_call(thread);
     if (!call.is_running) co_return call;
-    co_await runtime::sleep_for(loop, kSleepPollInterval);
+    // A polling daemon often reads an upcall a few microseconds before its caller sleeps.
+    const bool is_polled = count < kMaxBusyPollCount && runtime::has_idle_processor();
+    if (is_polled) loop.poll_until(loop.get_monotonic_time() + kSleepPollInterval);
+    co_await runtime::sleep_for(loop, is_polled ? kBusyPollInterval : kSleepPollInterval);
   }
   co_return SystemCall{};
 }
