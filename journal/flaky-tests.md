@@ -11,6 +11,7 @@ Each row is a test that failed, or could fail, without a change of the code. Non
 | `HostEvictionTest.HostChangesNothingUntilItIsReadmittedAlsoThroughATakeover`, in 2 of 90 runs | [A bug](bugs/readmit-returns-early.md) of the client | It asks the control group for the map |
 | `BackupTest`, on a new machine only | It runs `setfacl`, whose package had been installed by hand | `install_packages.sh` has it |
 | `RandomFaultTest.StaysSafeAndRecoversWhileDisksAreLostAndReplicasMove/14`, after an unrelated change of its trace | It allows one old disk. Its clock stands still, so a wiped disk recovered with too low an epoch. The next restored image knew the higher one, and made that disk old again. With two of four voters old, the group rightly waited for a forced recovery | The limit also counts the disks that a peer will report. That omits 21 of 945 disk faults in the 48 runs |
+| `MountSharedPagesTest.ReadersOfAGrowingFileGetNoPadding`, once | It counts one update per append, but two appends share one if the lease has lapsed and neither reader has run | The writer also reads after each append |
 
 ## Requirements of the machine
 

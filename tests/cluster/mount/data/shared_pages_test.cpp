@@ -182,6 +182,7 @@ TEST_F(MountSharedPagesTest, ReadersOfAGrowingFileGetNoPadding) {
     for (int count = 0; count < 100; ++count) {
       ASSERT_EQ(try_write(log, std::string(130, 'x')), 0);
       acknowledged_size += 130;
+      read_tail();  // Two appends would otherwise share an update while the lease has lapsed.
     }
   }
   EXPECT_GE(read_counter("updates_total"), 100);
