@@ -41,6 +41,12 @@ class DirectoryAttributes {
   [[nodiscard]] bool needs_lease(ObjectId directory);
   Task<void> wait_for_lease(ObjectId directory);
 
+  // Returns the directory's sample, however old.
+  [[nodiscard]] std::optional<Attributes> find_last_sample(ObjectId directory) const {
+    const auto sample = samples_.find(directory);
+    return sample != samples_.end() ? std::optional(sample->second.attributes) : std::nullopt;
+  }
+
   // Call for each READLINK.
   void record_symlink(pid_t thread) { symlink_uses_[thread] = {.is_new = true}; }
 

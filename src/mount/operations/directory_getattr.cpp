@@ -57,6 +57,19 @@ bool try_answer_own_root_check(const Upcall& upcall) {
   return true;
 }
 
+// The inode of each operand of a rename(2) has had current permissions during that call, and the
+// servers check them again. A request would wait for the directory's transactions, while the caller
+// blocks all other renames of the mount.
+std::optional<Attributes> find_attributes_for_rename(const Upcall& upcall, fuse_ino_t node) {
+  if (!upcall.get_call().is_locked_rename_check()) return std::nullopt;
+  MountState& state = upcall.get_state();
+  const auto sample = state.directory_attributes.find_last_sample(state.nodes.get_object(node));
+  if (!sample) return std::nullopt;
+  const struct stat values = to_stat(*sample);
+  const PermissionRefresher::Permissions permissions{values.st_mode, values.st_uid, values.st_gid};
+  return state.permissions.find_permissions(node) == permissions ? sample : std::nullopt;
+}
+
 Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
   MountState& state = upcall.get_state();
   const pid_t thread = upcall.get_thread();
@@ -74,7 +87,9 @@ Task<Reply> get_directory_attributes(Upcall upcall, fuse_ino_t node) {
     const auto permitted = co_await check_squashed_access(upcall, state.nodes.get_object(node));
     if (!permitted) co_return permitted.error();
   }
-  const auto attributes = co_await state.directory_attributes.get_attributes(thread, node);
+  const std::optional<Attributes> sample = find_attributes_for_rename(upcall, node);
+  const Result<Attributes> attributes =
+      sample ? *sample : co_await state.directory_attributes.get_attributes(thread, node);
   if (!attributes) co_return attributes.error();
   if (state.directory_cache != nullptr) {
     const auto admitted = co_await state.directory_cache->admit_walk(upcall);

@@ -7,6 +7,7 @@ namespace tetherfs::mount {
 
 CallState::Phase CallState::record_get_attributes(fuse_ino_t node) {
   if (is_restarting_) finish_call();
+  is_locked_rename_check_ = false;
   if (std::exchange(has_outdated_source_, false) &&
       node == source_lookup_.value_or(lookup_).entry.parent) {
     record_restart();

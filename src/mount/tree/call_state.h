@@ -41,6 +41,9 @@ class CallState {
   };
 
   [[nodiscard]] Phase record_get_attributes(fuse_ino_t node);
+  // Call if that GETATTR is known to be a permission check of a rename(2) under its locks.
+  void record_locked_rename_check() { is_locked_rename_check_ = true; }
+  [[nodiscard]] bool is_locked_rename_check() const { return is_locked_rename_check_; }
   // False if the next result cannot be kRestart.
   [[nodiscard]] bool may_restart() const {
     return outdated_parent_ != 0 || outdated_check_ || has_visited_outdated_parent_ ||
@@ -118,6 +121,7 @@ class CallState {
   std::vector<NodeEntry> blocked_entries_;
   bool has_visited_outdated_parent_ = false;
   bool has_outdated_source_ = false;
+  bool is_locked_rename_check_ = false;
   bool is_restarting_ = false;
   bool is_repeating_walk_ = false;
 };

@@ -195,7 +195,10 @@ Task<Result<void>> check_path(Upcall upcall, fuse_ino_t node) {
   const ObservationId observation = dentries.start_observation();
   if (is_path_confirmed_by_cache(state, node)) co_return Result<void>();
   if (phase == Phase::kUnderRenameLock) {
-    if (co_await has_finished_rename_walks(upcall)) co_return Result<void>();
+    if (co_await has_finished_rename_walks(upcall)) {
+      upcall.get_call().record_locked_rename_check();
+      co_return Result<void>();
+    }
     dentry = dentries.find(node);
     if (dentry == nullptr) co_return Result<void>();
   }
