@@ -300,10 +300,8 @@ Task<proto::Response> Shard::handle_request(proto::Request& request) {
   }
   if (has_carried_renewals(request))
     return handle_carried_renewals(loop_, *this, identity_.endpoint.server, request);
-  if (request.has_mutation()) {
-    shared_.commit_policy.record_mutation(request.mutation().id().client(),
-                                          request.follows_response());
-  }
+  if (request.has_mutation())
+    shared_.commit_policy.record_mutation(request.mutation().id().client());
   ++request_count_;
   const ShardIndex shard = get_shard(GroupId{request.group()}, identity_.shard_count);
   // Only a server without transfer loops receives these on another shard.

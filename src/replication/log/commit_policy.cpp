@@ -18,7 +18,7 @@ constexpr std::int64_t kMinBatchingClientCount = 16;
 // Per window. A mount's kernel holds a directory's lock during each of them.
 constexpr std::int64_t kMinBusyMutationCount = 30;
 // Clients that wait for each response lose throughput to the interval unless there are enough of
-// them to keep the server busy through it.
+// them to keep the server busy through it. A mount does not know whether its caller is such a one.
 constexpr Duration kIntervalPerClient = 12us;
 constexpr Duration kMinInterval = 500us;
 constexpr std::int64_t kMinMutationsPerInterval = 4;
@@ -28,11 +28,10 @@ constexpr double kIdlePercent = 55;
 
 }  // namespace
 
-void CommitPolicy::record_mutation(std::uint64_t client, bool is_latency_bound) {
+void CommitPolicy::record_mutation(std::uint64_t client) {
   const std::scoped_lock lock(mutex_);
   window_.clients.set(client % window_.clients.size());
   ++window_.mutation_count;
-  if (is_latency_bound) ++window_.latency_bound_count;
 }
 
 void CommitPolicy::update(runtime::MonotonicTime now, double utilization_percent) {
@@ -63,9 +62,7 @@ Duration CommitPolicy::choose_interval(Duration window_length) const {
   const auto client_count = static_cast<std::int64_t>(window_.clients.count());
   if (!is_busy_ || client_count < kMinBatchingClientCount) return {};
   Duration interval = options_.max_interval;
-  if (2 * window_.latency_bound_count >= window_.mutation_count) {
-    while (interval > client_count * kIntervalPerClient) interval /= 2;
-  }
+  while (interval > client_count * kIntervalPerClient) interval /= 2;
   const bool fills_batches =
       window_.mutation_count * interval >= kMinMutationsPerInterval * window_length;
   return fills_batches && interval >= kMinInterval ? interval : Duration();

@@ -22,8 +22,7 @@ class CommitPolicy {
  public:
   explicit CommitPolicy(CommitOptions options) : options_(options) {}
 
-  // `is_latency_bound` means that the client sent the mutation directly after a response.
-  void record_mutation(std::uint64_t client, bool is_latency_bound);
+  void record_mutation(std::uint64_t client);
   // Call on each tick of each shard, with its utilization (replication/leadership/load_meter.h).
   void update(runtime::MonotonicTime now, double utilization_percent);
 
@@ -42,7 +41,6 @@ class CommitPolicy {
     runtime::MonotonicTime start_time;
     ClientSet clients;
     std::int64_t mutation_count = 0;
-    std::int64_t latency_bound_count = 0;
     double max_utilization_percent = 0;
   };
 

@@ -9,9 +9,9 @@ using namespace std::chrono_literals;
 
 class CommitPolicyTest : public testing::Test {
  protected:
-  void run_window(int client_count, int mutation_count, bool is_latency_bound) {
+  void run_window(int client_count, int mutation_count) {
     for (int index = 0; index < mutation_count; ++index) {
-      policy.record_mutation(index % client_count, is_latency_bound);
+      policy.record_mutation(index % client_count);
     }
     now += 100ms;
     policy.update(now, utilization_percent);
@@ -23,45 +23,44 @@ class CommitPolicyTest : public testing::Test {
 };
 
 TEST_F(CommitPolicyTest, OneClientNeverWaitsAndMayBePolledFor) {
-  run_window(1, 10'000, /*is_latency_bound=*/false);
+  run_window(1, 10'000);
   EXPECT_EQ(policy.get_interval(), 0ms);
   EXPECT_TRUE(policy.permits_polling());
 }
 
 TEST_F(CommitPolicyTest, FewClientsMayBePolledForOnlyWhileTheyAreBusy) {
-  run_window(4, 100, /*is_latency_bound=*/false);
+  run_window(4, 100);
   EXPECT_TRUE(policy.permits_polling());
   EXPECT_EQ(policy.get_interval(), 0ms);
   for (const auto& [client_count, mutation_count] : {std::pair{4, 10}, {16, 100}}) {
-    run_window(client_count, mutation_count, /*is_latency_bound=*/false);
+    run_window(client_count, mutation_count);
     EXPECT_FALSE(policy.permits_polling());
   }
 }
 
 TEST_F(CommitPolicyTest, ManyClientsThatTakeTurnsAreNotPolledFor) {
   for (int window = 0; window < 50; ++window) {
-    for (int index = 0; index < 40; ++index)
-      policy.record_mutation(10 * window + index % 10, false);
-    run_window(0, 0, /*is_latency_bound=*/false);
+    for (int index = 0; index < 40; ++index) policy.record_mutation(10 * window + index % 10);
+    run_window(0, 0);
     EXPECT_EQ(policy.permits_polling(), window == 0);
   }
-  for (int window = 0; window < 20; ++window) run_window(1, 10, /*is_latency_bound=*/true);
+  for (int window = 0; window < 20; ++window) run_window(1, 10);
   EXPECT_TRUE(policy.permits_polling());
 }
 
-TEST_F(CommitPolicyTest, IntervalGrowsWithTheNumberOfLatencyBoundClients) {
+TEST_F(CommitPolicyTest, IntervalGrowsWithTheNumberOfClients) {
   for (const auto& [client_count, interval] :
        {std::pair{20, 0us}, {50, 500us}, {100, 1000us}, {4000, 2000us}}) {
-    run_window(client_count, 10'000, /*is_latency_bound=*/true);
+    run_window(client_count, 10'000);
     EXPECT_EQ(policy.get_interval(), interval) << client_count;
     EXPECT_FALSE(policy.permits_polling());
   }
 }
 
-TEST_F(CommitPolicyTest, OtherClientsWaitOnlyIfThatFillsBatches) {
-  run_window(20, 200, /*is_latency_bound=*/false);
+TEST_F(CommitPolicyTest, ClientsWaitOnlyIfThatFillsBatches) {
+  run_window(200, 200);
   EXPECT_EQ(policy.get_interval(), 2ms);
-  run_window(20, 20, /*is_latency_bound=*/false);
+  run_window(190, 190);
   EXPECT_EQ(policy.get_interval(), 0ms);
 }
 
@@ -69,7 +68,7 @@ TEST_F(CommitPolicyTest, OnlyABusyServerTradesLatencyForCpuTime) {
   for (const auto& [percent, interval] :
        {std::pair{30, 0ms}, {65, 0ms}, {80, 2ms}, {65, 2ms}, {50, 0ms}}) {
     utilization_percent = percent;
-    run_window(200, 1000, /*is_latency_bound=*/false);
+    run_window(200, 1000);
     EXPECT_EQ(policy.get_interval(), interval) << percent;
     EXPECT_EQ(policy.uses_all_members(), interval == 0ms) << percent;
   }

@@ -79,7 +79,7 @@ TEST_F(SpareMemberTest, MemberIsSpareAgainOnceTheDiskOfTheLeaderHasRecovered) {
 
 TEST_F(SpareMemberTest, StalledFollowerDelaysNoCommitOfAnIdleLeaderWithManyClients) {
   for (std::uint64_t client = 0; client < 100; ++client)
-    cluster->get_commit_policy(kServer1).record_mutation(client, /*is_latency_bound=*/false);
+    cluster->get_commit_policy(kServer1).record_mutation(client);
   run_for(200ms);
   expect_commit_despite_each_stalled_follower(1s, 3ms);
 }
