@@ -93,6 +93,15 @@ fuse_ino_t choose_file_node(const Upcall& upcall, const NodeEntry& entry, const 
   return node == find_rename_source(upcall, entry) ? nodes.add_alias(object) : node;
 }
 
+// Returns whether `node` is the directory that the lookup of a rename's source has just found in
+// `source_parent`, and is also above that parent. It has then moved between the two lookups.
+bool is_source_above_its_parent(const Upcall& upcall, fuse_ino_t node, fuse_ino_t source_parent) {
+  NodeTable& nodes = upcall.get_state().nodes;
+  const std::optional<CallState::Lookup>& source = upcall.get_call().get_source_lookup();
+  return source && source->object && source->object->id == nodes.get_object(node) &&
+         absl::c_linear_search(nodes.get_directories().list_path(source_parent), node);
+}
+
 // Returns a node that the kernel can put at `entry` without a lock, so never with ESTALE or ELOOP.
 // That is a new one if the directory's nodes have other parents, or if a rename(2) in progress
 // would decide by itself that source and target are equal or form a cycle.
@@ -105,7 +114,8 @@ Task<fuse_ino_t> choose_directory_node(Upcall upcall, NodeEntry entry, ObjectId 
   std::optional<fuse_ino_t> node = find_node();
   const fuse_ino_t other_parent = upcall.get_call().get_other_parent();
   if (node && other_parent != 0) {
-    const bool is_false_cycle = co_await is_outdated_ancestor(state, *node, other_parent);
+    const bool is_false_cycle = is_source_above_its_parent(upcall, *node, other_parent) ||
+                                co_await is_outdated_ancestor(state, *node, other_parent);
     node = is_false_cycle ? std::nullopt : find_node();
   }
   const bool is_usable = node && node != find_rename_source(upcall, entry);

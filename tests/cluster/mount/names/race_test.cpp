@@ -4,12 +4,16 @@
 #include <array>
 #include <atomic>
 #include <cstdio>
+#include <thread>
+#include <tuple>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "cluster/mount/support/mount_calls.h"
+#include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/support/cluster_access.h"
 
 namespace tetherfs::cluster_test {
 namespace {
@@ -83,6 +87,34 @@ TEST_P(MountRenameRaceTest, ExactlyOneOfManyThreadsClaimsAJobWhileOthersPollIt) 
     });
     ASSERT_EQ(claim_count, 1) << "round " << round;
   }
+}
+
+// The target of such a rename exists only after its source has left, so it is never in the way.
+TEST_F(MountRaceTest, DirectoriesThatMoveIntoEachOtherAreNeverReportedAsNotEmpty) {
+  const std::array names{"x", "y"};
+  for (const char* name : names) fs::create_directory(a / name);
+  const auto open_directories = [](const fs::path& root) {
+    return std::array{open_file(root / "x", O_RDONLY), open_file(root / "y", O_RDONLY),
+                      open_file(root, O_RDONLY)};
+  };
+  const std::array descriptors{open_directories(a), open_directories(b)};
+  const auto client = create_client(*cluster);
+  const std::array ids{ObjectId{get_stat(a / "x").st_ino}, ObjectId{get_stat(a / "y").st_ino}};
+  const std::jthread mover = start_loop([&] {
+    for (const int index : {0, 1}) {
+      std::ignore = client->rename(kRootId, names.at(index), ids.at(1 - index), names.at(index));
+      std::ignore = client->rename(ids.at(1 - index), names.at(index), kRootId, names.at(index));
+    }
+  });
+  run_concurrently(8, [&](int thread) {
+    const int index = thread / 2 % 2;
+    const auto& directories = descriptors.at(thread % 2);
+    for (int round = 0; round < kRoundCount / 2; ++round) {
+      const int result = renameat(directories.at(1 - index).get(), names.at(index),
+                                  directories.back().get(), names.at(index));
+      EXPECT_NE(result == 0 ? 0 : errno, ENOTEMPTY);
+    }
+  });
 }
 
 TEST_P(MountRenameRaceTest, EveryConcurrentExchangeTakesEffect) {
