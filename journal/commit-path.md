@@ -85,8 +85,8 @@ Per file, with 3 servers of 4 loops and 40 mounts on a machine with a load avera
 
 So the third member costs CPU time at a moderate rate. **The target of 0.6 ms per file is missed** with four entries and seven requests per file.
 
-A commit with three members still wakes eleven threads: the leader's loop four times, each follower's loop twice, and three log threads. Two ideas were not built. The end of the leader's own sync could wait for the follower's acknowledgement to wake the loop.
-And until the log recycles its segments, one sync per 512 KiB also extends the file, which a background thread could do.
+A commit with three members still wakes eleven threads: the leader's loop four times, each follower's loop twice, and three log threads. The end of the leader's own sync [now waits](server-cpu.md) for the follower's acknowledgement to wake the loop.
+Until the log recycles its segments, one sync per 512 KiB also extends the file, which a background thread could do.
 
 ## Idle servers
 
