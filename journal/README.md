@@ -6,6 +6,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 
 - [POSIX ACLs](acls.md)
 - [Buffered appends](append-bursts.md)
+- [Snapshot diff and backup](backup.md)
 - [Placement, repair and balancing](balancing.md)
 - [A bind mount retains its source](bind-sources.md)
 - [The black-box fault test](black-box-test.md)
@@ -24,6 +25,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [The commits of everyday tools](commits-of-tools.md)
 - [One release of compatibility](compatibility-window.md)
 - [Contention for one name or one lock](contention.md)
+- [The daemon's CPU time on a crowded host](daemon-cpu.md)
 - [Polling in the mount daemon](daemon-polling.md)
 - [Several data disks per server](data-disks.md)
 - [Detecting deadlocks of file locks](deadlock-detection.md)
@@ -35,6 +37,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Erasure coding](erasure-coding.md)
 - [File data](file-data.md)
 - [File locks: the client and the mount](file-locks.md)
+- [Flaky tests](flaky-tests.md)
 - [Followers that run each command, or apply its effects](follower-effects.md)
 - [fsck on the servers](fsck-on-servers.md)
 - [Full disks](full-disks.md)
@@ -42,7 +45,6 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Recovery by history ids instead of clocks](histories.md)
 - [The history checker and fsck](history-checker.md)
 - [The eviction of a host](host-eviction.md)
-- [A guard after a lapse replaces the timers of calls](lapse-guard.md), and [the tests that it changes](lapse-guard-tests.md)
 - [One directory that all clients change](hot-directory.md)
 - [Importing a tree](import.md)
 - [The daemon decides the size of each kernel inode](inode-sizes.md)
@@ -51,6 +53,8 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [A model of the Linux FUSE client in the simulator](kernel-model.md)
 - [The kernel's page cache: padding, whole-page write-back and shared memory](kernel-page-cache.md)
 - [Rules for the kernel's sizes and pages](kernel-rules.md)
+- [The tests that the guard changes](lapse-guard-tests.md)
+- [A guard after a lapse replaces the timers of calls](lapse-guard.md)
 - [Prefetching in a directory of a million entries](large-directory-prefetch.md)
 - [Large files](large-files.md)
 - [ReadIndex against leader leases](leader-leases.md)
@@ -78,6 +82,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Model checking and fuzzing within the time of CI](model-checking.md)
 - [The cost of mutations through a mount](mount-mutations.md)
 - [The mount: what the kernel decides without asking](mount.md)
+- [What an open file costs](open-requests.md)
 - [Freeing orphans across changes of leader](orphans-across-leaders.md)
 - [overlayfs on a mount](overlayfs.md)
 - [Overload](overload.md)
@@ -89,9 +94,11 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Partitioning the namespace](partitioning.md)
 - [pjdfstest, fsx and fsstress](posix-test-suites.md)
 - [A preload library for renames and unlinks](preload-library.md)
+- [The speed of unmodified programs](program-speed.md)
 - [Projects and quotas](projects.md)
 - [The latency of a publication through a mount](publication-latency.md)
 - [The C API and the Python package](python-client.md)
+- [2,000 racing renames through mounts](racing-renames.md)
 - [Raft: our own core, with liveness per pair of shards](raft.md)
 - [Reads of new files](read-cache.md)
 - [Cases that can be neither right nor an error](recovery-limits.md)
@@ -110,8 +117,8 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Sealed trees](sealed-trees.md)
 - [Authentication and encryption](security.md)
 - [Object ids that do not repeat after a loss, without a clock](serial-ranges.md)
+- [The servers' CPU time per published file](server-cpu.md)
 - [One heartbeat per client](sessions.md)
-- [What an open file costs](open-requests.md)
 - [Checking file data and locks in the simulator](simulating-file-data.md)
 - [The deterministic simulator](simulator.md)
 - [What grows with the cluster](sixty-servers.md)
@@ -125,6 +132,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [What the black-box test used to hide](stricter-black-box-test.md)
 - [Making `sync` and `syncfs` wait](sync.md)
 - [Replacing a mount's daemon](takeover.md)
+- [Following the task pages](task-pages.md)
 - [The schedule of `make test`](test-schedule.md)
 - [Three requests for a published file](three-requests.md)
 - [Transactions across partitions](transactions.md)
