@@ -37,7 +37,7 @@ Variants ran at the same time on alternating mounts, so that the host's noise af
 | Option | Result | Decision |
 | --- | --- | --- |
 | [Cached names of directories](directory-cache.md#names-alone) | −8 to −17% at the peak, −2 to −9% at 5 files/s, −12% in `mix` | `--cache-directory-names` |
-| The code in huge pages of the page cache | −6 to −10% at the peak in four runs, and −21% and +12% in two; −4 to +5% at 5 files/s | Always on. It needs a kernel and a file system with such pages: the machine of the next table got none |
+| The code in huge pages of the page cache | −6 to −10% at the peak in four runs, and −21% and +12% in two; −4 to +5% at 5 files/s | Always on. It needs a kernel and a file system with such pages: the quiet machine below got none |
 | The heap in huge pages too | 0 to −3%, for 4 MB per daemon | Not used |
 | `make build-optimized` | −11 to −13% at the peak, −6% at 5 files/s, on the quiet machine | It stays a separate build |
 | Equal addresses in all daemons, so that they share branch predictions | 0 to −9% | Not used. It gives up address randomization, and helps only hosts with many mounts |
@@ -50,5 +50,23 @@ Variants ran at the same time on alternating mounts, so that the host's noise af
 | Attribute timeouts that outlast their lease while it is renewed | −2% in `mix`, although 7.6 upcalls remain of 9.8 | Not used. It widens the [limit](../docs/directory-cache.md#limit) to any stopped daemon |
 
 For 256 processes on one mount, the loop was saturated, and four costs grew with their number. The 61 open files in `/proc` were replaced all the time, which took 7% of the samples; there are now 509.
-Each attribute timeout visited every renaming thread, and each `GETATTR` every cached child. Only 64 of the 256 directories could be cached. Waking the reply threads took 8%, so they now take 6 replies each before another wakes, and poll for 60 µs.
+Each attribute timeout visited every renaming thread, and each `GETATTR` every cached child. Only 64 of the 256 directories could be cached. Waking the reply threads took 8%, so they now take 6 replies each before another wakes, and poll for 60 µs. These changes were not timed separately.
 
+## On a quiet machine
+
+One run on 32 cores, with the cache of names and before the later changes of the table. The 40 mounts and their workers shared 4 cores, and the variants ran at the same time.
+
+| Daemon µs per file | 7d169ffa | Default | Names | Names and attributes | That, optimized build |
+| --- | --- | --- | --- | --- | --- |
+| 1 worker per mount | 1,714 | 1,422 | 1,208 | 1,091 | 945 |
+| 4 workers | 1,577 | 1,344 | 1,078 | 957 | 849 |
+| 5 files/s per mount | 3,253 | 1,974 | 1,833 | 1,987 | 1,877 |
+
+The workers took 230 to 360 µs more, as a mean of all variants.
+
+## What stands in the way
+
+- **1.0 ms per file** needs less code on the path of a mutation. No single function is worth removing.
+- **`busy_mount`** is limited by the one event loop: 450 µs per file, of which 63% are in user space. Moving every system call to other threads would give 1.6 times the rate, not 2.5. That takes handlers on several threads.
+- **`mix:64`** reached 17,000 operations/s with `--cache-directories`. In samples of the callers' kernel stacks, two thirds waited for a directory's lock or the mount's rename lock, which the kernel holds during each commit.
+- **`publish:64`** gained nothing from the cache: 1,460 files/s. Its mutations share one directory, and so that lock.

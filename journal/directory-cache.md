@@ -106,3 +106,4 @@ Its first run of the mount tests found [a false `ESTALE`](bugs/cached-rmdir-give
 | The black-box test's mount workload, 180 s for each level, with paused, frozen and cut-off daemons and takeovers | No violation. With names, 83,000 steps passed cached entries and 181 operands were cached. With attributes, 82,000 and 354, and 10,400 attribute timeouts |
 | 119 reproduction scripts of earlier bugs, for each level, with a threshold of two lookups | 97 pass, of which 43 and 44 passed a cached entry. 4 show their bug without the cache too. The set-up of 18 fails, in 11 also without the cache, and in 7 because they need a build directory |
 | `RemoteMoveAppliesAtOnceAfterAWalk`, if a recall keeps the result of the parent's last check | Fails |
+| All 871 mount and takeover tests, for each level, with a threshold of one lookup | Pass, except that a count of page updates was one short once |
