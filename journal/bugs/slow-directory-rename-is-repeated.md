@@ -10,6 +10,8 @@ On this seed's slow servers, one whole attempt takes about 600 ms. Each refused 
 **Partial fix.** The leader runs such a request through all its stages, and refuses it only at its proposal. One refusal then gives the sender the time of a whole attempt, which is the lifetime that the repetitions approached anyway.
 `MoveWithAShortLifetimeIsRefusedOnlyAfterItsLastStage` tests that. Of the `snapshots` seeds 73000040, 73000515 and 73000588, the last two then passed, on a changed schedule. The first still failed, with an exchange of two directories.
 
+The change cannot commit an expired request, because each proposal and each staged prepare checks the expiry. A request that expires while it waits for the leases of a previous leader, or before a restart after a conflict, is still refused early.
+
 **Open.** The rename still takes at least two attempts. A living sender could instead extend the request's expiry every 40 ms, which would also keep the window at 100 ms. That needs a new request, and was not built.
 Two other fixes were rejected, because each widens the window in which a rerun's output can be published: lifetimes that grow beyond a measured latency, and a barrier whose result is kept for the next attempt.
 The checker is not relaxed. One of 1,000 `projects` seeds failed in this way.

@@ -50,6 +50,7 @@
 #include "server/recovery/quarantine.h"
 #include "server/recovery/version_record.h"
 #include "server/server.h"
+#include "server/sessions/run_timer.h"
 #include "server/space/disk_reserve.h"
 
 namespace tetherfs::server {
@@ -312,6 +313,7 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
   Threads threads(config, descriptors);
   ServerRuntime runtime = threads.make_runtime(*disk, *store, reserve);
   runtime.get_machine_load = [&machine_load] { return machine_load.get_load(); };
+  runtime.last_run_time = directory.read_last_run_time();
   runtime.old_disk_evidence = directory.get_old_disk_evidence();
   runtime.min_log_position = directory.read_min_log_position();
   runtime.recorded_version = version_record.read_version();
@@ -341,6 +343,7 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
                config.listen_address, config.shard_count);
 
   reserve.set_phase(DiskReserve::Phase::kServing);
+  RunTimer run_timer(runtime::BootClock::now());
   int signal_number = 0;
   while ((signal_number = sigtimedwait(&termination_signals, nullptr, &kSpaceCheckInterval)) < 0) {
     if (pinned_data.is_replaced() || pinned_store.is_replaced()) {
@@ -357,6 +360,8 @@ void run_server(const ServerConfig& config, const runtime::PinnedDirectory& pinn
     machine_load.refresh_load();
     threads.follow_descriptor_limit();
     directory.refresh_witness();
+    if (run_timer.poll_timer(runtime::BootClock::now()))
+      directory.record_run_time(std::chrono::system_clock::now());
   }
   reserve.set_phase(DiskReserve::Phase::kStopping);
   spdlog::info("stopping on SIG{}", sigabbrev_np(signal_number));

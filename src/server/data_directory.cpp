@@ -13,6 +13,7 @@
 #include <tuple>
 #include <utility>
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "base/config_file.h"
@@ -33,6 +34,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLockFileName = "lock";
+constexpr std::size_t kRunTimeBytes = 19;
 constexpr const char* kOldMarkFileName = "marked-old";
 constexpr std::string_view kLogFilePrefix = "wal-0";  // Excludes spare segments.
 
@@ -323,14 +325,30 @@ std::string DataDirectory::find_restore_evidence() const {
   return {};
 }
 
+// Both use `lock_file_`, because closing any other descriptor of that file would release the lock.
+void DataDirectory::record_run_time(Timestamp time) {
+  const std::string text = fmt::format("{:0{}}", time.time_since_epoch().count(), kRunTimeBytes);
+  std::ignore = pwrite(lock_file_.get(), text.data(), text.size(), 0);
+}
+
+std::optional<Timestamp> DataDirectory::read_last_run_time() const {
+  std::string text(kRunTimeBytes, '\0');
+  std::int64_t nanoseconds = 0;
+  if (!std::cmp_equal(pread(lock_file_.get(), text.data(), text.size(), 0), text.size()) ||
+      !absl::SimpleAtoi(text, &nanoseconds) || nanoseconds < 0) {
+    return std::nullopt;
+  }
+  return Timestamp(std::chrono::nanoseconds(nanoseconds));
+}
+
 void DataDirectory::acquire_lock() {
   const fs::path path = path_ / kLockFileName;
-  lock_file_.emplace(runtime::open_path(path, O_RDWR | O_CREAT));
+  lock_file_ = runtime::open_path(path, O_RDWR | O_CREAT);
   // The lock must outlast the exec with which a server restarts itself.
-  fcntl(lock_file_->get(), F_SETFD, 0);
-  if (fcntl(lock_file_->get(), F_SETLK, &kExclusiveLock) == 0) return;
+  fcntl(lock_file_.get(), F_SETFD, 0);
+  if (fcntl(lock_file_.get(), F_SETLK, &kExclusiveLock) == 0) return;
   const std::string cause = std::generic_category().message(errno);
-  if (const std::optional<pid_t> owner = get_lock_owner(*lock_file_)) {
+  if (const std::optional<pid_t> owner = get_lock_owner(lock_file_)) {
     throw_error(path, fmt::format("the data directory is in use by process {}", *owner));
   }
   throw_error(path, "cannot lock the data directory: " + cause);

@@ -14,6 +14,7 @@
 #include "runtime/disk/disk.h"
 #include "runtime/file_descriptor.h"
 #include "server/recovery/restore_detection.h"
+#include "tetherfs/types.h"
 
 namespace tetherfs::server {
 
@@ -77,6 +78,10 @@ class DataDirectory {
   // Call periodically after record_start.
   void refresh_witness() { witness_.refresh_witness(*disk_); }
 
+  // For ServerRuntime::last_run_time. The record is not synced, and a full disk may prevent it.
+  void record_run_time(Timestamp time);
+  [[nodiscard]] std::optional<Timestamp> read_last_run_time() const;
+
  private:
   void acquire_lock();
   void load_cluster_map(const std::filesystem::path& backup_path);
@@ -87,7 +92,7 @@ class DataDirectory {
   std::filesystem::path path_;
   proto::ServerBackup backup_;
   std::unique_ptr<runtime::Disk> disk_;
-  std::optional<runtime::FileDescriptor> lock_file_;
+  runtime::FileDescriptor lock_file_;
   proto::DataDirectoryIdentity identity_;
   proto::ClusterMap cluster_map_;
   bool has_stored_map_ = false;

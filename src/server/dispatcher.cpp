@@ -40,7 +40,7 @@ bool is_group_of_right_kind(const proto::Request& request) {
 void Dispatcher::add_group(const replication::Replica& replica, Handler handler) {
   groups_.emplace(replica.get_group(),
                   std::make_unique<Group>(&replica, std::move(handler),
-                                          LastOutage(loop_.get_monotonic_time())));
+                                          LastOutage(last_run_time_, loop_.get_monotonic_time())));
 }
 
 Task<void> Dispatcher::remove_group(GroupId group) {

@@ -30,13 +30,14 @@ class Dispatcher {
   // The references must outlive the Dispatcher, which shares the map and leader cache of `router`.
   Dispatcher(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
              const rpc::ServerIdentity& identity, runtime::Duration forward_timeout,
-             OffloadPolicy offload_policy)
+             OffloadPolicy offload_policy, std::optional<runtime::MonotonicTime> last_run_time)
       : loop_(loop),
         pool_(pool),
         router_(router),
         identity_(identity),
         forward_timeout_(forward_timeout),
-        offload_policy_(std::move(offload_policy)) {
+        offload_policy_(std::move(offload_policy)),
+        last_run_time_(last_run_time) {
     record_tick();
   }
 
@@ -91,11 +92,12 @@ class Dispatcher {
   rpc::ServerIdentity identity_;
   runtime::Duration forward_timeout_;
   OffloadPolicy offload_policy_;
+  std::optional<runtime::MonotonicTime> last_run_time_;  // See ServerRuntime.
   absl::flat_hash_map<GroupId, std::unique_ptr<Group>> groups_;
   rpc::RetryPacer forward_pacer_;
   std::uint64_t forwarded_count_ = 0;
   runtime::MonotonicTime tick_time_ = loop_.get_monotonic_time();
-  LastOutage pause_{tick_time_};
+  LastOutage pause_{last_run_time_, tick_time_};
   runtime::Timer tick_timer_{loop_};
 };
 

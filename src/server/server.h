@@ -67,6 +67,9 @@ struct ServerRuntime {
   std::function<proto::Space()> measure_disk_space = [] { return proto::Space(); };
   // Returns the bytes that the store can write without waiting. Thread-safe, and must not block.
   std::function<std::uint64_t()> get_store_free_bytes = [] { return UINT64_MAX; };
+  // The end of the last protocol::kLapseTimeout in which an earlier process of this server ran
+  // without a pause. If it is unknown, all time before this start counts as an outage.
+  std::optional<Timestamp> last_run_time;
   // Why the disk or the store may lack something that the server has acknowledged. Empty if the
   // machine shows no such sign. The server then still learns of a rollback from its peers.
   std::string old_disk_evidence;

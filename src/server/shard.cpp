@@ -101,7 +101,8 @@ Shard::Shard(const ServerRuntime& runtime, const rpc::ServerIdentity& identity,
                          : nullptr),
       dispatcher_(loop_, pool_, router_, identity, options.forward_timeout,
                   OffloadPolicy(loop_, shared.request_counts, identity.endpoint.shard,
-                                options.offload_busy_percent)),
+                                options.offload_busy_percent),
+                  get_last_run_time()),
       space_tracker_(loop_, router_, identity.endpoint.server,
                      std::bind_front(&Shard::get_own_space, this)),
       duplicating_caller_(options.duplicate_request_delay
@@ -221,6 +222,12 @@ std::unique_ptr<replication::StateMachine> Shard::create_state_machine(
   dispatcher_.add_group(replica, make_handler(*partition));
   partitions_.emplace(replica.get_group(), partition.get());
   return partition;
+}
+
+std::optional<runtime::MonotonicTime> Shard::get_last_run_time() const {
+  if (!runtime_.last_run_time) return std::nullopt;
+  const runtime::Duration downtime = loop_.get_wall_time() - *runtime_.last_run_time;
+  return loop_.get_monotonic_time() - std::max(downtime, runtime::Duration());
 }
 
 rpc::Caller& Shard::get_metadata_caller() {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "chunk/chunk_group.h"
@@ -93,6 +94,8 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
  private:
   [[nodiscard]] std::unique_ptr<replication::StateMachine> create_state_machine(
       replication::Replica& replica);
+  // Returns ServerRuntime::last_run_time on the monotonic clock. Uses only the first two members.
+  [[nodiscard]] std::optional<runtime::MonotonicTime> get_last_run_time() const;
   [[nodiscard]] rpc::Caller& get_metadata_caller();
   [[nodiscard]] metadata::ServiceOptions add_callbacks(metadata::ServiceOptions options);
   [[nodiscard]] bool needs_confirmation(const proto::ClusterMap& map) const;
@@ -146,7 +149,8 @@ class Shard final : public rpc::InboundHandler, private replication::ReplicaOwne
   runtime::TaskScope tasks_;
   runtime::TaskScope local_requests_;  // Requests of `router_` that this shard answers itself.
   RelayService relay_service_{*metadata_, dispatcher_, identity_.endpoint.server};
-  HeartbeatRelay heartbeats_{loop_, pool_, router_, *this, identity_.endpoint.server};
+  HeartbeatRelay heartbeats_{
+      loop_, pool_, router_, *this, identity_.endpoint.server, get_last_run_time()};
   rpc::ShardRelay relay_;
   rpc::RpcServer rpc_server_;
 };

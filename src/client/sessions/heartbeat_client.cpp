@@ -20,7 +20,7 @@ constexpr std::chrono::milliseconds kHeartbeatTimeout{1500};
 // A leader keeps a lease for 1.1 periods after a renewal, which leaves a whole period of silence.
 constexpr int kRenewalsPerLockLease = 15;
 constexpr std::chrono::milliseconds kRetryDelay{100};
-constexpr std::chrono::minutes kMaxReportedSilence{1};
+constexpr std::chrono::hours kMaxReportedSilence{24};
 
 bool has_state(const proto::SessionHeartbeatRequest& request) {
   return !request.writer_partitions().empty() || !request.lock_partitions().empty() ||

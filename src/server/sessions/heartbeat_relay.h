@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "rpc/connections/connection_pool.h"
@@ -21,8 +22,14 @@ class HeartbeatRelay {
  public:
   // The references must outlive the relay. `handler` answers the requests of this shard.
   HeartbeatRelay(runtime::EventLoop& loop, rpc::ConnectionPool& pool, rpc::Router& router,
-                 rpc::InboundHandler& handler, ServerId server)
-      : loop_(loop), pool_(pool), router_(router), handler_(handler), server_(server) {}
+                 rpc::InboundHandler& handler, ServerId server,
+                 std::optional<runtime::MonotonicTime> last_run_time)
+      : loop_(loop),
+        pool_(pool),
+        router_(router),
+        handler_(handler),
+        server_(server),
+        ticks_(loop, last_run_time) {}
 
   // Returns the one shard of a server that handles heartbeats. Shard 0 has the root's partition.
   [[nodiscard]] static ShardIndex get_shard(std::uint32_t shard_count) { return shard_count - 1; }
@@ -60,7 +67,7 @@ class HeartbeatRelay {
   rpc::Router& router_;
   rpc::InboundHandler& handler_;
   const ServerId server_;
-  TickHistory ticks_{loop_};
+  TickHistory ticks_;
   std::uint64_t heartbeat_count_ = 0;
   std::shared_ptr<Round> next_round_;  // Null while no heartbeat waits for one.
   runtime::MonotonicTime min_start_time_{};

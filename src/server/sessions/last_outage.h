@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 
 #include "protocol/rpc.pb.h"
 #include "protocol/session.h"
@@ -10,10 +11,12 @@
 namespace tetherfs::server {
 
 // The latest period in which no client could have had an answer. Responses report it, so that a
-// client does not take its wait for a lapse. All time before the construction counts as one.
+// client does not take its wait for a lapse.
 class LastOutage {
  public:
-  explicit LastOutage(runtime::MonotonicTime now) : start_time_(now - kMaxAge), end_time_(now) {}
+  // The first period starts at `last_run_time`, or includes all earlier time if that is unknown.
+  LastOutage(std::optional<runtime::MonotonicTime> last_run_time, runtime::MonotonicTime now)
+      : start_time_(last_run_time.value_or(now - kMaxAge)), end_time_(now) {}
 
   // A period that closely follows the previous one extends it.
   void record_period(runtime::MonotonicTime start_time, runtime::MonotonicTime end_time) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <deque>
+#include <optional>
 
 #include "protocol/session.h"
 #include "runtime/timer.h"
@@ -14,7 +15,15 @@ class TickHistory {
  public:
   static constexpr std::size_t kMaxTickCount = std::chrono::minutes(1) / protocol::kTickInterval;
 
-  explicit TickHistory(runtime::EventLoop& loop) : loop_(loop) { schedule_tick(); }
+  // The history starts with the ticks of the protocol::kLapseTimeout before `last_run_time`.
+  TickHistory(runtime::EventLoop& loop, std::optional<runtime::MonotonicTime> last_run_time)
+      : loop_(loop) {
+    if (last_run_time) {
+      for (runtime::Duration age{}; age < protocol::kLapseTimeout; age += protocol::kTickInterval)
+        times_.push_front(*last_run_time - age);
+    }
+    schedule_tick();
+  }
 
   // Returns the number of ticks in the last `duration`, and at most kMaxTickCount.
   [[nodiscard]] std::size_t count_ticks(runtime::Duration duration) const {

@@ -91,6 +91,15 @@ class DataDirectoryTest : public testing::Test {
   std::optional<DataDirectory> running_directory_;
 };
 
+TEST_F(DataDirectoryTest, NextStartReadsTheLastRunTime) {
+  EXPECT_EQ(open_directory().read_last_run_time(), std::nullopt);
+  const Timestamp time(std::chrono::seconds(1'800'000'000));
+  open_directory().record_run_time(time);
+  EXPECT_EQ(open_directory().read_last_run_time(), time);
+  std::ofstream(path_ / "lock") << "not a number of nanoseconds";
+  EXPECT_EQ(open_directory().read_last_run_time(), std::nullopt);
+}
+
 TEST_F(DataDirectoryTest, OpensRepeatedlyWithTheFormattedMap) {
   EXPECT_EQ(open_directory().get_cluster_map().version(), 7);
   EXPECT_EQ(open_directory().get_cluster_map().version(), 7);

@@ -107,6 +107,7 @@ void SimulatedCluster::restart_server(std::uint32_t server, std::string old_disk
     runtime.store_snapshot_executor = &executor;
   }
   runtime.get_disk_space = [&machine] { return machine.space; };
+  runtime.last_run_time = machine.last_run_time;
   runtime.old_disk_evidence = std::move(old_disk_evidence);
   runtime.restart_server = [this, server, &process] {
     process.crash();

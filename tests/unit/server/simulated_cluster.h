@@ -26,6 +26,7 @@ struct Machine {
   std::optional<simulation::Process> process;
   std::optional<Server> server;
   runtime::Duration wall_offset{};
+  std::optional<Timestamp> last_run_time;
   bool is_snapshot_executor_stalled = false;
   std::vector<simulation::SimulatedExecutor*> chunk_executors;  // Of the current process.
   proto::Space space;                                           // Unlimited by default.
@@ -71,6 +72,10 @@ class SimulatedCluster {
   // Takes effect when the server next starts.
   void set_wall_offset(std::uint32_t server, runtime::Duration offset) {
     machines_.at(server).wall_offset = offset;
+  }
+  // Passes the current time to the server's later starts, as ServerRuntime::last_run_time.
+  void record_run_time(std::uint32_t server) {
+    machines_.at(server).last_run_time = get_process(server).get_loop().get_wall_time();
   }
   // Takes effect when the server next starts.
   void stall_snapshot_executor(std::uint32_t server) {

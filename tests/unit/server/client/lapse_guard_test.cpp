@@ -86,6 +86,16 @@ class LapseGuardTest : public testing::TestWithParam<std::string_view> {
     }
   }
 
+  void restart_all_servers(runtime::Duration downtime) {
+    const std::vector<std::uint32_t> servers = cluster_.list_running_servers();
+    for (const std::uint32_t server : servers) {
+      cluster_.record_run_time(server);
+      cluster_.stop_server(server);
+    }
+    simulation_.run_for(downtime);
+    for (const std::uint32_t server : servers) cluster_.restart_server(server);
+  }
+
   // Another client's truncation follows the outage at once, and the mount makes two calls.
   void expect_no_lapse_after_pause(std::initializer_list<std::uint32_t> servers) {
     set_servers_paused(servers, true);
@@ -131,6 +141,23 @@ TEST_P(LapseGuardTest, PauseOfTheMountIsALapse) {
   simulation_.run_for(3s);
   mount_.get_process().resume();
   EXPECT_TRUE(make_call().has_error(Error::kWriterRevoked));
+}
+
+TEST_P(LapseGuardTest, CallFailsIfAllServersRestartAtTheEndOfTheLapse) {
+  disconnect_mount();
+  rewrite_file(*other_);
+  simulation_.run_for(3s);
+  restart_all_servers(90s);
+  simulation_.get_network().heal_partitions();
+  EXPECT_TRUE(make_call().has_error(Error::kWriterRevoked));
+}
+
+TEST_P(LapseGuardTest, RestartOfAllServersIsNoLapse) {
+  restart_all_servers(6s);
+  rewrite_file(*other_);
+  simulation_.run_for(4s);
+  EXPECT_TRUE(make_call());
+  EXPECT_EQ(lapse_count_, 0);
 }
 
 TEST_P(LapseGuardTest, SecondLapseKeepsTheLimitOfTheFirst) {

@@ -60,7 +60,7 @@ TEST_F(LostGroupTest, ForwardedRequestReturnsTheErrorOfItsTarget) {
   std::array<server::ShardRequestCount, 1> request_counts;
   const ServerIdentity identity{kFileSystemId, {ServerId{2}, 0}, 1};
   server::Dispatcher dispatcher(loop, *pool, router_, identity, 1s,
-                                server::OffloadPolicy(loop, request_counts, 0, 80));
+                                server::OffloadPolicy(loop, request_counts, 0, 80), std::nullopt);
   proto::Request request;
   request.set_group(to_underlying(kFirstChunkGroup));
   request.mutable_lookup_chunks();

@@ -1,0 +1,16 @@
+# A restart of the servers hid a lapse
+
+**Found by** a test of six mounts that were cut off for 8 s, each with a blocked `rename`, while reruns wrote half of their outputs. All servers then restarted, and the mounts reconnected.
+
+**Symptom.** No [guard](../lapse-guard.md) started, and all six renames published the half outputs. Release 0.3.0 gave `EIO`.
+
+**Cause.** A restarted server reported all time before its start as an outage, and had no ticks from that time. The simulator's workload `lapses` lets each server run for 8 s after a restart.
+
+**Fix.** A server stores the last time at which it had run for 3 s without a pause, in its `lock` file. Its next process starts the outage at that time, and counts the ticks of those 3 s.
+A heartbeat now reports a silence of up to a day instead of a minute, so that it reaches back beyond a reboot. `CallFailsIfAllServersRestartAtTheEndOfTheLapse` tests both.
+
+**Rejected.** Counting all time before a start as running needs no file, but each restart of all servers would start a guard on every mount.
+
+**Open.** The record is not synced, so a power loss can still hide a lapse in the kernel's write-back delay. It does not say whether a group had a leader, so a server that outlives its majority by 3 s and then restarts can cause a false lapse.
+A client also trusts the first server that answers. If that one alone was paused or down during the lapse, no guard starts. Asking a second server would close this, but costs each mount a connection after an outage.
+The simulator's servers do not store the time.
