@@ -51,6 +51,13 @@ bool FaultLog::permits_host_error(std::size_t host_index, Error error, TimeRange
   }
 }
 
+bool FaultLog::may_have_lost_session(std::size_t host_index, TimeRange range) const {
+  return std::ranges::any_of(silences_, [&](const HostEvent& silence) {
+    return silence.host_index == host_index && has_overlap(silence.range, range) &&
+           may_exceed_timeout(silence.range, configuration_.server.metadata.session_timeout);
+  });
+}
+
 bool FaultLog::may_have_abandoned_file(TimeRange range) const {
   const auto is_in_range = [&](const HostEvent& event) { return has_overlap(event.range, range); };
   const auto is_long = [&](const HostEvent& event) {

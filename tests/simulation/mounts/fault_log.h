@@ -39,6 +39,8 @@ class FaultLog {
   // all locks have been released.
   [[nodiscard]] bool permits_host_error(std::size_t host_index, Error error, TimeRange range) const;
   [[nodiscard]] bool may_be_revoked(std::size_t host_index, TimeRange range) const;
+  // Returns whether a silence of the host that overlaps `range` has lasted for a session timeout.
+  [[nodiscard]] bool may_have_lost_session(std::size_t host_index, TimeRange range) const;
   // Returns whether the faults within `range` may have left a writer silent or revoked.
   [[nodiscard]] bool may_have_abandoned_file(TimeRange range) const;
 

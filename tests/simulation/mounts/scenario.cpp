@@ -26,8 +26,15 @@ bool Scenario::is_permitted(const CallError& call) const {
   if (call.error == Error::kFileAbandoned) return may_be_abandoned;
   // The writer must have learned of its loss, unless it was killed or revoked.
   const auto reports_loss = [](const CallError& other) { return !other.is_publication; };
+  // Its own truncation to zero supersedes a loss that it has not yet reported.
+  const auto supersedes_loss = [&](const auto& entry) {
+    const auto [host_index, truncation_time] = entry;
+    return faults.may_have_lost_session(
+        host_index, {call.cause_range.begin, std::min(call.cause_range.end, truncation_time)});
+  };
   return call.error == Error::kWriteLost &&
-         (may_be_abandoned || std::ranges::any_of(errors_, reports_loss));
+         (may_be_abandoned || std::ranges::any_of(errors_, reports_loss) ||
+          std::ranges::any_of(host_truncation_times_, supersedes_loss));
 }
 
 std::string Scenario::generate_data(std::uint64_t length) const {
@@ -79,6 +86,8 @@ void Scenario::record_call(const Application& application, std::string_view call
   if (truncation && error != Error::kWriterRevoked)
     truncation_end_times_[truncation.mapped()] = get_fault_log().get_time();
   if (!error) {
+    if (truncation)
+      host_truncation_times_[application.get_host_index()] = get_fault_log().get_time();
     ++environment_.counters[fmt::format("mount.success.{}", call_name)];
     spdlog::debug("{}: {} returns", application.format_name(), call_name);
     return;

@@ -136,6 +136,7 @@ class Scenario {
   std::set<std::size_t> truncating_host_indexes_;
   std::map<std::string, std::string> truncated_paths_;    // Of running truncations, by thread name.
   std::map<std::string, Duration> truncation_end_times_;  // By path.
+  std::map<std::size_t, Duration> host_truncation_times_;  // Of the last success, by host index.
   std::optional<std::string> first_violation_;
   std::vector<CallError> errors_;
 };
