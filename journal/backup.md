@@ -37,6 +37,13 @@ In each of the two phases, the presence of a path says whether its step is done.
 | What if one entry always fails, such as an attribute that the target cannot store? | A run that stayed unfinished would block all later backups. It finishes with status 1, and the next run compares everything |
 | What if the source is replaced by an empty directory, as before a restore? | A nightly run would empty the copy. The state has the source's object id, and a run refuses another |
 
+The first version also took out the names of replaced files. Jobs publish by rename, so a run that lost its cluster had deleted 200 of 200 results before it had copied one.
+
+| Option | Assessment |
+| --- | --- |
+| Copy all new content to `staging` first | Not built. A lost cluster would leave one exact snapshot. But the target needs room for all changes before any removal frees some, and a kill during the renames still leaves paths missing |
+| **Rename a new file over the old one, and link a replaced directory into `previous` first** | Files need no extra space. The cost is a walk of each replaced directory, its space until the run ends, and one more sync per run |
+
 `backup verify` does not use the diff, because ZFS's `hole_birth` bug corrupted incremental streams silently. The same walk makes the first copy, and repairs one whose base is lost.
 
 ## Evidence

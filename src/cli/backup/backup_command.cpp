@@ -7,6 +7,8 @@
 #include <array>
 #include <chrono>
 #include <memory>
+#include <optional>
+#include <set>
 #include <stdexcept>
 
 #include <fmt/core.h>
@@ -58,22 +60,58 @@ ObjectId identify_source(const fs::path& path, FileSystemId file_system) {
   return ObjectId{status.st_ino};
 }
 
-// Also detects a path through another mount of the source's cluster.
-void refuse_target_in_source(const fs::path& target_path, FileSystemId file_system,
-                             ObjectId source) {
-  for (fs::path path = fs::weakly_canonical(fs::absolute(target_path)); path.has_relative_path();
-       path = path.parent_path()) {
-    ObjectId id{};
-    try {
-      id = identify_source(path, file_system);
-    } catch (const std::runtime_error&) {
-      continue;
-    }
-    if (id == source) throw_path_error(target_path, "TARGET must be outside SOURCE_DIRECTORY");
+std::optional<ObjectId> find_directory_id(const fs::path& path, FileSystemId file_system) {
+  try {
+    return identify_source(path, file_system);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
   }
 }
 
-// The copy has setuid programs and directories of other users, so a new TARGET is private.
+// Adds `directory` and its ancestors in the cluster.
+Task<void> add_ancestors(SnapshotSession& session, ObjectId directory, std::set<ObjectId>& ids) {
+  while (ids.insert(directory).second) {
+    const Result<ObjectId> parent =
+        co_await session.get_client().get_parent(session.get_objects().get_context(), directory);
+    if (parent.has_error(Error::kUnavailable)) throw_snapshot_error(parent.error());
+    if (!parent) {
+      throw std::runtime_error(
+          fmt::format("cannot check whether SOURCE_DIRECTORY and TARGET overlap: {}",
+                      get_message(parent.error())));
+    }
+    directory = *parent;
+  }
+}
+
+// Follows the cluster's parent links, because a --subdir mount or a bind mount hides ancestors.
+Task<void> check_ancestors(SnapshotSession& session, const fs::path& target_path, ObjectId source,
+                           ObjectId target_directory, bool is_target) {
+  std::set<ObjectId> ids;
+  co_await add_ancestors(session, target_directory, ids);
+  if (ids.contains(source))
+    throw_path_error(target_path, "TARGET must be outside SOURCE_DIRECTORY");
+  if (!is_target) co_return;
+  ids.clear();
+  co_await add_ancestors(session, source, ids);
+  if (ids.contains(target_directory))
+    throw_path_error(target_path, "SOURCE_DIRECTORY must be outside TARGET");
+}
+
+void refuse_overlap(const BackupArguments& arguments, FileSystemId file_system, ObjectId source) {
+  const bool has_target = fs::exists(arguments.target_path);
+  fs::path path = fs::weakly_canonical(fs::absolute(arguments.target_path));
+  while (!fs::exists(path)) path = path.parent_path();
+  const std::optional<ObjectId> directory = find_directory_id(path, file_system);
+  if (!directory) return;
+  // A session runs only one command.
+  SnapshotSession session(arguments.config_path, arguments.timeout_seconds);
+  session.run_command(
+      check_ancestors(session, arguments.target_path, source, *directory, has_target),
+      [] { return "reading the ancestors of TARGET"; });
+}
+
+// The copy has setuid programs and directories of other users, so the first run makes TARGET
+// private.
 void prepare_target(const fs::path& path) {
   if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST)
     throw_path_error(path, "cannot create TARGET: " + std::generic_category().message(errno));
@@ -85,14 +123,15 @@ void prepare_target(const fs::path& path) {
     if (name != "lost+found" && name != kLockFileName && !name.starts_with(kNextStateFileName))
       throw_path_error(path, "TARGET must be empty, or have the state file of an earlier backup");
   }
+  check_system_call("set the owner of TARGET", chown(path.c_str(), 0, 0));
+  check_system_call("set the mode of TARGET", chmod(path.c_str(), S_IRWXU));
 }
 
-runtime::FileDescriptor lock_target(const fs::path& path, int operation) {
-  const int flags = operation == LOCK_EX ? O_RDWR | O_CREAT : O_RDONLY;
+runtime::FileDescriptor lock_target(const fs::path& path, int flags) {
   runtime::FileDescriptor lock(check_system_call(
       "open the lock file of TARGET",
       open((path / kLockFileName).c_str(), flags | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR)));
-  const int status = flock(lock.get(), operation | LOCK_NB);
+  const int status = flock(lock.get(), LOCK_EX | LOCK_NB);
   if (status != 0 && errno == EWOULDBLOCK)
     throw_path_error(path, "another backup command uses this TARGET");
   check_system_call("lock TARGET", status);
@@ -132,9 +171,10 @@ int run_backup(const BackupArguments& arguments) {
   SnapshotSession session(arguments.config_path, arguments.timeout_seconds);
   const FileSystemId file_system = session.get_caller().get_config().file_system;
   const ObjectId source = identify_source(arguments.source_path, file_system);
-  refuse_target_in_source(arguments.target_path, file_system, source);
+  refuse_overlap(arguments, file_system, source);
   prepare_target(arguments.target_path);
-  const runtime::FileDescriptor lock = lock_target(arguments.target_path, LOCK_EX);
+  const runtime::FileDescriptor lock = lock_target(arguments.target_path, O_RDWR | O_CREAT);
+  clear_write_error(arguments.target_path);
 
   const std::optional<BackupState> saved_state = load_backup_state(arguments.target_path);
   BackupState state = saved_state.value_or(BackupState());
@@ -166,7 +206,7 @@ int run_backup(const BackupArguments& arguments) {
 int verify_backup(const BackupArguments& arguments) {
   if (!load_backup_state(arguments.target_path))
     throw_path_error(arguments.target_path, "TARGET has no backup");
-  const runtime::FileDescriptor lock = lock_target(arguments.target_path, LOCK_SH);
+  const runtime::FileDescriptor lock = lock_target(arguments.target_path, O_RDONLY);
   BackupState state = load_backup_state(arguments.target_path).value();
   SnapshotSession session(arguments.config_path, arguments.timeout_seconds);
   const FileSystemId file_system = session.get_caller().get_config().file_system;
@@ -174,13 +214,16 @@ int verify_backup(const BackupArguments& arguments) {
       file_system != state.file_system) {
     throw_source_mismatch(arguments, state);
   }
-  BackupRunner runner(session, arguments.target_path, std::move(state));
+  BackupRunner runner(session, arguments.target_path, state);
   const std::string summary = run_with_progress(session, runner, runner.verify_backup());
   const bool is_equal = runner.get_counters().failed_count == 0;
   fmt::print("The copy {} snapshot {}: {}.\n", is_equal ? "equals" : "differs from",
              runner.get_base_snapshot(), summary);
   if (is_equal) return kExitSuccess;
-  print_error("repair the copy with tetherfs backup run --compare");
+  state.needs_comparison = true;
+  clear_write_error(arguments.target_path);
+  save_backup_state(arguments.target_path, state);
+  print_error("the next backup run compares every file, and repairs the copy");
   return kExitFailure;
 }
 

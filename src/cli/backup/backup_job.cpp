@@ -16,7 +16,7 @@
 namespace tetherfs::cli {
 namespace {
 
-constexpr std::array kTargetWideErrors{ENOSPC, EDQUOT, EROFS, ENOTCONN, EMFILE, ENFILE, ENOMEM};
+constexpr std::array kTargetWideErrors{EROFS, ENOTCONN, EMFILE, ENFILE, ENOMEM};
 
 Task<Result<void>> store_exception(Task<void> task, std::exception_ptr& first_exception) {
   try {
@@ -79,11 +79,14 @@ Task<void> BackupJob::isolate_failure(std::string path, Task<void> task) {
     throw;
   } catch (const SetupError&) {
     throw;
+  } catch (const TargetFullError&) {
+    throw;
   } catch (const std::system_error& error) {
-    if (std::ranges::count(kTargetWideErrors, error.code().value()) > 0) {
-      throw SetupError(
-          fmt::format("{}: {}", escape_name((target_path_ / path).native()), error.what()));
-    }
+    const int error_number = error.code().value();
+    const std::string message =
+        fmt::format("{}: {}", escape_name((target_path_ / path).native()), error.what());
+    if (error_number == ENOSPC || error_number == EDQUOT) throw TargetFullError(message);
+    if (std::ranges::count(kTargetWideErrors, error_number) > 0) throw SetupError(message);
     report_failure(path, error.what());
   } catch (const std::runtime_error& error) {
     report_failure(path, error.what());

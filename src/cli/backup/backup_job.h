@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,6 +12,12 @@
 #include "runtime/executor_pool.h"
 
 namespace tetherfs::cli {
+
+// TARGET has returned ENOSPC or EDQUOT.
+class TargetFullError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 struct BackupCounters {
   std::uint64_t compared_object_count = 0;  // By the diff.

@@ -37,7 +37,8 @@ class BackupRunner {
   Task<proto::TreeSnapshot> create_snapshot();
   Task<client::ObjectVersion> fetch_source(const proto::TreeSnapshot& snapshot);
 
-  Task<void> resume_interrupted_run();
+  // Abandons the run if it cannot be finished. Returns whether the cause is a full TARGET.
+  Task<bool> resume_interrupted_run();
   Task<void> copy_snapshot(proto::TreeSnapshot snapshot, bool is_repeated);
   Task<void> copy_changes(const proto::TreeSnapshot& snapshot, bool is_repeated);
   Task<void> clear_staging_directory();

@@ -46,7 +46,7 @@ class FullPass {
   Task<void> visit_directory(const ObjectVersion& version, std::string path) {
     if (mode_ == FullPassMode::kVerify) {
       co_await copier_.verify_directory(version, path);
-    } else {
+    } else if (mode_ != FullPassMode::kPrune) {
       co_await job_.run_blocking([&] { job_.get_target().create_directory(path); });
     }
     std::vector<DirectoryEntry> entries;
@@ -60,7 +60,7 @@ class FullPass {
       co_await visit_entries(batch, path);
       rest = rest.subspan(batch.size());
     }
-    if (mode_ == FullPassMode::kVerify) co_return;
+    if (mode_ == FullPassMode::kVerify || mode_ == FullPassMode::kPrune) co_return;
     if (std::ranges::any_of(entries,
                             [&](const auto& entry) { return linked_files_.contains(entry.id); })) {
       linking_directories_.emplace_back(version, path);
@@ -113,6 +113,7 @@ class FullPass {
   Task<void> visit_object(std::optional<ObjectVersion> version, const ObjectCopier::Paths& paths) {
     if (!version) throw std::runtime_error("the snapshot lacks its object; run fsck --snapshot");
     if (version->is_directory()) co_return co_await visit_directory(*version, paths[0]);
+    if (mode_ == FullPassMode::kPrune) co_return;
     if (version->attributes.link_count == 1) co_return co_await visit_file(*version, paths);
     LinkedFile& file = linked_files_[version->attributes.id];
     version->links = {};

@@ -9,6 +9,7 @@ namespace tetherfs::cli {
 enum class FullPassMode : std::uint8_t {
   kFirstCopy,  // Keeps the files that an interrupted pass for this snapshot has completed.
   kRepair,     // Compares everything, and removes or replaces what differs.
+  kPrune,      // Only removes the names that the snapshot lacks.
   kVerify,     // Compares everything, reports what differs, and changes nothing.
 };
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <exception>
 #include <iterator>
 #include <stdexcept>
 #include <utility>
@@ -55,7 +56,7 @@ Task<void> ObjectCopier::update_file(const ObjectVersion& version, const Paths& 
     }
     copy.reset();
   }
-  if (!copy) copy = co_await create_copy(attributes, paths[0]);
+  if (!copy) copy = co_await create_copy(version, paths[0]);
   co_await job_.run_blocking([&] {
     const SourceEntry entry = std::move(copy.value());
     for (const std::string& path : paths) link_copy(entry, attributes.id, path);
@@ -168,22 +169,41 @@ Task<void> ObjectCopier::copy_segment(int descriptor, ObjectId id, ByteRange seg
   job_.get_counters().copied_bytes += data.size();
 }
 
-Task<SourceEntry> ObjectCopier::create_copy(const Attributes& attributes, const std::string& path) {
+Task<SourceEntry> ObjectCopier::create_copy(const ObjectVersion& version, const std::string& path) {
   const TargetDirectory& target = job_.get_target();
-  const std::string temporary_path = make_temporary_path(attributes.id, path);
-  std::string link_target;
-  if (attributes.type == ObjectType::kSymlink)
-    link_target = co_await read_link_target(attributes.id);
-  if (attributes.type == ObjectType::kFile) co_await write_content(attributes, temporary_path);
+  const std::string temporary_path = make_temporary_path(version.attributes.id, path);
+  std::exception_ptr exception;
+  try {
+    co_await create_temporary_copy(version.attributes, temporary_path);
+  } catch (const std::exception&) {
+    exception = std::current_exception();
+  }
   std::optional<SourceEntry> copy;
   co_await job_.run_blocking([&] {
-    if (attributes.type != ObjectType::kFile)
-      target.create_special_file(temporary_path, attributes, link_target);
+    if (exception) {
+      target.remove_entry(temporary_path);
+      std::rethrow_exception(exception);
+    }
+    try {
+      if (const auto entry = target.find_entry(temporary_path)) copy_attributes(*entry, version);
+    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch)
+      // The content is kept. update_file repeats the call, and reports the failure.
+    }
     target.move_entry(temporary_path, path);
     copy = target.find_entry(path);
   });
   if (!copy) throw std::runtime_error("the copy was removed meanwhile");
   co_return std::move(*copy);
+}
+
+Task<void> ObjectCopier::create_temporary_copy(const Attributes& attributes,
+                                               const std::string& path) {
+  if (attributes.type == ObjectType::kFile) co_return co_await write_content(attributes, path);
+  std::string link_target;
+  if (attributes.type == ObjectType::kSymlink)
+    link_target = co_await read_link_target(attributes.id);
+  co_await job_.run_blocking(
+      [&] { job_.get_target().create_special_file(path, attributes, link_target); });
 }
 
 Task<void> ObjectCopier::write_content(const Attributes& attributes, const std::string& path) {

@@ -18,7 +18,8 @@ enum class ContentCheck : std::uint8_t {
 
 // Copies and verifies single objects of one snapshot. Paths are relative to TARGET.
 //
-// A file gets its name only after its bytes are synced, so no name ever has partial content.
+// A file gets its name only after its bytes are synced and its attributes are set, so no name ever
+// has a partial version. A failed copy is removed.
 class ObjectCopier {
  public:
   using Paths = std::vector<std::string>;
@@ -49,7 +50,8 @@ class ObjectCopier {
   Task<void> verify_attributes(const SourceEntry& copy, const client::ObjectVersion& version,
                                const std::string& path);
 
-  Task<SourceEntry> create_copy(const Attributes& attributes, const std::string& path);
+  Task<SourceEntry> create_copy(const client::ObjectVersion& version, const std::string& path);
+  Task<void> create_temporary_copy(const Attributes& attributes, const std::string& path);
   Task<void> write_content(const Attributes& attributes, const std::string& path);
   Task<void> copy_segment(int descriptor, ObjectId id, ByteRange segment);
   void link_copy(const SourceEntry& copy, ObjectId id, const std::string& path) const;

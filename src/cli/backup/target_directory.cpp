@@ -155,6 +155,29 @@ void TargetDirectory::create_link(const SourceEntry& object, const std::string& 
                            location.name.c_str(), AT_SYMLINK_FOLLOW));
 }
 
+void TargetDirectory::link_tree(const std::string& old_path, const std::string& new_path) const {
+  {
+    const std::optional<SourceEntry> entry = find_entry(old_path);
+    if (!entry) return;
+    if (entry->get_attributes().type != ObjectType::kDirectory)
+      return create_link(*entry, new_path);
+  }
+  create_directory(new_path);
+  for (const std::string& name : list_names(old_path))
+    link_tree(fmt::format("{}/{}", old_path, name), fmt::format("{}/{}", new_path, name));
+  clone_attributes(old_path, new_path);
+}
+
+void TargetDirectory::clone_attributes(const std::string& old_path,
+                                       const std::string& new_path) const {
+  const std::optional<SourceEntry> original = find_entry(old_path);
+  const std::optional<SourceEntry> clone = find_entry(new_path);
+  if (!original || !clone) throw std::runtime_error("the copy lacks this directory");
+  copy_attributes(
+      *clone,
+      {.attributes = original->get_attributes(), .links = {}, .xattrs = read_xattrs(*original)});
+}
+
 void TargetDirectory::move_entry(const std::string& old_path, const std::string& new_path) const {
   const Location source = find_location(old_path);
   if (!source.parent.is_open()) return;
@@ -179,13 +202,16 @@ void TargetDirectory::remove_entry(const std::string& path) const {
 
 std::string describe_attribute_differences(const SourceEntry& copy,
                                            const client::ObjectVersion& version) {
-  const Attributes& actual = copy.get_attributes();
+  struct stat actual{};
+  check_system_call("read the attributes of the copy", fstat(copy.get_descriptor(), &actual));
   const Attributes& expected = version.attributes;
   std::vector<std::string_view> differences;
-  if (actual.uid != expected.uid || actual.gid != expected.gid) differences.emplace_back("owner");
-  if (actual.mode != expected.mode && expected.type != ObjectType::kSymlink)
+  if (actual.st_uid != expected.uid || actual.st_gid != expected.gid)
+    differences.emplace_back("owner");
+  if ((actual.st_mode & ALLPERMS) != expected.mode && expected.type != ObjectType::kSymlink)
     differences.emplace_back("mode");
-  if (actual.modification_time != expected.modification_time)
+  if (absl::TimeFromTimespec(actual.st_mtim) !=
+      absl::TimeFromTimespec(to_timespec(expected.modification_time)))
     differences.emplace_back("modification time");
   if (read_xattrs(copy) != version.xattrs) differences.emplace_back("extended attributes or ACLs");
   return fmt::to_string(fmt::join(differences, ", "));
@@ -206,6 +232,10 @@ void copy_attributes(const SourceEntry& copy, const client::ObjectVersion& versi
   check_system_call("set the times of the copy",
                     utimensat(AT_FDCWD, path.c_str(), times.data(), 0));
   if (!xattr_failure.empty()) throw std::runtime_error(xattr_failure);
+  // Linux clamps and rounds a time to what the file system can store, without an error.
+  if (const std::string differences = describe_attribute_differences(copy, version);
+      !differences.empty())
+    throw std::runtime_error("the file system of TARGET cannot store its " + differences);
 }
 
 }  // namespace tetherfs::cli

@@ -14,6 +14,8 @@ namespace tetherfs::cli {
 inline constexpr std::string_view kDataDirectory = "data";
 // Has the objects that are between two names during an incremental run.
 inline constexpr std::string_view kStagingDirectory = "staging";
+// Has hard links of the old trees whose paths an incremental run gives to other objects.
+inline constexpr std::string_view kPreviousDirectory = "previous";
 
 // The system calls of a backup on its TARGET. Paths are relative to it, have any length, and are
 // never resolved through a symbolic link. The methods block, are thread-safe, and throw
@@ -33,6 +35,11 @@ class TargetDirectory {
   void create_special_file(const std::string& path, const Attributes& attributes,
                            const std::string& link_target) const;
   void create_link(const SourceEntry& object, const std::string& path) const;
+
+  // Recreates the tree at `old_path` at `new_path`, with a hard link of each non-directory.
+  void link_tree(const std::string& old_path, const std::string& new_path) const;
+  // Both paths must exist.
+  void clone_attributes(const std::string& old_path, const std::string& new_path) const;
 
   // Replaces whatever has `new_path`. Does nothing if `old_path` does not exist.
   void move_entry(const std::string& old_path, const std::string& new_path) const;
@@ -57,7 +64,8 @@ class TargetDirectory {
 [[nodiscard]] std::string describe_attribute_differences(const SourceEntry& copy,
                                                          const client::ObjectVersion& version);
 
-// Gives `copy` the owner, mode, extended attributes, ACLs and times of `version`.
+// Gives `copy` the owner, mode, extended attributes, ACLs and times of `version`. Throws if its
+// file system stores other values.
 void copy_attributes(const SourceEntry& copy, const client::ObjectVersion& version);
 
 }  // namespace tetherfs::cli

@@ -32,6 +32,7 @@ class SnapshotSession {
 
   [[nodiscard]] PartitionCaller& get_caller() { return caller_; }
   [[nodiscard]] runtime::EventLoop& get_loop() { return caller_.get_loop(); }
+  [[nodiscard]] client::ExtendedClient& get_client() { return *client_; }
   [[nodiscard]] client::SnapshotObjectReader& get_objects() { return objects_; }
 
   // Returns the ready snapshots or, with `includes_usage`, all of them with their states.

@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/escape.h"
 #include "cli/commands.h"
@@ -23,6 +24,7 @@ struct FindArguments {
   std::string type_letter;
   client::EntryFilter filter;
   bool should_delete = false;
+  bool lists_seals = false;
   bool has_null_terminator = false;
 };
 
@@ -41,6 +43,19 @@ int run_find(const FindArguments& arguments) {
     std::perror("tetherfs: cannot write standard output");
     std::_Exit(kExitFailure);
   };
+  if (arguments.lists_seals) {
+    std::set<ObjectId> sealed_directories;
+    const auto print_seal = [&](const client::TreeEntry& entry) {
+      if (!entry.attributes.is_sealed) return;
+      if (!sealed_directories.contains(entry.parent)) print_path(entry);
+      if (entry.is_directory()) sealed_directories.insert(entry.attributes.id);
+    };
+    return run_tree_command(arguments.config_path, arguments.path,
+                            [&](client::TreeWalker& walker, client::TreeEntry top) {
+                              print_seal(top);
+                              return client::find_entries(walker, std::move(top), {}, print_seal);
+                            });
+  }
   const auto operation =
       arguments.should_delete ? client::remove_matching_entries : client::find_entries;
   return run_tree_command(arguments.config_path, arguments.path,
@@ -68,6 +83,10 @@ void add_find_command(CLI::App& fs_command) {
   command.add_flag(
       "--delete", arguments->should_delete,
       "Delete each entry that still matches, and print those. A directory must be empty");
+  command
+      .add_flag("--sealed", arguments->lists_seals,
+                "Only the top of each sealed tree, which may be PATH")
+      ->excludes("--type", "--older-than", "--newer-than", "--delete");
   command.add_flag("--print0", arguments->has_null_terminator, "End each path with a null byte");
   set_examples(command,
                {"tetherfs fs find --config client.toml /labs --type f --newer-than 1d",

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
@@ -97,6 +99,13 @@ class BackupTest : public MountTest {
     return run_command(command);
   }
 
+  CommandResult run_backup_with_fault(const std::string& fault) {
+    Arguments command = make_command({"backup", "run", source, target});
+    command.insert(command.begin(),
+                   {"env", make_preload_variable("faulty_target"), "TARGET_FAULT=" + fault});
+    return run_command(command);
+  }
+
   nlohmann::json list_snapshots() {
     return nlohmann::json::parse(run_as_admin({"snapshot", "list", "--json"}).output);
   }
@@ -160,8 +169,96 @@ TEST_F(BackupTest, VerificationNamesEachDifferenceAndAComparisonRepairsThem) {
         "leaving: differs in its type"}) {
     EXPECT_THAT(result, has_failure(1, message));
   }
+  EXPECT_THAT(run_script(target, "cat state"), HasSubstr("needs_comparison = 1"));
+  ASSERT_THAT(run_backup(), has_exit_status(0));
+  expect_exact_copy();
+  fs::remove(target / "data/removed");
   ASSERT_THAT(run_as_admin({"backup", "run", "--compare", source, target}), has_exit_status(0));
   expect_exact_copy();
+}
+
+// The new `equal` has the size and the time of the old one, so a resumed run must not adopt that.
+TEST_F(BackupTest, KilledRunKeepsAWholeVersionOfEachPathThatBothSnapshotsHave) {
+  source = a / "results";
+  run_script(a, R"sh(
+    mkdir -p results/run/{replaced,rotated}/sub && cd results
+    for name in republished equal log run/{replaced,rotated}/sub/file; do echo old > $name; done
+    chmod 644 republished && chmod 751 run
+  )sh");
+  ASSERT_THAT(run_backup(), has_exit_status(0));
+  run_script(source, R"sh(
+    echo new > temporary && chmod 644 temporary && mv temporary republished
+    echo new > temporary && touch -r equal temporary && mv temporary equal
+    mv log log.1 && mv run/rotated run/rotated.1 && rm -r run/replaced
+    mkdir -p run/{replaced,rotated}/sub
+    for name in log run/{replaced,rotated}/sub/file; do echo new > $name; done
+  )sh");
+  for (int change_number = 1;; change_number += 2) {
+    const CommandResult result = run_killed_backup(change_number);
+    ASSERT_EQ(run_script(target, R"sh(
+      for name in republished equal log; do grep -qxE 'old|new' data/$name || echo $name; done
+      for name in run/{replaced,rotated}/sub/file; do
+        grep -qsxE 'old|new' data/$name || { grep -qsx old previous/$name &&
+          [ $(stat -c %a previous/run) = 751 ]; } || echo $name
+      done
+      [ $(stat -c %a data/republished) = 644 ] || echo mode
+    )sh"),
+              "")
+        << "change_number " << change_number;
+    if (result.exit_status == 0) break;
+    ASSERT_THAT(result, has_exit_status(128 + SIGKILL));
+  }
+  expect_exact_copy();
+  EXPECT_FALSE(fs::exists(target / "previous"));
+}
+
+TEST_F(BackupTest, RunSucceedsOnceTheSourceFitsTheTargetAgain) {
+  fs::create_directory(target);
+  if (::mount("tmpfs", target.c_str(), "tmpfs", 0, "size=1m") != 0)
+    GTEST_SKIP() << "this process cannot mount a tmpfs";
+  const absl::Cleanup unmount_target = [&] { umount2(target.c_str(), MNT_DETACH); };
+  source = a / "results";
+  run_script(a, "mkdir results && echo small > results/small");
+  ASSERT_THAT(run_backup(), has_exit_status(0));
+  run_script(source, "head -c 2M /dev/urandom > large");
+  ASSERT_THAT(run_backup(), has_failure(1, "No space left"));
+  EXPECT_THAT(run_script(target, "ls -A data"), "small\n");
+  // Leaves no block for the next state file.
+  run_script(target, "cat /dev/zero > filler || true");
+  fs::remove(source / "large");
+  ASSERT_THAT(run_backup(), has_exit_status(0));
+  expect_exact_copy();
+  EXPECT_EQ(list_snapshots().size(), 1);
+}
+
+TEST_F(BackupTest, WriteErrorOfAnEarlierRunFailsNoRun) {
+  EXPECT_THAT(run_backup_with_fault("earlier_write_error"), has_exit_status(0));
+}
+
+TEST_F(BackupTest, TimeThatTheTargetCannotStoreIsAFailure) {
+  run_script(source, "touch -d '2001-01-01 00:00:00.5' same_time");
+  EXPECT_THAT(
+      run_backup_with_fault("coarse_times"),
+      has_failure(1, "same_time: the file system of TARGET cannot store its modification time"));
+}
+
+TEST_F(BackupTest, OverlapIsRefusedThroughAMountOfASubdirectory) {
+  const TestMount inner_mount(*cluster, "inner", {"--subdir", "/lab/outer/inner"});
+  const fs::path& inner = inner_mount.get_path();
+  EXPECT_THAT(run_as_admin({"backup", "run", source, inner / "copy"}),
+              has_failure(1, "TARGET must be outside"));
+  EXPECT_FALSE(fs::exists(inner / "copy"));
+  EXPECT_THAT(run_as_admin({"backup", "run", inner, source}),
+              has_failure(1, "SOURCE_DIRECTORY must be outside"));
+  EXPECT_THAT(run_as_admin({"backup", "run", a / "other", inner / "copy"}), has_exit_status(0));
+}
+
+TEST_F(BackupTest, ExistingTargetBecomesPrivateAndItsStateHasTheTime) {
+  run_script(target.parent_path(), "install -d -m 755 -o 12 backup");
+  ASSERT_THAT(run_backup(), has_exit_status(0));
+  EXPECT_EQ(run_script(target, "stat -c '%a %u' ."), "700 0\n");
+  EXPECT_THAT(run_script(target, "grep snapshot_time state"),
+              HasSubstr(list_snapshots()[0]["created"].get<std::string>()));
 }
 
 TEST_F(BackupTest, BaseIsPinnedAndItsLossCostsOnlyAComparison) {
@@ -195,6 +292,16 @@ TEST_F(BackupTest, WrongSourceOrTargetIsRefusedBeforeAnyChange) {
   EXPECT_TRUE(fs::exists(target / "data/linked"));
   ASSERT_THAT(run_as_admin({"backup", "run", "--new-source", source, target}), has_exit_status(0));
   expect_exact_copy();
+}
+
+TEST_F(BackupTest, FindListsTheTopOfEachSealedTree) {
+  ASSERT_THAT(run_tetherfs({"fs", "seal", "--config", cluster->get_admin_config(), "/lab/leaving"}),
+              has_exit_status(0));
+  for (const char* path : {"/lab", "/lab/leaving"}) {
+    EXPECT_THAT(
+        run_tetherfs({"fs", "find", "--config", cluster->get_admin_config(), "--sealed", path}),
+        has_output("/lab/leaving\n"));
+  }
 }
 
 TEST_F(BackupTest, DiffPrintsOneLinePerChange) {
