@@ -12,9 +12,11 @@ Each row is a test that failed, or could fail, without a change of the code. Non
 | `BackupTest`, on a new machine only | It runs `setfacl`, whose package had been installed by hand | `install_packages.sh` has it |
 | `RandomFaultTest.StaysSafeAndRecoversWhileDisksAreLostAndReplicasMove/14`, after an unrelated change of its trace | It allows one old disk. Its clock stands still, so a wiped disk recovered with too low an epoch. The next restored image knew the higher one, and made that disk old again. With two of four voters old, the group rightly waited for a forced recovery | The limit also counts the disks that a peer will report. That omits 21 of 945 disk faults in the 48 runs |
 | `MountSharedPagesTest.ReadersOfAGrowingFileGetNoPadding`, once | It counts one update per append, but two appends share one if the lease has lapsed and neither reader has run | The writer also reads after each append |
+| `ColdCacheTest`, in every run after a change | A guarded rename or link reads the fences of its file. Nothing preloaded them, so each follower read the store on its event loop | It reads them only if the fence index has the file, and they are then preloaded. Preloading them always evicted other rows, and left 356 to 724 blocking reads |
 
 ## Requirements of the machine
 
 A data disk keeps 5% of its file system for repairs. The tests that put one in `TMPDIR` fail with `no space left` once less than that is free.
 
-The black-box test needs the processors that CTest reserves. At a load average of 160 on 32 cores, two of its runs had a directory rename that took over 35 s. The servers' timers were then overdue for 40% of the time.
+The black-box test needs the processors that CTest reserves. At a load average of 160 on 32 cores, three of its runs had a directory rename or an `open_by_handle_at` that took over 35 s. The servers' timers were then overdue for 40% of the time,
+and single requests took 1 to 7 s. Such a call waits in the kernel behind other renames, so starvation would explain it. That is not confirmed.

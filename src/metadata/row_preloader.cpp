@@ -6,6 +6,7 @@
 
 #include "base/request_limits.h"
 #include "metadata/snapshots/epoch_commands.h"
+#include "metadata/writers/fence_index.h"
 #include "metadata/writers/subtree_reads.h"
 #include "protocol/request_cost.h"
 
@@ -82,7 +83,17 @@ class RowPreloader {
 
   void load_writers(std::uint64_t id) {
     load_object(id, kLossColumn, kWriterCellCount);
-    load_object(id, kWriterFencePrefix, kWriterCellCount);
+    load_fences(id);
+  }
+
+  void load_fences(std::uint64_t id) { load_object(id, kWriterFencePrefix, kWriterCellCount); }
+
+  void load_guarded_file(std::uint64_t id) {
+    const NumericColumn column(id);
+    if (load_object(id) && load_cells(kFenceIndexRow, column, 0) &&
+        state_.store.get(kFenceIndexRow, column)) {
+      load_fences(id);
+    }
   }
 
   void load_trash_entry(const TrashKey& key) {
@@ -144,8 +155,7 @@ class RowPreloader {
 
   void load_mutation(const proto::Mutation& mutation) {
     load_cells({kSessionTable, mutation.id().client()}, kRecordColumn, 0);
-    for (const auto& release : mutation.released_fences())
-      load_object(release.file(), kWriterFencePrefix, kWriterCellCount);
+    for (const auto& release : mutation.released_fences()) load_fences(release.file());
     if (mutation.write().has_writer() || mutation.write().has_fence())
       load_writers(mutation.write().object());
     if (mutation.set_attributes().has_size()) load_writers(mutation.set_attributes().object());
@@ -161,9 +171,14 @@ class RowPreloader {
     } else if (mutation.has_rename()) {
       load_entry_and_target(mutation.rename().source_directory(), mutation.rename().source_name());
       load_entry_and_target(mutation.rename().target_directory(), mutation.rename().target_name());
+      if (!mutation.has_guarded_session()) return;
+      const proto::RenameRequest& rename = mutation.rename();
+      if (const auto file = find_target(rename.source_directory(), rename.source_name()))
+        load_guarded_file(*file);
     } else if (mutation.has_link()) {
       load_entry(mutation.link().directory(), mutation.link().name());
       load_object(mutation.link().object());
+      if (mutation.has_guarded_session()) load_guarded_file(mutation.link().object());
     } else if (mutation.has_retag()) {
       load_entry(mutation.retag().link().directory(), mutation.retag().link().name());
       load_object(mutation.retag().object());
@@ -183,6 +198,8 @@ class RowPreloader {
       load_entry(step.object(), step.inspect_entry().name());
     } else if (step.has_set_entry()) {
       load_entry(step.object(), step.set_entry().name());
+    } else if (step.move_link().has_guarded_session() || step.add_link().has_guarded_session()) {
+      load_guarded_file(step.object());
     } else if (!step.has_create_object()) {
       load_object(step.object());
     }

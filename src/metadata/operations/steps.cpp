@@ -9,6 +9,7 @@
 #include "metadata/projects/link_history.h"
 #include "metadata/projects/retag_steps.h"
 #include "metadata/writers/buffer_reports.h"
+#include "metadata/writers/fence_index.h"
 #include "protocol/conversions.h"
 
 namespace tetherfs::metadata {
@@ -44,6 +45,8 @@ bool has_later_rerun(const PartitionState& state, const Object& file, const auto
       is_planted(PlantedBug::kGuardIgnoresFences)) {
     return false;
   }
+  // Each fence with an acquisition time is in the index. The file's own cells may be uncached.
+  if (!state.store.get(kFenceIndexRow, NumericColumn(to_underlying(file.id)))) return false;
   bool has_later_fence = false;
   state.writers.visit_fences(file, [&](std::uint64_t session, const proto::WriterRecord& fence) {
     has_later_fence = session != *publication.guarded_session && fence.acquisition_time() > time;

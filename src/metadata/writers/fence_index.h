@@ -5,7 +5,7 @@
 namespace tetherfs::metadata {
 
 // By object id: the files that have a fence and have not left the orphan queue. Only a forced
-// recovery reads it, so unlike the writer index it is not mirrored in memory.
+// recovery and a guarded publication read it, so it is not mirrored in memory.
 inline constexpr storage::RowKey kFenceIndexRow{kPartitionTable, 21};
 
 }  // namespace tetherfs::metadata
