@@ -42,7 +42,7 @@ On 800 mounts a file still cost 3.7 requests in a closed loop, 4.9 at 5 files/s 
 
 [An earlier entry](mount-mutations.md#no-query-under-the-kernels-locks) rejected the false `ENOENT`, because nothing marks the last component of a path. The caller's kernel stack does: `fuse_atomic_open` or `lookup_one_qstr_excl`.
 Neither is on the stack of a revalidation, so no cached name is detached. An `open` without `O_EXCL` still looks its name up, because the kernel would take an existing file for a new one, and skip its checks.
-A name is deferred only once, so polling a lock file costs no commits. Landlock checks the replaced file of a rename, so a process that may use it keeps the lookup of a target in another directory.
+A name is deferred only once, so polling a lock file costs no commits. A comparison with tmpfs found four changed error codes, so `RENAME_NOREPLACE`, sticky directories and a mount's first creation in a directory keep their lookups ([bug](bugs/deferred-lookup-changes-errors.md)). The runs below precede that, which adds a lookup per mount and directory. Landlock checks the replaced file of a rename, so a process that may use it keeps the lookup of a target in another directory.
 
 ### Results
 
@@ -55,6 +55,9 @@ One quiet machine of 32 cores ran 10 servers and 160 mounts, with b8d4abb8 and w
 | One directory, closed loop | 3.45; 3.44; 3.42 | 3.12; 3.12; 3.15 | 422; 422; 63 | 51; 51; 58 |
 
 That directory took 3,997; 3,859; 4,133 files/s before, and 4,756; 4,522; 4,199 after. Loopback has no round trip to save, so the other latencies are equal. The p50 of `mkdir` in the later stages rose from 14 to 43 ms to 33 to 53 ms, probably because the relays now get those calls.
+
+With 150 files per mount at 5 files/s, the counts were 4.48; 4.48; 4.40 before, and 3.32; 3.31; 3.34 with all later changes. Of those, 0.21 are what an idle mount sends, which leaves 3.11 to 3.13.
+The p99 on loopback rose from 13; 12; 14 ms to 15; 15; 16 ms. It is high for two seconds instead of one, probably while the mounts change their relays. A kill or a drain cost at most 0.5 s, and the p99 was normal a second later.
 
 These are single runs on 12 servers and 800 mounts. The second ran d54ddf1d, with other changes too and on other hosts, so compare only the ratios to the bare commit.
 
@@ -74,7 +77,7 @@ Without those, `PublicationTest` counts at most 3.1 requests at that rate, and `
 
 | Option | Why it was not built |
 | --- | --- |
-| Renew with each heartbeat | It covers a third of each second, and a mount without open files sends none |
+| Renew with each heartbeat | It covers only a third of each second |
 | The relay pushes renewals | 8 messages per file at one file in 2 s, in place of one request |
 | Leases of 3 s for directories | A dead client or a failover would delay the rename of a directory by that long, instead of 400 ms |
 | Answer the walk from the lapsed cache, and let the creation carry the renewals as a condition | The only way to 3. The daemon must read the caller's path, to know that the walk ends in a creation and leaves the mount nowhere. A refusal takes the kernel's one retry, and a successor must inherit the condition. It saves one round trip of about four |

@@ -9,7 +9,6 @@
 #include <array>
 #include <cerrno>
 #include <climits>
-#include <cstdio>
 #include <cstdlib>
 #include <utility>
 
@@ -225,10 +224,8 @@ bool SystemCall::is_replacing_rename() const {
   return is_rename && (number != SYS_renameat2 || static_cast<int>(arguments[4]) == 0);
 }
 
-std::optional<std::uintptr_t> SystemCall::find_source_of_plain_rename() const {
-  if (!is_rename) return std::nullopt;
-  if (!is_replacing_rename() && static_cast<int>(arguments[4]) != RENAME_NOREPLACE)
-    return std::nullopt;
+std::optional<std::uintptr_t> SystemCall::find_source_of_replacing_rename() const {
+  if (!is_replacing_rename()) return std::nullopt;
   return arguments[number == SYS_renameat || number == SYS_renameat2 ? 1 : 0];
 }
 

@@ -35,8 +35,8 @@ struct SystemCall {
   [[nodiscard]] bool is_permission_query() const;
   // True only for a rename(2) without flags.
   [[nodiscard]] bool is_replacing_rename() const;
-  // Returns the address of the source's path, for a rename(2) with no flag but RENAME_NOREPLACE.
-  [[nodiscard]] std::optional<std::uintptr_t> find_source_of_plain_rename() const;
+  // Returns the address of the source's path, for a rename(2) without flags.
+  [[nodiscard]] std::optional<std::uintptr_t> find_source_of_replacing_rename() const;
   // True only for an open(2) for writing with O_CREAT and O_EXCL.
   [[nodiscard]] bool is_exclusive_creation() const;
   [[nodiscard]] bool is_chown() const;

@@ -1,5 +1,8 @@
 #include "mount/prefetch/deferred_lookup.h"
 
+#include <sys/stat.h>
+
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <fstream>
@@ -22,12 +25,12 @@ bool has_frame(std::string_view stack, std::string_view name) {
   return stack.find(name) != std::string_view::npos;
 }
 
-// Otherwise the kernel refuses the mutation by itself, with an error that depends on the lookup.
-bool is_directory_writable(const Upcall& upcall, ObjectId directory) {
+// Otherwise the kernel may refuse the mutation by itself, with an error that depends on the lookup.
+bool may_change_entries(const Upcall& upcall, ObjectId directory, bool may_replace) {
   const Context context = upcall.get_context();
-  return client::CacheView(upcall.get_client().get_cache(), context.credentials)
-      .find_permissions(directory, kAccessWrite | kAccessExecute)
-      .has_value();
+  const auto permissions = client::CacheView(upcall.get_client().get_cache(), context.credentials)
+                               .find_permissions(directory, kAccessWrite | kAccessExecute);
+  return permissions && (!may_replace || (permissions->value->mode & S_ISVTX) == 0);
 }
 
 // With cached attributes a path can start without an upcall, so the previous LOOKUP may belong to
@@ -57,9 +60,18 @@ bool may_use_landlock(pid_t thread) {
   return true;
 }
 
-bool follows_lookup_of_file(const Upcall& upcall) {
+// The kernel treats two targets specially: a link of the source, and an ancestor of it.
+bool follows_lookup_of_unrelated_file(const Upcall& upcall, std::string_view target_name) {
   const std::optional<CallState::Lookup>& source = upcall.get_call().get_source_lookup();
-  return source && source->object && source->object->type == ObjectType::kFile;
+  if (!source || !source->object || source->object->type != ObjectType::kFile ||
+      source->object->link_count != 1) {
+    return false;
+  }
+  DentryTable& dentries = upcall.get_state().nodes.get_directories();
+  return std::ranges::none_of(dentries.list_path(source->entry.parent), [&](fuse_ino_t node) {
+    const Dentry* dentry = dentries.find(node);
+    return dentry != nullptr && dentry->entry.name == target_name;
+  });
 }
 
 }  // namespace
@@ -79,11 +91,13 @@ Task<bool> try_defer_lookup(const Upcall& upcall, const NodeEntry& entry) {
   const pid_t thread = upcall.get_thread();
   if (entry.name.size() > kMaxNameBytes || state.syscall_threads.contains(thread)) co_return false;
   const SystemCall call = co_await wait_for_system_call(upcall);
-  const auto source_address = call.find_source_of_plain_rename();
-  const bool is_rename = source_address && follows_lookup_of_file(upcall);
-  if (!is_rename && !call.is_exclusive_creation()) co_return false;
+  const auto source_address = call.find_source_of_replacing_rename();
+  const bool is_rename = source_address && follows_lookup_of_unrelated_file(upcall, entry.name);
   const ObjectId directory = get_directory(upcall, entry);
-  if (!is_directory_writable(upcall, directory)) co_return false;
+  // A read-only mount refuses the creation of an absent name without an upcall.
+  const bool is_creation = call.is_exclusive_creation() && state.prefetcher.has_creation(directory);
+  if ((!is_rename && !is_creation) || !may_change_entries(upcall, directory, is_rename))
+    co_return false;
   const std::string stack = read_stack(thread);
   if (!(is_rename ? is_lookup_under_directory_lock(stack) : is_lookup_of_atomic_open(stack)))
     co_return false;

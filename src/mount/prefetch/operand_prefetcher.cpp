@@ -38,6 +38,7 @@ std::vector<client::EntryOperand> OperandPrefetcher::record_creation(const Crede
                                                                      pid_t thread,
                                                                      ObjectId directory,
                                                                      std::string_view name) {
+  creation_directories_[absl::HashOf(directory) % kTargetHashCount] = directory;
   std::vector<client::EntryOperand> carried_entries;
   const auto add_prediction = [&](client::EntryOperand entry) {
     // An invalid name would fail the creation.
@@ -74,6 +75,10 @@ void OperandPrefetcher::record_removal(const client::EntryOperand& entry) {
   if (target_hashes_[hash % kTargetHashCount] != hash) return;
   remaining_target_count_ =
       std::min(remaining_target_count_ + kTargetsPerRemoval, kMaxRemainingTargetCount);
+}
+
+bool OperandPrefetcher::has_creation(ObjectId directory) const {
+  return creation_directories_[absl::HashOf(directory) % kTargetHashCount] == directory;
 }
 
 bool OperandPrefetcher::record_deferred_lookup(const client::EntryOperand& entry) {

@@ -29,6 +29,8 @@ class OperandPrefetcher {
   void record_rename(const Credentials& caller, const client::EntryOperand& source,
                      const client::EntryOperand& target);
   void record_removal(const client::EntryOperand& entry);
+  // Returns whether record_creation was recently called for `directory`.
+  [[nodiscard]] bool has_creation(ObjectId directory) const;
   // Returns false if a lookup of `entry` was recently deferred. Such a name probably exists, as
   // that of a lock file does, and a lookup costs less than a refused mutation.
   [[nodiscard]] bool record_deferred_lookup(const client::EntryOperand& entry);
@@ -46,6 +48,7 @@ class OperandPrefetcher {
   RenamePredictor renames_;
   std::array<std::size_t, kTargetHashCount> target_hashes_{};  // Direct-mapped.
   std::array<std::size_t, kTargetHashCount> deferred_hashes_{};
+  std::array<ObjectId, kTargetHashCount> creation_directories_{};
   std::size_t remaining_target_count_ = 0;  // That may be fetched.
   runtime::TaskScope lookups_;
 };

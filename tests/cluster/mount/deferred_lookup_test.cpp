@@ -1,6 +1,7 @@
 // The lookups that a mount leaves to the following mutation. Mount `b` makes the names, so that
 // mount `a` has none of them cached.
 #include <linux/landlock.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -72,13 +73,14 @@ TEST_F(DeferredLookupTest, PublicationInASharedDirectoryNeedsNoQueryAlsoAfterALa
 }
 
 TEST_F(DeferredLookupTest, ExclusiveCreationFindsEachKindOfExistingName) {
+  write_file(a / "job/first", "new");
   write_file(b / "job/file", "old");
   fs::create_symlink("absent", b / "job/link");
   for (const char* name : {"job/file", "job/link", "job/output"}) {
     EXPECT_EQ(try_open(a / name, kExclusiveFlags), EEXIST) << name;
   }
   EXPECT_EQ(read_content(a / "job/file"), "old");
-  EXPECT_THAT(list_names(a / "job"), testing::ElementsAre("file", "link", "output"));
+  EXPECT_THAT(list_names(a / "job"), testing::ElementsAre("file", "first", "link", "output"));
 }
 
 TEST_F(DeferredLookupTest, UncachedComponentsOfThePathsAreLookedUp) {
@@ -110,6 +112,36 @@ TEST_F(DeferredLookupTest, RenameOntoAnUncachedLinkOfItsSourceKeepsBothNames) {
   for (const char* name : {"job/source", "job/target"}) EXPECT_EQ(get_stat(a / name).st_nlink, 2);
 }
 
+TEST_F(DeferredLookupTest, KernelKeepsItsOrderOfErrorsForAnUncachedName) {
+  if (geteuid() != 0) GTEST_SKIP() << "the test changes its user id and its mounts";
+  constexpr uid_t kUser = 7;
+  // Each call has a directory of its own, because several misses would prefetch the listing.
+  const auto rename_as_user = [this](const char* directory, uid_t owner, const char* target,
+                                     unsigned flags) {
+    fs::create_directories(b / directory / "target");
+    write_file(b / directory / "source", "data");
+    EXPECT_EQ(chown((b / directory / "source").c_str(), owner, owner), 0);
+    EXPECT_EQ(chmod((b / directory).c_str(), 01777), 0);
+    const FileDescriptor parent = open_file(a / directory, O_PATH);
+    int error = 0;
+    std::thread([&] {
+      // Unlike the library's function, this changes only the calling thread.
+      ASSERT_EQ(syscall(SYS_setresuid, kUser, kUser, kUser), 0);
+      error = get_errno(renameat2(parent.get(), "source", parent.get(), target, flags));
+    }).join();
+    return error;
+  };
+  EXPECT_EQ(rename_as_user("first", kUser, "target/", RENAME_NOREPLACE), EEXIST);
+  EXPECT_EQ(rename_as_user("second", 0, "target", RENAME_NOREPLACE), EEXIST);
+  EXPECT_EQ(rename_as_user("third", kUser, "target", 0), EPERM);
+  write_file(b / "job/output/file", "data");
+  const TestMount read_only(*cluster, "read-only");
+  ASSERT_EQ(mount(nullptr, read_only.get_path().c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY,
+                  nullptr),
+            0);
+  EXPECT_EQ(try_open(read_only.get_path() / "job/output/file", kExclusiveFlags), EEXIST);
+}
+
 TEST_F(DeferredLookupTest, LandlockProtectsAnUncachedTarget) {
   constexpr std::uint64_t kRights = LANDLOCK_ACCESS_FS_REFER | LANDLOCK_ACCESS_FS_REMOVE_FILE;
   const landlock_ruleset_attr attributes{.handled_access_fs = kRights};
@@ -136,6 +168,7 @@ TEST_F(DeferredLookupTest, LandlockProtectsAnUncachedTarget) {
 }
 
 TEST_F(DeferredLookupTest, PollingOfALockFileCostsNoMutationPerAttempt) {
+  write_file(a / "job/first", "new");
   write_file(b / "job/lock", "owner");
   ASSERT_EQ(try_stat(b / "job/lock"), 0);
   const std::uint64_t mutation_count = read_counter("mutations");
