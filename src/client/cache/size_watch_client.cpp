@@ -8,13 +8,20 @@
 #include "base/probe.h"
 #include "base/request_limits.h"
 #include "client/session.h"
+#include "rpc/routing/backoff.h"
 
 namespace tetherfs::client {
 namespace {
 
 // The leader answers a waiting poll after 1 s, and ends a watch 3 s after its change.
 constexpr std::chrono::seconds kPollTimeout{2};
-constexpr std::chrono::milliseconds kRetryDelay{100};
+constexpr std::chrono::milliseconds kMinRetryDelay{20};
+constexpr std::chrono::milliseconds kMaxUrgentRetryDelay{200};
+constexpr std::chrono::seconds kMaxRetryDelay{2};
+// A leader that answers this fast is not overloaded, so its poll does not count against the budget.
+constexpr std::chrono::milliseconds kMaxUnloadedLatency{20};
+// Exceeds the time for which an `open`, a lock or a change waits for a poll.
+constexpr std::chrono::seconds kUrgencyDuration{6};
 constexpr std::chrono::milliseconds kEndTimeout{500};
 // A refresh may wait for a change of its own mount, which may wait for another mount's refresh.
 constexpr std::chrono::milliseconds kRefreshTimeout{500};
@@ -52,6 +59,7 @@ class SizeWatchClient::Watch final : public SizeWatch {
   }
 
   Task<void> wait_for_start(runtime::MonotonicTime deadline) override {
+    if (!entry_->is_started) owner_.mark_urgent(partition_);
     return wait_for_entry(partition_, entry_, deadline);
   }
 
@@ -59,6 +67,7 @@ class SizeWatchClient::Watch final : public SizeWatch {
 
   Task<bool> confirm_continuity(runtime::MonotonicTime deadline) override {
     const std::uint64_t sequence = owner_.request_answer(partition_);
+    owner_.mark_urgent(partition_);
     while (partition_.answered_sequence < sequence || entry_->state == State::kUnregistered ||
            (entry_->has_gap() && entry_->refresh_count > 0)) {
       if (!co_await partition_.changed.wait(deadline)) co_return false;
@@ -117,6 +126,7 @@ Task<void> SizeWatchClient::wait_for_ended_watches() {
   const runtime::MonotonicTime deadline = session_.get_loop().get_monotonic_time() + kEndTimeout;
   for (auto& [id, partition] : partitions_) {
     while (partition.entries.empty() && !partition.pending_updates.empty()) {
+      if (partition.urgency_end_time < deadline) mark_urgent(partition);
       if (!co_await partition.changed.wait(deadline)) co_return;
     }
   }
@@ -142,6 +152,12 @@ std::uint64_t SizeWatchClient::request_answer(Partition& partition) {
   return partition.required_sequence;
 }
 
+void SizeWatchClient::mark_urgent(Partition& partition) {
+  const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
+  if (std::exchange(partition.urgency_end_time, now + kUrgencyDuration) <= now)
+    partition.changed.notify_all();
+}
+
 void SizeWatchClient::register_entry(const EntryPointer& entry) {
   Partition& partition = get_partition_state(entry->file.id);
   if (!partition.entries.emplace(entry->id, entry).second) return;
@@ -160,6 +176,8 @@ bool SizeWatchClient::register_deferred_entries(ObjectId file) {
     register_entry(entry->second);
   Partition& partition = get_partition_state(file);
   partition.recall_sequence = request_answer(partition);
+  partition.recall_time = session_.get_loop().get_monotonic_time();
+  mark_urgent(partition);
   return true;
 }
 
@@ -204,6 +222,9 @@ bool SizeWatchClient::needs_poll(const Partition& partition) const {
 Task<void> SizeWatchClient::poll_partition(Partition& partition) {
   // Lets the creator of the first watch request its confirmation.
   co_await runtime::sleep_for(session_.get_loop(), {});
+  rpc::Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
+  std::optional<runtime::MonotonicTime> first_failure_time;
+  bool has_retry_token = false;
   while (needs_poll(partition)) {
     const proto::Request request = make_poll(partition);
     const proto::WatchSizesRequest& poll = request.watch_sizes();
@@ -215,14 +236,56 @@ Task<void> SizeWatchClient::poll_partition(Partition& partition) {
       co_await partition.changed.wait();
     if (!response) continue;
     if (*response) apply_reply(partition, poll, (*response)->watch_sizes(), send_time);
-    if (poll.sequence() >= partition.recall_sequence) leases_.resume_acknowledgements(partition.id);
-    if (*response) continue;
+    const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
+    // After kPollTimeout, the recalled grant has expired.
+    if (poll.sequence() >= partition.recall_sequence &&
+        (*response || now >= partition.recall_time + kPollTimeout)) {
+      leases_.resume_acknowledgements(partition.id);
+    }
+    if (std::exchange(partition.has_unconfirmed_token, false) && *response &&
+        now <= send_time + kMaxUnloadedLatency) {
+      unconfirmed_budget_.return_token();
+    }
+    if (*response) {
+      // The retries that have accumulated thus proceed as fast as the leaders answer.
+      if (std::exchange(has_retry_token, false)) retry_budget_.return_token();
+      backoff.reset();
+      first_failure_time.reset();
+      continue;
+    }
+    first_failure_time = first_failure_time.value_or(send_time);
     // The leader ends them by itself.
-    if (partition.entries.empty()) partition.pending_updates.clear();
-    co_await runtime::sleep_for(session_.get_loop(), kRetryDelay);
+    if (partition.entries.empty() && now >= *first_failure_time + kPollTimeout)
+      partition.pending_updates.clear();
+    has_retry_token = co_await wait_for_retry(partition, backoff.draw_delay(session_.get_loop()));
   }
   leases_.resume_acknowledgements(partition.id);
+  partition.urgency_end_time = runtime::MonotonicTime::min();
   partition.is_polling = false;
+}
+
+Task<bool> SizeWatchClient::wait_for_retry(Partition& partition, runtime::Duration delay) {
+  runtime::EventLoop& loop = session_.get_loop();
+  const runtime::MonotonicTime start_time = loop.get_monotonic_time();
+  const runtime::MonotonicTime urgent_retry_time =
+      start_time +
+      std::min(delay, rpc::Backoff(kMaxUrgentRetryDelay, kMaxUrgentRetryDelay).draw_delay(loop));
+  runtime::MonotonicTime retry_time = start_time + delay;
+  rpc::Backoff budget_backoff(kMaxUrgentRetryDelay, kMaxRetryDelay);
+  bool has_token = false;
+  for (partition.has_failed_poll = true; partition.has_failed_poll && needs_poll(partition);) {
+    const runtime::MonotonicTime now = loop.get_monotonic_time();
+    const bool is_urgent = now < partition.urgency_end_time || !heartbeats_.is_enabled();
+    if (const auto time = is_urgent ? urgent_retry_time : retry_time; now < time) {
+      co_await partition.changed.wait(time);
+      continue;
+    }
+    has_token = !is_urgent && retry_budget_.try_acquire_token(now);
+    if (is_urgent || has_token) break;
+    retry_time = now + budget_backoff.draw_delay(loop);
+  }
+  partition.has_failed_poll = false;
+  co_return has_token;
 }
 
 proto::Request SizeWatchClient::make_poll(const Partition& partition) {
@@ -356,6 +419,7 @@ Task<void> SizeWatchClient::apply_change(Partition& partition, EntryPointer entr
     entry->is_idle = true;
   }
   schedule_update(partition, entry->id);
+  mark_urgent(partition);
 }
 
 Task<void> SizeWatchClient::run_refresh(Partition& partition, EntryPointer entry,

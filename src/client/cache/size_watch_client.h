@@ -13,6 +13,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/ids.h"
+#include "client/cache/poll_budget.h"
 #include "client/notifier.h"
 #include "client/sessions/heartbeat_client.h"
 #include "client/size_watch.h"
@@ -35,6 +36,9 @@ class Session;
 //
 // While watches outlast their deferral, each lookup also *prestarts* a watch of the file that it
 // finds. The next watch of that file adopts it, and so needs no poll.
+//
+// Two budgets keep a delay from multiplying the polls: one for unconfirmed partitions, and one for
+// the retries that no caller waits for.
 class SizeWatchClient {
  public:
   // Identifies the Request.start_watch of one call.
@@ -108,6 +112,11 @@ class SizeWatchClient {
     std::uint64_t required_sequence = 0;
     std::uint64_t answered_sequence = 0;
     std::uint64_t recall_sequence = 0;  // Recalls are acknowledged once this poll has ended.
+    runtime::MonotonicTime recall_time{};
+    // Until then, a caller may wait for a poll, so its retries need no budget.
+    runtime::MonotonicTime urgency_end_time = runtime::MonotonicTime::min();
+    bool has_unconfirmed_token = false;  // For its next poll, from `unconfirmed_budget_`.
+    bool has_failed_poll = false;  // Until its retry, or a heartbeat that the leader has answered.
     // As in the last WatchSizesReply. The epoch is 0 if only a heartbeat has shown the term.
     Term term = 0;
     std::uint64_t epoch = 0;
@@ -150,6 +159,7 @@ class SizeWatchClient {
   void schedule_update(Partition& partition, std::uint64_t id);
   // Returns the sequence of the next poll, which the leader then answers at once.
   std::uint64_t request_answer(Partition& partition);
+  void mark_urgent(Partition& partition);
   void register_entry(const EntryPointer& entry);
   bool register_deferred_entries(ObjectId file);
   void activate_entry(Partition& partition, Entry& entry);
@@ -159,6 +169,8 @@ class SizeWatchClient {
   static void set_state(Partition& partition, Entry& entry, State state);
 
   Task<void> poll_partition(Partition& partition);
+  // Returns whether the retry has taken a token of `retry_budget_`.
+  Task<bool> wait_for_retry(Partition& partition, runtime::Duration delay);
   [[nodiscard]] bool needs_poll(const Partition& partition) const;
   [[nodiscard]] proto::Request make_poll(const Partition& partition);
   Task<void> send_poll(Partition& partition, proto::Request request,
@@ -174,6 +186,7 @@ class SizeWatchClient {
 
   // size_watch_heartbeats.cpp
   [[nodiscard]] HeartbeatClient::ReplyHandler add_state(proto::SessionHeartbeatRequest& request);
+  void poll_unconfirmed_partitions();
   void apply_heartbeat(const HeartbeatClient::Exchange& exchange, std::uint64_t sequence);
   void handle_notification(const proto::SessionNotification& notification);
   // Call when the leader no longer has the watches of the partition's term and epoch. Those that
@@ -200,6 +213,8 @@ class SizeWatchClient {
   std::map<ObjectId, PrestartedWatch> prestarted_watches_;
   // The watches that have outlasted kMaxDeferral since the last brief or unadopted one.
   std::uint64_t long_watch_count_ = 0;
+  PollBudget unconfirmed_budget_{32, std::chrono::milliseconds(250)};
+  PollBudget retry_budget_{16, std::chrono::milliseconds(500)};
   runtime::TaskScope scope_;
 };
 

@@ -1,6 +1,7 @@
 // The parts of SizeWatchClient that follow heartbeats, notifications and leader changes.
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/probe.h"
 #include "client/cache/size_watch_client.h"
@@ -14,7 +15,9 @@ namespace {
 constexpr std::chrono::seconds kRecentUseDuration{10};
 // Limits the partitions in which one heartbeat makes the client register all its watches again.
 constexpr int kMaxGapsPerHeartbeat = 8;
-// Even behind a relay that reaches no leader, a partition is polled more often.
+// Limits the failed polls that one heartbeat repeats, because their leaders have answered it.
+constexpr int kMaxRetriesPerHeartbeat = 8;
+// A partition whose poll is in progress is unreachable after this long without contact.
 constexpr std::chrono::seconds kMaxContactInterval{5};
 // After this many announced files, a registration of the inherited watches is cheaper than more.
 constexpr std::size_t kMaxAnnouncedCount = 65536;
@@ -22,31 +25,52 @@ constexpr std::size_t kMaxAnnouncedCount = 65536;
 }  // namespace
 
 HeartbeatClient::ReplyHandler SizeWatchClient::add_state(proto::SessionHeartbeatRequest& request) {
-  const runtime::MonotonicTime min_contact_time =
-      session_.get_loop().get_monotonic_time() -
-      HeartbeatClient::kMaxUnconfirmedIntervals * protocol::kHeartbeatInterval;
   request.set_client(session_.get_instance_id());
   for (auto& [id, partition] : partitions_) {
     if (partition.entries.empty() || (request.is_urgent() && is_unreachable(partition))) continue;
     request.add_watch_partitions(to_underlying(id));
     request.add_announcement_cursors(partition.inherited_ids.empty() ? 0 : partition.cursor);
-    if (partition.contact_time <= min_contact_time && !partition.is_polling) {
-      hit_probe<"session.unconfirmed_watches_polled">();
-      request_answer(partition);
-    }
   }
+  poll_unconfirmed_partitions();
   return [this, sequence = ++last_sequence_](const HeartbeatClient::Exchange& exchange) {
     apply_heartbeat(exchange, sequence);
   };
+}
+
+void SizeWatchClient::poll_unconfirmed_partitions() {
+  const runtime::MonotonicTime now = session_.get_loop().get_monotonic_time();
+  const runtime::MonotonicTime min_contact_time =
+      now - HeartbeatClient::kMaxUnconfirmedIntervals * protocol::kHeartbeatInterval;
+  std::vector<std::pair<runtime::MonotonicTime, GroupId>> candidates;
+  for (const auto& [id, partition] : partitions_) {
+    if (!partition.entries.empty() && !partition.is_polling &&
+        partition.contact_time <= min_contact_time) {
+      candidates.emplace_back(partition.contact_time, id);
+    }
+  }
+  std::ranges::sort(candidates);
+  for (const auto& [contact_time, id] : candidates) {
+    if (!unconfirmed_budget_.try_acquire_token(now)) return;
+    hit_probe<"session.unconfirmed_watches_polled">();
+    Partition& partition = partitions_.at(id);
+    partition.has_unconfirmed_token = true;
+    request_answer(partition);
+  }
 }
 
 void SizeWatchClient::apply_heartbeat(const HeartbeatClient::Exchange& exchange,
                                       std::uint64_t sequence) {
   const proto::SessionHeartbeatReply& reply = exchange.reply;
   int gap_count = 0;
+  int retry_count = 0;
   for (int index = 0; index < reply.watch_statuses_size(); ++index) {
     Partition& partition = partitions_.at(GroupId{exchange.request.watch_partitions(index)});
     const Term term = reply.watch_terms(index);
+    if (reply.watch_statuses(index) != proto::UNCONFIRMED && partition.has_failed_poll &&
+        ++retry_count <= kMaxRetriesPerHeartbeat) {
+      partition.has_failed_poll = false;
+      partition.changed.notify_all();
+    }
     // The first poll is still in progress if the partition has no term.
     if (reply.watch_statuses(index) == proto::UNCONFIRMED || partition.term == 0 ||
         term < partition.term) {
@@ -197,6 +221,7 @@ Task<std::vector<ObjectId>> SizeWatchClient::confirm_watches(runtime::MonotonicT
   for (auto& [partition_id, partition] : partitions_) {
     while (!is_confirmed(partition) && !is_unreachable(partition)) {
       if (!needs_poll(partition)) request_answer(partition);
+      mark_urgent(partition);
       if (!co_await partition.changed.wait(deadline)) break;
     }
   }

@@ -26,6 +26,9 @@ constexpr runtime::Duration kLeaseResumptionDelay = std::chrono::seconds(1);
 // would slow down the next leader too. A preferred leader that has got its group back does not
 // wait, because its predecessor has carried that load.
 constexpr runtime::Duration kSlowLoopGracePeriod = std::chrono::seconds(5);
+// The same period while the load is a likely cause. Each transfer adds to the load, because all
+// clients of the group then renew their grants and watches.
+constexpr runtime::Duration kOverloadGracePeriod = std::chrono::seconds(60);
 // A successor must have applied the entries that were committed at most this long ago.
 constexpr runtime::Duration kCommitSampleLifetime = std::chrono::seconds(1);
 // A leader that must leave waits this long for that, and then prefers a successor that has.
@@ -236,6 +239,17 @@ bool LeadershipPolicy::is_loop_too_slow() const {
   if (shard.loop_monitor.is_saturated() &&
       shard.request_rates.find_busiest_group() == replica_.group)
     return false;
+  if (shard.loop.get_monotonic_time() < term_start_time_ + kOverloadGracePeriod) {
+    const auto is_slow_too = [&](ServerId member) {
+      return member != shard.server && shard.links.is_reachable(member, replica_.group) &&
+             !shard.loop_monitor.is_slower_than(
+                 shard.links.get_loop_delay_percent(member, replica_.group));
+    };
+    const bool has_slow_member =
+        absl::c_any_of(raft::get_members(replica_.node.get_log().get_membership()), is_slow_too);
+    const bool was_passed_on = lease_.is_handed_over() && find_preferred_leader() != shard.server;
+    if (has_slow_member || (was_passed_on && shard.loop_monitor.is_saturated())) return false;
+  }
   return absl::c_any_of(list_successors(),
                         [&](ServerId server) { return is_member_much_faster(server); });
 }

@@ -33,6 +33,11 @@ constexpr runtime::Duration kMaxElectionDuration = std::chrono::milliseconds(500
 constexpr runtime::Duration kFirstProgressLogDuration = std::chrono::seconds(5);
 constexpr runtime::Duration kMaxQueryAge = std::chrono::hours(1);
 constexpr std::size_t kMaxReportBytes = 512;
+// A query or an open report adds this fraction of the time since its escalation to each delay.
+constexpr int kOutageDelayDivisor = 16;
+constexpr runtime::Duration kMaxOutageDelay = std::chrono::milliseconds(200);
+// On average. The forwarder may be cut off from the leader, but a new one costs a connection.
+constexpr std::uint64_t kFailedPollsPerForwarder = 8;
 
 std::string_view describe_attempt(const Result<proto::Response>& result) {
   if (result.has_error(Error::kInterrupted)) return "unanswered requests to server";
@@ -248,8 +253,23 @@ Task<Result<proto::Response>> Router::call_with_retries(Route route, proto::Requ
       break;
     }
     if (route.target == Route::Target::kRelay) break;
+    // Every mount may poll every partition, so the caller retries, within a budget.
+    if (request->watch_sizes().uses_heartbeats()) {
+      if (options_.load_seeds && !route.round.has_response) request_map_refresh();
+      if (route.round.is_forwarder_tried && !route.round.is_overloaded &&
+          loop_.generate_random() % kFailedPollsPerForwarder == 0) {
+        forwarder_.reset();
+      }
+      break;
+    }
     co_await wait_for_next_round(route, route.round.is_overloaded ? overload_backoff : backoff,
                                  deadline);
+    if (request->has_query() || request->has_report_open()) {
+      now = loop_.get_monotonic_time();
+      const runtime::Duration delay = std::min(
+          {(now - *route.escalation_time) / kOutageDelayDivisor, kMaxOutageDelay, deadline - now});
+      if (delay > runtime::Duration()) co_await runtime::sleep_for(loop_, delay);
+    }
     profile.record_wait("retry delays");
     if (profile.get_duration() >= next_log_duration) {
       next_log_duration = 2 * profile.get_duration();

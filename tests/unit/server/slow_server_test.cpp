@@ -129,6 +129,19 @@ TEST_P(SlowServerTest, NoLeadershipMovesIfAllServersAreSlow) {
   EXPECT_EQ(count_transfers(), transfer_count);
 }
 
+TEST_P(SlowServerTest, LeadershipsStayForAMinuteIfAnotherMemberIsSlowToo) {
+  measure_latency(1s);
+  tasks_.spawn(throttle_server(2));
+  measure_latency(3s);
+  const std::uint64_t transfer_count = cluster_.get_counter(1, "leadership_transfers");
+  ASSERT_GT(count_leaderships(1), 0);
+  tasks_.spawn(throttle_server(1));
+  measure_latency(15s);
+  EXPECT_EQ(cluster_.get_counter(1, "leadership_transfers"), transfer_count);
+  measure_latency(50s);
+  EXPECT_EQ(count_leaderships(1), 0);
+}
+
 TEST_P(SlowServerTest, OnePauseDoesNotMakeAServerSlow) {
   cluster_.get_process(1).pause();
   measure_latency(3s);
