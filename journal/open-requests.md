@@ -84,8 +84,64 @@ Two alternating runs of `mix` on 40 mounts at 1,500 operations/s, on the loaded 
 | Now | 1.6; 2.6 | 479; 508 |
 | Now, without the spare members | 1.5; 1.8 | 473; 452 |
 
+## The collapse of the polls
+
+4,000 mounts on 60 servers opened the same 1,000 files of 320 projects. None finished in 45 s, and the cluster did not recover when the opens ended.
+
+| Per second | Same files, during the opens | After them | After 500 other opens per mount were attempted |
+| --- | --- | --- | --- |
+| `watch_sizes` | 63,500 | 69,600 | 253,000 |
+| `unavailable` and `not the leader` | 46,000 | 73,500 | 193,000 |
+| Leadership transfers | 8 | 2 | 17 |
+
+The first guess was the poll of each unconfirmed partition every 3 s, which allows 430,000 a second. But the errors were about as many as the polls, and a server had up to four times the average.
+The router repeated a failed poll at all three replicas every 19 ms, and the client restarted it after each timeout. One partition without a leader could thus attract 600,000 requests a second from mounts that did nothing.
+No counter separates the two kinds, so both now have a [budget](../docs/sessions.md#overload).
+
+The second guess was that most servers were slow. In each 10 s of the first two minutes, only 2 to 9 logged a slow loop. The nine with the most such lines had the consecutive numbers 29 to 37, and one of them lost 2.4 cores to steal.
+A rule that needs many slow servers would not have applied. The rule now looks at the group's own members, and at whether the group has just been passed on.
+
+These counts are from `PollBudgetTest`, in virtual time: one mount watches a file in each of 96 partitions on 6 servers.
+
+| Fault | Before | After | Changes that apply |
+| --- | --- | --- | --- |
+| 4 servers are down: polls a second | 3,262 | 3.5 | One round per poll, and both budgets |
+| Polls and reports are lost: polls a second | 32 | 4.4 | Both budgets |
+| 4 servers are down: attempts of one query in 20 s | 671 | 122 | A delay that grows with the outage, by a sixteenth of it and up to 200 ms |
+
+| Option | Verdict |
+| --- | --- |
+| A longer backoff in the router | It still grows with the failing partitions, and cannot tell whether a caller waits |
+| One fixed rate for all polls | A failover of many partitions would take minutes, and a mount behind a cut relay would lose its active watches. So a retry that succeeds, and a poll that is answered fast, return their token |
+| No transfer while another member is slow | Two starved neighbours would keep their groups for ever. They wait for 60 s instead |
+| A budget for the first registration after an election | It would lengthen the time in which a change does not wait for a mount that uses the file |
+
+A failed poll used to last 2 s. The acknowledgement of a recall, and the discarding of ended watches, relied on that, and now check the time.
+
+## A design in which a leader's work does not grow with the mounts
+
+This is not built. The budgets bound the retries, but a leader still handles one registration per mount and file, one more per mount after each election, and one row per mount in each report:
+1.3 million rows a second in this run. The relay should hold the watches, as it holds the grants.
+
+| Part | Design |
+| --- | --- |
+| Registration | A mount sends its updates for all partitions to its relay, in one request at a time. The relay keeps the mounts of each file, and one watch of that file at the leader, which is active if any of theirs is. A second mount's registration of an active file is answered locally, with the relay's version. So is a lookup that hits, which then starts a watch too |
+| Batches | A relay has one request in progress per server, with the updates of all partitions that it leads. Under overload the batches grow, and the queue is in the relay, where a start and an end cancel out |
+| A change | The leader notifies each relay that watches the file. The relay notifies its mounts, and acknowledges once all active ones have, or have been dropped after 2 s. The leader drops a relay after 3 s. The writer's own mount is excluded by its id in the notification |
+| Liveness | The relay times out its mounts. A report names the relay once per partition. A mount's heartbeat names no partition, only the relay's epoch and the number of the last change received |
+| Validity | A relay answers locally only while the leader's last confirmation is younger than the leader's timeout for it, less the clock margin. Its reply to a heartbeat lists the partitions for which that fails |
+| An election | Each relay inherits its watches and keeps the cursor. It registers the recently used ones in one batch: 60 requests instead of 4,000 |
+| A relay fails | Its 67 mounts register their recently used watches with other relays, and inherit the rest with the cursors of their last heartbeat. A change waits up to 3 s for the dead relay, which it does not today. That is the main cost |
+| Keys limited to projects | The relay checks the scope against the project in the leader's reply, as for cached items |
+
+With 1,000 shared files, a leader of three of them would keep 180 watches instead of 12,000. Files that one mount alone has open still cost a watch each, but no request of their own.
+Extend `specs/watches.pml` with the relay first. The hard cases are a local answer that races with a change, and a mount that changes its relay during one.
+The first step needs no state in the relay and no new proof: carry the existing polls in one batch per mount and one per pair of servers. It removes the requests and the direct connections, but not the rows.
+
 ## What remains
 
+- The writers' polls of unconfirmed partitions, and a relay's search for a leader, still retry every 19 ms without a budget. Neither showed in the run above.
+- A lock polls every unconfirmed partition of its mount at once.
 - When all mounts open the same files, each mount's first query of each partition still reaches the leader, because only a response says that a partition is hot. A hit in a relay starts no watch, so a poll follows it.
 - Sealed files and directories have no watch, and are still reported.
 - A heartbeat still lists each partition with a watch.

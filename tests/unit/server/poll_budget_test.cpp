@@ -36,7 +36,7 @@ class PollBudgetTest : public RelayFixture {
     }
     get_network().set_loss_filter([this](std::string_view frame) { return filter_frame(frame); });
   }
-  ~PollBudgetTest() override { get_network().set_loss_filter({}); }
+  void TearDown() override { get_network().set_loss_filter({}); }
 
   static Task<bool> record_size(WatchedFile& watched, std::uint64_t size) {
     watched.file.size = size;
