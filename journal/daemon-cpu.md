@@ -64,9 +64,20 @@ One run on 32 cores, with the cache of names and before the later changes of the
 
 The workers took 230 to 360 µs more, as a mean of all variants.
 
+Three alternating runs with all changes, which include others' work on requests and servers:
+
+| Case | 7d169ffa | Default | `--cache-directories` | Target |
+| --- | --- | --- | --- | --- |
+| `publish:64`, files/s | 1,417–1,484 | 1,460–1,537 | 1,524–1,603 | About 1,850 |
+| `mix:64`, operations/s | 9,407–10,284 | 9,012–11,346 | 18,425–19,605 | About 22,000 |
+| Daemon µs per operation of `mix` on 40 mounts | 1,145–1,407 | 982–1,119 | 749–813 | 600 |
+| `busy_mount`, files/s | 2,146–2,325 | 2,275–2,628 | 2,298–2,530 | 2.5 times the first |
+
+Every target is missed. Why the cache gains nothing in `busy_mount` was not found.
+
 ## What stands in the way
 
 - **1.0 ms per file** needs less code on the path of a mutation. No single function is worth removing.
 - **`busy_mount`** is limited by the one event loop: 450 µs per file, of which 63% are in user space. Moving every system call to other threads would give 1.6 times the rate, not 2.5. That takes handlers on several threads.
-- **`mix:64`** reached 17,000 operations/s with `--cache-directories`. In samples of the callers' kernel stacks, two thirds waited for a directory's lock or the mount's rename lock, which the kernel holds during each commit.
-- **`publish:64`** gained nothing from the cache: 1,460 files/s. Its mutations share one directory, and so that lock.
+- **`mix:64`** was sampled at 17,000 operations/s with `--cache-directories`. In samples of the callers' kernel stacks, two thirds waited for a directory's lock or the mount's rename lock, which the kernel holds during each commit.
+- **`publish:64`** gains little from the cache. Its mutations share one directory, and so that lock, which probably limits it.
