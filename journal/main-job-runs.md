@@ -10,6 +10,7 @@ One machine has no round trips and no 800 mounts, so it cannot answer these.
 4. Do fewer loops per server, or no batching delays, lower the cost of a file? Six servers show that.
 5. At a fifth of the size, what do the cheaper opens, mutations without lookups and the cache of names gain, and how long does a snapshot hold a partition?
 6. At full size, which rows of the targets hold now? Drains, a start after two idle minutes, 12 million open files, snapshots and `mix` have never run at that size.
+7. Does the budget for polls end the collapse under open files? It needs about a million pairs of a mount and a partition, so the full size.
 
 All machines were virtual, with 4 cores. **Each cell is one run.** No publication failed, and every published file was verified. `results/` has the summaries.
 
