@@ -38,6 +38,15 @@ bool is_reply_complete(const proto::SessionHeartbeatRequest& request,
          reply.open_statuses_size() == request.open_partitions_size();
 }
 
+std::uint32_t encode_silence(runtime::Duration silence) {
+  return std::min<runtime::Duration>(silence, kMaxReportedSilence) / std::chrono::milliseconds(1);
+}
+
+// An interval of kLapseTimeout may contain one tick less.
+bool proves_lapse(const proto::SessionHeartbeatReply& reply) {
+  return reply.tick_count() + 1 >= kLapseTimeout / protocol::kTickInterval;
+}
+
 }  // namespace
 
 HeartbeatClient::HeartbeatClient(runtime::EventLoop& loop, rpc::ConnectionPool& pool,
@@ -99,23 +108,24 @@ Task<void> HeartbeatClient::exchange_heartbeat(proto::SessionHeartbeatRequest re
   if (has_state(request) || !request.open_partitions().empty()) ++heartbeat_count_;
   const runtime::MonotonicTime send_time = loop_.get_monotonic_time();
   const Timestamp wall_send_time = loop_.get_wall_time();
-  const auto response = co_await call_relay(request, send_time + kHeartbeatTimeout);
+  ServerId relay{};
+  const auto response = co_await call_relay(request, relay, send_time + kHeartbeatTimeout);
   if (!response || !is_reply_complete(request, response->heartbeat())) co_return;
   const Exchange exchange{request, response->heartbeat(), send_time, wall_send_time};
-  record_contact(exchange);
+  record_contact(exchange, relay);
   for (const ReplyHandler& handler : handlers) handler(exchange);
 }
 
 Task<Result<proto::Response>> HeartbeatClient::call_relay(proto::SessionHeartbeatRequest& request,
+                                                          ServerId& relay,
                                                           runtime::MonotonicTime deadline) {
   while (true) {
-    const runtime::Duration silence =
-        std::min<runtime::Duration>(get_silence(), kMaxReportedSilence);
-    request.set_silence_milliseconds(silence / std::chrono::milliseconds(1));
+    const runtime::Duration silence = get_silence();
+    request.set_silence_milliseconds(encode_silence(silence));
     if (silence >= kLapseTimeout) request.set_is_urgent(true);
     proto::Request message;
     *message.mutable_heartbeat() = request;
-    const ServerId relay = router_.get_relay();
+    relay = router_.get_relay();
     auto response = co_await router_.call_relay(relay, std::move(message), deadline);
     if (!response.has_error(Error::kUnavailable)) co_return response;
     hit_probe<"session.heartbeat_failed">();
@@ -149,21 +159,45 @@ void HeartbeatClient::assume_lapse() {
   contact_recorded_.notify_all();
 }
 
-void HeartbeatClient::record_contact(const Exchange& exchange) {
+void HeartbeatClient::record_contact(const Exchange& exchange, ServerId relay) {
   if (exchange.send_time <= contact_time_) return;
-  if (may_have_lapsed()) {
+  if (!may_have_lapsed()) return end_silence(exchange.send_time, /*is_lapse=*/false);
+  if (std::chrono::milliseconds(exchange.request.silence_milliseconds()) < kLapseTimeout) {
     // The relay has counted its ticks in too short a time.
-    if (std::chrono::milliseconds(exchange.request.silence_milliseconds()) < kLapseTimeout) {
-      scope_.spawn(exchange_heartbeat({}, {}));
-      return;
-    }
-    // An interval of kLapseTimeout may contain one tick less.
-    if (exchange.reply.tick_count() + 1 >= kLapseTimeout / protocol::kTickInterval) {
-      hit_probe<"session.lapsed">();
-      if (lapse_handler_) lapse_handler_(contact_time_);
-    }
+    scope_.spawn(exchange_heartbeat({}, {}));
+  } else if (proves_lapse(exchange.reply)) {
+    end_silence(exchange.send_time, /*is_lapse=*/true);
+  } else {
+    scope_.spawn(confirm_outage(relay, exchange.send_time));
   }
-  contact_time_ = exchange.send_time;
+}
+
+Task<void> HeartbeatClient::confirm_outage(ServerId relay, runtime::MonotonicTime send_time) {
+  std::vector<ServerId> witnesses;
+  for (const proto::ServerInfo& info : router_.get_cluster_map()->servers()) {
+    if (ServerId{info.id()} != relay) witnesses.push_back(ServerId{info.id()});
+  }
+  if (witnesses.empty()) co_return end_silence(send_time, /*is_lapse=*/false);
+  if (witness_index_ == 0) witness_index_ = loop_.generate_random();
+  const runtime::MonotonicTime deadline = loop_.get_monotonic_time() + kHeartbeatTimeout;
+  while (may_have_lapsed() && loop_.get_monotonic_time() < deadline) {
+    proto::Request request;
+    request.mutable_heartbeat()->set_silence_milliseconds(encode_silence(get_silence()));
+    const ServerId witness = witnesses[++witness_index_ % witnesses.size()];
+    const auto response = co_await router_.call_relay(witness, std::move(request), deadline);
+    if (response && send_time > contact_time_)
+      end_silence(send_time, proves_lapse(response->heartbeat()));
+    if (response) co_return;
+    co_await runtime::sleep_for(loop_, kRetryDelay);
+  }
+}
+
+void HeartbeatClient::end_silence(runtime::MonotonicTime contact_time, bool is_lapse) {
+  if (is_lapse) {
+    hit_probe<"session.lapsed">();
+    if (lapse_handler_) lapse_handler_(contact_time_);
+  }
+  contact_time_ = contact_time;
   contact_recorded_.notify_all();
 }
 

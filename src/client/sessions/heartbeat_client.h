@@ -58,8 +58,9 @@ class HeartbeatClient {
   [[nodiscard]] runtime::Duration get_lock_interval() const;
 
   // A session has *lapsed* if a heartbeat was due and got no answer for protocol::kLapseTimeout,
-  // while a server counted that many ticks. A pause of all servers is therefore no lapse. `handler`
-  // runs when the reply that proves a lapse arrives, before wait_for_contact returns.
+  // while a server counted that many ticks. A pause of all servers is therefore no lapse, once
+  // two of them have reported it. `handler` runs when the reply that proves a lapse arrives, before
+  // wait_for_contact returns.
   void set_lapse_handler(LapseHandler handler) { lapse_handler_ = std::move(handler); }
   // Call when a leader has answered another request. That is a contact, but ends no lapse.
   void record_answer() {
@@ -81,12 +82,16 @@ class HeartbeatClient {
   Task<void> send_periodically();
   Task<void> exchange_heartbeat(proto::SessionHeartbeatRequest request,
                                 std::vector<ReplyHandler> handlers);
-  // Retries until `deadline`. Each attempt updates request.silence_milliseconds.
-  Task<Result<proto::Response>> call_relay(proto::SessionHeartbeatRequest& request,
+  // Retries until `deadline`. Each attempt updates request.silence_milliseconds and `relay`.
+  Task<Result<proto::Response>> call_relay(proto::SessionHeartbeatRequest& request, ServerId& relay,
                                            runtime::MonotonicTime deadline);
   // Returns the time since the first unanswered heartbeat was due.
   [[nodiscard]] runtime::Duration get_silence() const;
-  void record_contact(const Exchange& exchange);
+  void record_contact(const Exchange& exchange, ServerId relay);
+  // `relay` was paused or down during the silence. Asks another server whether it was too. Without
+  // an answer, the silence continues until `relay` has counted the ticks of a lapse.
+  Task<void> confirm_outage(ServerId relay, runtime::MonotonicTime send_time);
+  void end_silence(runtime::MonotonicTime contact_time, bool is_lapse);
   void handle_notification(std::string_view payload);
 
   runtime::EventLoop& loop_;
@@ -97,6 +102,7 @@ class HeartbeatClient {
   bool is_running_ = false;
   bool is_permanent_ = false;
   runtime::MonotonicTime contact_time_{};
+  std::size_t witness_index_ = 0;  // Selects the server for confirm_outage.
   runtime::Notifier contact_recorded_{loop_};
   std::uint64_t heartbeat_count_ = 0;
   runtime::TaskScope scope_;

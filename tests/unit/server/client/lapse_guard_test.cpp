@@ -73,6 +73,14 @@ class LapseGuardTest : public testing::TestWithParam<std::string_view> {
     simulation_.get_network().heal_partitions();
   }
 
+  void reconnect_mount_to_first_server() {
+    simulation_.get_network().heal_partitions();
+    for (const std::uint32_t server : {2, 3}) {
+      simulation_.get_network().block_direction(mount_.get_process().get_address(),
+                                                SimulatedCluster::get_address(server));
+    }
+  }
+
   void rerun_during_lapse() {
     disconnect_mount();
     rewrite_file(*other_);
@@ -198,6 +206,39 @@ TEST_P(LapseGuardTest, PauseOfAllServersIsNoLapse) { expect_no_lapse_after_pause
 
 // The relay may answer heartbeats meanwhile.
 TEST_P(LapseGuardTest, PartitionWithoutALeaderIsNoLapse) { expect_no_lapse_after_pause({1, 2}); }
+
+// The mount first reaches only the server that has counted no tick.
+TEST_P(LapseGuardTest, PauseOfOneServerHidesNoLapse) {
+  set_servers_paused({1}, true);
+  disconnect_mount();
+  rewrite_file(*other_);
+  simulation_.run_for(3s);
+  reconnect_mount_to_first_server();
+  set_servers_paused({1}, false);
+  simulation_.run_for(2s);
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(2s);
+  EXPECT_TRUE(make_call().has_error(Error::kWriterRevoked));
+}
+
+TEST_P(LapseGuardTest, RestartOfOneServerHidesNoLapse) {
+  cluster_.stop_server(1);
+  disconnect_mount();
+  rewrite_file(*other_);
+  simulation_.run_for(3s);
+  reconnect_mount_to_first_server();
+  cluster_.restart_server(1);
+  simulation_.run_for(2s);
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(2s);
+  EXPECT_TRUE(make_call().has_error(Error::kWriterRevoked));
+}
+
+TEST_P(LapseGuardTest, PauseOfTheRemainingServersIsNoLapse) {
+  cluster_.stop_server(3);
+  simulation_.run_for(2s);
+  expect_no_lapse_after_pause({1, 2});
+}
 
 // The servers' time stands still for 20 s after that truncation.
 TEST_P(LapseGuardTest, TruncationUnderAClockThatWasAheadFailsNoCall) {
