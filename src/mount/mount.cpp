@@ -33,6 +33,7 @@
 #include "mount/shutdown_wait.h"
 #include "mount/snapshots/snapshot_directory.h"
 #include "mount/takeover/daemon_process.h"
+#include "mount/takeover/inherited_waits.h"
 #include "mount/takeover/reaper_monitor.h"
 #include "mount/upcall.h"
 #include "runtime/epoll_event_loop.h"
@@ -300,6 +301,7 @@ Mount::Mount(Handover handover, const MountOptions& options)
     : path_(handover.connection.description.mountpoint()),
       connection_(std::move(handover.connection)),
       handover_socket_(std::move(handover.socket)),
+      was_predecessor_unresponsive_(handover.was_predecessor_unresponsive),
       mount_session_(nullptr, fuse_session_destroy),
       session_(create_session(&state_, {}), fuse_session_destroy) {
   set_termination_mask(SIG_BLOCK);
@@ -396,6 +398,7 @@ bool Mount::serve(client::ClientConfig config, BackgroundStart* background) {
   std::optional<PageConnection> pages;
   if (prepare_page_device(connection_))
     pages.emplace(loop, state, connection_.page_device, description.min_page_cache_file_bytes());
+  if (was_predecessor_unresponsive_) inherit_last_activity(state, store);
   state.saved.attach_store(store);
   SnapshotDirectory snapshots(state, store, description.init_upcall());
 

@@ -90,6 +90,7 @@ class Mount {
   std::filesystem::path path_;
   Connection connection_;
   runtime::FileDescriptor handover_socket_;  // Until this daemon has taken over.
+  bool was_predecessor_unresponsive_ = false;
   bool has_direct_mmap_ = false;
   MountState* state_ = nullptr;  // Set by serve. Its address is the session's user data.
   // libfuse does not let a session that it has mounted use custom I/O functions. So the first only

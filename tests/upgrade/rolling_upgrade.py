@@ -142,12 +142,28 @@ def check_guard(testbed, mountpoint, other, resume_mount):
         assert not renamed.result(), f"{mountpoint.name} has published the output of a rerun"
 
 
+def check_guard_of_unread_call(testbed, mountpoint, other):
+    """A rename that a stopped daemon has not read does not publish the output of a rerun."""
+    name = f"output-of-{mountpoint.name}"
+    (mountpoint / name).write_bytes(b"first")
+    stop_process(testbed.daemons[mountpoint].pid)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        try:
+            renamed = executor.submit(try_rename, mountpoint / name, mountpoint / "done")
+            assert not concurrent.futures.wait([renamed], timeout=3).done, "nothing has waited"
+            (other / name).write_bytes(b"half")
+        finally:
+            testbed.take_over_mount(mountpoint)
+        assert not renamed.result(), f"{mountpoint.name} has published the output of a rerun"
+
+
 def run_lapses(testbed):
     testbed.start_old_servers()
     old, other = (testbed.start_mount(testbed.old_binary, name) for name in ("old", "other"))
     new = testbed.start_mount(testbed.new_binary, "new")
     check_guard(testbed, new, other, lambda path: testbed.daemons[path].send_signal(signal.SIGCONT))
     check_guard(testbed, old, other, testbed.take_over_mount)
+    check_guard_of_unread_call(testbed, testbed.start_mount(testbed.old_binary, "stopped"), other)
     print("PASSED: the guard works with old servers, and after the takeover of an old mount.")
 
 

@@ -110,8 +110,12 @@ Handover inherit_handover() {
   return {std::move(socket), std::move(*connection)};
 }
 
-bool stop_predecessor(const Handover& handover) {
-  return send_byte(handover.socket) && receive_byte(handover.socket);
+bool stop_predecessor(Handover& handover) {
+  const auto start_time = std::chrono::steady_clock::now();
+  if (!send_byte(handover.socket) || !receive_byte(handover.socket)) return false;
+  handover.was_predecessor_unresponsive =
+      std::chrono::steady_clock::now() - start_time >= kStopTimeout;
+  return true;
 }
 
 }  // namespace tetherfs::mount

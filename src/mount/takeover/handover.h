@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 
@@ -8,9 +9,13 @@
 // A successor's side of the steps in reaper.h. Each function throws SetupError.
 namespace tetherfs::mount {
 
+inline constexpr std::chrono::seconds kStopTimeout{2};  // The reaper then sends SIGKILL.
+
 struct Handover {
   runtime::FileDescriptor socket;  // Its destruction is the end of step 4.
   Connection connection;
+  // Set by stop_predecessor: the daemon has not exited within kStopTimeout.
+  bool was_predecessor_unresponsive = false;
 };
 
 // Step 1 for the TetherFS mount on `mountpoint`. Returns nothing if its connection has ended.
@@ -19,6 +24,6 @@ struct Handover {
 [[nodiscard]] Handover inherit_handover();
 
 // Step 2. Returns false if the reaper has exited or has lost its responsibility.
-[[nodiscard]] bool stop_predecessor(const Handover& handover);
+[[nodiscard]] bool stop_predecessor(Handover& handover);
 
 }  // namespace tetherfs::mount

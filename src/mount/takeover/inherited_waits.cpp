@@ -54,4 +54,9 @@ void inherit_waits(MountState& state, runtime::StateStore& store) {
   }
 }
 
+void inherit_last_activity(MountState& state, runtime::StateStore& store) {
+  if (!store.peek_records(proto::SAVED_LAPSE_GUARD).empty()) return;
+  client::get_lapse_guard(state.client).inherit_contact(UpcallLog::find_last_arrival_time(store));
+}
+
 }  // namespace tetherfs::mount

@@ -27,6 +27,7 @@
 #include "mount/takeover/child_process.h"
 #include "mount/takeover/connection.h"
 #include "mount/takeover/daemon_process.h"
+#include "mount/takeover/handover.h"
 
 namespace tetherfs::mount {
 namespace {
@@ -36,7 +37,6 @@ using runtime::FileDescriptor;
 
 constexpr std::chrono::seconds kNamespaceTimeout{2};    // For step 1. The successor then retries.
 constexpr std::chrono::seconds kValidationTimeout{10};  // For step 2.
-constexpr std::chrono::seconds kStopTimeout{2};         // The daemon then gets SIGKILL.
 constexpr std::chrono::seconds kCommitTimeout{60};      // For step 4.
 constexpr std::chrono::seconds kExitTimeout{1};  // Applies if /proc does not show the daemon.
 constexpr std::chrono::seconds kRetryDelay{1};

@@ -28,6 +28,10 @@ void SavedMount::attach_store(runtime::StateStore& store) {
   upcalls_.attach_store(store, fuse_session_fd(&state_.session));
   state_.open_retries.attach_store(store, state_.loop.get_monotonic_time());
   inherit_waits(state_, store);
+  for (const auto& record : store.peek_records(proto::SAVED_LAPSE_GUARD)) {
+    const auto guard = runtime::parse_saved_message<proto::SavedLapseGuard>(record.get_bytes());
+    predecessor_contact_time_ = runtime::MonotonicTime(runtime::Duration(guard.contact_time()));
+  }
   client::get_eviction_guard(state_.client).attach_store(store, state_.loop.get_monotonic_time());
   state_.client.get_recovery().attach_store(store,
                                             std::bind_front(&UpcallLog::contains, &upcalls_));
@@ -52,6 +56,8 @@ Task<void> SavedMount::recover() {
     release_descriptor(descriptor);
     state_.locks.release_descriptor_locks(file, descriptor);
   }
+  state_.operands.get_refused_renames().attach_store(*store_, predecessor_contact_time_,
+                                                     state_.loop.get_monotonic_time());
   store_->commit();
 }
 

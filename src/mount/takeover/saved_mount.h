@@ -49,6 +49,7 @@ class SavedMount {
 
   MountState& state_;
   runtime::StateStore* store_ = nullptr;
+  runtime::MonotonicTime predecessor_contact_time_{};
   UpcallLog upcalls_;
   Predecessors predecessors_;
   std::uint64_t opening_upcall_ = 0;  // That of the descriptor which the next commit saves.

@@ -26,6 +26,15 @@ const fuse_in_header& get_header(const Record& record) {
   return *reinterpret_cast<const fuse_in_header*>(record.get_bytes().data());
 }
 
+std::optional<runtime::MonotonicTime> read_arrival_time(const Record& record) {
+  if (record.get_key() != kCopyKey) return std::nullopt;
+  const std::span<char> suffix = record.get_bytes().subspan(get_header(record).len);
+  runtime::MonotonicTime time;
+  if (suffix.size() != sizeof time) return std::nullopt;
+  std::memcpy(&time, suffix.data(), sizeof time);
+  return time;
+}
+
 bool has_reply(const fuse_in_header& header) {
   return header.opcode != FUSE_FORGET && header.opcode != FUSE_BATCH_FORGET &&
          header.opcode != FUSE_INTERRUPT && header.opcode != FUSE_NOTIFY_REPLY;
@@ -113,12 +122,14 @@ std::span<const char> UpcallLog::get_bytes(std::uint64_t id) const {
 }
 
 std::optional<runtime::MonotonicTime> UpcallLog::find_arrival_time(std::uint64_t id) const {
-  const Record& record = upcalls_.at(id);
-  const std::span<char> suffix = record.get_bytes().subspan(get_header(record).len);
-  runtime::MonotonicTime time;
-  if (record.get_key() != kCopyKey || suffix.size() != sizeof time) return std::nullopt;
-  std::memcpy(&time, suffix.data(), sizeof time);
-  return time;
+  return read_arrival_time(upcalls_.at(id));
+}
+
+runtime::MonotonicTime UpcallLog::find_last_arrival_time(runtime::StateStore& store) {
+  runtime::MonotonicTime last_time{};
+  for (const Record& record : store.peek_records(proto::SAVED_UPCALL))
+    last_time = std::max(last_time, read_arrival_time(record).value_or(last_time));
+  return last_time;
 }
 
 // After a SIGKILL the kernel faults no page in, and would fail the upcall that it is copying.

@@ -42,6 +42,9 @@ class UpcallLog {
   [[nodiscard]] std::span<const char> get_bytes(std::uint64_t id) const;
   // Requires `contains`. A large WRITE, and an upcall from an earlier release, have no such time.
   [[nodiscard]] std::optional<runtime::MonotonicTime> find_arrival_time(std::uint64_t id) const;
+  // Includes answered upcalls. Returns the clock's epoch if there is none. Call before
+  // attach_store.
+  [[nodiscard]] static runtime::MonotonicTime find_last_arrival_time(runtime::StateStore& store);
 
  private:
   void allocate_read_buffer();

@@ -2,11 +2,13 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "mount/node_table.h"
 #include "runtime/event_loop.h"
+#include "runtime/state/state_store.h"
 #include "tetherfs/types.h"
 
 namespace tetherfs::mount {
@@ -16,6 +18,14 @@ namespace tetherfs::mount {
 // cannot open the source for reading during the next second.
 class RefusedRenames {
  public:
+  // No proto::SavedRecordType has this number. docs/takeover.md has the format.
+  static constexpr runtime::StateStore::RecordType kRecordType = 200;
+
+  // Restores the refusals of a predecessor. Those that had not expired at `last_contact_time` start
+  // again, because their threads may have waited for the takeover. Call just before serving.
+  void attach_store(runtime::StateStore& store, runtime::MonotonicTime last_contact_time,
+                    runtime::MonotonicTime now);
+
   void record_refusal(pid_t thread, ObjectId object, const NodeEntry& source,
                       runtime::MonotonicTime now);
   // Call for each upcall. The time for which `thread` waits for the mount does not count.
@@ -37,8 +47,13 @@ class RefusedRenames {
     ObjectId object{};
     NodeEntry source;
     runtime::MonotonicTime expiry_time;
+    std::optional<runtime::StateStore::Record> record{};
   };
 
+  // Adds the record of `refusal`, or updates its expiry time.
+  void save_refusal(Refusal& refusal);
+
+  runtime::StateStore* store_ = nullptr;
   std::vector<Refusal> refusals_;  // The oldest first.
 };
 
