@@ -13,6 +13,7 @@ Each row is a test that failed, or could fail, without a change of the code. Non
 | `RandomFaultTest.StaysSafeAndRecoversWhileDisksAreLostAndReplicasMove/14`, after an unrelated change of its trace | It allows one old disk. Its clock stands still, so a wiped disk recovered with too low an epoch. The next restored image knew the higher one, and made that disk old again. With two of four voters old, the group rightly waited for a forced recovery | The limit also counts the disks that a peer will report. That omits 21 of 945 disk faults in the 48 runs |
 | `MountSharedPagesTest.ReadersOfAGrowingFileGetNoPadding`, once | It counts one update per append, but two appends share one if the lease has lapsed and neither reader has run | The writer also reads after each append |
 | `ColdCacheTest`, in every run after a change | A guarded rename or link reads the fences of its file. Nothing preloaded them, so each follower read the store on its event loop | It reads them only if the fence index has the file, and they are then preloaded. Preloading them always evicted other rows, and left 356 to 724 blocking reads |
+| `RenameCarriesTheReleaseAfterSlowLookups`, `OpenDuringAQueuedReleaseKeepsItsFence`, `PreemptedReaderGetsNoPaddingAfterARemoteTruncation` and `SameFilesCostOneQueryPerServerAndFileAndOnePerMount`, in every run after ba309ae5 | That commit delays the end of a leader's own sync. All four pass without the delay. Whether they depend on one order of virtual events, or show a fault of the product, is not known | The commit is reverted. Its gain had not been measured |
 
 ## Requirements of the machine
 

@@ -23,7 +23,7 @@ A file cost the servers 1.05 ms at [full size](main-job-runs.md), against a targ
 | A flush reserves its whole batch | Its growth had 11% of the samples with 64 KiB, with its first accesses |
 | A loop reads all sockets into one buffer | A write of 4 KiB took two `recv` calls and two allocations |
 | Log records and write requests are copied less | 1.5% of the samples |
-| The end of a leader's own sync waits for a follower's acknowledgement to wake the loop | By counting, 3 of a file's 20 wake-ups of loops at 333 files/s per server. Not measured: on loopback the acknowledgement is as early as the sync |
+| The end of a leader's own sync waits for a follower's acknowledgement to wake the loop | By counting, 3 of a file's 20 wake-ups of loops at 333 files/s per server. Not measured: on loopback the acknowledgement is as early as the sync. Reverted, because [four unit tests](flaky-tests.md) failed with it. Commit ba309ae5 holds it |
 | The log's thread has the shortest time slice | On a loaded machine, it waited 55 to 96 µs for a processor per switch instead of 117 to 247. A quiet one showed no gain |
 
 | Servers' CPU per file at the peak, ms | Before | After |

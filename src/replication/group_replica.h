@@ -97,10 +97,6 @@ class GroupReplica final : public Replica {
   // Returns true if a proposal or a read round is late, so that the node has new output.
   [[nodiscard]] bool hedge_if_late(runtime::MonotonicTime now);
   [[nodiscard]] bool has_unsent_proposals() const { return has_unsent_proposals_ && is_leading(); }
-  // True if this replica leads, and no entry commits without the acknowledgement of another.
-  [[nodiscard]] bool commits_through_followers() const {
-    return is_leading() && node_.get_log().get_membership().voters_size() > 1;
-  }
   // Adds the node's output to the shard's batches. Returns the write to report once it is
   // durable.
   [[nodiscard]] std::optional<raft::WriteId> write_output();

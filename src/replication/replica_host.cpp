@@ -65,8 +65,6 @@ std::unique_ptr<GroupReplica> ReplicaHost::close_replica(GroupId group) {
   shard_.request_rates.remove_group(group);
   // Its last records must precede the one that removes the group.
   write_log_batch({});
-  // No completion of its writes may reach a successor.
-  sync_notifier_.expedite_completions();
   for (auto* slots : {&scheduled_slots_, &ticking_slots_, &unapplied_slots_, &held_slots_}) {
     std::erase(*slots, slot);
   }
@@ -115,7 +113,6 @@ bool ReplicaHost::deliver_batch(rpc::Endpoint sender, std::string_view payload) 
     Slot* slot = find_slot(group);
     // A follower watches its leader through the group's link, so only that link may introduce one.
     if (slot == nullptr || !shard_.links.serves_group(sender, group)) continue;
-    if (message.has_append_accepted()) sync_notifier_.expedite_completions();
     slot->replica->receive(sender.server, std::move(message));
     schedule_output(*slot);
   }
@@ -178,7 +175,6 @@ void ReplicaHost::tick() {
       std::exchange(last_tick_time_, shard_.loop.get_monotonic_time());
   const runtime::Duration previous_cpu_time =
       std::exchange(last_tick_cpu_time_, shard_.get_thread_cpu_time());
-  sync_notifier_.expedite_completions();
   sample_request_counts();
   if (last_tick_time_ >= next_load_sample_time_) sample_load();
   if (previous_time != runtime::MonotonicTime()) {
@@ -345,10 +341,7 @@ void ReplicaHost::apply_entries(const std::vector<Slot*>& slots) {
 
 void ReplicaHost::write_log_batch(GroupWrites writes) {
   if (shard_.log_batch.is_empty()) return;
-  sync_notifier_.expect_completion(std::ranges::any_of(writes, [this](const auto& write) {
-    return !slots_.at(write.first).replica->commits_through_followers();
-  }));
-  shard_.log.write_batch(shard_.log_batch, sync_notifier_, [this, writes = std::move(writes)] {
+  shard_.log.write_batch(shard_.log_batch, shard_.loop, [this, writes = std::move(writes)] {
     for (const auto& [group, write] : writes) {
       // A successor of a closed replica opens only after a later batch is durable.
       Slot* slot = find_slot(group);

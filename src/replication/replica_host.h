@@ -11,7 +11,6 @@
 #include "protocol/cluster.pb.h"
 #include "protocol/raft.pb.h"
 #include "replication/group_replica.h"
-#include "replication/log/sync_notifier.h"
 #include "replication/options.h"
 #include "replication/peers/peer_transport.h"
 #include "replication/replica.h"
@@ -113,7 +112,6 @@ class ReplicaHost {
   std::uint32_t shard_count_;
   StateMachineFactory create_state_machine_;
   ShardContext shard_;
-  SyncNotifier sync_notifier_{shard_.loop};
   std::map<GroupId, Slot> slots_;
   std::vector<Slot*> scheduled_slots_;
   std::vector<Slot*> ticking_slots_;

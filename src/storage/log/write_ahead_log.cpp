@@ -57,12 +57,12 @@ RecoveredLog WriteAheadLog::take_recovered_log(GroupId group) {
   return node ? std::move(node.mapped()) : RecoveredLog{};
 }
 
-void WriteAheadLog::write_batch(const LogBatch& batch, runtime::Executor& executor,
+void WriteAheadLog::write_batch(const LogBatch& batch, runtime::EventLoop& loop,
                                 runtime::Callback on_durable) {
   unsynced_bytes_ += batch.get_byte_count();
   std::unique_lock lock(mutex_);
   next_commit_.records.append(batch.get_encoded_records());
-  next_commit_.waiters.push_back({&executor, std::move(on_durable)});
+  next_commit_.waiters.push_back({&loop, std::move(on_durable)});
   if (std::exchange(is_committing_, true)) return;
   lock.unlock();
   executor_.post([this] { write_commit(); });
@@ -218,8 +218,7 @@ void WriteAheadLog::continue_committing() {
 }
 
 void WriteAheadLog::notify_waiters() {
-  for (Waiter& waiter : current_commit_.waiters)
-    waiter.executor->post(std::move(waiter.on_durable));
+  for (Waiter& waiter : current_commit_.waiters) waiter.loop->post(std::move(waiter.on_durable));
   current_commit_.waiters.clear();
 }
 

@@ -68,10 +68,9 @@ class WriteAheadLog {
   // this log, the caller must write reset_log(applied position) before it appends.
   [[nodiscard]] RecoveredLog take_recovered_log(GroupId group);
 
-  // Copies the records of `batch`, and posts `on_durable` to `executor` once they and all earlier
+  // Copies the records of `batch`, and posts `on_durable` to `loop` once they and all earlier
   // batches are durable. Callbacks are posted in the order of the calls. `batch` may be empty.
-  void write_batch(const LogBatch& batch, runtime::Executor& executor,
-                   runtime::Callback on_durable);
+  void write_batch(const LogBatch& batch, runtime::EventLoop& loop, runtime::Callback on_durable);
 
   // Announces that batches arrive at the multiples of `interval` on the wall clock, or at any time
   // if it is 0. Syncs then wait for those of all shards.
@@ -120,7 +119,7 @@ class WriteAheadLog {
 
  private:
   struct Waiter {
-    runtime::Executor* executor;
+    runtime::EventLoop* loop;
     runtime::Callback on_durable;
   };
 
