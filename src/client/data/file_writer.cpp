@@ -17,11 +17,13 @@ namespace {
 // A repeated mutation permits truncations for this long, so that a loop of them cannot starve it.
 constexpr std::chrono::seconds kTruncationTolerance{1};
 
-// Returns whether a lapse guards a change that began at `start_time` against a truncation at
-// `time`.
-bool is_during_lapse(Session& session, runtime::MonotonicTime start_time, Timestamp time) {
-  const auto lapse = session.get_lapse_guard().find_lapse(start_time);
-  return lapse && time > lapse->truncation_limit;
+// Returns whether a lapse guards a change that began at `start_time` against a truncation of
+// `file` at `time`. This client's own truncation may have begun before `file` had a FileWriter.
+bool is_during_lapse(Session& session, ObjectId file, runtime::MonotonicTime start_time,
+                     Timestamp time) {
+  const LapseGuard& guard = session.get_lapse_guard();
+  const auto lapse = guard.find_lapse(start_time);
+  return lapse && time > guard.exclude_own_truncation(file, lapse->truncation_limit);
 }
 
 }  // namespace
@@ -281,7 +283,8 @@ Task<Result<void>> FileWriter::wait_for_registration(runtime::MonotonicTime dead
   // Had the client been registered during the outage, that truncation would have revoked it.
   if (!change.is_fenced() && !has_writes_ &&
       registration_.get_truncation_time() > std::max(change_time, own_truncation_time_) &&
-      is_during_lapse(session_, change.get_start_time(), registration_.get_truncation_time()) &&
+      is_during_lapse(session_, file_, change.get_start_time(),
+                      registration_.get_truncation_time()) &&
       !errors_.is_revoked(error_count)) {
     hit_probe<"client.file_truncated_during_registration">();
     revoke_descriptors(change_time, /*is_local=*/true);
@@ -309,7 +312,7 @@ Task<Result<void>> FileWriter::acquire_fence(const Call& call, runtime::Monotoni
   // This client may have truncated the file during the wait.
   if (!was_held && fence_.is_held() &&
       fence_.get_last_reply().truncation_time > std::max(change_time, own_truncation_time_) &&
-      is_during_lapse(session_, start_time, fence_.get_last_reply().truncation_time)) {
+      is_during_lapse(session_, file_, start_time, fence_.get_last_reply().truncation_time)) {
     revoke_descriptors(change_time, /*is_local=*/true);
   }
   co_return {};
@@ -327,7 +330,7 @@ Task<Result<FileChange>> FileWriter::commit_unbuffered(const Call& call,
     const auto file = co_await get_attributes(session_, call, file_, Via::kDescriptor);
     if (!file) co_return file.error();
     // As in wait_for_registration. The truncation is not later than the last change.
-    if (is_during_lapse(session_, change.get_start_time(), file->change_time)) {
+    if (is_during_lapse(session_, file_, change.get_start_time(), file->change_time)) {
       revoke_descriptors(change_time, /*is_local=*/true);
       co_return Error::kWriterRevoked;
     }
