@@ -30,6 +30,7 @@ An entry describes the code at its time. [docs/](../docs) describes the current 
 - [Several data disks per server](data-disks.md)
 - [Detecting deadlocks of file locks](deadlock-detection.md)
 - [The kernel's dentry tree after another client moves a directory](dentry-tree.md)
+- [The cost of a small direct read](direct-read-cost.md)
 - [The writer barrier of a directory](directory-barrier.md)
 - [The kernel caches the directories inside a path](directory-cache.md)
 - [Returning with an empty, old or damaged disk](disk-recovery.md)

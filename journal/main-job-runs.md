@@ -127,7 +127,20 @@ All mounts opened the same 1,000 files, of 320 projects. No mount finished in 45
 The servers took up to 250,000 `watch_sizes` requests a second, and refused 120,000 requests a second as unavailable. Slow loops gave up 8 leaderships a second, and 11 times a server was declared lost.
 The average server was 40% idle, and a lookup took up to 41 s. Each of 1.3 million pairs of a mount and a partition has polls of its own, so a leader's work still grows with the mounts. [open-requests.md](open-requests.md) continues.
 
-Not run: the start after two idle minutes, the job beside open files, a large tree, and more than 4,000 mounts.
+Commit 60f15a78 gives the polls a budget and moves fewer leaderships. It ran with default options on other machines, whose hosts took twice as much of the servers' time. The order of the stages differed too, so this is no controlled comparison.
+
+| Target | Required | Measured |
+| --- | --- | --- |
+| Opening 500 files per mount; the same 1,000 | | 46 s; 80 s. The overload ended with the opens, and the job then ran at its usual latency |
+| The job's rate beside 500 open files per mount | 90% | 95% |
+| Requests of an idle mount, per second | 2 | 1.3 |
+| A kill beside them: the longest publication | 1 s | 0.90 s. The p99 is 274 ms, against 170 without files or a fault |
+| Connections per server | 8,000 | 7,512 |
+| Requests per open of the same files | 2 per server and file at the leaders | **4.9 per mount and file,** of which 1.9 are polls of watches |
+
+Opens are no faster than at c1bfb6bc, and 0.6 requests per open still fail. The 200 mounts with 50,000 files each were left out of this run.
+
+Not run: those large mounts after the fix, the start after two idle minutes, a large tree, and more than 4,000 mounts.
 
 ## One machine, after the first redesign
 
