@@ -2,19 +2,20 @@
 
 This page lists the tests and checkers that have become weaker, and why. Only models have reviewed them.
 
-## Release 0.4.0, from c1bfb6bc to 50b024bf
+## Release 0.4.0, from c1bfb6bc to d5ec46c6
 
-A model that wrote none of the changes read the diff of `tests/`, `src/verify/`, `specs/` and `scripts/check_planted_bugs.sh` up to 50b024bf. It built and ran nothing.
+A model that wrote none of the changes read the diff of `tests/`, `src/verify/`, `specs/` and `scripts/check_planted_bugs.sh` up to d5ec46c6. It built and ran nothing.
 It compared each change with the designs and with [the list of the guard's author](lapse-guard-tests.md). No seed was changed, and no planted bug or model was removed.
 
 ### Weaker than the design permits
 
-The worst is first. None is known to hide a bug. The first five can hide only a false `EIO`, not wrong data.
+The worst is first. None is known to hide a bug. The first six can hide only a false `EIO`, not wrong data.
 
 | Test or checker | What is weaker | To restore it |
 | --- | --- | --- |
 | The simulator's applications, `ApplicationWorkload::check_status` | It excuses `kWriterRevoked` from any call if the client's own `find_lapse` reports a guard since the start of the contact probe. It requires no truncation and no fence of another client, and also applies in the phase without faults, which permitted no error. That includes the rename of a private temporary file, which the guard must never refuse | Excuse only a change of a file that another client has truncated, and nothing in that phase |
 | The simulator's histories and mounts, `LapseLog` | They accept each lapse that the client reports, of any duration. They required a measured wait of 2.8 or 3 s. The workload `lapses` injects only long isolations and outages of all servers, so it misses a lapse that is reported after a short isolation | Require 2.8 s since the contact |
+| The simulator's mounts, `Scenario::is_permitted` (4c32269d) | After a seed had failed on [a defect of the checker](bugs/checker-expects-a-superseded-loss.md), it excuses `kWriteLost` from each `link` and `rename` once a host was silent for a session timeout and has truncated any file of the scenario. No write need be lost, and the call may begin after the truncation, which must permit it | Require the same file, and a call that begins before that truncation returns |
 | The history checker, `list_truncated_files` | A refused `rename` or `link` is excused by another client's `File` change even if that fence was released. A change before the lapse counts too, if that client later renames or links any file. The author's list omits the latter | Require that this publication covers the file |
 | The checker of real clusters, `infer_lapse_start` | Any 2.8 s without a change by a client counts as a lapse, and such periods chain. A client that rarely changes anything is thus always under a guard. `FailedChangesTest` replaces this inference with a stub | Take the lapses from the injected faults |
 | The simulator's mounts, `may_meet_rerun` | Under a lapse, a `link` of the scenario's file is excused without a check for another host's fence. 76409fea extends that to the creation scenario | Record the writable opens |
@@ -46,6 +47,8 @@ The worst is first. None is known to hide a bug. The first five can hide only a 
 | `WalkThroughThreePartitionsWaitsForOneRoundTrip` | It expects one request instead of two if the relay leads the third partition |
 | Five tests or fixtures with the failpoint `no-timed-seal` | It keeps a write buffered, which they had assumed |
 | `CommitPolicyTest`, `ImportTest`, `AuthorizationTest` | They follow a new policy, the import of `trusted.` attributes and two new requests |
+| Two of `DeferredLookupTest` | They first create another file on the same mount |
+| `SyncNotifierTest` | Deleted with the reverted code that it tested |
 | The tests of `--page-cache` | They skip before Linux 6.12 instead of 6.9, as the option now requires |
 | `BlockedCallTest`, `BufferedInputIsNewerThanAnOutputOfItsOldContent` | The first also takes a ping as the sign of a blocked call, and still requires its wait of 4 s. The second opens its reader before the write, because an `open` now waits for that write |
 
