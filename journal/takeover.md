@@ -61,3 +61,8 @@ functions that save state, from `perf` in a third run. Profiling raised the tota
 
 Large writes pay for a second copy, mostly in page faults while the file grows. With 19,900 open descriptors, the longest `pread` during three
 upgrades took 86, 115 and 97 ms.
+
+## A tracer that takes the first FUSE device
+
+Five reproduction scripts kill a daemon just before a reply, with a tracer that follows the first FUSE descriptor to which the daemon writes. With release 0.4.0 their set-up times out.
+They pass once the tracer follows the latest such descriptor: `exchange_detaches_mount`, `fsync_error_lost_at_repeat`, `removed_acl_false_eacces`, `repeated_link_false_error` and `repeated_punch_applies_twice`.
