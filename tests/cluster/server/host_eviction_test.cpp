@@ -135,6 +135,11 @@ class EvictedCallTest : public ProxiedMountTest, public testing::WithParamInterf
         run_tetherfs({"host", command, host.data(), "--config", cluster->get_admin_config()}),
         has_exit_status(0));
   }
+
+  static bool is_waiting_for_upcall(pid_t thread_id) {
+    const fs::path thread = fs::path("/proc/self/task") / std::to_string(thread_id);
+    return thread_id != 0 && read_text_file(thread / "wchan") == "request_wait_answer";
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Callers, EvictedCallTest,
                          testing::Values(PidNamespace::kShared, PidNamespace::kOwn));
@@ -174,8 +179,14 @@ TEST_P(EvictedCallTest, CallThatBlocksBeforeTheEvictionFailsAfterTheReadmission)
     return request.has_query();
   });
   std::map<std::string, std::future<int>> errors;
-  for (const auto& [name, call] : calls)
-    errors[name] = std::async(std::launch::async, call, a / name / "out");
+  for (const auto& [name, call] : calls) {
+    const auto thread_id = std::make_shared<std::atomic<pid_t>>(0);
+    errors[name] = std::async(std::launch::async, [thread_id, call, path = a / name / "out"] {
+      *thread_id = gettid();
+      return call(path);
+    });
+    EXPECT_TRUE(wait_until([&] { return is_waiting_for_upcall(*thread_id); })) << name;
+  }
   EXPECT_TRUE(wait_until([&] { return is_blocked->load(); }));
   EXPECT_EQ(errors["open"].wait_for(std::chrono::seconds(2)), std::future_status::timeout);
   run_host_command("evict");

@@ -14,6 +14,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/known_issues/known_issue.h"
+#include "cluster/mount/support/daemon_pause.h"
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/proxied_mount_fixture.h"
@@ -246,8 +247,8 @@ TEST_F(BlockedCallTest, RenameDoesNotPublishTheOpenFileThatTheRerunHasCreated) {
 
 TEST_F(BlockedCallTest, SuccessorKeepsTheGuardOfAnIdleMount) {
   ASSERT_EQ(try_stat(a / "job/out"), 0);
-  kill(mount_a->get_pid(), SIGSTOP);
-  std::this_thread::sleep_for(5s);  // The shortest lapse, and the interval of heartbeats.
+  pause_daemon(mount_a->get_pid()).Cancel();
+  std::this_thread::sleep_for(6s);  // Exceeds kLapseTimeout plus kHeartbeatInterval by 2 s.
   write_text_file(b / "job/out", "half");
   mount_a->restart_daemon();
   EXPECT_EQ(try_rename(a / "job/out", a / "done"), EIO);
