@@ -8,13 +8,16 @@
 
 #include <chrono>
 #include <cstdio>
+#include <set>
 #include <thread>
+#include <utility>
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/proxied_mount_fixture.h"
 #include "cluster/support/cluster_access.h"
 
 namespace tetherfs::cluster_test {
@@ -167,16 +170,29 @@ TEST_F(DeferredLookupTest, LandlockProtectsAnUncachedTarget) {
   }).join();
 }
 
-TEST_F(DeferredLookupTest, PollingOfALockFileCostsNoMutationPerAttempt) {
-  write_file(a / "job/first", "new");
-  write_file(b / "job/lock", "owner");
+class DeferredLookupProxyTest : public ProxiedMountTest {
+ protected:
+  DeferredLookupProxyTest() { server_count = 1; }
+};
+
+TEST_F(DeferredLookupProxyTest, PollingOfALockFileCostsNoMutationPerAttempt) {
+  fs::create_directories(b / "job/output");
+  ASSERT_EQ(try_write(open_file(a / "job/first", kExclusiveFlags), "new"), 0);
+  ASSERT_EQ(try_write(open_file(b / "job/lock", kExclusiveFlags), "owner"), 0);
   ASSERT_EQ(try_stat(b / "job/lock"), 0);
-  const std::uint64_t mutation_count = read_counter("mutations");
+  // A retransmission repeats the client id and the sequence number.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> request_ids;
+  proxy->discard_frames([&](const ClusterProxy::Frame& frame) {
+    if (const proto::Request& request = frame.envelope.request(); request.has_mutation())
+      request_ids.emplace(request.mutation().id().client(), request.mutation().id().sequence());
+    return false;
+  });
   for (int count = 0; count < 50; ++count) {
     EXPECT_EQ(try_open(a / "job/lock", kExclusiveFlags), EEXIST);
   }
-  // Besides the first attempt, the counter includes a fence release and any retransmissions.
-  EXPECT_LT(read_counter("mutations") - mutation_count, 25);
+  proxy->heal();
+  // Besides the first attempt, `request_ids` may include the releases of fences.
+  EXPECT_LT(request_ids.size(), 25);
 }
 
 }  // namespace
