@@ -18,6 +18,7 @@
 #include "cluster/mount/support/mount_calls.h"
 #include "cluster/mount/support/mount_data_calls.h"
 #include "cluster/mount/support/mount_fixture.h"
+#include "cluster/mount/support/mount_metrics.h"
 #include "cluster/mount/support/shared_mapping.h"
 #include "cluster/support/cluster_access.h"
 #include "cluster/support/command_matchers.h"
@@ -304,7 +305,12 @@ TEST_F(MountSharedPagesTest, DataFileWithAnExecuteBitUsesIt) {
 TEST_F(MountSharedPagesTest, ReaderSeesTheWritesThatFollowedTheLastClose) {
   const FileDescriptor writer = open_file(b / "file", O_WRONLY);
   wait_for_lease();
+  const auto read_release_count = [this] {
+    return read_mount_counters(address, "tetherfs_mount_upcall_duration_seconds_count")["release"];
+  };
+  const std::uint64_t release_count = read_release_count();
   reader = {};
+  ASSERT_TRUE(wait_until([&] { return read_release_count() > release_count; }));
   // Once the daemon has the RELEASE, a write updates no page.
   ASSERT_TRUE(wait_until([&] {
     const std::uint64_t update_count = read_counter("updates_total");

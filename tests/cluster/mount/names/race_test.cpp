@@ -100,6 +100,16 @@ TEST_F(MountRaceTest, DirectoriesThatMoveIntoEachOtherAreNeverReportedAsNotEmpty
   const std::array descriptors{open_directories(a), open_directories(b)};
   const auto client = create_client(*cluster);
   const std::array ids{ObjectId{get_stat(a / "x").st_ino}, ObjectId{get_stat(a / "y").st_ino}};
+  const auto move_to_root = [&](int mount_index, int index) {
+    const auto& directories = descriptors.at(mount_index);
+    return get_errno(renameat(directories.at(1 - index).get(), names.at(index),
+                              directories.back().get(), names.at(index)));
+  };
+  // Almost every racing rename fails with ENOENT, so these check that the same call can succeed.
+  for (const int index : {0, 1}) {
+    ASSERT_TRUE(client->rename(kRootId, names.at(index), ids.at(1 - index), names.at(index)));
+    ASSERT_EQ(move_to_root(/*mount_index=*/index, index), 0);
+  }
   const std::jthread mover = start_loop([&] {
     for (const int index : {0, 1}) {
       std::ignore = client->rename(kRootId, names.at(index), ids.at(1 - index), names.at(index));
@@ -107,12 +117,8 @@ TEST_F(MountRaceTest, DirectoriesThatMoveIntoEachOtherAreNeverReportedAsNotEmpty
     }
   });
   run_concurrently(8, [&](int thread) {
-    const int index = thread / 2 % 2;
-    const auto& directories = descriptors.at(thread % 2);
     for (int round = 0; round < kRoundCount / 2; ++round) {
-      const int result = renameat(directories.at(1 - index).get(), names.at(index),
-                                  directories.back().get(), names.at(index));
-      EXPECT_NE(result == 0 ? 0 : errno, ENOTEMPTY);
+      EXPECT_NE(move_to_root(thread % 2, thread / 2 % 2), ENOTEMPTY);
     }
   });
 }
