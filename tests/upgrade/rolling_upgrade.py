@@ -140,6 +140,8 @@ def check_guard(testbed, mountpoint, other, resume_mount):
         finally:
             resume_mount(mountpoint)
         assert not renamed.result(), f"{mountpoint.name} has published the output of a rerun"
+    assert (other / name).read_bytes() == b"half", f"{name} lacks the content of the rerun"
+    assert not (other / "done").exists(), f"the refused rename of {name} has created its target"
 
 
 def check_guard_of_unread_call(testbed, mountpoint, other):
