@@ -9,18 +9,25 @@ It compared each change with the designs and with [the list of the guard's autho
 
 ### Weaker than the design permits
 
-The worst is first. None is known to hide a bug. The first six can hide only a false `EIO`, not wrong data.
+The worst is first. None is known to hide a bug. The first three can hide only a false `EIO`, not wrong data.
 
 | Test or checker | What is weaker | To restore it |
 | --- | --- | --- |
-| The simulator's applications, `ApplicationWorkload::check_status` | It excuses `kWriterRevoked` from any call if the client's own `find_lapse` reports a guard since the start of the contact probe. It requires no truncation and no fence of another client, and also applies in the phase without faults, which permitted no error. That includes the rename of a private temporary file, which the guard must never refuse | Excuse only a change of a file that another client has truncated, and nothing in that phase |
-| The simulator's histories and mounts, `LapseLog` | They accept each lapse that the client reports, of any duration. They required a measured wait of 2.8 or 3 s. The workload `lapses` injects only long isolations and outages of all servers, so it misses a lapse that is reported after a short isolation | Require 2.8 s since the contact |
 | The simulator's mounts, `Scenario::is_permitted` (4c32269d) | After a seed had failed on [a defect of the checker](bugs/checker-expects-a-superseded-loss.md), it excuses `kWriteLost` from each `link` and `rename` once a host was silent for a session timeout and has truncated any file of the scenario. No write need be lost, and the call may begin after the truncation, which must permit it | Require the same file, and a call that begins before that truncation returns |
 | The history checker, `list_truncated_files` | A refused `rename` or `link` is excused by another client's `File` change even if that fence was released. A change before the lapse counts too, if that client later renames or links any file. The author's list omits the latter | Require that this publication covers the file |
 | The checker of real clusters, `infer_lapse_start` | Any 2.8 s without a change by a client counts as a lapse, and such periods chain. A client that rarely changes anything is thus always under a guard. `FailedChangesTest` replaces this inference with a stub | Take the lapses from the injected faults |
-| The simulator's mounts, `may_meet_rerun` | Under a lapse, a `link` of the scenario's file is excused without a check for another host's fence. 76409fea extends that to the creation scenario | Record the writable opens |
 | `RandomFaultTest`, with lost disks (c1ff56a8) | After [one run had failed](flaky-tests.md), it omits 21 of 945 disk faults, which the product's `is_rolled_back` selects. The cause was the fixture's constant clock. The omitted faults also lose their checks of safety | Give `mark_disk_old` the simulated time, and inject every fault |
 | `BlockedNameCallTest.SucceedsBesideAnAppendOfAnEarlierWriter` | The appender opens its file before the outage, for all eight calls. Only `rename` and `link` may fail for a later open. The author's list gives the rule for truncations as the reason | Keep the later open for the other six |
+
+### Tightened after the review
+
+All 13 simulation tests pass with these checkers. No planted bug shows that the new conditions detect a false `EIO`.
+
+| Checker | Now | Still excused |
+| --- | --- | --- |
+| `ApplicationWorkload::check_status` | The guard excuses only a change of a published file that was truncated to zero, and nothing in the phase without faults | That truncation may be the client's own, or precede the lapse |
+| `LapseLog` | A reported lapse of under 2.8 s permits no error | The client itself measures that duration |
+| `may_meet_rerun` | A refused `link` needs a truncation, or another host's writable open since the last contact | That file may have been closed again. An open whose daemon was killed counts for the rest of the scenario |
 
 ### Weaker, and permitted
 
@@ -58,8 +65,8 @@ The worst is first. None is known to hide a bug. The first six can hide only a f
 
 | Test | Weakness |
 | --- | --- |
-| `DirectoriesThatMoveIntoEachOtherAreNeverReportedAsNotEmpty` | It passes if every rename fails with another error |
-| `ReaderSeesTheWritesThatFollowedTheLastClose` | It can take a lapsed lease for the `RELEASE` |
+| `DirectoriesThatMoveIntoEachOtherAreNeverReportedAsNotEmpty` | It passes if every racing rename fails with another error. Two renames before the race must now succeed |
+| `ReaderSeesTheWritesThatFollowedTheLastClose` | It could take a lapsed lease for the `RELEASE`. It now also waits for a `RELEASE` upcall |
 | The tests of `blocked_call_test.cpp` that expect `EIO` | They wait 4 s for a lapse of 3 s, from which a pause of the leader is now subtracted |
 | `EvictedCallTest`, in another PID namespace | Each change must reach the daemon within 2 s of its lookup |
 

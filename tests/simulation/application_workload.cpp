@@ -31,7 +31,7 @@ constexpr Duration kMinRevocationSilence = 6s;
 
 template <typename T>
 bool ApplicationWorkload::check_status(Session session, std::string_view call_name,
-                                       const Result<T>& result) {
+                                       const Result<T>& result, bool changes_truncated_file) {
   if (result) return true;
   const Error error = result.error();
   ++counters_[fmt::format("application.error.{}", get_message(error))];
@@ -39,10 +39,10 @@ bool ApplicationWorkload::check_status(Session session, std::string_view call_na
   const std::shared_ptr<ContactProbe> probe = share_contact_probe(session);
   // The probe covers only one partition, and none of the time before its scenario.
   const bool is_guarded =
-      error == Error::kWriterRevoked &&
+      changes_truncated_file && error == Error::kWriterRevoked &&
       client::get_lapse_guard(dynamic_cast<client::ExtendedClient&>(session.client))
           .find_lapse(session.loop.get_monotonic_time() - probe->get_age());
-  if (!is_guarded && (is_success_required_ || !is_permitted_expiry(error, *probe))) {
+  if (is_success_required_ || (!is_guarded && !is_permitted_expiry(error, *probe))) {
     const Duration gap =
         error == Error::kLockLost ? probe->get_max_renewal_gap() : probe->get_max_gap();
     report_violation(fmt::format("{} failed after at most {} ms without contact: {}", call_name,
@@ -161,9 +161,8 @@ Task<void> ApplicationWorkload::update_published_file(Session session) {
   ++tracked.version;
   const std::unique_ptr<File> file = session.client.open_file(*attributes, std::nullopt);
   for (int count = random_.generate_between(1, 4); count > 0; --count) {
-    if (!check_status(session, "a change",
-                      co_await change_file(session, id, *file, tracked.content)))
-      co_return;
+    const Result<void> changed = co_await change_file(session, id, *file, tracked.content);
+    if (!check_status(session, "a change", changed, tracked.was_truncated_to_zero)) co_return;
   }
   // The writer sees its own buffered writes, unless they are lost, which the flush then reports.
   const std::uint64_t size = tracked.content.get_size();
@@ -227,6 +226,7 @@ Task<Result<void>> ApplicationWorkload::change_file(Session session, ObjectId id
       content.resize(offset);
       const auto resized =
           co_await session.client.set_attributes(context_, id, {.size = offset}, Via::kDescriptor);
+      if (resized && offset == 0) files_.at(id).was_truncated_to_zero = true;
       co_return resized ? Result<void>() : resized.error();
     }
     case 3:

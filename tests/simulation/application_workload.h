@@ -61,6 +61,7 @@ class ApplicationWorkload {
     verify::Content content;
     // Odd during an update, and for good after one that failed or was abandoned.
     std::uint64_t version = 0;
+    bool was_truncated_to_zero = false;
   };
 
   Task<void> publish_file(Session session);
@@ -82,9 +83,11 @@ class ApplicationWorkload {
   Task<void> check_guarded_fence(Session session, std::uint64_t value);
   void check_missed_copy(std::uint64_t value);
 
-  // Returns whether `result` has a value.
+  // Returns whether `result` has a value. The guard after a lapse may refuse the call only with
+  // `changes_truncated_file`.
   template <typename T>
-  bool check_status(Session session, std::string_view call_name, const Result<T>& result);
+  bool check_status(Session session, std::string_view call_name, const Result<T>& result,
+                    bool changes_truncated_file = false);
   // Returns whether the lease, grace period or session whose end `error` reports may have ended.
   [[nodiscard]] bool is_permitted_expiry(Error error, const ContactProbe& probe) const;
   [[nodiscard]] std::shared_ptr<ContactProbe> share_contact_probe(Session session);

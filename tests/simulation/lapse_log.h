@@ -21,6 +21,7 @@ class LapseLog {
     client::get_lapse_guard(client).set_listener(
         [this, &simulation, &loop](runtime::MonotonicTime contact_time) {
           const Duration duration = loop.get_monotonic_time() - contact_time;
+          if (duration < kMinLapseDuration) return;
           const Duration now = simulation.get_time();
           // The clock of the host may be slow.
           lapses_.push_back({now - duration - duration / 16, now});
@@ -43,6 +44,8 @@ class LapseLog {
   }
 
  private:
+  // A shorter lapse permits no error. This is the client's 3 s, less a tolerance.
+  static constexpr std::chrono::milliseconds kMinLapseDuration{2800};
   // The client's 10 s, with the drift of its clock.
   static constexpr std::chrono::milliseconds kMaxGuardDuration{10700};
 

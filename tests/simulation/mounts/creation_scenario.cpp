@@ -39,7 +39,7 @@ Task<void> CreationScenario::open_next_name(Application application) {
 }
 
 Task<void> CreationScenario::append_bytes(Application application) {
-  const auto file = co_await application.open_file(get_name(), O_WRONLY | O_CREAT | O_APPEND);
+  const auto file = co_await open_scenario_file(application, O_WRONLY | O_CREAT | O_APPEND);
   if (!check_status(application, "open", file)) co_return;
   for (int count = 0; count < 4; ++count) {
     const auto status = co_await application.write_file(**file, 0, generate_data(1));

@@ -1,5 +1,7 @@
 #include "simulation/mounts/scenario.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include <spdlog/spdlog.h>
@@ -59,6 +61,16 @@ void Scenario::report_violation(const Application& application, std::string_view
   spdlog::info("violation in {}", *first_violation_);
 }
 
+Task<Result<FilePointer>> Scenario::open_scenario_file(Application& application, int flags) {
+  if ((flags & O_ACCMODE) == O_RDONLY) co_return co_await application.open_file(name_, flags);
+  WritableOpens& opens = writable_opens_[application.get_host_index()];
+  ++opens.running_count;
+  auto file = co_await application.open_file(name_, flags);
+  --opens.running_count;
+  opens.last_end_time = get_fault_log().get_time();
+  co_return file;
+}
+
 bool Scenario::may_meet_rerun(const Application& application, std::string_view call_name,
                               const std::string& path) const {
   const Duration now = get_fault_log().get_time();
@@ -68,8 +80,14 @@ bool Scenario::may_meet_rerun(const Application& application, std::string_view c
                                 .get_lapses(application.get_host_index())
                                 .find_contact_time(now - duration - duration / 16, now);
   if (!are_faults_active() || !contact_time) return false;
-  // In such a scenario, the threads of all hosts keep acquiring fences on the linked file.
-  if (call_name == "link" && path == name_) return true;
+  const auto has_later_remote_open = [&](const auto& entry) {
+    const auto& [host_index, opens] = entry;
+    return host_index != application.get_host_index() &&
+           (opens.running_count > 0 || opens.last_end_time >= *contact_time);
+  };
+  if (call_name == "link" && path == name_ &&
+      std::ranges::any_of(writable_opens_, has_later_remote_open))
+    return true;
   const auto is_operand = [&](const std::string& file) {
     return file == path || file.starts_with(path + '/');
   };

@@ -105,6 +105,8 @@ class Scenario {
   void start_truncation(const Application& application, std::string path) {
     truncated_paths_[application.format_name()] = std::move(path);
   }
+  // Opens the file `name_`. A writable open acquires a fence, which may fail another host's link.
+  Task<Result<FilePointer>> open_scenario_file(Application& application, int flags);
   // For an error that the scenario expects, and that has no effect.
   void count_refusal(std::string_view call_name);
   void report_violation(const Application& application, std::string_view message);
@@ -122,6 +124,11 @@ class Scenario {
     std::string message;
   };
 
+  struct WritableOpens {
+    int running_count = 0;
+    Duration last_end_time{};
+  };
+
   [[nodiscard]] bool is_permitted(const CallError& call) const;
   // See "Calls without a fence" in docs/writers.md.
   [[nodiscard]] bool may_meet_rerun(const Application& application, std::string_view call_name,
@@ -137,6 +144,7 @@ class Scenario {
   std::map<std::string, std::string> truncated_paths_;    // Of running truncations, by thread name.
   std::map<std::string, Duration> truncation_end_times_;  // By path.
   std::map<std::size_t, Duration> host_truncation_times_;  // Of the last success, by host index.
+  std::map<std::size_t, WritableOpens> writable_opens_;    // Of `name_`, by host index.
   std::optional<std::string> first_violation_;
   std::vector<CallError> errors_;
 };

@@ -108,7 +108,7 @@ auto SharedFileScenario::open_descriptor(Application application, int flags)
                   .synchronized_at = now,
                   .barrier_at = (flags & O_ACCMODE) != O_RDONLY ? now : 0};
   spdlog::debug("{}: open with flags {:#o}", application.format_name(), flags);
-  auto file = co_await application.open_file(get_name(), flags);
+  auto file = co_await open_scenario_file(application, flags);
   const bool is_open = (flags & O_ACCMODE) == O_RDONLY
                            ? check_status(application, "open", file)
                            : check_unfenced_status(application, "open", get_name(), file);
