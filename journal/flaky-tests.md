@@ -15,6 +15,19 @@ Each row is a test that failed, or could fail, without a change of the code. Non
 | `ColdCacheTest`, in every run after a change | A guarded rename or link reads the fences of its file. Nothing preloaded them, so each follower read the store on its event loop | It reads them only if the fence index has the file, and they are then preloaded. Preloading them always evicted other rows, and left 356 to 724 blocking reads |
 | `RenameCarriesTheReleaseAfterSlowLookups`, `OpenDuringAQueuedReleaseKeepsItsFence`, `PreemptedReaderGetsNoPaddingAfterARemoteTruncation` and `SameFilesCostOneQueryPerServerAndFileAndOnePerMount`, in every run after ba309ae5 | That commit delays the end of a leader's own sync. All four pass without the delay. Whether they depend on one order of virtual events, or show a fault of the product, is not known | The commit is reverted. Its gain had not been measured |
 
+## Risks that a review has found
+
+None of these tests had failed.
+
+| Test | Risk | Change |
+| --- | --- | --- |
+| `SuccessorKeepsTheGuardOfAnIdleMount` | Its 5 s began before the daemon had stopped, and it needs 4 s | It waits for the stop, and then for 6 s |
+| `EvictedCallTest` | A thread could start its call after the eviction | It waits until each thread waits for an upcall. Each change must still follow a slow upcall within the product's 2 s |
+| `PollingOfALockFileCostsNoMutationPerAttempt` | Its count included retransmissions | A proxy counts distinct request ids |
+| `PublicationInASharedDirectoryNeedsNoQueryAlsoAfterALapse` | It needs one attempt without a query in 90 s | None. It passed 30 of 30 runs at a load average of about 100 on 32 cores |
+| `DirectoriesThatMoveIntoEachOtherAreNeverReportedAsNotEmpty` | It passed if every rename failed | Two renames must succeed before the race. Only 2 of 3,200 racing renames succeeded, so a required success among those would be flaky |
+| `ReaderSeesTheWritesThatFollowedTheLastClose` | It could take a lapsed lease for the `RELEASE` | It also waits for the count of `RELEASE` upcalls to rise |
+
 ## Requirements of the machine
 
 A data disk keeps 5% of its file system for repairs. The tests that put one in `TMPDIR` fail with `no space left` once less than that is free.
