@@ -10,7 +10,10 @@
 #include "base/units.h"
 #include "black_box/library/history_counts.h"
 #include "black_box/library/transcript.h"
+#include "client/extended_client.h"
+#include "client/sessions/lapse_guard.h"
 #include "storage/background.h"
+#include "verify/blocked_calls.h"
 #include "verify/history_checker.h"
 #include "verify/operation_traits.h"
 
@@ -81,7 +84,18 @@ void Round::observe_event(const verify::Operation& operation) {
   event_times_.push_back(get_wall_time());
   if (operation.returned_at == verify::kNeverReturned) return;
   if (operation.result.has_error(Error::kOutcomeUnknown)) ++unknown_outcome_count_;
+  if (operation.result.has_error(Error::kWriterRevoked) && is_guarded(operation))
+    guarded_invocations_.insert(operation.invoked_at);
   if (const auto id = verify::get_created_id(operation)) created_ids_.insert(*id);
+}
+
+bool Round::is_guarded(const verify::Operation& operation) const {
+  const auto duration = std::chrono::duration_cast<runtime::Duration>(
+      get_wall_time() - event_times_.at(operation.invoked_at));
+  auto& client = dynamic_cast<client::ExtendedClient&>(checker_.get_client(operation.client));
+  return client::get_lapse_guard(client)
+      .find_lapse(checker_.get_loop().get_monotonic_time() - duration)
+      .has_value();
 }
 
 Task<void> Round::read_and_remove_entries(ObjectId directory) {
@@ -114,17 +128,24 @@ Task<void> Round::open_all_handles() {
 
 Task<void> Round::check_history() {
   auto check = [history = recorder_.get_history(), event_times = event_times_,
-                &context = checker_.get_context()] {
+                guarded_invocations = guarded_invocations_, &context = checker_.get_context()] {
     const auto get_elapsed_time = [&](verify::EventIndex first, verify::EventIndex last) {
       return event_times.at(last) - event_times.at(first);
     };
     const auto has_lease_elapsed = [&](verify::EventIndex first, verify::EventIndex last) {
       return get_elapsed_time(first, last) >= context.lock_lease;
     };
+    // The clients outlive a round, so its history does not show the lapses before it.
+    const auto is_guarded_against = [&](const verify::Operation& call, verify::EventIndex event) {
+      return guarded_invocations.contains(call.invoked_at) ||
+             verify::is_guarded_against(history, call, event,
+                                        {.get_elapsed_time = get_elapsed_time});
+    };
     const verify::CheckOptions options{.allow_no_space = true,
                                        .allow_lock_expiry = true,
                                        .has_lease_elapsed = has_lease_elapsed,
                                        .get_elapsed_time = get_elapsed_time,
+                                       .is_guarded_against = is_guarded_against,
                                        .max_step_count = kMaxStepCount};
     return CheckedHistory{verify::check_history(history, options),
                           count_operations(history, event_times, context.faults)};

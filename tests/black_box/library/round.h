@@ -35,6 +35,8 @@ class Round {
 
  private:
   void observe_event(const verify::Operation& operation);
+  // Returns whether the client of `operation`, which has just returned, reports a guard for it.
+  [[nodiscard]] bool is_guarded(const verify::Operation& operation) const;
   Task<void> read_and_remove_entries(ObjectId directory);
   Task<void> open_all_handles();
   Task<void> check_history();
@@ -43,6 +45,7 @@ class Round {
   const Directory directory_;
   std::vector<WallTime> event_times_;
   std::size_t unknown_outcome_count_ = 0;
+  std::set<verify::EventIndex> guarded_invocations_;
   std::set<ObjectId> created_ids_;
   std::set<ObjectId> read_ids_;
   verify::HistoryRecorder recorder_;

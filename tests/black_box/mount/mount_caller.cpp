@@ -126,19 +126,32 @@ bool MountCaller::try_connect(bool creates_top) {
 }
 
 bool MountCaller::may_have_been_silent(const OpenObject& file, std::chrono::seconds period) const {
+  return may_have_been_silent(file.opened_at, period);
+}
+
+bool MountCaller::may_have_been_silent(WallTime start, std::chrono::seconds period) const {
   // A client needs up to this long to replace a connection that a fault has silenced.
   constexpr std::chrono::seconds kReconnectTime{2};
   constexpr std::chrono::milliseconds kStep{10};
   const WallTime now = WallTime::clock::now();
   const FaultLog& faults = log_.get_state().get_context().faults;
-  for (WallTime time = file.opened_at, contact_time = time; time <= now; time += kStep) {
+  for (WallTime time = start, contact_time = time; time <= now; time += kStep) {
     if (!faults.overlaps_fault(time - kReconnectTime, time)) contact_time = time;
     if (time - contact_time >= period) return true;
   }
   return false;
 }
 
-bool MountCaller::is_transient(const CallDescription& description, int error) const {
+bool MountCaller::is_transient(const CallDescription& description, int error,
+                               WallTime start) const {
+  // The guard after a lapse refuses to publish a file that another mount has opened for writing
+  // since. The call changes nothing, and must succeed once the guard has ended.
+  if (error == EIO &&
+      (description.name == "link" || description.name.find("rename") != std::string::npos)) {
+    constexpr std::chrono::seconds kLapseTimeout{3};
+    constexpr std::chrono::seconds kMaxGuardDuration{11};
+    return may_have_been_silent(start - kMaxGuardDuration - kLapseTimeout, kLapseTimeout);
+  }
   return error == ENOSPC && description.creates_object &&
          log_.get_state().get_context().has_few_object_numbers();
 }
@@ -155,6 +168,7 @@ int MountCaller::make_call(const CallDescription& description, AllowedErrors all
   const PendingCalls::Scope pending_call(log_.get_state().get_context().pending_calls, call_text);
   while (true) {
     log_.get_state().throw_if_aborted();
+    const WallTime start = get_wall_time();
     last_call_ = log_.record_invocation(mount_index_, description);
     const int error = system_call() < 0 ? errno : 0;
     const std::string result = error == 0 ? "ok" : strerrorname_np(error);
@@ -162,7 +176,7 @@ int MountCaller::make_call(const CallDescription& description, AllowedErrors all
     log_.record_return(last_call_, is_unknown ? "unknown outcome" : result, is_unknown);
     if (is_unknown) throw OutcomeUnknown();
     if (error == 0 || std::ranges::count(allowed, error) > 0) return error;
-    if (!is_transient(description, error)) {
+    if (!is_transient(description, error, start)) {
       log_.report_violation(fmt::format("{} failed with {}", call_text, result),
                             description.paths.back());
     }

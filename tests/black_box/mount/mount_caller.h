@@ -144,7 +144,10 @@ class MountCaller {
  private:
   [[nodiscard]] bool try_connect(bool creates_top);
   [[nodiscard]] bool was_killed() const;
-  [[nodiscard]] bool is_transient(const CallDescription& description, int error) const;
+  [[nodiscard]] bool may_have_been_silent(WallTime start, std::chrono::seconds period) const;
+  // Returns whether to repeat a call that began at `start` and has failed with `error`.
+  [[nodiscard]] bool is_transient(const CallDescription& description, int error,
+                                  WallTime start) const;
   CallResult<OpenObject> make_open_call(const CallDescription& description, AllowedErrors allowed,
                                         const std::function<int()>& system_call);
 
