@@ -34,3 +34,5 @@ A data disk keeps 5% of its file system for repairs. The tests that put one in `
 
 The black-box test needs the processors that CTest reserves. At a load average of 160 on 32 cores, three of its runs had a directory rename or an `open_by_handle_at` that took over 35 s. The servers' timers were then overdue for 40% of the time,
 and single requests took 1 to 7 s. Such a call waits in the kernel behind other renames, so starvation would explain it. That is not confirmed.
+
+At load averages of 150 to 250, two unit tests exceeded CTest's 300 s under AddressSanitizer. They run in virtual time, and take 7 and 17 s in a release build. That timeout is now 1,200 s.

@@ -20,7 +20,8 @@ foreach(layer ${layers})
     target_link_libraries(${layer}_test PRIVATE tetherfs_simulated_runtime)
   endif()
   add_dependencies(unit_tests ${layer}_test)
-  gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit TIMEOUT 300)
+  # The timeout only ends a hang. Under a sanitizer on a busy host, some tests take over 300 s.
+  gtest_discover_tests(${layer}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unit TIMEOUT 1200)
 endforeach()
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/slow_tests.cmake)
 
